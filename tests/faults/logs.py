@@ -15,6 +15,7 @@ _PIECE = r"class block (?P<block>\d+)(?: part (?P<part>\d+))?"
 _IN_EPOCH = r"epoch (?P<epoch>\d+): "
 _STEPS = {
     "ingest": r"starting step (?P<name>\w+) on (?P<worker>\S+)",
+    "adopt": r"adopting the ingest of an earlier leader, with (?P<receipts>\d+) steps done",
     "hold": r"(?P<replica>\S+) holds slice \d+ .* under token (?P<hold>\S+)",
     "fence": r"fenced (?P<replica>\S+), the replica of slice \d+ under token (?P<hold>\S+): .*",
     "start": _IN_EPOCH + r"starting (?P<blocks>\d+) class blocks on (?P<slices>\d+) slices",

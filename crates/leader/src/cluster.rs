@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Variant;
-use rotamax_planner::Metadata;
+use rotamax_planner::{IngestScale, Metadata};
 use rotamax_wire::{
     Command, Defect, Destination, Durability, Located, MakeCopy, NodeName, NodeSpec,
     NormalizerShard, Object, Peer, StoredCopy, Task, Term, Timeouts, limits::MAX_STORAGE_NODES,
@@ -24,8 +24,12 @@ use crate::{
     write_log::WriteLog,
 };
 
-/// While an object is being spread, each of its copies serves at most this many receivers at once.
-const FAN_OUT: usize = 6;
+/// While an object is being spread, each of its copies serves at most this many receivers at once. They
+/// share the sender's link, so a large object reaches all the nodes sooner through more and narrower levels.
+fn fan_out(object: Object) -> usize {
+    if object.bytes < 1 << 20 { 6 } else { 2 }
+}
+
 /// The leader remembers this many nodes that have been forgotten, and that may have lost objects.
 pub(crate) const MAX_ABSENT_NODES: usize = 4096;
 /// A task is given at most this many destinations, so that it fits in one message.
@@ -39,8 +43,7 @@ pub(crate) struct Cluster {
     pub log: WriteLog,
     pub ingest_notes: IngestNotes,
     pub slow_peers: SlowPeers,
-    /// See [`crate::Leader::set_most_peers`].
-    pub most_peers: usize,
+    pub scale: IngestScale,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
     pub actions: Vec<Action>,
     /// The metadata that belongs to no job, as of the last review.
@@ -67,7 +70,7 @@ impl Cluster {
             log: WriteLog::default(),
             ingest_notes: IngestNotes::default(),
             slow_peers: SlowPeers::default(),
-            most_peers: rotamax_planner::MOST_PEERS,
+            scale: IngestScale::REAL,
             actions: Vec::new(),
             other_metadata: Metadata::default(),
             spare_metadata: Metadata::default(),
@@ -377,7 +380,7 @@ impl Cluster {
     pub fn spread_to<'a>(&mut self, object: Object, nodes: impl Iterator<Item = &'a NodeName>) {
         let storage_nodes = BTreeSet::from_iter(self.replicas.storage_nodes(&object).cloned());
         for node in nodes.filter(|node| !storage_nodes.contains(*node)) {
-            if self.replicas.transfers_of(&object) >= FAN_OUT * storage_nodes.len() {
+            if self.replicas.transfers_of(&object) >= fan_out(object) * storage_nodes.len() {
                 return;
             } else if self.members.is_up(node) {
                 self.spread(object, node);
@@ -398,7 +401,7 @@ impl Cluster {
             return true;
         }
         if !self.replicas.is_being_copied_to(&object, node)
-            && self.replicas.transfers_of(&object) < FAN_OUT * copies.len()
+            && self.replicas.transfers_of(&object) < fan_out(object) * copies.len()
         {
             self.start_copy(object, node, Durability::Scratch);
         }

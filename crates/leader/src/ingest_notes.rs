@@ -30,6 +30,7 @@ pub(crate) struct IngestNotes {
     jobs: BTreeMap<JobId, JobNotes>,
     /// What nodes have remembered whose copies are not listed yet.
     held_back: BTreeMap<SessionId, Vec<(JobId, Remembered)>>,
+    has_ingest_ended: bool,
 }
 
 fn current_job() -> JobId {
@@ -69,6 +70,16 @@ impl IngestNotes {
     /// Call it whenever the job's ingest is advanced.
     pub fn note_ingesting(&mut self) {
         self.current().is_ingesting = true;
+    }
+
+    /// Call it when a data set has been stored.
+    pub fn note_end_of_ingest(&mut self) {
+        self.has_ingest_ended = true;
+    }
+
+    /// Whether a data set has been stored since the last call.
+    pub fn take_end_of_ingest(&mut self) -> bool {
+        std::mem::take(&mut self.has_ingest_ended)
     }
 
     /// Notes that a node will keep something about the job.

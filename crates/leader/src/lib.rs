@@ -61,7 +61,7 @@ mod write_log;
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
-use rotamax_planner::Metadata;
+use rotamax_planner::{IngestScale, Metadata};
 use rotamax_wire::{
     ClientRequest, Command, Defect, Hello, Leaving, NodeName, Remembered, Report, Term, Timeouts,
     Welcome,
@@ -184,9 +184,9 @@ impl Leader {
         self.cluster.members.set_leader_cores(cores);
     }
 
-    /// Says how many nodes a step of ingest should call. A cluster with more counts as large.
-    pub fn set_most_peers(&mut self, count: usize) {
-        self.cluster.most_peers = count;
+    /// Says which clusters and jobs ingest takes to be large.
+    pub fn set_ingest_scale(&mut self, scale: IngestScale) {
+        self.cluster.scale = scale;
     }
 
     /// Says which process this leader runs in, so that no other can join under its node's name.
@@ -322,6 +322,10 @@ impl Leader {
         }
         if let Some(totals) = totals {
             self.review(totals);
+        }
+        // Ingest's temporary objects are in the memory that the job's slices are about to need.
+        if self.cluster.ingest_notes.take_end_of_ingest() && !review_is_due {
+            self.next_review = self.cluster.now;
         }
         self.jobs.dispatch(&mut self.cluster);
         if review_is_due {

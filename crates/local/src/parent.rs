@@ -95,7 +95,9 @@ impl Parent {
         let blocks = folder.manifest().class_blocks.iter();
         let block_bytes = blocks.map(|block| block.bytes).max().unwrap_or(0).max(1);
         let reading_bytes = Inheritance::most_memory_bytes(parent.shape()) + block_bytes;
-        spare(FeatureMatcher::most_memory_bytes(child.shape(), parent.shape()).max(reading_bytes))?;
+        spare(
+            FeatureMatcher::most_memory_bytes(child.shape(), parent.shape(), 1).max(reading_bytes),
+        )?;
         let blocks_at_once = 1 + (spare(reading_bytes)? / 2 / block_bytes) as usize;
         let inheritance =
             Inheritance::new(child, parent).map_err(|error| error.at(folder.path().display()))?;

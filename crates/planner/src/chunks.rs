@@ -9,11 +9,12 @@ use crate::{side_bytes, task_budget_bytes};
 pub const CHUNK_MEMORY_FACTOR: u64 = 6;
 /// Admission reserves a few chunks of disk on every node, which must stay a small share of it.
 const CHUNKS_OF_A_DISK: u64 = 256;
-const LARGEST_CHUNK_BYTES: u64 = 32 << 20;
+const LARGEST_CHUNK_BYTES: u64 = 128 << 20;
+const LARGEST_SMALL_CHUNK_BYTES: u64 = 32 << 20;
 
 /// The size of a chunk that a node can parse and scatter while it trains another job.
 pub fn small_chunk_bytes(memory_bytes: u64) -> u64 {
-    (side_bytes(memory_bytes) / 4).clamp(1 << 20, LARGEST_CHUNK_BYTES)
+    (side_bytes(memory_bytes) / 4).clamp(1 << 20, LARGEST_SMALL_CHUNK_BYTES)
 }
 
 /// The size of a chunk that suits a node whose steps may take `task_bytes` of memory together.
@@ -76,7 +77,7 @@ mod tests {
             incarnation: 0,
             pid: 0,
             threads: 1,
-            memory_bytes: 1 << 30,
+            memory_bytes: 4 << 30,
             disk_bytes: 1 << 40,
             only_admins_read_files: false,
         };
@@ -98,6 +99,9 @@ mod tests {
         assert!(
             larger.parsed_bytes > 8_000_000_000 * 99 / 100 && larger.summary_bytes < 100_000_000
         );
-        assert_eq!((larger.header_bytes, larger.largest_chunk_bytes), (800_000, 32 << 20));
+        assert_eq!(
+            (larger.header_bytes, larger.largest_chunk_bytes),
+            (800_000, LARGEST_CHUNK_BYTES)
+        );
     }
 }

@@ -6,8 +6,21 @@ use rotamax_algorithm::{Sampler, Shape};
 use rotamax_ingest::numbering_memory_bytes;
 use rotamax_wire::{Measured, ShuffleSizes};
 
-/// A step of ingest calls up to this many nodes, even if it wants little from each.
-pub const MOST_PEERS: usize = 64;
+/// The sizes from which ingest takes the paths that only large clusters and large jobs gain by.
+#[derive(Clone, Copy, Debug)]
+pub struct IngestScale {
+    /// A step calls up to this many nodes, even if it wants little from each.
+    pub most_peers: usize,
+    /// Example blocks are indexed as they arrive if each node has this much of the data.
+    pub least_preloaded_bytes: u64,
+}
+
+impl IngestScale {
+    /// That of real nodes.
+    pub const REAL: Self = Self { most_peers: 64, least_preloaded_bytes: 32 << 20 };
+    /// With this the simulator's tiny clusters and jobs take those paths too.
+    pub const MINIATURE: Self = Self { most_peers: 1, least_preloaded_bytes: 0 };
+}
 
 /// Decoded, the statistics of the classes take up to this many times their stored size.
 pub const STATS_MEMORY_FACTOR: u64 = 4;
@@ -24,7 +37,8 @@ pub fn usual_section_bytes(shape: Shape) -> u64 {
     shape.data_bytes() / u64::from(shape.example_blocks) * 9 / 8
 }
 
-/// The memory to assemble an example block or a page from sections of this size.
+/// The memory to assemble an example block or a page from sections of this size. `stats_bytes` leaves
+/// out the classes.
 pub fn assembling_bytes(stats_bytes: u64, section_bytes: u64) -> u64 {
     STATS_MEMORY_FACTOR * stats_bytes + 3 * section_bytes
 }
@@ -47,7 +61,7 @@ pub(crate) fn with_usual_sizes(shape: Shape, known: Measured) -> Measured {
     if known.header_bytes == 0 {
         measured = known.with_catalogue(stats_bytes + USUAL_NAME_BYTES * classes, 0, stats_bytes);
     }
-    let assembling_bytes = assembling_bytes(stats_bytes, usual_section_bytes(shape));
+    let assembling_bytes = assembling_bytes(0, usual_section_bytes(shape));
     // Chunks are cut to suit the nodes, so scattering them never takes more than numbering does.
     let shuffle = ShuffleSizes {
         assembling_bytes,

@@ -28,7 +28,7 @@ pub use footprint::{
     Footprint, HARMLESS_ROW_SPREAD, SPREADS_OF_EXCESS, SliceBudget, allocator_slack_bytes,
     memory_for_task, process_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
 };
-pub use ingest::{MOST_PEERS, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes};
+pub use ingest::{IngestScale, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes};
 pub use messages::check_messages;
 pub use metadata::{
     MAX_MERGES_PER_REPLICA, Metadata, Overhead, SHORT_LIST_BLOCKS, ample_copies, list_bytes,

@@ -95,7 +95,7 @@ impl StepMemory {
                 );
         let page_bytes = parent_parts.fold(most_page_bytes(shape, measured), u64::max);
         let matching_bytes = headers_bytes
-            + FeatureMatcher::most_memory_bytes(shape, parent.shape)
+            + FeatureMatcher::most_memory_bytes(shape, parent.shape, FeatureMatcher::MOST_PASSES)
             + PAGES_AT_ONCE as u64 * page_bytes;
 
         // The catalogues have been dropped by the time that any of this is held.

@@ -19,6 +19,7 @@ fn making_a_warm_starts_schedule_has_room_to_match_the_features() {
     };
     let (layout, measured) = (Layout::estimate(&Config::default(), shape), Measured::default());
     let memory = StepMemory::new(&layout, measured).with_parent(shape, measured, &parent);
-    let needed = FeatureMatcher::most_memory_bytes(shape, shape);
+    let needed = FeatureMatcher::most_memory_bytes(shape, shape, FeatureMatcher::MOST_PASSES);
+    assert!(needed < 9 * u64::from(shape.features));
     assert!(memory.scheduling_bytes > needed, "{} against {needed}", memory.scheduling_bytes);
 }

@@ -10,7 +10,7 @@ use std::{
 use futures::channel::oneshot;
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
-use rotamax_planner::slice_budget_bytes;
+use rotamax_planner::{IngestScale, slice_budget_bytes};
 use rotamax_runtime::{Connection, Dialer};
 use rotamax_wire::{NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
 use rotamax_worker::{Host, Machine, Node};
@@ -48,8 +48,8 @@ pub struct NodePlan {
     pub longest_work: Duration,
     /// Whether ingest's temporary objects may stay in its spare memory, out of reach of its disk's faults.
     pub keeps_scratch_in_memory: bool,
-    /// While it leads, a cluster of more nodes than this counts as large.
-    pub most_peers: usize,
+    /// While it leads, this says which clusters and jobs count as large.
+    pub scale: IngestScale,
 }
 
 impl NodePlan {
@@ -64,7 +64,7 @@ impl NodePlan {
             clock_rate: 1.0,
             longest_work: Duration::from_millis(20),
             keeps_scratch_in_memory: false,
-            most_peers: rotamax_planner::MOST_PEERS,
+            scale: IngestScale::REAL,
         };
         (0..count).map(node).collect()
     }
@@ -107,8 +107,8 @@ impl Machine for Unmetered {
         self.0.keeps_scratch_in_memory
     }
 
-    fn most_peers(&self) -> usize {
-        self.0.most_peers
+    fn ingest_scale(&self) -> IngestScale {
+        self.0.scale
     }
 
     fn cores(&self) -> u32 {

@@ -30,6 +30,7 @@ request_enum! {
         OrderClasses -> Object,
         MakeSchedule -> Scheduled,
         ReadSchedule -> Scheduled,
+        Preload -> (),
         Inherit -> Vec<Object>,
         Validate -> Metrics,
     }
@@ -238,6 +239,8 @@ pub struct NumberedData {
     pub unlimited_digest: Option<Digest>,
     /// The data set's statistics, which are the small part of the header that training needs.
     pub stats: Object,
+    /// The same without the classes, which is all that assembling needs.
+    pub row_stats: Object,
     /// The stored [`rotamax_ingest::Numbering`], which turns a term's rank into its feature.
     pub numbering: Object,
     /// The size of the data.
@@ -256,8 +259,8 @@ pub struct NumberedData {
 
 impl NumberedData {
     /// The objects that later steps read.
-    pub fn objects(&self) -> [&Object; 3] {
-        [&self.header, &self.stats, &self.numbering]
+    pub fn objects(&self) -> [&Object; 4] {
+        [&self.header, &self.stats, &self.row_stats, &self.numbering]
     }
 }
 
@@ -321,7 +324,7 @@ pub struct Assemble {
     pub sections: Range<u32>,
     /// All the data set's runs.
     pub runs: Sources,
-    /// The data set's statistics. See [`NumberedData::stats`].
+    /// The data set's statistics. See [`NumberedData::row_stats`].
     pub stats: Located,
     /// Where to save the object that is made from each section.
     pub to: Vec<Destination>,
@@ -366,6 +369,17 @@ pub struct OrderClasses {
     pub threads: u32,
     /// Where to save the order.
     pub to: Destination,
+}
+
+/// Index some example blocks that are on the node's disk, and keep them for a slice that may come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Preload {
+    /// The schedule to index them for.
+    pub schedule: Located,
+    /// Each block, with its number.
+    pub example_blocks: Vec<(u32, Object)>,
+    /// How many to index at once.
+    pub threads: u32,
 }
 
 /// Tell the leader the layout of a schedule that is saved already.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use rotamax_base::{Error, Result};
+use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
 use rotamax_wire::{Archive, JobId, NodeSpec, Timeouts};
@@ -45,10 +46,9 @@ pub trait Machine: Send + Sync + 'static {
         true
     }
 
-    /// See [`rotamax_leader::Leader::set_most_peers`]. Only the simulator lowers it, so that its small
-    /// clusters take the paths of large ones.
-    fn most_peers(&self) -> usize {
-        rotamax_planner::MOST_PEERS
+    /// Which clusters and jobs ingest takes to be large while this node leads. Only the simulator changes it.
+    fn ingest_scale(&self) -> IngestScale {
+        IngestScale::REAL
     }
 
     /// Writes a model to the archive. Dropping the future stops the work. A simulated machine has no

@@ -41,6 +41,7 @@ scenario(capacity.memory_under_churn)
 scenario(capacity.just_over_and_just_under)
 scenario(capacity.just_over_and_just_under_when_exact)
 scenario(raw_text.faults_in_raw_text)
+scenario(raw_text.new_leaders_adopt_ingest)
 scenario(sources.validation_and_a_parent_folder)
 
 

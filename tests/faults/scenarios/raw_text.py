@@ -141,6 +141,24 @@ def faults_in_raw_text(cluster: Cluster):
             time.sleep(1.2)  # Long enough for the others to stop waiting for a silent node.
 
 
+def new_leaders_adopt_ingest(cluster: Cluster):
+    """Takes the leader away while text is counted, scattered and assembled."""
+    _start(cluster, [_LARGER], [_LARGER])
+    adoptions = []
+
+    def note(step, _):
+        if step["step"] == "adopt" and int(step["receipts"]):
+            adoptions.append(step)
+
+    faults = [("CountTerms", inject.kill), ("Scatter", _partition), ("Assemble", inject.power_loss)]
+    with cluster.listening(cluster.logs, note):
+        for step, fault in faults:
+            adoptions.clear()
+            with _inject_at(cluster, step, fault, _leader):
+                cluster.expect_soon(f"a new leader adopts ingest at {step}", lambda: adoptions)
+    _expect_a_new_job_to_train(cluster, "after the changes of leader")
+
+
 def soak_raw_text(cluster: Cluster, faults: int):
     """Injects every fault at every step, in a random order. A second follows some at once."""
     _start(cluster, [_SMALL], [_SMALL, _LARGER], [_LARGER])

@@ -18,7 +18,7 @@ use rotamax_base::{Error, Result};
 use super::{
     Catalogue, CatalogueHeader,
     header::{FeatureRun, Inherited, damaged},
-    pages::{PageReader, index_named},
+    pages::{PageReader, Pages, index_named},
 };
 use crate::featuriser::cut_as_before;
 use rotamax_sources::{Names, composed};
@@ -53,21 +53,26 @@ impl Renumbering {
 /// catalogue in memory at a time.
 ///
 /// Give it all of the child's pages in order, then all of the parent's, and then call
-/// [`finish`](Self::finish).
+/// [`finish`](Self::finish). To save memory, give it only some of the child's pages, then all of the
+/// parent's, and go on with the next after [`begin_pass`](Self::begin_pass).
 pub struct FeatureMatcher<H> {
     child: H,
     parent: H,
     child_pages: PageReader,
     parent_pages: PageReader,
-    /// The key of each of the child's features. A term's is that of its [`shared_spelling`].
+    /// The first of the child's features in this pass.
+    first_feature: u32,
+    /// The key of each of the child's features from there on. A term's is that of its [`shared_spelling`].
     child_keys: Vec<u64>,
-    /// The child's features, by the hashes of their keys.
+    /// The places in that list, by the hashes of their keys.
     child_features: HashTable<u32>,
     /// The child's indices, by the hashes of their names. It is empty unless features are matched
     /// by name.
     child_indices: HashTable<u32>,
     /// For each of the parent's features, the child's feature or [`NO_MATCH`].
     matches: Vec<u32>,
+    /// How many of the parent's features have been read in this pass.
+    matched: usize,
 }
 
 fn hash(value: impl std::hash::Hash) -> u64 {
@@ -102,19 +107,28 @@ fn indices_by_name(names: &Names) -> HashTable<u32> {
     indices
 }
 
+fn features_of_a_pass(shape: Shape, passes: u32) -> usize {
+    let pages = Pages::new(shape.features);
+    let largest = (0..pages.count()).map(|page| pages.features_on(page).len()).max().unwrap_or(0);
+    (pages.count().div_ceil(passes) as usize * largest).min(shape.features as usize)
+}
+
 impl FeatureMatcher<CatalogueHeader> {
+    /// More passes than this would save no memory, because [`Self::finish`] takes as much as one does.
+    pub const MOST_PASSES: u32 = 5;
+
     /// An upper bound on the memory that a matcher takes for data of these shapes, without the
-    /// headers or a page.
-    pub fn most_memory_bytes(child: Shape, parent: Shape) -> u64 {
+    /// headers or a page, if the child's pages are shared evenly among this many passes.
+    pub fn most_memory_bytes(child: Shape, parent: Shape, passes: u32) -> u64 {
         // Each of the child's features has a key, and up to 16/7 slots of 5 bytes in the hash
         // table.
-        (8 + 12) * u64::from(child.features) + 4 * u64::from(parent.features)
+        (8 + 12) * features_of_a_pass(child, passes) as u64 + 4 * u64::from(parent.features)
     }
 }
 
 impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
-    /// Starts to match the catalogues that have these headers.
-    pub fn new(child: H, parent: H) -> Self {
+    /// Starts to match the catalogues that have these headers, in this many passes.
+    pub fn new(child: H, parent: H, passes: u32) -> Self {
         let (names, parent_names) = (&child.borrow().index_names, &parent.borrow().index_names);
         // Names that the child has from its parent are no evidence that their indices agree.
         let by_name = !parent_names.is_empty()
@@ -122,16 +136,27 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             && matches!(child.borrow().inherited, Inherited::Nothing);
         let child_indices = if by_name { indices_by_name(names) } else { HashTable::new() };
         let features = |header: &H| header.borrow().stats().shape.features as usize;
+        let at_once = features_of_a_pass(child.borrow().stats().shape, passes);
         Self {
+            first_feature: 0,
             child_pages: PageReader::default(),
             parent_pages: PageReader::default(),
-            child_keys: Vec::with_capacity(features(&child)),
-            child_features: HashTable::with_capacity(features(&child)),
+            child_keys: Vec::with_capacity(at_once),
+            child_features: HashTable::with_capacity(at_once),
             child_indices,
+            matched: 0,
             matches: Vec::with_capacity(features(&parent)),
             child,
             parent,
         }
+    }
+
+    /// Forgets the child's pages so far, and expects the parent's again from the first.
+    pub fn begin_pass(&mut self) {
+        self.first_feature += self.child_keys.len() as u32;
+        self.child_keys.clear();
+        self.child_features.clear();
+        (self.parent_pages, self.matched) = Default::default();
     }
 
     /// Takes the next of the child's pages, or several of them end to end.
@@ -150,12 +175,12 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         })
     }
 
-    /// Takes the next of the parent's pages. All of the child's pages must have been added.
+    /// Takes the next of the parent's pages. The child's pages of this pass must have been added.
     pub fn add_parent_page(&mut self, page: &[u8]) -> Result<()> {
         let (child, parent) = (self.child.borrow(), self.parent.borrow());
         let feature_of = |key: u64| {
             let has_key = |&feature: &u32| self.child_keys[feature as usize] == key;
-            self.child_features.find(hash(key), has_key).copied()
+            self.child_features.find(hash(key), has_key).map(|place| self.first_feature + place)
         };
         let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
         let child_groups =
@@ -186,9 +211,16 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             }
         };
         self.parent_pages.read(parent, page, |run, offset, name| {
-            let run = &parent.contents.runs[run];
-            let found = counterpart(run, offset, &shared_spelling(parent, child, run.group, name));
-            self.matches.push(found.unwrap_or(NO_MATCH));
+            if self.matched == self.matches.len() {
+                self.matches.push(NO_MATCH);
+            }
+            if self.matches[self.matched] == NO_MATCH {
+                let run = &parent.contents.runs[run];
+                let found =
+                    counterpart(run, offset, &shared_spelling(parent, child, run.group, name));
+                self.matches[self.matched] = found.unwrap_or(NO_MATCH);
+            }
+            self.matched += 1;
         })
     }
 
@@ -200,7 +232,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
             self;
         let (child, parent) = (child.borrow(), parent.borrow());
         let features = [child, parent].map(|header| header.stats().shape.features as usize);
-        if [child_keys.len(), matches.len()] != features {
+        if [self.first_feature as usize + child_keys.len(), self.matched] != features {
             return Err(damaged());
         }
         drop((child_keys, child_features));
@@ -211,6 +243,7 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
                 *feature = NO_MATCH;
             }
         }
+        drop(is_taken);
         let is_by_index = !child.is_text() && !parent.is_text() && child_indices.is_empty();
         if is_by_index && !child.options.same_indices {
             let order = check_order(&child.index_names, &parent.inherited);
@@ -233,7 +266,7 @@ impl Catalogue {
     /// Finds the features that a warm start takes from `parent`. See [`FeatureMatcher::finish`] for
     /// the result.
     pub fn match_features(&self, parent: &Self) -> Result<Vec<u32>> {
-        let mut matcher = FeatureMatcher::new(&self.header, &parent.header);
+        let mut matcher = FeatureMatcher::new(&self.header, &parent.header, 1);
         matcher.add_child_page(&self.pages)?;
         matcher.add_parent_page(&parent.pages)?;
         matcher.finish()

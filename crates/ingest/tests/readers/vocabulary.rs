@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_features::{Catalogue, RowReader};
+use rotamax_features::{Catalogue, FeatureMatcher, RowReader};
 use rotamax_kernel::mix;
 use rotamax_sources::ReadOptions;
 use serde_json::json;
@@ -117,4 +117,23 @@ fn each_column_gets_its_own_features_and_a_warm_start_keeps_them() {
 
     let misspelt = options(json!({"text_column": "name", "text_features": {"nmae": "words:1"}}));
     assert!(folder.refusal(load_with(&short_notes, &misspelt)).contains("`nmae`, which is not"));
+}
+
+#[test]
+fn features_are_matched_alike_in_any_number_of_passes() {
+    let [child, parent] = [0, 500].map(|first_row| {
+        let cells =
+            |row: u64| String::from_iter((0..100).map(|it| format!(" {}:1", 100 * row + it)));
+        let rows = (first_row..first_row + 1500).map(|row| format!("{}{}\n", row % 2, cells(row)));
+        crate::load_bytes("a.svm", String::from_iter(rows)).catalogue
+    });
+    let [child_parts, parent_parts] = [&child, &parent].map(Catalogue::to_parts);
+    let mut matcher = FeatureMatcher::new(child.header(), parent.header(), 3);
+    assert_eq!(child_parts[1..].len(), 3);
+    for page in &child_parts[1..] {
+        matcher.begin_pass();
+        matcher.add_child_page(page).unwrap();
+        matcher.add_parent_page(&parent_parts[1..].concat()).unwrap();
+    }
+    assert!(matcher.finish().unwrap() == child.match_features(&parent).unwrap());
 }

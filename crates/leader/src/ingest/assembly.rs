@@ -12,7 +12,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Result};
 use rotamax_ingest::Run;
 use rotamax_planner::STATS_MEMORY_FACTOR;
-use rotamax_wire::{Assemble, Assembled, NodeName, NumberedData, StepName};
+use rotamax_wire::{Assemble, Assembled, NodeName, NumberedData, Object, StepName};
 
 use super::{
     Context,
@@ -52,7 +52,7 @@ impl Runs<'_> {
     /// The memory to assemble this many sections. A step with several builds two at once.
     fn memory_bytes(&self, sections: u64) -> u64 {
         let building = if sections == 1 { 2 } else { 4 };
-        STATS_MEMORY_FACTOR * self.data.stats.bytes + (sections + building) * self.section_bytes
+        STATS_MEMORY_FACTOR * self.data.row_stats.bytes + (sections + building) * self.section_bytes
     }
 }
 
@@ -62,7 +62,10 @@ pub(super) struct Assembly {
     running: Vec<Running>,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
-    /// How many of those are `None`.
+    example_blocks: u32,
+    /// The example blocks with their numbers, in the order in which they were assembled.
+    arrivals: Vec<(u32, Object)>,
+    /// How many of the sections lack their output.
     missing: usize,
     /// The count of lost copies when they were last looked for.
     losses: u64,
@@ -78,6 +81,8 @@ impl Assembly {
             homes,
             running: Vec::new(),
             assembled: vec![None; sections as usize],
+            example_blocks: shape.example_blocks,
+            arrivals: Vec::new(),
             missing: sections as usize,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
@@ -87,6 +92,18 @@ impl Assembly {
     /// All that has been assembled, once nothing is missing.
     pub fn result(&self) -> Option<Vec<Assembled>> {
         (self.missing == 0).then(|| self.assembled.iter().flatten().copied().collect())
+    }
+
+    /// The pages of the catalogue, if they have all been assembled.
+    pub fn pages(&self) -> Option<Vec<Object>> {
+        self.assembled[self.example_blocks as usize..]
+            .iter()
+            .map(|it| Some((*it)?.object))
+            .collect()
+    }
+
+    pub fn arrivals(&self) -> &[(u32, Object)] {
+        &self.arrivals
     }
 
     /// How many sections are still to be assembled.
@@ -113,7 +130,10 @@ impl Assembly {
     fn settle(&mut self, cluster: &Cluster, section: u32, output: Option<Assembled>) {
         self.assembled[section as usize] = output.filter(|it| cluster.replicas.has(&it.object));
         match self.assembled[section as usize] {
-            Some(_) => self.missing -= 1,
+            Some(Assembled { object, .. }) => {
+                self.missing -= 1;
+                self.arrivals.extend((section < self.example_blocks).then_some((section, object)));
+            }
             None => self.homes.want(section),
         }
     }
@@ -214,7 +234,7 @@ impl Assembly {
             to: to.collect(),
             sections: sections.clone(),
             runs: runs.exchange.sources(cx.cluster, &on.node, first),
-            stats: cx.cluster.locate(runs.data.stats),
+            stats: cx.cluster.locate(runs.data.row_stats),
         };
         let at_home = Some(on.node.clone()).filter(|node| *node == self.homes.nodes()[home]);
         let name = StepName::of::<Assemble>(runs.digest, first as usize, self.assembled.len());
@@ -223,18 +243,18 @@ impl Assembly {
         self.running.push(Running { sections, slot, at_home });
     }
 
-    /// How many sections a step on this node may have. A home has about two steps for each that it can
-    /// run at once, so that others can take over half of a slow one's.
+    /// How many sections a step on this node may have. A home has several steps for each that it can run
+    /// at once, so that others can take over most of a slow one's, and the first blocks are ready early.
     fn most_sections(&self, cluster: &Cluster, runs: &Runs, node: &NodeName) -> u32 {
         if self.assembles_singly {
             return 1;
         }
         let (member, section_bytes) = (&cluster.members[node], runs.section_bytes.max(1));
-        let steps_of_a_home = 2 * u64::from(member.spec.threads + 1);
-        let steps = steps_of_a_home * self.homes.nodes().len() as u64;
+        let at_once = u64::from(member.spec.threads + 1);
+        let steps = 3 * at_once * self.homes.nodes().len() as u64;
         let even = u64::from(runs.data.shape.example_blocks).div_ceil(steps);
         let worthwhile = if is_large(cluster) { LEAST_STEP_BYTES / section_bytes } else { 0 };
-        let memory_bytes = (cluster.tasks.ingest_memory_bytes(member) / steps_of_a_home)
+        let memory_bytes = (cluster.tasks.ingest_memory_bytes(member) / (2 * at_once))
             .min(cluster.tasks.free_memory_bytes(member));
         let fitting = memory_bytes.saturating_sub(runs.memory_bytes(0)) / section_bytes;
         even.max(worthwhile).min(MOST_STEP_BYTES / section_bytes).min(fitting).max(1) as u32

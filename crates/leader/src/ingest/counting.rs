@@ -218,7 +218,7 @@ impl Counting {
         }
         if let Some(NumberingResult::Done(data, _)) = self.result() {
             // The copies that were spread to other nodes are kept too.
-            desired.add([&data.numbering, &data.stats], DesiredReplicas::KEPT);
+            desired.add([&data.numbering, &data.row_stats], DesiredReplicas::KEPT);
             desired.add(data.objects(), DesiredReplicas::urgently(replicas));
         }
     }

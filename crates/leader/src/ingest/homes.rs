@@ -58,9 +58,10 @@ impl Homes {
         self.wanted[home].insert(section);
     }
 
-    /// The first section that this home still has to assemble.
+    /// The section that this home should assemble next. The schedule needs the pages, so they come first.
     pub fn next_section(&self, home: usize) -> Option<u32> {
-        self.wanted[home].first().copied()
+        let wanted = &self.wanted[home];
+        wanted.range(self.example_blocks as u32..).next().or(wanted.first()).copied()
     }
 
     /// How many sections this home still has to assemble.
@@ -116,7 +117,7 @@ mod tests {
         let mut homes = Homes::of_nodes((0..3).map(node).collect(), 9, 3);
         (0..12).filter(|&section| section != 1).for_each(|section| homes.want(section));
         let mut take = |home| homes.next_section(home).map(|first| homes.take(first..first + 2));
-        assert_eq!([0; 4].map(&mut take), [Some(3..5), Some(5..6), Some(10..11), None]);
+        assert_eq!([0; 4].map(&mut take), [Some(10..11), Some(3..5), Some(5..6), None]);
         assert_eq!([2, 2, 1].map(take), [Some(0..1), Some(2..3), Some(6..8)]);
     }
 

@@ -35,6 +35,7 @@ mod order;
 mod parsing;
 mod pipeline;
 mod plan;
+mod preloading;
 mod reach;
 mod scheduling;
 mod shuffle;
@@ -47,14 +48,15 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error, Result};
 use rotamax_ingest::ReadReport;
+use rotamax_sources::ModelColumns;
 use rotamax_wire::{
     IngestPhase, Measured, NumberedData, Submission,
-    record::{DataRecord, Progress},
+    record::{DataRecord, ParentRecord, Progress},
 };
 
 pub(super) use self::{
-    inherit::Inheriting, pipeline::changed_files, scheduling::Scheduling, sizing::LargestSize,
-    steps::BlockedStep, validate::Validating,
+    inherit::Inheriting, pipeline::changed_files, preloading::Preloading, scheduling::Scheduling,
+    sizing::LargestSize, steps::BlockedStep, validate::Validating,
 };
 use self::{
     listing::Listing, parsing::Parsing, pipeline::Pipeline, shuffle::Shuffle, sizing::Sizing,
@@ -99,6 +101,7 @@ pub(super) struct Ingest {
     sizing: Option<Box<Sizing>>,
     /// When the disks were first found to lack that space, and the latest error that said so.
     lack_of_disk: Option<(Duration, Error)>,
+    preloading: Option<Box<Preloading>>,
     /// When each phase was first complete.
     ended_at: BTreeMap<IngestPhase, Duration>,
     waiting_for: Option<String>,
@@ -118,6 +121,7 @@ impl Ingest {
             files_digest: None,
             sizing: None,
             lack_of_disk: None,
+            preloading: None,
             ended_at: BTreeMap::new(),
             waiting_for: None,
         }
@@ -322,11 +326,50 @@ impl Ingest {
             self.measure(cluster, is_admitted);
             return self.advance(cluster, submission, progress);
         }
+        if data.is_some() {
+            cluster.ingest_notes.note_end_of_ingest();
+        }
         Ok(data)
+    }
+
+    /// The data's shape, if it is time to [begin preloading](Self::begin_preloading).
+    pub fn shape_to_preload(&self, cluster: &Cluster) -> Option<Shape> {
+        let (data, _) = self.pipeline().filter(|_| self.preloading.is_none())?.so_far()?;
+        Preloading::is_worthwhile(cluster, data.shape).then_some(data.shape)
+    }
+
+    /// Has the job's schedule made by this step, and its example blocks indexed as they arrive.
+    pub fn begin_preloading(&mut self, scheduling: Scheduling) {
+        self.preloading = Some(Box::new(Preloading::new(scheduling)));
+    }
+
+    /// Advances the preloading, if it has begun. The job's `parent` and `columns` go into its schedule.
+    pub fn preload(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        (parent, columns): (Option<&ParentRecord>, Option<&ModelColumns>),
+    ) -> Result<()> {
+        let (Some(preloading), State::Reading(pipeline)) = (&mut self.preloading, &self.state)
+        else {
+            return Ok(());
+        };
+        let Some((data, assembled)) = pipeline.so_far() else {
+            // A page or the order has been lost. Making it again may need the places of these steps.
+            self.preloading = None;
+            return Ok(());
+        };
+        preloading.advance(cluster, submission, (&data, parent, columns), assembled)
+    }
+
+    /// Ends the preloading, and returns the step that it was given.
+    pub fn take_scheduling(&mut self) -> Option<Scheduling> {
+        Some(self.preloading.take()?.into_scheduling())
     }
 
     /// Adds the objects that must be kept to `desired`.
     pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
+        self.preloading.iter().for_each(|it| it.add_desired(desired, replicas));
         if let Some(pipeline) = self.pipeline() {
             let add_to = |desired: &mut _| {
                 pipeline.add_desired(cluster, desired, self.steps.keeps_rows(), replicas)

@@ -60,6 +60,12 @@ impl Pipeline {
         cluster.ingest_notes.drop_receipts();
     }
 
+    /// The data set without its example blocks, if that much is there, and the blocks so far.
+    pub fn so_far(&self) -> Option<(DataRecord, &[(u32, Object)])> {
+        let (shuffled, arrivals) = self.shuffle.as_ref()?.so_far()?;
+        Some((data_record(self.numbered()?.0, shuffled), arrivals))
+    }
+
     fn has_runs_of(&self, piece: usize) -> bool {
         self.shuffle.as_ref().is_some_and(|shuffle| shuffle.has_runs_of(piece))
     }

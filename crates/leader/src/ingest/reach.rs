@@ -11,7 +11,7 @@ use crate::{cluster::Cluster, membership::Member};
 /// Whether the cluster is so large that some object is nearly always out of reach. Steps then wait for
 /// such an object, and do not fail.
 pub(super) fn is_large(cluster: &Cluster) -> bool {
-    cluster.members.len() > cluster.most_peers
+    cluster.members.len() > cluster.scale.most_peers
 }
 
 /// Whether this node of a large cluster is to blame for a failed link. It is if the node at the

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Decoded, a schedule takes up to about this many times its stored size.
-const MEMORY_PER_STORED_BYTE: u64 = 8;
+pub(super) const MEMORY_PER_STORED_BYTE: u64 = 8;
 
 /// Drives the step that makes a job's schedule, or the one that reads it back.
 pub(crate) struct Scheduling {

@@ -91,7 +91,7 @@ impl Shuffle {
         let most_block_bytes = (block_bytes + excess.data_bytes()).min(shape.data_bytes() * 9 / 8);
         let most_bytes =
             usual_bytes.max(most_block_bytes).max(most_page_bytes + page_table_bytes(data));
-        let to_assemble = |section_bytes| assembling_bytes(data.stats.bytes, section_bytes);
+        let to_assemble = |section_bytes| assembling_bytes(data.row_stats.bytes, section_bytes);
         ShuffleSizes {
             scattering_bytes: Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes),
             assembling_bytes: to_assemble(usual_bytes),
@@ -126,6 +126,12 @@ impl Shuffle {
         self.scatters.get(piece).and_then(Slot::output).is_some()
     }
 
+    /// All that the shuffle makes but the example blocks, if that is there, and the blocks so far.
+    pub fn so_far(&self) -> Option<(Shuffled, &[(u32, Object)])> {
+        let (order, pages) = (self.ordering.order()?, self.assembly.pages()?);
+        Some((Shuffled { example_blocks: Vec::new(), pages, order }, self.assembly.arrivals()))
+    }
+
     /// Stops every step. Call it if the numbering is lost, so that its nodes are free to make it again.
     pub fn cancel(&mut self) {
         self.scattering.iter().for_each(|&piece| self.scatters[piece].cancel());
@@ -151,8 +157,8 @@ impl Shuffle {
                 (example_blocks.to_vec(), pages.iter().map(|it| it.object).collect());
             return Ok(Some(Shuffled { example_blocks, pages, order }));
         }
-        // Every step that reads the runs needs these, so the nodes get them while they scatter.
-        cx.cluster.spread_to(data.stats, self.assembly.busy_homes());
+        // Every step that assembles needs these, so the nodes get them while they scatter.
+        cx.cluster.spread_to(data.row_stats, self.assembly.busy_homes());
         let has_readers = self.assembly.is_running() || self.ordering.is_reading();
         let require =
             |cx: &mut Context| self.require_runs(cx, parsing, counting, data, has_readers);

@@ -144,7 +144,8 @@ impl Job {
         if let Some(submitted) = self.submitted_at {
             self.progress.ingest_steps = ingest.phases_since(submitted);
         }
-        let Some(data) = data else { return Ok(()) };
+        let Some(data) = data else { return self.advance_preloading(cluster) };
+        let early_scheduling = ingest.take_scheduling();
         if ingest.is_on_trial() {
             // Whichever leader admits the job needs these.
             self.progress.measured = ingest.measured();
@@ -155,8 +156,23 @@ impl Job {
         cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));
         (self.data, self.waiting_for) = (Some(data), None);
         self.sizes.take();
-        self.work.phase = self.next_phase();
+        self.work.phase = match (self.next_phase(), early_scheduling) {
+            (Phase::Scheduling(_), Some(begun)) => Phase::Scheduling(begun),
+            (next, _) => next,
+        };
         Ok(())
+    }
+
+    fn advance_preloading(&mut self, cluster: &mut Cluster) -> Result<()> {
+        let ingest = self.work.ingest().filter(|_| self.progress.started);
+        let shape = ingest.and_then(|it| it.shape_to_preload(cluster));
+        let memory = shape.map(|shape| self.needs(shape).steps);
+        let Phase::Ingesting(ingest) = &mut self.work.phase else { return Ok(()) };
+        if let Some(memory) = memory {
+            ingest.begin_preloading(Scheduling::new(memory, self.progress.admitted_memory_bytes));
+        }
+        let inputs = (self.parent.as_ref(), self.progress.model_columns.as_ref());
+        ingest.preload(cluster, &self.submission, inputs)
     }
 
     fn advance_schedule(&mut self, cluster: &mut Cluster) -> Result<()> {

@@ -98,7 +98,7 @@ pub fn draw_nodes(count: usize, hosts: usize) -> Vec<NodePlan> {
     for (index, plan) in plans.iter_mut().enumerate() {
         plan.host = index % hosts;
         plan.keeps_scratch_in_memory = chance(0.5);
-        plan.most_peers = if acts_large { 1 } else { plan.most_peers };
+        plan.scale = if acts_large { rotamax_planner::IngestScale::MINIATURE } else { plan.scale };
         plan.zone = plan.host.checked_rem(zones);
         plan.threads = if is_uneven { within(1..=4) } else { threads };
         plan.clock_rate = 1.0 + skew * (2.0 * random::fraction() - 1.0);

@@ -1,5 +1,6 @@
 //! What ingest costs when leaders and nodes go, when a link is slow, and on a large cluster.
 
+use rotamax_planner::IngestScale;
 use rotamax_sim::{Values, count_of, network};
 
 use crate::*;
@@ -69,13 +70,14 @@ fn ingest_ends_although_the_leader_dies_more_often_than_it_lasts() {
 /// Going through that link, the node's share of the data would take over 20 s.
 #[test]
 fn one_slow_link_does_not_hold_up_ingest() {
-    for (seed, most_peers) in (0..4).zip([64, 1].into_iter().cycle()) {
+    for (seed, scale) in (0..4).zip([IngestScale::REAL, IngestScale::MINIATURE].into_iter().cycle())
+    {
         let regression_test = async move {
             let nodes = nodes(NODES, Duration::from_millis(20));
             let cluster = Cluster::start(
                 nodes
                     .into_iter()
-                    .map(|it| NodePlan { most_peers, slice_budget: 64 << 20, ..it })
+                    .map(|it| NodePlan { scale, slice_budget: 64 << 20, ..it })
                     .collect(),
             )
             .await;
@@ -95,7 +97,10 @@ fn on_a_large_cluster_no_node_calls_even_half_of_the_others() {
     const NODES: usize = 200;
     let regression_test = async {
         let nodes = nodes(NODES, Duration::from_millis(20));
-        let nodes = nodes.into_iter().map(|plan| NodePlan { most_peers: 1, ..plan }).collect();
+        let nodes = nodes
+            .into_iter()
+            .map(|plan| NodePlan { scale: IngestScale::MINIATURE, ..plan })
+            .collect();
         let plan = JobPlan { parts: NODES as u32, ..long_job(Values::Pairs) };
         let (cluster, job) = start_job(nodes, plan).await;
         time_to_store(job).await;

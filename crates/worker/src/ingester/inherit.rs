@@ -178,22 +178,46 @@ async fn match_classes(
 async fn match_parent(cx: &StepContext<'_>, model: &ParentModel) -> Result<Inheritance, Failure> {
     let (classes, [child, parent]) = match_classes(cx, model).await?;
     let (child_pages, parent_pages) = (&model.child_catalogue[1..], &model.catalogue[1..]);
-    let pages: Vec<&Located> = child_pages.iter().chain(parent_pages).collect();
-    let page_bytes = pages.iter().map(|page| page.object.bytes).max().unwrap_or(0);
-    let table_bytes = FeatureMatcher::most_memory_bytes(child.stats().shape, parent.stats().shape);
-    cx.reserve(model.headers_bytes + table_bytes + PAGES_AT_ONCE as u64 * page_bytes)?;
+    let page_bytes = child_pages.iter().chain(parent_pages).map(|page| page.object.bytes).max();
+    let memory_bytes = |passes| {
+        FeatureMatcher::most_memory_bytes(child.stats().shape, parent.stats().shape, passes)
+            + model.headers_bytes
+            + PAGES_AT_ONCE as u64 * page_bytes.unwrap_or(0)
+    };
+    // Each pass reads all the parent's pages, so there are as few as the node has the memory for.
+    let fits = |&passes: &u32| cx.reserve(memory_bytes(passes)).is_ok();
+    let passes = (1..FeatureMatcher::MOST_PASSES).find(fits).unwrap_or(FeatureMatcher::MOST_PASSES);
+    cx.reserve(memory_bytes(passes))?;
 
-    let mut matcher = cx.compute(move || FeatureMatcher::new(child, parent)).await;
-    let mut fetches = stream::iter(Vec::from_iter(pages.iter().map(|page| cx.fetch(page))))
-        .buffered(PAGES_AT_ONCE)
-        .enumerate();
-    while let Some((place, page)) = fetches.next().await {
-        let (page, is_childs) = (page?, place < child_pages.len());
-        let add = move || match is_childs {
-            true => matcher.add_child_page(&page).map(|()| matcher),
-            false => matcher.add_parent_page(&page).map(|()| matcher),
-        };
-        matcher = cx.compute(add).await?;
+    let mut matcher = cx.compute(move || FeatureMatcher::new(child, parent, passes)).await;
+    let (mut unread, pages_of_a_pass) = (child_pages, child_pages.len().div_ceil(passes as usize));
+    loop {
+        let pages =
+            unread.split_off(..pages_of_a_pass.min(unread.len())).expect("there are that many");
+        matcher = add_to_matcher(cx, matcher, pages, FeatureMatcher::add_child_page).await?;
+        matcher =
+            add_to_matcher(cx, matcher, parent_pages, FeatureMatcher::add_parent_page).await?;
+        if unread.is_empty() {
+            break;
+        }
+        matcher.begin_pass();
     }
     Ok(classes.with_features(cx.compute(move || matcher.finish()).await?))
+}
+
+type Matcher = FeatureMatcher<CatalogueHeader>;
+
+/// Fetches these pages, and gives each to `add`.
+async fn add_to_matcher(
+    cx: &StepContext<'_>,
+    mut matcher: Matcher,
+    pages: &[Located],
+    add: fn(&mut Matcher, &[u8]) -> rotamax_base::Result<()>,
+) -> Result<Matcher, Failure> {
+    let fetches = Vec::from_iter(pages.iter().map(|page| cx.fetch(page)));
+    let mut fetches = stream::iter(fetches).buffered(PAGES_AT_ONCE);
+    while let Some(page) = fetches.next().await.transpose()? {
+        matcher = cx.compute(move || add(&mut matcher, &page).map(|()| matcher)).await?;
+    }
+    Ok(matcher)
 }

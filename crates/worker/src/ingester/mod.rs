@@ -9,6 +9,7 @@ mod inherit;
 mod notes;
 mod numbering;
 mod parse;
+mod preload;
 mod schedule;
 mod shuffle;
 mod source_threads;
@@ -121,6 +122,7 @@ impl Ingester {
             IngestStep::OrderClasses(it) => output_of(it, shuffle::order(cx, it)).await,
             IngestStep::MakeSchedule(it) => output_of(it, schedule::make(cx, it)).await,
             IngestStep::ReadSchedule(it) => output_of(it, schedule::describe(cx, it)).await,
+            IngestStep::Preload(it) => output_of(it, preload::preload(cx, it)).await,
             IngestStep::Inherit(it) => output_of(it, inherit::inherit(cx, it)).await,
             IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,
         }

@@ -1,7 +1,7 @@
 //! The steps of ingest between parsing and the shuffle: merging summaries, counting terms, and
 //! numbering the features.
 
-use rotamax_algorithm::Sampler;
+use rotamax_algorithm::{DataStats, Sampler};
 use rotamax_base::{Error, Result};
 use rotamax_ingest::{
     Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
@@ -99,16 +99,28 @@ async fn save_numbered(
     let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
     let encode = move || {
         let stats = header.stats().to_bytes();
+        let row_stats = DataStats { classes: Vec::new(), ..header.stats().clone() }.to_bytes();
         let has_limits = !header.stats().limits.is_empty();
         let unlimited =
             has_limits.then(|| header.clone().keeping_limits(false).prediction_digest());
         let digests = (header.digest(), header.prediction_digest(), unlimited);
-        ([header.to_bytes(), stats, numbering.to_bytes()], digests, Sampler::new(header.stats()))
+        (
+            [header.to_bytes(), stats, row_stats, numbering.to_bytes()],
+            digests,
+            Sampler::new(header.stats()),
+        )
     };
-    let ([header, stats, numbering], (digest, prediction_digest, unlimited_digest), sampler) =
-        cx.compute(encode).await;
-    let (header, stats, numbering) =
-        futures::try_join!(cx.save(header, to), cx.save(stats, to), cx.save(numbering, to))?;
+    let (
+        [header, stats, row_stats, numbering],
+        (digest, prediction_digest, unlimited_digest),
+        sampler,
+    ) = cx.compute(encode).await;
+    let (header, stats, row_stats, numbering) = futures::try_join!(
+        cx.save(header, to),
+        cx.save(stats, to),
+        cx.save(row_stats, to),
+        cx.save(numbering, to)
+    )?;
     let order = OrderNeeds {
         ranges: sampler.ranges(),
         sample_bytes: sampler.sample_bytes(),
@@ -122,6 +134,7 @@ async fn save_numbered(
         prediction_digest,
         unlimited_digest,
         stats,
+        row_stats,
         numbering,
         shape,
         scaled_columns,

@@ -48,7 +48,7 @@ pub(crate) struct LeaderDriver {
     this_node: Peer,
     incarnation: u64,
     machine_cores: u32,
-    most_peers: usize,
+    ingest_scale: rotamax_planner::IngestScale,
     memory_bytes: u64,
     memory: Arc<Memory>,
     timeouts: Timeouts,
@@ -71,7 +71,7 @@ impl LeaderDriver {
         Arc::new(Self {
             this_node: shared.spec.peer.clone(),
             incarnation: shared.spec.incarnation,
-            most_peers: shared.machine.most_peers(),
+            ingest_scale: shared.machine.ingest_scale(),
             machine_cores: shared.machine.cores(),
             memory_bytes: shared.spec.memory_bytes,
             memory: shared.memory.clone(),

@@ -72,7 +72,7 @@ impl LeaderDriver {
             .inspect_err(|_| self.abstain())?;
         leader.set_unix_time(now, self.runtime.unix_time());
         leader.set_incarnation(self.incarnation);
-        leader.set_most_peers(self.most_peers);
+        leader.set_ingest_scale(self.ingest_scale);
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
         leader.wait_for_newer_nodes(wait);

@@ -78,9 +78,9 @@ impl BlockCache {
         self.originals.insert(digest, Arc::new(Original { bytes, _permit: permit }));
     }
 
-    /// Whether no slice is using any of the blocks.
-    pub fn is_idle(&self) -> bool {
-        self.blocks.values().all(is_idle)
+    /// Like [`Self::evict_one`], but evicts nothing while a slice is using any of the blocks.
+    pub fn evict_one_if_idle(&mut self) -> bool {
+        self.blocks.values().all(is_idle) && self.evict_one()
     }
 
     /// Evicts what is least likely to be missed, and returns whether there was anything to evict.

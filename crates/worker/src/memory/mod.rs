@@ -86,14 +86,26 @@ impl Memory {
 
     /// Takes memory that nothing else wants now. The permit must go to the [`Spiller`].
     pub fn spillable_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
-        self.spiller().filter(|_| !self.is_wanted())?;
-        // The margin saves most tasks that start or grow from waiting for a spill.
-        let with_margin = bytes + task_budget_bytes(self.memory_bytes) / 8;
-        if self.is_crowded_by(with_margin) && self.cached_blocks.lock().unwrap().is_idle() {
-            self.evict_for(with_margin);
-        }
-        let has_room = !self.is_crowded_by(with_margin) && self.take(bytes, self.budget_bytes());
-        has_room.then(|| self.permit_for_taken(bytes))
+        self.spiller()?;
+        let cache = || self.cached_blocks.lock().unwrap();
+        while !self.has_to_spare(bytes) && !self.is_wanted() && cache().evict_one_if_idle() {}
+        self.spare_permit(bytes)
+    }
+
+    /// Whether nothing else wants this much memory now. A margin saves most tasks that start or grow from
+    /// waiting until it is given back.
+    pub fn has_to_spare(&self, bytes: u64) -> bool {
+        !self.is_wanted() && !self.is_crowded_by(bytes + task_budget_bytes(self.memory_bytes) / 8)
+    }
+
+    pub fn is_half_empty(&self) -> bool {
+        !self.is_crowded_by(self.memory_bytes / 2)
+    }
+
+    /// Takes such memory, for something that can be evicted or spilled.
+    pub fn spare_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
+        (self.has_to_spare(bytes) && self.take(bytes, self.budget_bytes()))
+            .then(|| self.permit_for_taken(bytes))
     }
 
     /// Evicts cached blocks at once, and spills in the background, until `bytes` more do not crowd

@@ -88,7 +88,8 @@ impl Exchange {
             (self.list.by_node().len(), readers.min(cluster.members.up_count()));
         let bytes: u64 = units.iter().map(|unit| unit.bytes).sum();
         let are_calls_dear = bytes < (writers * readers) as u64 * BYTES_WORTH_A_CONNECTION;
-        let most_peers = cluster.most_peers * if are_calls_dear { 1 } else { MOST_PEERS_FACTOR };
+        let most_peers =
+            cluster.scale.most_peers * if are_calls_dear { 1 } else { MOST_PEERS_FACTOR };
         match writers.min(readers) > most_peers && bytes < spare_disk_bytes(cluster) {
             true => Route::Grid(Grid::new(cluster, &self.list, readers, units)),
             false => Route::Direct,
