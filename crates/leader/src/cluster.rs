@@ -159,6 +159,15 @@ impl Cluster {
         self.tasks.release_retired(&self.members, &mut self.actions);
     }
 
+    /// Notes that a step of ingest on `witness` has waited long for `peer`, or in vain.
+    pub fn note_slow_peer(&mut self, witness: &NodeName, peer: NodeName) {
+        let Self { members, tasks, slow_peers, now, timeouts, .. } = self;
+        if slow_peers.note((members, tasks), (witness, peer), *now, *timeouts) {
+            members.find_slow_links(|node| slow_peers.contains(node));
+            self.replicas.note_loss();
+        }
+    }
+
     /// Records copies that a node has stored.
     pub fn add_copies(&mut self, node: &NodeName, copies: Vec<StoredCopy>) {
         self.members.count_copies(node, copies.len(), 0);

@@ -502,6 +502,7 @@ impl Leader {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
             cluster.ingest_notes.end_session(session);
+            cluster.slow_peers.forget(&node);
             self.drains.end_session(&node);
             cluster.replicas.forget(&node);
             if self.memory.is_overfull() {
@@ -540,13 +541,7 @@ impl Leader {
                 cluster.members.mark_up(&node);
                 cluster.ingest_notes.mark_up(session);
             }
-            Report::SlowPeer(peer) => {
-                let Cluster { members, tasks, now, timeouts, .. } = cluster;
-                if cluster.slow_peers.note((members, tasks), (&node, peer), *now, *timeouts) {
-                    cluster.members.find_slow_links(|node| cluster.slow_peers.contains(node));
-                    cluster.replicas.note_loss();
-                }
-            }
+            Report::SlowPeer(peer) => cluster.note_slow_peer(&node, peer),
             Report::Remembered(job, remembered) => {
                 if let Remembered::Receipt(receipt) = &remembered {
                     self.copy_limit.allow_for(&self.jobs, job, receipt);

@@ -43,7 +43,9 @@ impl SlowPeers {
     ) -> bool {
         // A node that has been silent altogether was paused, and its link may be sound.
         let was_silent = members.get(&peer).is_none_or(|it| {
-            it.is_suspected() || it.cleared_at.is_some_and(|at| now < at + timeouts.failure_timeout)
+            !it.up
+                || it.is_suspected()
+                || it.cleared_at.is_some_and(|at| now < at + timeouts.failure_timeout)
         });
         if was_silent
             || self.contains(&peer)
@@ -64,11 +66,17 @@ impl SlowPeers {
         is_slow
     }
 
+    /// Forgets a node that has gone down, which explains why it did not answer.
+    pub fn forget(&mut self, node: &NodeName) {
+        self.witnesses.remove(node);
+        self.slow_until.remove(node);
+    }
+
     /// Forgets what is too old. Call it at each review.
     pub fn expire(&mut self, now: Duration, timeouts: Timeouts) {
         self.slow_until.retain(|_, until| now < *until);
         self.witnesses.retain(|_, witnesses| {
-            witnesses.retain(|_, at| now < *at + timeouts.failure_timeout);
+            witnesses.retain(|_, at| now < *at + 2 * timeouts.failure_timeout);
             !witnesses.is_empty()
         });
     }

@@ -125,7 +125,7 @@ fn features_are_matched_alike_in_any_number_of_passes() {
         let cells =
             |row: u64| String::from_iter((0..100).map(|it| format!(" {}:1", 100 * row + it)));
         let rows = (first_row..first_row + 1500).map(|row| format!("{}{}\n", row % 2, cells(row)));
-        crate::load_bytes("a.svm", String::from_iter(rows)).catalogue
+        crate::load_bytes("a.svm", String::from_iter(rows)).catalogue().clone()
     });
     let [child_parts, parent_parts] = [&child, &parent].map(Catalogue::to_parts);
     let mut matcher = FeatureMatcher::new(child.header(), parent.header(), 3);

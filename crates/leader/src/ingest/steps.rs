@@ -546,6 +546,9 @@ impl StepScheduler {
         let error = &fault.failure.error;
         tracing::warn!("an ingest step failed on {}: {error}", fault.node);
         cluster.members.blame(&fault.node, &fault.failure);
+        if let Some(peer) = fault.failure.peer.clone().filter(|peer| *peer != fault.node) {
+            cluster.note_slow_peer(&fault.node, peer);
+        }
         if error.kind == ErrorKind::BadInput {
             return Err(error.clone());
         }

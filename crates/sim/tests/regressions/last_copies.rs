@@ -65,12 +65,12 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
     });
 }
 
-/// Each node has room for the stored bytes of one block, so now and then they have all the lost ones
+/// Each node has room for the stored bytes of a block or two, so on some seeds they have all the lost ones
 /// between them. Such a seed must pass too, but does not count towards the 20.
 #[test]
 fn a_job_trains_on_from_nodes_that_had_no_memory_for_the_stored_bytes() {
     let seeds_with_a_loss = Rc::new(Cell::new(0));
-    for seed in (0..30).take_while(|_| seeds_with_a_loss.get() < 20) {
+    for seed in (0..100).take_while(|_| seeds_with_a_loss.get() < 20) {
         let count = seeds_with_a_loss.clone();
         let regression_test = async move {
             // Dense rows have no index, so they fill the memory that is set aside for them.
