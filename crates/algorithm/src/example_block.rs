@@ -13,7 +13,7 @@
 use bytemuck::{Pod, Zeroable};
 use rotamax_base::{Buffer, Error, FormatVersion, Result};
 
-use crate::{RowCoding, RowVector, varint};
+use crate::{PaddedRow, RowCoding, RowVector, varint};
 
 const MAGIC: [u8; 8] = *b"rmxrows3";
 /// The version of the format, which is also the last byte of `MAGIC`.
@@ -63,6 +63,30 @@ impl ExampleBlock {
         }
         let block = Self { header, buffer };
         if block.is_sound() { Ok(block) } else { Err(damaged()) }
+    }
+
+    /// Makes a block of rows that [`Row::write`] has written, and that have `nonzeros` in all. They are
+    /// only copied, so they must be sound.
+    pub fn of_stored_rows<'a>(
+        features: u32,
+        nonzeros: u64,
+        rows: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+    ) -> Self {
+        /// The rows lie anywhere in memory, so each is prefetched this many rows ahead.
+        const AHEAD_ROWS: usize = 16;
+        let count = u32::try_from(rows.len()).expect("an example block has under 2^32 rows");
+        let header = Header { magic: MAGIC, features, rows: count, nonzeros };
+        let mut buffer =
+            Buffer::zeroed(HEADER_BYTES + rows.clone().map(<[u8]>::len).sum::<usize>());
+        buffer[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
+        let (mut rest, mut ahead) = (&mut buffer[HEADER_BYTES..], rows.clone().skip(AHEAD_ROWS));
+        for row in rows {
+            ahead
+                .next()
+                .inspect(|it| rotamax_kernel::prefetch(it.as_ptr(), (it.len() + 63).min(512)));
+            rest.split_off_mut(..row.len()).expect("the rows were measured").copy_from_slice(row);
+        }
+        Self { header, buffer }
     }
 
     /// The block's bytes.
@@ -134,15 +158,46 @@ impl<'a> Row<'a> {
         values: &[f32],
         vector: Option<RowVector>,
     ) {
+        Self::write_with(out, (class, weight, values.len()), vector, |out| {
+            RowCoding::write(features, values, out)
+        });
+    }
+
+    /// Like [`Self::write`], for values of about unit size, which it rounds to a byte or two each.
+    #[inline(always)]
+    pub fn write_rounded(
+        out: &mut Vec<u8>,
+        class: u32,
+        weight: f32,
+        row: &mut PaddedRow,
+        vector: Option<RowVector>,
+    ) {
+        let count = row.nonzeros().0.len();
+        Self::write_with(
+            out,
+            (class, weight, count),
+            vector,
+            #[inline(always)]
+            |out| RowCoding::write_rounded(row, out),
+        );
+    }
+
+    #[inline(always)]
+    fn write_with(
+        out: &mut Vec<u8>,
+        (class, weight, count): (u32, f32, usize),
+        vector: Option<RowVector>,
+        write_nonzeros: impl FnOnce(&mut Vec<u8>) -> RowCoding,
+    ) {
         let start = out.len();
         out.push(0);
         varint::write(out, class.into());
-        varint::write(out, values.len() as u64);
+        varint::write(out, count as u64);
         if weight != 1.0 {
             out[start] = HAS_WEIGHT;
             out.extend(weight.to_le_bytes());
         }
-        let coding = RowCoding::write(features, values, out);
+        let coding = write_nonzeros(out);
         out[start] |= coding.to_byte();
         if let Some(vector) = vector {
             out[start] |= HAS_VECTOR;

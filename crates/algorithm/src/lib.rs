@@ -31,6 +31,7 @@ mod layout;
 mod level;
 mod order;
 mod packing;
+mod padded_row;
 mod recipe;
 mod reference;
 mod row_coding;
@@ -61,6 +62,7 @@ pub use order::{ClassOrder, Sampler};
 pub use packing::{
     add_packed_partial_sums, pack_normalizers, pack_partial_sums, unpack_normalizers,
 };
+pub use padded_row::PaddedRow;
 pub use reference::{EpochEnd, reference};
 pub use rotamax_kernel::{
     Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Summing, Work,

@@ -3,12 +3,14 @@
 //! Rows cross the network three or more times before the first tile, so their size sets that time.
 //! Keys take as few bytes as the row's largest needs. Values that are all equal are stored once.
 //! Values that are all short decimals, such as counts, prices or weights rounded to four places,
-//! are stored as 16-bit multiples of a power of ten. Values that [`RowCoding::round`] has made
+//! are stored as 16-bit multiples of a power of ten. Values that [`RowCoding::write_rounded`] has made
 //! multiples of one unit take a byte each. Any other values stay 32-bit floats.
 
 use std::ops::BitOr;
 
 use rotamax_kernel::ROUNDER;
+
+use crate::PaddedRow;
 
 /// The powers of ten that decimal values may be multiplied by. Each is exact as an `f32`.
 const SCALES: [f32; 8] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
@@ -16,7 +18,7 @@ const SCALES: [f32; 8] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
 /// Values that take a byte each are multiples of their row's unit, and the largest value is this
 /// many units.
 const BYTE_STEPS: f32 = 127.0;
-/// A row is rounded to bytes only if each of its values is at least this many units.
+/// A row is rounded to bytes only if most of its values are at least this many units.
 const FEWEST_BYTE_STEPS: f32 = 4.0;
 
 /// A feature's number or, before features have numbers, its key.
@@ -76,16 +78,51 @@ impl RowCoding {
         }
     }
 
+    /// Like [`Self::write`], but [rounds](Self::round) the values. An eighth of them may be too small
+    /// for a byte, as a number's share of its farther bin often is, since they add little to a score.
+    #[inline(always)]
+    pub fn write_rounded(row: &mut PaddedRow, out: &mut Vec<u8>) -> Self {
+        const STEP: usize = PaddedRow::STEP;
+        let count = row.nonzeros().0.len();
+        let (features, values) = row.steps();
+        let (mut bits, mut most, mut large) = ([0; STEP], [0.0_f32; STEP], [0_u32; STEP]);
+        for (features, values) in features.iter().zip(values) {
+            for lane in 0..STEP {
+                bits[lane] |= features[lane];
+                let size = values[lane].abs();
+                most[lane] = if size > most[lane] { size } else { most[lane] };
+            }
+        }
+        let (bits, unit) = (bits.into_iter().fold(0, BitOr::bitor), byte_unit(largest(&most)));
+        let (least, per_unit) = ((FEWEST_BYTE_STEPS * unit).max(1.0 / SCALES[4]), 1.0 / unit);
+        for values in values {
+            (0..STEP).for_each(|lane| large[lane] += u32::from(values[lane].abs() >= least));
+        }
+        if count < 4 || 8 * (large.into_iter().sum::<u32>() as usize) < 7 * count {
+            let (features, values) = row.nonzeros();
+            Self::round(values);
+            return Self::write(features, values, out);
+        }
+        let key_bytes = key_bytes(bits.into());
+        match key_bytes {
+            2 | 3 => append_steps(out, features, count, |key| (key as u16).to_le_bytes()),
+            _ => append_steps(out, features, count, u32::to_le_bytes),
+        }
+        if key_bytes == 3 {
+            append_steps(out, features, count, |key| [(key >> 16) as u8]);
+        }
+        out.extend_from_slice(&unit.to_le_bytes()[2..]);
+        append_steps(out, values, count, |it| {
+            [(byte_steps(it, per_unit) + ROUNDER).to_bits() as u8]
+        });
+        Self { key_bytes, values: Values::Bytes }
+    }
+
     /// Appends the keys and then the values to `out`, and returns how they were stored.
     #[inline]
     pub fn write<K: RowKey>(keys: &[K], values: &[f32], out: &mut Vec<u8>) -> Self {
         assert_eq!(keys.len(), values.len());
-        let key_bytes = match keys.iter().fold(K::default(), |bits, &key| bits | key).into() {
-            0..=0xffff => 2,
-            0x1_0000..=0xff_ffff => 3,
-            0x100_0000..=0xffff_ffff => 4,
-            _ => 8,
-        };
+        let key_bytes = key_bytes(keys.iter().fold(K::default(), |bits, &key| bits | key).into());
         match key_bytes {
             2 | 3 => append(out, keys, |key| (key.into() as u16).to_le_bytes()),
             4 => append(out, keys, |key| (key.into() as u32).to_le_bytes()),
@@ -174,6 +211,17 @@ impl RowCoding {
     }
 }
 
+/// How many bytes each key of a row takes, if the keys have only these bits.
+#[inline(always)]
+fn key_bytes(bits: u64) -> u8 {
+    match bits {
+        0..=0xffff => 2,
+        0x1_0000..=0xff_ffff => 3,
+        0x100_0000..=0xffff_ffff => 4,
+        _ => 8,
+    }
+}
+
 /// Appends the values in the smallest form that keeps their bits, and returns which form that is.
 /// The folds here do not stop early, so that they compile to vector code.
 #[inline]
@@ -243,6 +291,25 @@ fn append<T: Copy, const N: usize>(out: &mut Vec<u8>, items: &[T], bytes: impl F
     slots.iter_mut().zip(items).for_each(|(slot, &item)| *slot = bytes(item));
 }
 
+/// Appends the first `count` items of a [`PaddedRow`]'s list.
+#[inline(always)]
+fn append_steps<T: Copy, const N: usize>(
+    out: &mut Vec<u8>,
+    steps: &[[T; PaddedRow::STEP]],
+    count: usize,
+    bytes: impl Fn(T) -> [u8; N],
+) {
+    let end = out.len() + N * count;
+    for step in steps {
+        let mut stored = [[0; N]; PaddedRow::STEP];
+        for lane in 0..PaddedRow::STEP {
+            stored[lane] = bytes(step[lane]);
+        }
+        out.extend_from_slice(stored.as_flattened());
+    }
+    out.truncate(end);
+}
+
 #[inline(always)]
 fn each<const N: usize>(bytes: &[u8]) -> impl Iterator<Item = [u8; N]> {
     bytes.as_chunks().0.iter().copied()
@@ -290,6 +357,25 @@ mod tests {
             let value_bytes = round_trip(&vec![0; values.len()], &values) - 2 * values.len();
             let most_bytes = if is_even { 2 + values.len() } else { 2 * values.len() };
             prop_assert!(value_bytes <= most_bytes);
+        }
+
+        #[test]
+        fn a_padded_row_comes_back_to_within_a_step(
+            given in prop::collection::vec((any::<u32>(), -3.0_f32..3.0), 0..70),
+            shift in 0..32_u32,
+        ) {
+            let (mut row, mut bytes) = (PaddedRow::default(), Vec::new());
+            (0..80).for_each(|_| row.push(u32::MAX, 1e9));
+            row.clear();
+            given.iter().for_each(|&(key, value)| row.push(key >> shift, value));
+            let coding = RowCoding::write_rounded(&mut row, &mut bytes);
+            prop_assert_eq!(coding.stored_bytes(given.len()), bytes.len());
+            let (mut keys, mut values) = (Vec::<u32>::new(), Vec::new());
+            coding.read(given.len(), &bytes, &mut keys, &mut values);
+            for ((key, value), given) in keys.iter().zip(&values).zip(given) {
+                prop_assert_eq!(*key, given.0 >> shift);
+                prop_assert!((value - given.1).abs() <= 6e-5 + largest(&values) / 120.0);
+            }
         }
 
         #[test]

@@ -12,7 +12,7 @@ use bytemuck::{Pod, Zeroable};
 use rotamax_algorithm::shuffle_key;
 use rotamax_kernel::scale_hash;
 
-use crate::rows_hash::RowHash;
+use crate::{radix, rows_hash::RowHash};
 
 /// An entry of a term list that stands for some equal rows. It has the size of a term's entry.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -79,7 +79,7 @@ pub(crate) fn push(rows: &mut RowHashes, hash: RowHash) {
 /// Takes all the rows, and returns their entries in the order of the buckets, and the rows in the
 /// order of those entries.
 pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
-    rows.sort_unstable();
+    radix::sort(rows, |row| (row.0 >> 40) as u32);
     let equal_rows = rows.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
     let entry = |equal: &[(u64, u32, u32)]| {
         let (hash, marked_check, _) = equal[0];

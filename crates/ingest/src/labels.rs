@@ -24,6 +24,11 @@ impl LabelTotal {
         Self { rows: 1, weight: (f64::from(weight) * WEIGHT_ONE) as u128 }
     }
 
+    /// The total of rows that have weight 1.
+    pub fn of_plain_rows(rows: u16) -> Self {
+        Self { rows: rows.into(), weight: u128::from(rows) * WEIGHT_ONE as u128 }
+    }
+
     pub fn weight(&self) -> f64 {
         self.weight as f64 / WEIGHT_ONE
     }

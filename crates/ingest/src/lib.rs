@@ -24,32 +24,37 @@
 
 #![warn(missing_docs)]
 
+mod assemble;
 mod bounds;
 mod chunk;
 mod columns;
 mod copies;
 mod dataset;
 mod estimate;
+mod kept_ranks;
 mod label_checks;
 mod labels;
 mod numbering;
 mod parser;
 mod pipeline;
+mod radix;
 mod rescaler;
 mod rows_hash;
 mod sample;
+mod scatter;
 pub mod sections;
 mod shard;
-mod shuffle;
 mod size;
 mod sketch;
 mod spill_store;
 mod summary;
 mod summary_builder;
 mod suspects;
+mod table;
 mod vectors;
 mod warnings;
 
+pub use assemble::{assemble, assemble_page, check_row_count};
 pub use bounds::{Bounds, ExcessSearch};
 pub use chunk::{Chunk, bucket_count};
 pub use dataset::Dataset;
@@ -59,8 +64,8 @@ pub use parser::{Forecast, Parser};
 pub use pipeline::{IngestOptions, Spill, Step, ingest, ingest_rows};
 pub use rows_hash::RowsHash;
 pub use sample::rows_per_sampled_row;
+pub use scatter::{Run, Scatterer};
 pub use shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes};
-pub use shuffle::{Run, Scatterer, assemble, assemble_page, check_row_count};
 pub use size::{PieceSize, SHORT_NAME_BYTES};
 pub use sketch::{SummarySketch, numbering_memory_bytes};
 pub use spill_store::SpillStore;

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Bounds, ReadReport, Summary,
     columns::{ColumnFacts, ColumnSearch, KeptIndex, Rescaling},
+    kept_ranks::{Feature, KeptRanks, RankFinder},
     vectors::VectorSummary,
 };
 use rotamax_features::{
@@ -38,30 +39,6 @@ pub struct Numbering {
     pub(crate) groups: Option<FeatureGroups>,
     /// For each shard, its ranks that are kept, in ascending order.
     shards: Vec<Vec<KeptRanks>>,
-}
-
-/// Consecutive ranks of one shard that become consecutive features.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct KeptRanks {
-    first_rank: u32,
-    count: u32,
-    first: Feature,
-}
-
-impl KeptRanks {
-    fn features(&self) -> Range<u32> {
-        self.first.number..self.first.number + self.count
-    }
-}
-
-/// The feature that a term has become.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Feature {
-    /// The feature's number. For a number column, it is that of the first bin.
-    pub number: u32,
-    pub group: u16,
-    /// The feature's [`FeatureGroups::term_factor`].
-    pub factor: f32,
 }
 
 impl Numbering {
@@ -94,19 +71,9 @@ impl Numbering {
         numbering.ok_or_else(|| Error::damaged("the numbering of the features is damaged"))
     }
 
-    /// How many shards counted the terms.
-    pub(crate) fn shards(&self) -> usize {
-        self.shards.len()
-    }
-
-    /// The feature that a shard's term of this rank has become, unless it was dropped.
-    #[inline]
-    pub(crate) fn feature(&self, shard: usize, rank: u32) -> Option<Feature> {
-        let kept = &self.shards[shard];
-        let ranks = kept[kept.partition_point(|ranks| ranks.first_rank <= rank).checked_sub(1)?];
-        let offset = rank - ranks.first_rank;
-        (offset < ranks.count)
-            .then(|| Feature { number: ranks.first.number + offset, ..ranks.first })
+    /// Takes out what the numbering says of each shard's ranks.
+    pub(crate) fn take_shards(&mut self) -> Vec<RankFinder> {
+        self.shards.drain(..).map(RankFinder::new).collect()
     }
 }
 
@@ -581,7 +548,14 @@ impl NumberedFeatures {
             if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
         let column_types = counts.summary.column_types;
-        let header = CatalogueHeader { options, index_names, inherited, contents, column_types };
+        let header = CatalogueHeader {
+            options,
+            index_names,
+            inherited,
+            contents,
+            column_types,
+            has_earlier_blocks: false,
+        };
         for kept in &mut chosen.shards {
             // A number column's place among the features is not its place among the ranks.
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);

@@ -6,12 +6,12 @@ use rotamax_base::{Error, ErrorKind, Result};
 
 use crate::{
     RowsHash, Summary,
-    chunk::{Chunk, ChunkBuilder},
+    chunk::{Chunk, ChunkBuilder, TERMS_AT_ONCE},
     rows_hash::RowHash,
     size::{PieceSize, Survey},
-    summary_builder::{SummaryBuilder, SummaryGrowth, SummaryStack},
+    summary_builder::{SummaryBuilder, SummaryGrowth},
 };
-use rotamax_features::Featuriser;
+use rotamax_features::{Featuriser, RepeatMerger};
 use rotamax_sources::{
     BadRowLog, DISTINCT_TERM_BYTES, FOUND_TERM_BYTES, Holding, MemoryLimit, OpenFile, Origin,
     Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, StoredBytes, ask,
@@ -19,7 +19,7 @@ use rotamax_sources::{
 
 /// A row with more terms than this, or whose buffers have grown larger than this, is added to its
 /// chunk at once, so that two such rows are never in memory together.
-const MOST_TERMS_HELD_BACK: usize = 256;
+const MOST_TERMS_HELD_BACK: usize = TERMS_AT_ONCE;
 const MOST_BYTES_HELD_BACK: usize = 256 << 10;
 /// Reading a line takes up to this many times its length, beside its terms.
 const LINE_COPIES: u64 = 8;
@@ -37,9 +37,7 @@ pub struct Parser<'a> {
     most_nonzeros: u64,
     rows_hash: RowsHash,
     chunk: ChunkBuilder,
-    /// The summary of the piece that is being read, and those of the pieces before it.
     summary: SummaryBuilder,
-    earlier_summaries: SummaryStack,
     was_earlier_touched: bool,
     later: Box<dyn ExactSizeIterator<Item = Result<Parser<'a>>> + Send + 'a>,
 }
@@ -97,7 +95,7 @@ impl<'a> Parser<'a> {
             options,
             Purpose::Training,
             &|_| false,
-            Featuriser::sink,
+            Featuriser::training_sink,
             memory_limit,
         )?;
         Ok(Self::new(reader, options))
@@ -115,7 +113,6 @@ impl<'a> Parser<'a> {
             rows_hash: RowsHash::default(),
             chunk: ChunkBuilder::default(),
             summary: SummaryBuilder::default(),
-            earlier_summaries: SummaryStack::default(),
             was_earlier_touched: false,
             later: Box::new(std::iter::empty()),
         }
@@ -138,7 +135,6 @@ impl<'a> Parser<'a> {
         }
         self.was_earlier_touched = self.was_touched();
         self.reader.close();
-        self.earlier_summaries.push(std::mem::take(&mut self.summary).finish());
         let next = self.later.next().expect("there is one")?;
         (self.reader, self.row, self.previous_row) = (next.reader, next.row, next.previous_row);
         Ok(true)
@@ -163,45 +159,48 @@ impl<'a> Parser<'a> {
     /// Adds rows to the chunk until it is full, or the piece ends. Returns whether it has ended.
     fn fill_chunk(&mut self, max_bytes: usize) -> Result<bool> {
         self.summary.begin_chunk(&mut self.reader);
-        // A merge briefly takes as much again.
-        let earlier_bytes = 2 * self.earlier_summaries.memory_bytes();
-
-        // A row is added only once the next has been read, when its terms' slots are in the cache.
-        let (mut previous_keys, mut has_ended) = (None, false);
+        // A row's terms are added only once the next row has been read, and their slots are in the cache.
+        let (mut held_back, mut has_ended) = (None, false);
         while !self.chunk.is_full(max_bytes) {
             has_ended = !self.next_row()?;
             if has_ended {
                 break;
             }
-            self.chunk.prefetch(&self.row);
             let hash = RowHash::of(&self.row);
+            self.summary.prefetch(hash);
+            self.chunk.prefetch(&self.row.keys);
             self.rows_hash.add(hash);
-            // A number is shared between two bins.
-            let numbers = self.row.text.as_ref().map_or(0, |terms| terms.numbers.len());
-            self.most_nonzeros += (self.row.keys.len() + numbers) as u64;
+            self.add_previous_row(held_back.take())?;
+
             let limit = self.reader.memory_limit();
-            self.summary.make_room(&self.row, |bytes| {
-                ask(limit, Holding::Summary, earlier_bytes + bytes)
-            })?;
-            let label_key = self.summary.add(&self.row, || self.reader.place());
-            if let Some(keys) = previous_keys.take() {
-                add_row(&mut self.chunk, &self.previous_row, keys, limit)?;
-            }
-            if self.row.keys.len() > MOST_TERMS_HELD_BACK
-                || self.row.memory_bytes() > MOST_BYTES_HELD_BACK
-            {
-                add_row(&mut self.chunk, &self.row, (label_key, hash), limit)?;
-            } else {
+            self.summary.make_room(&self.row, |bytes| ask(limit, Holding::Summary, bytes))?;
+            held_back = Some((self.summary.add(&self.row, hash, || self.reader.place()), hash));
+            let is_long = self.row.keys.len() > MOST_TERMS_HELD_BACK
+                || self.row.memory_bytes() > MOST_BYTES_HELD_BACK;
+            std::mem::swap(&mut self.row, &mut self.previous_row);
+            if is_long {
+                self.add_previous_row(held_back.take())?;
                 std::mem::swap(&mut self.row, &mut self.previous_row);
-                previous_keys = Some((label_key, hash));
             }
         }
-        let limit = self.reader.memory_limit();
-        if let Some(keys) = previous_keys {
-            add_row(&mut self.chunk, &self.previous_row, keys, limit)?;
-        }
+        self.add_previous_row(held_back)?;
         self.summary.add_lists(self.reader.lists());
         Ok(has_ended)
+    }
+
+    /// Adds `previous_row` to the chunk, if it was held back. It then comes with its label's key.
+    #[inline]
+    fn add_previous_row(&mut self, held_back: Option<(u64, RowHash)>) -> Result<()> {
+        let (Some((label_key, hash)), row) = (held_back, &*self.previous_row) else {
+            return Ok(());
+        };
+        let limit = self.reader.memory_limit();
+        let terms =
+            self.chunk.add(row, label_key, hash, |bytes| ask(limit, Holding::Chunk, bytes))?;
+        self.summary.add_length(terms);
+        // A number is shared between two bins.
+        self.most_nonzeros += (terms + row.text.as_ref().map_or(0, |it| it.numbers.len())) as u64;
+        Ok(())
     }
 
     /// Gives `check` every remaining row, in place of making chunks. If it fails, its error is
@@ -210,8 +209,10 @@ impl<'a> Parser<'a> {
         &mut self,
         mut check: impl FnMut(&RawRow) -> Result<()>,
     ) -> Result<()> {
+        let mut merger = RepeatMerger::default();
         loop {
             while self.next_row()? {
+                merger.merge(&mut self.row)?;
                 check(&self.row).map_err(|error| self.reader.locate_error(error))?;
             }
             if !self.next_piece()? {
@@ -345,7 +346,7 @@ impl<'a> Parser<'a> {
 
     /// The summary of the chunks given out so far.
     pub fn finish(self) -> Summary {
-        self.earlier_summaries.finish_with(self.summary.finish())
+        self.summary.finish()
     }
 }
 
@@ -357,17 +358,4 @@ pub struct Forecast {
     pub summary_bytes: u64,
     /// What the piece adds to its data set, if all of it could be read.
     pub size: Option<PieceSize>,
-}
-
-/// Adds a row to the chunk, once the limit has granted the memory for it.
-#[inline]
-fn add_row(
-    chunk: &mut ChunkBuilder,
-    row: &RawRow,
-    (label_key, hash): (u64, RowHash),
-    limit: Option<&Arc<dyn MemoryLimit>>,
-) -> Result<()> {
-    chunk.make_room(row, |bytes| ask(limit, Holding::Chunk, bytes))?;
-    chunk.add(row, label_key, hash);
-    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::Seek,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, OnceLock,
@@ -84,15 +85,23 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let job = Ingest::new(options);
     let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;
-    let pieces = cut_pieces(&parts, (total_bytes / tasks).clamp(1 << 20, 256 << 20));
+    let task_bytes = (total_bytes / tasks).clamp(1 << 20, 256 << 20);
+    let pieces = cut_pieces(&parts, task_bytes);
     let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
-    let open = |piece: usize, read: &ReadOptions, limit| match &copies[piece] {
+    let open_piece = &|piece: usize, read: &ReadOptions, limit| match &copies[piece] {
         None => Parser::of_piece(&pieces[piece], Origin::Path, read, limit),
         Some(copy) => {
             let mut copy = copy.try_clone()?;
             copy.rewind()?;
             Parser::of_piece(&pieces[piece], Origin::Stream(Box::new(copy)), read, limit)
         }
+    };
+    let batches = batches(&pieces, task_bytes);
+    let open = |batch: usize, read: &ReadOptions, limit: Limit| {
+        let read = read.clone();
+        let mut parsers =
+            batches[batch].clone().map(move |it| open_piece(it, &read, limit.clone()));
+        Ok(parsers.next().expect("a batch has a piece")?.followed_by(parsers))
     };
     // A pipe has no size, so assume that it is large.
     let has_pipe = pieces.iter().any(|piece| is_pipe(&piece.name));
@@ -104,12 +113,31 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
         &Input {
             name: Some(name),
             bytes: input_bytes,
-            pieces: pieces.len(),
+            pieces: batches.len(),
             can_reopen,
             open: &open,
         },
         &options.read,
     )
+}
+
+/// Joins consecutive pieces into batches of up to `most_bytes`. One parser reads a batch as if it were
+/// one piece, so that small files share their chunks and their table of labels.
+fn batches(pieces: &[Piece], most_bytes: u64) -> Vec<Range<usize>> {
+    let (mut batches, mut bytes) = (Vec::<Range<usize>>::new(), 0_u64);
+    for (number, piece) in pieces.iter().enumerate() {
+        // One program may be writing to several pipes, so they must be read at the same time.
+        let own_bytes = if is_pipe(&piece.name) { u64::MAX } else { piece.bytes };
+        bytes = bytes.saturating_add(own_bytes);
+        match batches.last_mut().filter(|_| bytes <= most_bytes) {
+            Some(last) => last.end += 1,
+            None => {
+                batches.push(number..number + 1);
+                bytes = own_bytes;
+            }
+        }
+    }
+    batches
 }
 
 /// Ingests a matrix. It gives the same data set as the same rows in files would.

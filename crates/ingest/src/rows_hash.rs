@@ -4,21 +4,35 @@ use bytemuck::cast_slice;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128, xxh3_128_with_seed};
 
-use rotamax_sources::RawRow;
+use rotamax_kernel::mix;
+use rotamax_sources::{LabelHash, RawRow, label_hash};
 
 /// A hash of all that training takes from a row. It is the same whatever format the row came in.
 #[derive(Clone, Copy)]
-pub(crate) struct RowHash(u128);
+pub(crate) struct RowHash {
+    row: u128,
+    /// The hash of the label alone.
+    pub label: LabelHash,
+}
 
 impl RowHash {
     pub fn of(row: &RawRow) -> Self {
-        let seed = xxh3_64_with_seed(row.label.as_bytes(), row.weight.to_bits().into());
-        let seed = row.vectors.hash_with(seed);
-        Self(xxh3_128(cast_slice(&row.keys)) ^ xxh3_128_with_seed(cast_slice(&row.values), seed))
+        let label = label_hash(row.label.as_bytes());
+        let weight = u64::from(row.weight.to_bits());
+        let (seed, ones) = match &row.text {
+            // In a training row of text, every value is 1 but those of the numbers, which come last.
+            Some(terms) => (
+                row.vectors.hash_with(label[0] ^ mix(weight)),
+                row.values.len() - terms.numbers.len(),
+            ),
+            None => (xxh3_64_with_seed(row.label.as_bytes(), weight), 0),
+        };
+        let values = xxh3_128_with_seed(cast_slice(&row.values[ones..]), seed);
+        Self { row: xxh3_128(cast_slice(&row.keys)) ^ values, label }
     }
 
     pub fn halves(self) -> (u64, u64) {
-        (self.0 as u64, (self.0 >> 64) as u64)
+        (self.row as u64, (self.row >> 64) as u64)
     }
 }
 
@@ -31,8 +45,8 @@ pub struct RowsHash {
 
 impl RowsHash {
     /// Adds one more row.
-    pub(crate) fn add(&mut self, row: RowHash) {
-        self.sum = self.sum.wrapping_add(row.0);
+    pub(crate) fn add(&mut self, hash: RowHash) {
+        self.sum = self.sum.wrapping_add(hash.row);
     }
 
     /// The hash of these rows together with the `others`.

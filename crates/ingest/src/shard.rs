@@ -10,18 +10,18 @@
 //! The summary is a histogram, so it stays small however many terms there are. The summaries of
 //! all shards are enough to turn any shard's rank into a feature number: see [`crate::Numbering`].
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, hash_map::Entry},
-};
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use foldhash::HashMap;
 use rotamax_base::{Error, Result};
+use rotamax_kernel::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::{
     chunk::{ListedTerm, Magnitude, NUMBERED, term_hash},
+    copies::ListedRows,
+    radix,
     sections::SectionWriter,
+    table::Table,
 };
 use rotamax_features::Featuriser;
 use rotamax_sources::ReadOptions;
@@ -47,9 +47,10 @@ impl Rank {
         self.0
     }
 
-    /// How many of the shard's terms come before this one, or `None` if it is too rare to keep.
-    pub fn get(self) -> Option<u32> {
-        Some(self.0 & !Self::IS_FIRST).filter(|&rank| rank != Self::DROPPED)
+    /// How many of the shard's terms come before this one. If it is too rare to keep, this is more
+    /// than there are.
+    pub fn get(self) -> u32 {
+        self.0 & !Self::IS_FIRST
     }
 
     /// Whether no earlier chunk has the term, so that this chunk must supply its name.
@@ -96,7 +97,7 @@ impl ShardSummary {
 pub(crate) type Indices = (Vec<u64>, Vec<Magnitude>);
 
 /// A term's total over all chunks.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, bytemuck::Zeroable)]
 struct Total {
     /// The term's entry in the list of the first chunk that has it.
     term: ListedTerm,
@@ -106,11 +107,83 @@ struct Total {
     serial: u32,
 }
 
+/// Adds up the entries of one bucket after another.
+#[derive(Default)]
+struct BucketCounter {
+    /// For each term, one more than its place in `totals`.
+    places: Table<u32, 32>,
+    terms: usize,
+    /// It is longer than there are terms, so that a total can be written before it is known to be new.
+    totals: Vec<Total>,
+    /// For each distinct row, the rest of its [`ListedRows::identity`], above its copies so far.
+    copies: Table<u64>,
+    rows: usize,
+}
+
+impl BucketCounter {
+    /// The slots of this many entries are prefetched together.
+    const ENTRIES_AT_ONCE: usize = 64;
+
+    /// Appends each term's serial number to `reply`. The bucket's first term has `first_serial`.
+    fn add_terms(&mut self, listed: &[ListedTerm], first_serial: u32, reply: &mut Vec<u32>) {
+        for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
+            let (mut terms, start) = (self.terms, reply.len());
+            self.places.reserve(terms + listed.len());
+            self.totals
+                .resize(self.totals.len().max(terms + listed.len()), bytemuck::Zeroable::zeroed());
+            let (places, totals) = (&mut self.places, &mut self.totals[..]);
+            listed.iter().for_each(|term| places.prefetch(term.key()));
+            reply.extend(listed.iter().map(|&term| {
+                let (slot, serial) = (places.find(term.key()), first_serial + terms as u32);
+                let new = u32::from(slot.is_free());
+                totals[terms] = Total { term, rows: 0, largest: term.largest(), serial };
+                terms += new as usize;
+                slot.value |= new * terms as u32;
+                prefetch(totals.as_ptr().wrapping_add(slot.value as usize - 1), 1);
+                (first_serial + slot.value - 1) | (new * Rank::IS_FIRST)
+            }));
+            for (term, serial) in listed.iter().zip(&reply[start..]) {
+                let total =
+                    &mut totals[(serial.wrapping_sub(first_serial) & !Rank::IS_FIRST) as usize];
+                total.rows += term.rows();
+                total.largest = total.largest.max(term.largest());
+            }
+            self.terms = terms;
+        }
+    }
+
+    /// Appends the number of each entry's earlier copies to `reply`.
+    fn add_rows(&mut self, listed: &[ListedRows], reply: &mut Vec<u32>) {
+        for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
+            self.copies.reserve(self.rows + listed.len());
+            listed.iter().for_each(|entry| self.copies.prefetch(entry.identity().0));
+            reply.extend(listed.iter().map(|entry| {
+                let (hash, check) = entry.identity();
+                let slot = self.copies.find_by(hash, |value| value >> 32 == u64::from(check));
+                let copies = slot.value as u32;
+                self.rows += usize::from(slot.is_free());
+                // Numbers that wrap are still the same ones in any order.
+                slot.value =
+                    u64::from(check) << 32 | u64::from(copies.wrapping_add(entry.copies.into()));
+                copies
+            }));
+        }
+    }
+
+    /// Returns the bucket's totals, and starts on the next bucket.
+    fn finish(&mut self) -> &mut [Total] {
+        self.places.clear();
+        self.copies.clear();
+        self.rows = 0;
+        &mut self.totals[..std::mem::take(&mut self.terms)]
+    }
+}
+
 /// The most memory that [`count_terms`] takes in addition to an input of `input_bytes` bytes. It is
 /// reached if every term is kept although only one chunk has it.
 pub fn counting_memory_bytes(input_bytes: u64) -> u64 {
     let terms = input_bytes / size_of::<ListedTerm>() as u64;
-    terms * (size_of::<Total>() as u64 + 24) + (64 << 10)
+    terms * (size_of::<Total>() as u64 + 24) + (192 << 10)
 }
 
 /// The approximate total size of the results of all shards, if the term lists take
@@ -133,10 +206,11 @@ pub fn term_list_bytes(listed_terms: u64) -> u64 {
 /// every chunk in order, and for the shard's buckets in order.
 pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<Vec<u8>> {
     let number_groups = Featuriser::new(options).number_groups();
-    let is_kept = |total: &Total| {
-        let group = total.term.group();
-        total.rows >= options.least_rows(group != NUMBERED) || number_groups.contains(&group)
+    let least_rows = |group| {
+        if number_groups.contains(&group) { 1 } else { options.least_rows(group != NUMBERED) }
     };
+    let least_rows = Vec::from_iter((0..=NUMBERED).map(least_rows));
+    let is_kept = |total: &Total| total.rows >= least_rows[usize::from(total.term.group())];
     let length = |list: &Vec<&[u8]>| list.iter().map(|section| section.len()).sum::<usize>();
     let reply_for = |list| Vec::with_capacity(length(list) / size_of::<ListedTerm>());
     // Until the ranks are known, a reply holds the term's serial number in place of its rank.
@@ -144,52 +218,52 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
     let (mut summary, mut kept) = (ShardSummary::default(), Vec::new());
 
     // One bucket is counted at a time, so that its table stays in the cache.
-    let (mut places, mut totals) = (HashMap::default(), Vec::new());
-    let mut copies_so_far = HashMap::<_, u32>::default();
+    let (mut counter, mut occurrences) =
+        (BucketCounter::default(), vec![0; usize::from(NUMBERED) + 1]);
     for bucket in 0..term_lists.first().map_or(0, Vec::len) {
-        let first_serial = summary.distinct_terms as u32;
-        for (list, reply) in term_lists.iter().zip(&mut replies) {
-            let (terms, rows) = ListedTerm::all_in(list[bucket])?;
-            for &term in terms {
-                let (place, flag) = match places.entry(term.key()) {
-                    Entry::Occupied(place) => (*place.get(), 0),
-                    Entry::Vacant(place) => {
-                        let serial = first_serial + totals.len() as u32;
-                        totals.push(Total { term, rows: 0, largest: term.largest(), serial });
-                        (*place.insert(serial - first_serial), Rank::IS_FIRST)
-                    }
-                };
-                let total = &mut totals[place as usize];
-                total.rows += term.rows();
-                total.largest = total.largest.max(term.largest());
-                reply.push((first_serial + place) | flag);
+        for (chunk, reply) in replies.iter_mut().enumerate() {
+            if let Some(next) = term_lists.get(chunk + 1) {
+                prefetch(next[bucket].as_ptr(), next[bucket].len().min(4096));
             }
-            for entry in rows {
-                let copies = copies_so_far.entry(entry.identity()).or_default();
-                reply.push(*copies);
-                // Numbers that wrap are still the same ones in any order.
-                *copies = copies.wrapping_add(entry.copies.into());
-            }
+            let (terms, rows) = ListedTerm::all_in(term_lists[chunk][bucket])?;
+            counter.add_terms(terms, summary.distinct_terms as u32, reply);
+            counter.add_rows(rows, reply);
         }
-        summary.distinct_terms += totals.len() as u64;
+        summary.distinct_terms += counter.terms as u64;
         if summary.distinct_terms >= Rank::DROPPED.into() {
             return Err(Error::bad_input(
                 "one shard of the vocabulary has over 2 billion distinct terms, which are \
                  too many to count; use shorter n-grams",
             ));
         }
-        for total in totals.drain(..) {
-            *summary.occurrences.entry(total.term.group()).or_default() += total.rows;
-            kept.extend(is_kept(&total).then_some(total));
+        let totals = counter.finish();
+        let mut count = 0;
+        for place in 0..totals.len() {
+            let total = totals[place];
+            occurrences[usize::from(total.term.group())] += total.rows;
+            totals[count] = total;
+            count += usize::from(is_kept(&total));
         }
-        places.clear();
-        copies_so_far.clear();
+        kept.extend_from_slice(&totals[..count]);
     }
+    drop(counter);
+    summary.occurrences = (0..).zip(occurrences).filter(|&(_, rows)| rows > 0).collect();
 
-    let ranks = rank(&mut kept, &mut summary);
-    let numbered = kept.iter().filter(|total| total.term.group() == NUMBERED);
+    let order = ranked(&kept);
+    let total = |&(_, place): &(u32, u32)| &kept[place as usize];
+    let describe = |equal: &[(u32, u32)]| EqualTerms {
+        rows: total(&equal[0]).rows,
+        group: total(&equal[0]).term.group(),
+        terms: equal.len() as u32,
+        page_bytes: equal.iter().map(|it| total(it).term.page_bytes()).sum(),
+    };
+    let equal_terms = order.chunk_by(|a, b| frequency(total(a)) == frequency(total(b)));
+    summary.histogram = equal_terms.map(describe).collect();
+    let mut ranks = vec![Rank::DROPPED; summary.distinct_terms as usize];
+    (0..).zip(&order).for_each(|(rank, it)| ranks[total(it).serial as usize] = rank);
+    let numbered = order.iter().map(total).filter(|total| total.term.group() == NUMBERED);
     let indices: Indices = numbered.map(|total| (total.term.key(), total.largest)).unzip();
-    drop(kept);
+    drop((kept, order));
     let indices = postcard::to_stdvec(&indices).expect("numbers are plain data");
     let reply_bytes: usize = replies.iter().map(|reply| size_of_val(&reply[..])).sum();
     let summary = postcard::to_stdvec(&summary).expect("a summary is plain data");
@@ -211,22 +285,33 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
     Ok(result.finish())
 }
 
-/// Completes the summary, and returns each term's rank by its serial number.
-fn rank(kept: &mut [Total], summary: &mut ShardSummary) -> Vec<u32> {
-    // The hash is a permutation of the keys, so no two terms tie.
-    let frequency = |total: &Total| (Reverse(total.rows), total.term.group());
-    let hash = |total: &Total| term_hash(total.term.key());
-    kept.sort_unstable_by(|a, b| {
-        frequency(a).cmp(&frequency(b)).then_with(|| hash(a).cmp(&hash(b)))
-    });
-    let describe = |equal: &[Total]| EqualTerms {
-        rows: equal[0].rows,
-        group: equal[0].term.group(),
-        terms: equal.len() as u32,
-        page_bytes: equal.iter().map(|total| total.term.page_bytes()).sum(),
-    };
-    summary.histogram = kept.chunk_by(|a, b| frequency(a) == frequency(b)).map(describe).collect();
-    let mut ranks = vec![Rank::DROPPED; summary.distinct_terms as usize];
-    (0..).zip(kept).for_each(|(rank, total)| ranks[total.serial as usize] = rank);
-    ranks
+fn frequency(total: &Total) -> (Reverse<u64>, u16) {
+    (Reverse(total.rows), total.term.group())
+}
+
+/// The places of the terms in the order of their ranks, each after a number that it was sorted by. Terms
+/// are ranked by [`frequency`] and then by hash, which is a permutation of the keys, so none tie.
+fn ranked(kept: &[Total]) -> Vec<(u32, u32)> {
+    let hash = |place: u32| term_hash(kept[place as usize].term.key());
+    let mut order = Vec::from_iter((0..kept.len() as u32).map(|it| ((hash(it) >> 40) as u32, it)));
+    radix::sort_by_number(&mut order, |it| it.0);
+    for tied in order.chunk_by_mut(|a, b| a.0 == b.0) {
+        tied.sort_unstable_by_key(|it| hash(it.1));
+    }
+    // Both parts of a frequency are cut off at 12 bits, and the few terms that then tie are compared.
+    for (number, place) in &mut order {
+        let (Reverse(rows), group) = frequency(&kept[*place as usize]);
+        *number = if rows < 0xfff {
+            (0xfff - rows as u32) << 12 | u32::from(group.min(0xfff))
+        } else {
+            0
+        };
+    }
+    radix::sort_by_number(&mut order, |it| it.0);
+    for tied in
+        order.chunk_by_mut(|a, b| a.0 == b.0).filter(|it| it[0].0 == 0 || it[0].0 & 0xfff == 0xfff)
+    {
+        tied.sort_by_key(|it| frequency(&kept[it.1 as usize]));
+    }
+    order
 }

@@ -10,7 +10,7 @@ use rotamax_sources::{Outline, RawRow, ReadOptions};
 /// A name of up to this length is allowed for in every feature, and so is not counted.
 pub const SHORT_NAME_BYTES: u64 = 32;
 /// The most that a chunk takes for a row, and for a non-zero whose term is new to it, without its name.
-const CHUNK_ROW_BYTES: u64 = 48;
+const CHUNK_ROW_BYTES: u64 = 56;
 const CHUNK_NONZERO_BYTES: u64 = 16;
 /// The shortest pair of LIBSVM, with the space before it.
 const LEAST_PAIR_BYTES: u64 = 4;
@@ -113,7 +113,7 @@ impl<'a> Survey<'a> {
             name_bytes += terms.text.len() as u64;
             let bins = (MOST_DOUBLED_BINS * terms.numbers.len()) as u64;
             self.size.bins = self.size.bins.max(bins);
-            let names = terms.places.iter().filter_map(|(_, name)| long(name.len()));
+            let names = terms.places.iter().filter_map(|place| long(place.bytes as usize));
             self.size.long_name_bytes += names.sum::<u64>();
         }
         for (_, text) in row.deferred_texts.iter().flatten() {

@@ -144,11 +144,7 @@ impl Summary {
             }
         }
         for (label, theirs) in other.suspects {
-            let joined = match self.suspects.remove(&label) {
-                Some(ours) => ours.and(theirs),
-                None => Some(theirs),
-            };
-            self.suspects.extend(joined.map(|suspect| (label, suspect)));
+            theirs.add_to(&mut self.suspects, label);
         }
         self.clear_suspects();
     }

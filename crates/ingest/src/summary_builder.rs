@@ -1,6 +1,8 @@
 //! Builds a summary one row at a time. It uses hash tables, which are faster to add to than the
 //! summary's sorted lists.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashMap;
 use rotamax_algorithm::ClassStats;
 use rotamax_base::Result;
@@ -8,14 +10,16 @@ use rotamax_base::Result;
 use crate::{
     Summary,
     labels::LabelTotal,
+    rows_hash::RowHash,
     summary::{is_unit_length, may_have_tiny_column, norm_bucket},
     suspects::{Mark, Suspect},
+    table::Table,
     vectors::VectorSummary,
 };
 use rotamax_features::{ClassSample, NumberSamples};
 use rotamax_sources::{
-    BadRowLog, CellTypes, Evidence, LabelHash, Lists, NONZERO_BYTES, Names, PieceReader, Place,
-    RawRow, is_missing_mark, label_hash,
+    BadRowLog, CellTypes, Evidence, Lists, NONZERO_BYTES, Names, PieceReader, Place, RawRow,
+    is_missing_mark,
 };
 
 /// The builder asks for at least this much more than it has, so that it seldom has to ask.
@@ -29,16 +33,32 @@ const MANY_LABEL_BYTES: usize = 1 << 20;
 /// What a row takes in training besides its non-zeros is about as much as this many of them.
 const NONZEROS_OF_A_ROW_HEAD: u64 = 8;
 
+/// All that a usual row needs of its label, which with its key takes half a cache line.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Label {
+    /// The label's place among the names, counted from 1.
+    number: u32,
+    /// The latest rows of weight 1.
+    plain_rows: u16,
+    is_mark: bool,
+    /// The second half of its hash.
+    check: u64,
+    /// Its [`ClassStats::label_key`].
+    key: u64,
+}
+
 /// Makes the [`Summary`] of the rows that are added to it.
 #[derive(Default)]
 pub(crate) struct SummaryBuilder {
     /// The summary so far, without the labels, the norms and the suspect rows.
     summary: Summary,
-    /// For each label, its total and its [`ClassStats::label_key`].
-    labels: HashMap<LabelHash, (LabelTotal, u64)>,
+    /// What is known of each label, by the first half of its hash.
+    labels: Table<Label>,
     label_names: Names,
+    /// For each of those names, the total of the rows that its [`Label`] does not count.
+    label_totals: Vec<LabelTotal>,
     norms: HashMap<u32, u64>,
-    suspects: Vec<(String, Suspect)>,
+    suspects: BTreeMap<String, Suspect>,
     suspect_bytes: usize,
     /// See [`Mark::has_nulls`].
     has_nulls: bool,
@@ -72,7 +92,8 @@ impl SummaryBuilder {
     pub fn growth(&self) -> SummaryGrowth {
         let Summary { numbers, by_class, .. } = &self.summary;
         let rows = self.summary.rows().max(1);
-        let has_many = self.labels.len() >= MANY_LABELS || self.label_bytes() >= MANY_LABEL_BYTES;
+        let has_many =
+            self.label_names.len() >= MANY_LABELS || self.label_bytes() >= MANY_LABEL_BYTES;
         let label_bytes = if has_many { self.label_bytes() } else { 0 };
         let parts = [
             (label_bytes, usize::MAX),
@@ -86,32 +107,16 @@ impl SummaryBuilder {
 
     /// Counts a row, and returns its label's [`ClassStats::label_key`]. `place` gives the row's
     /// file and line, and is called only for a few rows.
-    pub fn add(&mut self, row: &RawRow, place: impl Fn() -> Place) -> u64 {
-        let (total, key) = self.labels.entry(label_hash(row.label.as_bytes())).or_default();
-        if total.rows == 0 {
-            *key = ClassStats::new(&row.label, 0, 0.0).label_key;
-            self.label_names.push(&row.label);
-            if is_missing_mark(&row.label) {
-                let mark = Mark { has_nulls: self.has_nulls, place: place() };
-                self.summary.marks.insert(row.label.clone(), mark);
-            }
-            if let Some(suspect) = Suspect::of(row, &place) {
-                self.suspect_bytes += row.label.len() + suspect.memory_bytes();
-                self.suspects.push((row.label.clone(), suspect));
-            }
-        }
-        total.add(LabelTotal::of_row(row.weight));
-        let key = *key;
-        let length = row.keys.len() as u64 + NONZEROS_OF_A_ROW_HEAD;
-        self.summary.squared_lengths =
-            self.summary.squared_lengths.saturating_add(length.saturating_mul(length));
+    #[inline]
+    pub fn add(&mut self, row: &RawRow, hash: RowHash, place: impl Fn() -> Place) -> u64 {
+        let key = self.add_label(row, hash, &place);
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
             self.summary.numbers.offer(terms);
             self.summary.text_sizes.add_row(terms);
             CellTypes::merge_columns(&mut self.summary.column_types, &terms.types);
-            self.summary.by_class.offer(row);
+            self.summary.by_class.offer(row, hash.label[0], hash.halves().0);
             self.summary.vectors.resize_with(row.vectors.iter().len(), VectorSummary::default);
             for (column, (vector, hash)) in self.summary.vectors.iter_mut().zip(row.vectors.iter())
             {
@@ -125,6 +130,59 @@ impl SummaryBuilder {
         key
     }
 
+    /// Prefetches what adding a row with this hash needs.
+    #[inline]
+    pub fn prefetch(&self, hash: RowHash) {
+        self.labels.prefetch(hash.label[0]);
+    }
+
+    #[inline]
+    fn add_label(&mut self, row: &RawRow, hash: RowHash, place: impl Fn() -> Place) -> u64 {
+        self.labels.reserve(self.label_totals.len() + 1);
+        let label = &mut self.labels.find_by(hash.label[0], |it| it.check == hash.label[1]).value;
+        let is_new = label.number == 0;
+        if is_new {
+            self.label_names.push(&row.label);
+            self.label_totals.push(LabelTotal::default());
+            *label = Label {
+                number: self.label_totals.len() as u32,
+                plain_rows: 0,
+                is_mark: is_missing_mark(&row.label),
+                check: hash.label[1],
+                key: ClassStats::new(&row.label, 0, 0.0).label_key,
+            };
+        }
+        if row.weight == 1.0 && label.plain_rows < u16::MAX {
+            label.plain_rows += 1;
+        } else {
+            let total = &mut self.label_totals[label.number as usize - 1];
+            total.add(LabelTotal::of_row(row.weight));
+            total.add(LabelTotal::of_plain_rows(std::mem::take(&mut label.plain_rows)));
+        }
+        // Of the places of a mark, the first in a file without nulls is kept.
+        if label.is_mark
+            && self.summary.marks.get(&row.label).is_none_or(|it| it.has_nulls && !self.has_nulls)
+        {
+            self.summary
+                .marks
+                .insert(row.label.clone(), Mark { has_nulls: self.has_nulls, place: place() });
+        }
+        if (is_new || row.first_line.is_some())
+            && let Some(suspect) = Suspect::of(row, place)
+        {
+            self.suspect_bytes += row.label.len() + suspect.memory_bytes();
+            suspect.add_to(&mut self.suspects, row.label.clone());
+        }
+        label.key
+    }
+
+    /// Counts the number of distinct terms of a row that has been added.
+    #[inline]
+    pub fn add_length(&mut self, terms: usize) {
+        let length = terms as u64 + NONZEROS_OF_A_ROW_HEAD;
+        self.summary.squared_lengths = self.summary.squared_lengths.saturating_add(length * length);
+    }
+
     /// Records a piece that has been read to its end. `end` is the place after its last row.
     pub fn end_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog, evidence: Evidence) {
         self.summary.evidence.merge(evidence);
@@ -134,7 +192,7 @@ impl SummaryBuilder {
 
     /// Records what the reader knows about its file.
     pub fn begin_chunk(&mut self, reader: &mut PieceReader) {
-        if let Some(names) = reader.take_index_names() {
+        if let Some(names) = reader.take_index_names().filter(|it| *it > self.summary.index_names) {
             self.summary.index_names = names;
         }
         self.summary.has_tables |= reader.is_table();
@@ -166,48 +224,23 @@ impl SummaryBuilder {
     }
 
     fn label_bytes(&self) -> usize {
-        self.labels.len() * 128 + self.label_names.memory_bytes() + self.suspect_bytes
+        self.label_names.len() * 128 + self.label_names.memory_bytes() + self.suspect_bytes
     }
 
     /// The summary of all the rows that were added.
-    pub fn finish(self) -> Summary {
-        let total_of = |name| self.labels[&label_hash(str::as_bytes(name))].0;
+    pub fn finish(mut self) -> Summary {
+        for label in std::mem::take(&mut self.labels).take_used().iter().map(|slot| slot.value) {
+            self.label_totals[label.number as usize - 1]
+                .add(LabelTotal::of_plain_rows(label.plain_rows));
+        }
         let mut summary = Summary {
-            labels: self.label_names.iter().map(|name| (name, total_of(name))).collect(),
+            labels: self.label_names.iter().zip(self.label_totals).collect(),
             norms: self.norms.into_iter().collect(),
-            suspects: self.suspects.into_iter().collect(),
+            suspects: self.suspects,
             ..self.summary
         };
         summary.clear_suspects();
         summary
-    }
-}
-
-/// Merges the summaries of many small pieces. A merge takes time for the size of both sides, so only
-/// summaries of like size are merged until the end.
-#[derive(Default)]
-pub(crate) struct SummaryStack(Vec<(Summary, usize)>);
-
-impl SummaryStack {
-    pub fn push(&mut self, mut summary: Summary) {
-        let mut bytes = summary.memory_bytes();
-        while let Some((mut below, _)) = self.0.pop_if(|(_, below)| *below <= 2 * bytes) {
-            below.merge(summary);
-            (bytes, summary) = (below.memory_bytes(), below);
-        }
-        self.0.push((summary, bytes));
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.0.iter().map(|&(_, bytes)| bytes).sum()
-    }
-
-    /// Merges them all, and one more.
-    pub fn finish_with(self, last: Summary) -> Summary {
-        self.0.into_iter().rfold(last, |total, (mut below, _)| {
-            below.merge(total);
-            below
-        })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Rows that are read as they are, but may be junk. They are judged once all the rows have been counted.
 
+use std::collections::BTreeMap;
+
 use rotamax_sources::{FirstLine, Place, RawRow};
 use serde::{Deserialize, Serialize};
 
@@ -17,22 +19,32 @@ pub(crate) struct Suspect {
 impl Suspect {
     /// Returns `None` unless the row is a first line or has no features.
     pub fn of(row: &RawRow, place: impl FnOnce() -> Place) -> Option<Self> {
-        (row.first_line.is_some() || row.keys.is_empty()).then(|| Self {
-            place: place(),
-            first_line: row.first_line,
-            content_hash: Some(row.content_hash()),
-            rows: 1,
-        })
+        (row.first_line.is_some() || (row.keys.is_empty() && row.vectors.numbers().is_empty()))
+            .then(|| Self {
+                place: place(),
+                first_line: row.first_line,
+                content_hash: Some(row.content_hash()),
+                rows: 1,
+            })
     }
 
     /// Joins two suspects that have the same label. They clear each other unless both are first lines.
-    pub fn and(self, other: Self) -> Option<Self> {
+    fn and(self, other: Self) -> Option<Self> {
         Some(Self {
             first_line: Some(self.first_line?.max(other.first_line?)),
             content_hash: self.content_hash.filter(|&hash| Some(hash) == other.content_hash),
             rows: self.rows.saturating_add(other.rows),
             place: self.place.min(other.place),
         })
+    }
+
+    /// Adds it to the suspects of other rows, which are kept by label.
+    pub fn add_to(self, suspects: &mut BTreeMap<String, Self>, label: String) {
+        let joined = match suspects.remove(&label) {
+            Some(other) => other.and(self),
+            None => Some(self),
+        };
+        suspects.extend(joined.map(|suspect| (label, suspect)));
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -103,7 +103,7 @@ impl ClosedModel {
     fn check(folder: Folder, options: &AuditOptions) -> Result<Self> {
         // This also refuses a model of an older recipe, and names the version that can audit it.
         let schedule = folder.schedule()?;
-        if folder.catalogue().options().uncomposed_text {
+        if folder.catalogue().header().has_earlier_blocks {
             let problem = "it was trained on data that an earlier release had stored on a cluster, and \
                            this build reads the same files into other example blocks; train on the \
                            files again to get a model that can be audited";

@@ -433,8 +433,13 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
 /// Returns what admission will measure of the pieces, when each file is parsed as one chunk.
 fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measured> {
     let parsed = |(name, text): &(String, Vec<u8>)| {
-        let (Chunk { rows, bytes, term_list }, summary) = parse(name, text, options)?;
-        let chunk = StoredChunk { rows: Object::of(&bytes), term_list: Object::of(&term_list) };
+        let (Chunk { rows, bytes, term_list, unpacked_bytes }, summary) =
+            parse(name, text, options)?;
+        let chunk = StoredChunk {
+            rows: Object::of(&bytes),
+            term_list: Object::of(&term_list),
+            unpacked_bytes,
+        };
         let summary = StoredSummary {
             parts: vec![Object::of(&summary.to_bytes())],
             memory_bytes: 0,

@@ -42,7 +42,7 @@ pub use read::{
     version::FileVersion,
 };
 pub use row::{
-    EncodedRow, FirstLine, LabelHash, RawRow, RowId, Terms, TextSize,
+    EncodedRow, FirstLine, LabelHash, RawRow, RowId, TermPlace, Terms, TextSize,
     cell::{
         Cell, CellTypes, composed, is_composed, is_number_label, period_text, standard_f32,
         standard_label,

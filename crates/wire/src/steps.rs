@@ -152,6 +152,8 @@ pub struct StoredChunk {
     pub rows: Object,
     /// The terms that occur in those rows, which [`CountTerms`] reads.
     pub term_list: Object,
+    /// See [`rotamax_ingest::Chunk::unpacked_bytes`].
+    pub unpacked_bytes: u64,
 }
 
 /// A stored [`rotamax_ingest::Summary`].
@@ -307,6 +309,8 @@ pub struct Excess {
 pub struct Scatter {
     /// The chunks' rows.
     pub chunks: Vec<Located>,
+    /// The largest [`StoredChunk::unpacked_bytes`] of those chunks.
+    pub chunk_bytes: u64,
     /// How many chunks of the data set come before these.
     pub first_chunk: u32,
     /// The objects that [`CountTerms`] has saved, in order.

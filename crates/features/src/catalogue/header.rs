@@ -39,6 +39,8 @@ pub struct CatalogueHeader {
     /// The types that each of the [`rotamax_sources::FeatureColumns`] held in training. It is empty
     /// for numbered features, and if the release that read the data did not record them.
     pub column_types: Vec<CellTypes>,
+    /// Whether an earlier release read the data, and this build makes other example blocks of the same rows.
+    pub has_earlier_blocks: bool,
 }
 
 /// What a model has taken from the names of its parent's columns.

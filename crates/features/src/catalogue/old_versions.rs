@@ -195,7 +195,17 @@ fn convert(
     };
     let contents = Contents { stats, labels, groups, runs, term_counts: TermCounts::default() };
     let (inherited, column_types) = Default::default();
-    Some((CatalogueHeader { options, index_names, inherited, contents, column_types }, pages))
+    Some((
+        CatalogueHeader {
+            options,
+            index_names,
+            inherited,
+            contents,
+            column_types,
+            has_earlier_blocks: true,
+        },
+        pages,
+    ))
 }
 
 /// Converts the header of version 3, which release 0.3.0 wrote, and returns what follows it too.
@@ -215,7 +225,17 @@ pub(super) fn take_version_3(bytes: &[u8]) -> Option<(CatalogueHeader, &[u8])> {
         Some(_) => return None,
     };
     let (options, column_types) = (options_of_version_3(keys)?, Vec::new());
-    Some((CatalogueHeader { options, index_names, inherited, contents, column_types }, rest))
+    Some((
+        CatalogueHeader {
+            options,
+            index_names,
+            inherited,
+            contents,
+            column_types,
+            has_earlier_blocks: true,
+        },
+        rest,
+    ))
 }
 
 fn options_of_version_3(mut keys: Map<String, Value>) -> Option<ReadOptions> {

@@ -16,8 +16,7 @@ use super::{
 const MARK: &[u8] = b"rotamax catalogue ";
 const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 5);
 
-/// What follows the version. The bases of the vector columns come after it, except in version 4. A
-/// new field needs a value in [`old_versions`] too.
+/// What follows the version. A new field needs a value in [`old_versions`] too.
 #[derive(Serialize, Deserialize)]
 struct Stored<'a> {
     /// The [`ReadOptions`] as JSON, so that a model stays readable when an option is added.
@@ -29,6 +28,13 @@ struct Stored<'a> {
     limits: Cow<'a, [Limit]>,
     seen_spreads: Cow<'a, [SeenSpread]>,
     column_types: Cow<'a, [CellTypes]>,
+}
+
+/// What follows the [`Stored`] part, except in version 4.
+#[derive(Serialize, Deserialize)]
+struct StoredEnd<'a> {
+    bases: Cow<'a, [VectorBasis]>,
+    has_earlier_blocks: bool,
 }
 
 /// Splits a stored catalogue into its version and the rest. Version 1 had no mark.
@@ -50,9 +56,12 @@ impl CatalogueHeader {
             seen_spreads: Cow::Borrowed(&self.stats().seen_spreads),
             column_types: Cow::Borrowed(&self.column_types),
         };
+        let end = StoredEnd {
+            bases: Cow::Borrowed(&self.stats().vectors),
+            has_earlier_blocks: self.has_earlier_blocks,
+        };
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&(stored, &self.stats().vectors), start)
-            .expect("a header is plain data")
+        postcard::to_extend(&(stored, end), start).expect("a header is plain data")
     }
 
     /// Reads a header that was stored without its pages, by this release or by 0.3.0.
@@ -71,20 +80,24 @@ impl CatalogueHeader {
             return Ok(old_versions::take_version_3(bytes));
         }
         let taken = if version == 4 {
-            postcard::take_from_bytes(bytes).map(|(stored, rest)| ((stored, Vec::new()), rest))
+            postcard::take_from_bytes(bytes).map(|(stored, rest): (Stored, _)| {
+                // Release 0.4.0 shuffled numbered features as this build does.
+                let has_earlier_blocks = stored.contents.groups.is_some() || stored.uncomposed_text;
+                ((stored, StoredEnd { bases: Cow::default(), has_earlier_blocks }), rest)
+            })
         } else {
             VERSION.check(version.into())?;
             postcard::take_from_bytes::<(Stored, _)>(bytes)
         };
-        Ok(taken.ok().and_then(|((stored, bases), rest)| Some((stored.into_header(bases)?, rest))))
+        Ok(taken.ok().and_then(|((stored, end), rest)| Some((stored.into_header(end)?, rest))))
     }
 }
 
 impl Stored<'_> {
-    fn into_header(self, bases: Vec<VectorBasis>) -> Option<CatalogueHeader> {
+    fn into_header(self, end: StoredEnd) -> Option<CatalogueHeader> {
         let options = serde_json::from_str(&self.options).ok()?;
         let mut contents = self.contents.into_owned();
-        contents.stats.vectors = bases;
+        contents.stats.vectors = end.bases.into_owned();
         contents.stats.limits = self.limits.into_owned();
         contents.stats.seen_spreads = self.seen_spreads.into_owned();
         Some(CatalogueHeader {
@@ -93,6 +106,7 @@ impl Stored<'_> {
             inherited: self.inherited.into_owned(),
             contents,
             column_types: self.column_types.into_owned(),
+            has_earlier_blocks: end.has_earlier_blocks,
         })
     }
 }

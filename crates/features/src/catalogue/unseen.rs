@@ -55,7 +55,7 @@ impl Catalogue {
         let mut by_column = vec![ColumnCounts::default(); inputs.len()];
         terms.inputs_not_utf8.iter().for_each(|&input| by_column[input].rows_not_utf8 = 1);
         for (position, (&key, &value)) in row.keys.iter().zip(&row.values).enumerate() {
-            let (group, _) = terms.get(position);
+            let group = terms.places[position].group;
             let column = inputs.partition_point(|input| input.groups.end <= usize::from(group));
             by_column[column].values += 1;
             by_column[column].unseen +=

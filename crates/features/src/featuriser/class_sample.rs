@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use rotamax_sources::{RawRow, Terms};
 
@@ -56,23 +55,13 @@ impl SampledRow {
 impl ClassSample {
     /// Adds a row, if its hashes put it in the sample. A single group of features needs no scale,
     /// so such rows are sampled only if the group is a number column, whose bins must be chosen.
-    pub fn offer(&mut self, row: &RawRow) {
-        let terms = row.text.as_ref().filter(|it| it.groups > 1 || !it.numbers.is_empty());
+    #[inline]
+    pub fn offer(&mut self, row: &RawRow, label_hash: u64, row_hash: u64) {
+        let terms = row.text.as_ref().filter(|it| it.lengths.len() > 1 || !it.numbers.is_empty());
         let Some(terms) = terms else { return };
-        let class = xxh3_64(row.label.as_bytes());
-        if !has_room_for(&self.classes, class, MOST_CLASSES) {
-            return;
+        if has_room_for(&self.classes, label_hash, MOST_CLASSES) {
+            self.insert(label_hash, row_hash, 1, || sampled_terms(row, terms));
         }
-        self.insert(class, row.content_hash(), 1, || {
-            let mut kept = vec![0; terms.groups];
-            let all = terms.places.iter().zip(&row.keys).zip(&row.values);
-            all.map(|((&(group, _), &key), x)| SampledTerm { group, key, value_bits: x.to_bits() })
-                .filter(|term| {
-                    kept[usize::from(term.group)] += 1;
-                    kept[usize::from(term.group)] <= MOST_TERMS
-                })
-                .collect()
-        });
     }
 
     /// Adds the sample of other rows. The order of merging does not change the result, because a
@@ -92,7 +81,7 @@ impl ClassSample {
 
     /// The most that [`memory_bytes`](Self::memory_bytes) grows by when this row is offered.
     pub fn most_growth_bytes(terms: &Terms) -> usize {
-        1024 + size_of::<SampledTerm>() * terms.places.len().min(MOST_TERMS * terms.groups)
+        1024 + size_of::<SampledTerm>() * terms.places.len().min(MOST_TERMS * terms.lengths.len())
     }
 
     /// Estimates the memory that the sample takes once it is full of rows like its present ones.
@@ -120,9 +109,12 @@ impl ClassSample {
     ) {
         let most_rows = self.rows_per_class();
         let rows = self.classes.entry(class).or_default();
+        if !has_room_for(rows, hash, most_rows) {
+            return;
+        }
         if let Some(row) = rows.get_mut(&hash) {
             row.copies = row.copies.saturating_add(copies);
-        } else if has_room_for(rows, hash, most_rows) {
+        } else {
             let mut row = SampledRow { copies, terms: terms() };
             row.terms.shrink_to_fit();
             self.bytes += row.memory_bytes();
@@ -140,6 +132,31 @@ impl ClassSample {
                 self.classes.values_mut().map(|rows| truncate(rows, share)).sum::<usize>();
         }
     }
+}
+
+/// The terms that the sample keeps of a training row, whose keys are in the order of their groups.
+fn sampled_terms(row: &RawRow, terms: &Terms) -> Vec<SampledTerm> {
+    let (mut kept, mut start) = (Vec::<SampledTerm>::new(), 0);
+    kept.reserve_exact(row.keys.len().min(MOST_TERMS * terms.lengths.len() + 1));
+    for ((place, &key), &value) in terms.places.iter().zip(&row.keys).zip(&row.values) {
+        if kept.last().is_some_and(|last| last.group != place.group) {
+            start = kept.len();
+        }
+        match kept[start..].binary_search_by_key(&key, |term| term.key) {
+            Ok(at) => {
+                let count = &mut kept[start + at].value_bits;
+                *count = (f32::from_bits(*count) + value).to_bits();
+            }
+            Err(at) => {
+                kept.insert(
+                    start + at,
+                    SampledTerm { group: place.group, key, value_bits: value.to_bits() },
+                );
+                kept.truncate(start + MOST_TERMS);
+            }
+        }
+    }
+    kept
 }
 
 /// Whether `hash` would be among the `most` smallest keys.

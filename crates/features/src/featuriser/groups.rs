@@ -211,22 +211,42 @@ impl FeatureGroups {
         lengths.iter_mut().for_each(|squares| *squares = squares.sqrt());
         for (i, &group) in groups.iter().enumerate() {
             let index = usize::from(group);
-            let scale = self.scales.get(index).copied().unwrap_or(1.0);
-            let value = match &self.centres[index][..] {
-                [] if self.is_text(group) => values[i] / lengths[self.scaled_with(index)],
-                [] => values[i],
-                [_] => self.bin_damping(group, 0),
-                centres => {
-                    let (below, share) = bins::locate(centres, values[i]);
-                    let below = below as u32;
-                    features[i] += below;
-                    features.push(features[i] + 1);
-                    values.push(scale * share * self.bin_damping(group, below + 1));
-                    (1.0 - share) * self.bin_damping(group, below)
-                }
-            };
-            values[i] = scale * value;
+            let scale = self.scale(group);
+            if self.bins(group) > 0 {
+                let (bin, value, of_next) = self.share_between_bins(group, values[i]);
+                (features[i], values[i]) = (features[i] + bin, value);
+                features.extend(of_next.map(|_| features[i] + 1));
+                values.extend(of_next);
+            } else if self.is_text(group) {
+                values[i] = scale * (values[i] / lengths[self.scaled_with(index)]);
+            } else {
+                values[i] *= scale;
+            }
         }
+    }
+
+    /// The factor on all of a group's values.
+    #[inline]
+    pub fn scale(&self, group: u16) -> f32 {
+        self.scales.get(usize::from(group)).copied().unwrap_or(1.0)
+    }
+
+    /// The most words in one of the group's terms. It is 1 if they are not made of words.
+    pub fn longest_run(&self, group: u16) -> u32 {
+        if let Kind::Words(longest) = self.groups[usize::from(group)].kind { longest } else { 1 }
+    }
+
+    /// Returns the bin at or below a number, its value, and that of the next bin unless the column has
+    /// only one. The values have the group's scale.
+    #[inline]
+    pub fn share_between_bins(&self, group: u16, number: f32) -> (u32, f32, Option<f32>) {
+        let (centres, scale) = (&self.centres[usize::from(group)], self.scale(group));
+        if centres.len() == 1 {
+            return (0, scale * self.bin_damping(group, 0), None);
+        }
+        let (below, share) = bins::locate(centres, number);
+        let [own, next] = [0, 1].map(|step| self.bin_damping(group, below as u32 + step));
+        (below as u32, scale * ((1.0 - share) * own), Some(scale * share * next))
     }
 
     /// A term's name for people: `red cup`, `title: [ re]` or `brand = Acme`.

@@ -11,9 +11,11 @@ mod class_sample;
 mod groups;
 mod key_sorter;
 mod overlap;
+mod repeats;
 mod scaling;
 mod text_cost;
 mod tokens;
+mod word_runs;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -21,16 +23,14 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::tokens::{CuttingSize, Tokeniser, WordRule};
 pub use self::{
     bins::MOST_DOUBLED_BINS,
     bins::NumberSamples,
     choice::TextSizes,
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
-};
-use self::{
-    key_sorter::KeySorter,
-    tokens::{CuttingSize, Tokeniser, WordRule},
+    repeats::RepeatMerger,
 };
 pub(crate) use self::{
     text_cost::{TextCost, cost_with},
@@ -38,7 +38,7 @@ pub(crate) use self::{
 };
 use rotamax_sources::{
     Cell, CellSink, CellTypes, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn,
-    FeatureColumns, RawRow, ReadOptions, Terms, TextFeatures, TextSize, composed, is_composed,
+    FeatureColumns, RawRow, ReadOptions, TermPlace, TextFeatures, TextSize, composed, is_composed,
     parse_vector,
 };
 
@@ -47,12 +47,8 @@ use rotamax_sources::{
 const LONG_CELL_BYTES: usize = 4 << 10;
 /// Composing a text takes at most this many times its length, with the library's working memory.
 const COMPOSING_GROWTH: usize = 16;
-/// The memory for one occurrence of a term, in [`Found`] and in the [`KeySorter`].
+/// The memory for one occurrence of a term, in its row and while that is sorted.
 const OCCURRENCE_BYTES: usize = 40;
-/// The memory for one distinct term of a row: its key, its value and its place.
-const ROW_TERM_BYTES: usize = 24;
-/// A row with more occurrences than this reserves the memory for its distinct terms.
-const MANY_OCCURRENCES: usize = 4 << 10;
 
 /// The way in which features are made from a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,28 +148,6 @@ pub struct Input {
     pub groups: Range<usize>,
 }
 
-/// Every occurrence of a term in a row, in the order in which they were found.
-#[derive(Clone, Debug, Default)]
-struct Found {
-    keys: Vec<u64>,
-    /// For each occurrence, its count or number, its group, and the range of its term in the row's
-    /// text.
-    details: Vec<(f32, u16, Range<u32>)>,
-}
-
-impl Found {
-    fn clear(&mut self) {
-        self.keys.clear();
-        self.details.clear();
-    }
-
-    #[inline]
-    fn push(&mut self, key: u64, value: f32, group: u16, span: Range<u32>) {
-        self.keys.push(key);
-        self.details.push((value, group, span));
-    }
-}
-
 /// Cuts a row's cells into terms, and gives each term its key.
 #[derive(Clone, Debug)]
 pub struct Featuriser {
@@ -182,8 +156,12 @@ pub struct Featuriser {
     groups: Vec<FeatureGroup>,
     /// The [`FeatureGroup::seed`] of each group that has terms.
     seeds: Vec<u64>,
-    found: Found,
-    sorter: KeySorter,
+    /// It is `None` for [training](Self::training_sink).
+    merger: Option<RepeatMerger>,
+    /// Whether rows need their [`rotamax_sources::Terms::cells_hash`].
+    hashes_cells: bool,
+    /// Whether rows need their [`rotamax_sources::Terms::text_sizes`], to choose features by.
+    measures_texts: bool,
     tokeniser: Tokeniser,
     /// See [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
@@ -222,7 +200,6 @@ impl Featuriser {
         let ReadOptions { untyped_cells, uncomposed_text, .. } = *options;
         let seeds =
             groups.iter().filter(|it| it.kind != Kind::Vector).map(FeatureGroup::seed).collect();
-        let (found, sorter) = Default::default();
         let tokeniser =
             Tokeniser::new(if uncomposed_text { WordRule::Old } else { WordRule::Present });
         Self {
@@ -230,8 +207,9 @@ impl Featuriser {
             inputs,
             groups,
             seeds,
-            found,
-            sorter,
+            merger: Some(RepeatMerger::default()),
+            measures_texts: options.text_names().iter().any(|it| options.features_of(it).is_none()),
+            hashes_cells: options.hold_out.is_some(),
             tokeniser,
             untyped_cells,
             uncomposed_text,
@@ -243,6 +221,12 @@ impl Featuriser {
     /// Makes the featuriser that a reader gives its cells to. This is a [`rotamax_sources::NewSink`].
     pub fn sink(options: &ReadOptions) -> Box<dyn CellSink> {
         Box::new(Self::new(options))
+    }
+
+    /// Like [`sink`](Self::sink), for rows whose terms are to be counted. It leaves their repeats, and
+    /// gives their words keys that no catalogue knows.
+    pub fn training_sink(options: &ReadOptions) -> Box<dyn CellSink> {
+        Box::new(Self { merger: None, ..Self::new(options) })
     }
 
     /// The table's columns that the featuriser reads.
@@ -274,48 +258,59 @@ impl Featuriser {
         (0..).zip(&self.groups).filter(|(_, it)| it.kind == Kind::Number).map(|it| it.0).collect()
     }
 
-    /// Cuts a cell into the terms of one group, and adds them to those that have been found.
+    /// Cuts a cell into the terms of one group, and appends them to the row's.
+    #[inline]
     fn add_to_group(
         &mut self,
         input: usize,
         group: usize,
-        cell: Cell,
-        terms: &mut Terms,
+        cell: &Cell,
+        row: &mut RawRow,
     ) -> Result<()> {
-        let (kind, seed) = (self.groups[group].kind, self.seeds[group]);
+        let RawRow { keys, values, text: Some(terms), .. } = row else {
+            panic!("the row was not begun")
+        };
+        let (kind, seed, first) = (self.groups[group].kind, self.seeds[group], keys.len());
         let mut written = String::new();
-        let text = match kind {
-            Kind::Number => &[],
+        let text = match (kind, cell) {
+            (Kind::Number, _) => &[],
             _ if self.untyped_cells => cell.untyped_spelling(kind == Kind::Category, &mut written),
+            // `add` has found that it spells no other type.
+            (_, Cell::Text(text)) => text,
             _ => cell.spelling(&mut written),
         };
         // The cells' hashes are added, because the cells may come in any order.
         let mut hash_cell = |bytes: &[u8]| {
-            terms.cells_hash =
-                terms.cells_hash.wrapping_add(xxh3_64_with_seed(bytes, input as u64));
+            if self.hashes_cells && group == self.inputs[input].groups.start && !bytes.is_empty() {
+                terms.cells_hash =
+                    terms.cells_hash.wrapping_add(xxh3_64_with_seed(bytes, input as u64));
+            }
         };
-        if group == self.inputs[input].groups.start && !text.is_empty() {
-            hash_cell(text);
-        }
-        let (found, group) = (&mut self.found, group as u16);
-        let mut emit = |all: &str, span: Range<usize>, value| {
-            let key = xxh3_64_with_seed(&all.as_bytes()[span.clone()], seed);
-            found.push(key, value, group, span.start as u32..span.end as u32);
+        hash_cell(text);
+        let (places, length, group) = (&mut terms.places, &mut terms.lengths[group], group as u16);
+        let mut emit = |all: &[u8], span: Range<usize>| {
+            let (start, bytes) = (span.start as u32, span.len() as u32);
+            keys.push(xxh3_64_with_seed(&all[span], seed));
+            places.push(TermPlace { start, bytes, group, is_run: false });
         };
-        let (out, tokeniser) = (&mut terms.text, &mut self.tokeniser);
+        let out = &mut terms.text;
         match kind {
             Kind::Words(longest) => {
-                let start = out.len();
-                let words =
-                    tokeniser.words(text, longest as usize, out, |all, span| emit(all, span, 1.0));
-                terms.text_sizes.push((group, TextSize::of(&out[start..], words)));
+                let (starts, longest) = (self.tokeniser.words(text, out), longest as usize);
+                word_runs::add_places(starts, longest, group, places);
+                match self.merger {
+                    Some(_) => word_runs::add_catalogue_keys(out, &places[first..], seed, keys),
+                    None => word_runs::add_counting_keys(out, starts, longest, seed, keys),
+                }
+                *length = starts.len() as u32 - 1;
+                if self.measures_texts {
+                    terms.text_sizes.push((group, size_of_text(&out[starts[0]..], *length)));
+                }
             }
-            Kind::Characters(lengths) => {
-                tokeniser.characters(text, lengths, out, |all, span| emit(all, span, 1.0));
-            }
+            Kind::Characters(lengths) => self.tokeniser.characters(text, lengths, out, emit),
             Kind::Category => {
                 if let Some(span) = tokens::category(text, out) {
-                    emit(out, span, 1.0);
+                    emit(out, span);
                 }
             }
             Kind::Number => match cell.number()? {
@@ -324,7 +319,8 @@ impl Featuriser {
                 }
                 Some(number) => {
                     // Adding zero turns -0 into 0.
-                    emit("", 0..0, number + 0.0);
+                    emit(&[], 0..0);
+                    values.push(number + 0.0);
                     hash_cell(&(number + 0.0).to_le_bytes());
                     terms.numbers.push((group, number + 0.0));
                 }
@@ -332,6 +328,10 @@ impl Featuriser {
             },
             Kind::Vector => unreachable!("a vector has no terms"),
         }
+        if !matches!(kind, Kind::Words(_)) {
+            *length = (keys.len() - first) as u32;
+        }
+        values.resize(keys.len(), 1.0);
         Ok(())
     }
 
@@ -354,12 +354,22 @@ impl Featuriser {
     /// had been cut into terms at once.
     pub fn add_deferred_texts(&mut self, row: &mut RawRow) -> Result<()> {
         let texts = row.deferred_texts.take().filter(|texts| !texts.is_empty());
-        let (Some(texts), Some(terms)) = (texts, &mut row.text) else { return Ok(()) };
-        let others = row.keys.drain(..).zip(row.values.drain(..)).zip(terms.places.drain(..));
-        self.found.clear();
-        others.for_each(|((key, value), (group, span))| self.found.push(key, value, group, span));
+        let Some(texts) = texts.filter(|_| row.is_text()) else { return Ok(()) };
         texts.iter().try_for_each(|(input, text)| self.add(*input, Cell::Text(text), row))?;
         self.finish(row)
+    }
+}
+
+/// The size of one text, given as its words with a space after each.
+fn size_of_text(spaced_words: &[u8], words: u32) -> TextSize {
+    let characters = match spaced_words.is_ascii() {
+        true => spaced_words.len(),
+        false => spaced_words.iter().filter(|byte| !(0x80..0xc0).contains(*byte)).count(),
+    };
+    TextSize {
+        texts: (words > 0).into(),
+        words: words.into(),
+        characters: characters as u64 - u64::from(words),
     }
 }
 
@@ -374,8 +384,9 @@ impl CellSink for Featuriser {
         terms.inputs_not_utf8.clear();
         terms.types.resize(self.inputs.len(), CellTypes::default());
         terms.text_sizes.clear();
-        terms.groups = self.seeds.len();
-        self.found.clear();
+        terms.lengths.resize(self.seeds.len(), 0);
+        row.keys.clear();
+        row.values.clear();
         row.vectors.clear();
     }
 
@@ -407,7 +418,7 @@ impl CellSink for Featuriser {
         if let Cell::Text(bytes) = cell
             && !bytes.is_ascii()
         {
-            match str::from_utf8(bytes) {
+            match simdutf8::basic::from_utf8(bytes) {
                 Err(_) => terms.inputs_not_utf8.push(input),
                 Ok(text) if self.uncomposed_text || is_composed(text) => {}
                 Ok(text) => {
@@ -426,11 +437,12 @@ impl CellSink for Featuriser {
                 } else {
                     let size = kind.cutting_size(text, self.tokeniser.rule());
                     row.term_memory.reserve(OCCURRENCE_BYTES * size.terms + size.working_bytes)?;
-                    self.found.keys.reserve_exact(size.terms);
-                    self.found.details.reserve_exact(size.terms);
+                    row.keys.reserve_exact(size.terms);
+                    row.values.reserve_exact(size.terms);
+                    row.text.iter_mut().for_each(|it| it.places.reserve_exact(size.terms));
                 }
             }
-            self.add_to_group(input, group, cell, terms)
+            self.add_to_group(input, group, &cell, row)
                 .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
         }
         Ok(())
@@ -442,24 +454,7 @@ impl CellSink for Featuriser {
         row.vectors.push(vector, length).map_err(|error| error.at(format_args!("column `{name}`")))
     }
 
-    /// Writes the row's keys in ascending order, each with its count or its number.
     fn finish(&mut self, row: &mut RawRow) -> Result<()> {
-        let terms = row.text.as_mut().expect("the row was begun");
-        let distinct = self.sorter.sort(&self.found.keys).chunk_by(|a, b| a.0 == b.0);
-        if self.found.keys.len() > MANY_OCCURRENCES {
-            let count = distinct.clone().count();
-            row.term_memory.reserve(ROW_TERM_BYTES * count)?;
-            row.keys.reserve_exact(count);
-            row.values.reserve_exact(count);
-            terms.places.reserve_exact(count);
-        }
-        for same in distinct {
-            let (key, first) = same[0];
-            let (value, group, span) = self.found.details[first as usize].clone();
-            row.keys.push(key);
-            row.values.push(value * same.len() as f32);
-            terms.places.push((group, span));
-        }
-        Ok(())
+        self.merger.as_mut().map_or(Ok(()), |merger| merger.merge(row))
     }
 }

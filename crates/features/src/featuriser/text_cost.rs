@@ -7,8 +7,9 @@ use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Featuriser, Kind, LONG_CELL_BYTES, OCCURRENCE_BYTES, ROW_TERM_BYTES,
+    Featuriser, Kind, LONG_CELL_BYTES, OCCURRENCE_BYTES,
     choice::CHOICES,
+    repeats::ROW_TERM_BYTES,
     tokens::{Tokeniser, WordRule},
 };
 use rotamax_sources::{FOUND_TERM_BYTES, ReadOptions, TextFeatures};
@@ -56,14 +57,19 @@ fn cost_of(kind: Kind, text: &[u8]) -> u64 {
         return 2 * text.len() as u64 + FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
     }
     let (mut keys, mut tokeniser, out) =
-        (HashSet::default(), Tokeniser::new(WordRule::Present), &mut String::new());
-    let count = |all: &str, span: std::ops::Range<usize>| {
+        (HashSet::default(), Tokeniser::new(WordRule::Present), &mut Vec::new());
+    let mut count = |all: &[u8], span: std::ops::Range<usize>| {
         if keys.len() < MOST_COUNTED_TERMS {
-            keys.insert(xxh3_64(all[span].as_bytes()));
+            keys.insert(xxh3_64(&all[span]));
         }
     };
     match kind {
-        Kind::Words(longest) => drop(tokeniser.words(text, longest as usize, out, count)),
+        Kind::Words(longest) => {
+            let starts = tokeniser.words(text, out);
+            for words in 1..=longest as usize {
+                starts.windows(words + 1).for_each(|run| count(out, run[0]..run[words] - 1));
+            }
+        }
         Kind::Characters(lengths) => tokeniser.characters(text, lengths, out, count),
         Kind::Category | Kind::Number | Kind::Vector => unreachable!("only texts are deferred"),
     }

@@ -1,7 +1,7 @@
 //! Cuts a cell into terms. Each function appends a cleaned copy of the cell to `out`, and reports
 //! its terms as ranges of `out`, so that no term needs an allocation of its own.
 
-use std::ops::Range;
+use std::{ops::Range, sync::LazyLock};
 
 use icu_properties::props::{
     BinaryProperty, DefaultIgnorableCodePoint, EnumeratedProperty, GeneralCategory,
@@ -9,20 +9,12 @@ use icu_properties::props::{
 };
 use rotamax_sources::CharNgrams;
 
-/// Maps each ASCII letter or digit to its lower case, and every other byte to a space.
-const WORD_BYTES: [u8; 256] = {
-    let (mut table, mut byte) = ([b' '; 256], 0_u8);
-    while byte.is_ascii() {
-        if byte.is_ascii_alphanumeric() {
-            table[byte as usize] = byte.to_ascii_lowercase();
-        }
-        byte += 1;
-    }
-    table
-};
-
-/// ASCII text is cleaned this many bytes at a time.
-const BLOCK_BYTES: usize = 128;
+/// Text is searched this many bytes at a time, with a bit for each.
+const BLOCK_BYTES: usize = 64;
+/// A word is copied and hashed this many bytes at a time, so that most take no branch on their length.
+pub(super) const WORD_STEP_BYTES: usize = 16;
+/// A long text is cleaned in stretches of about this length, so that its working memory stays small.
+const STRETCH_BYTES: usize = 1024;
 
 /// It is invisible, but scripts without spaces use it to part words.
 const ZERO_WIDTH_SPACE: char = '\u{200b}';
@@ -71,6 +63,37 @@ impl WordRule {
                 Role::Mark
             }
             _ => Role::Separator,
+        }
+    }
+
+    /// Overwrites one character with its lower case, or with spaces if it parts words. Returns `None`
+    /// if the bytes are no character, or if cleaning it takes more than that.
+    fn lower_in_place(self, bytes: &mut [u8]) -> Option<()> {
+        let letter = str::from_utf8(bytes).ok()?.chars().next()?;
+        let mut lower = letter.to_lowercase();
+        match (self.role_of(letter), lower.next(), lower.next()) {
+            (Role::Separator, ..) => bytes.fill(b' '),
+            (Role::Letter, Some(lower), None) if lower.len_utf8() == bytes.len() => {
+                lower.encode_utf8(bytes);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// What [`Self::lower_in_place`] makes of each character of two bytes, or zeros if it fails.
+    fn two_byte_table(self) -> &'static [[u8; 2]; 0x800] {
+        fn table(rule: WordRule) -> [[u8; 2]; 0x800] {
+            std::array::from_fn(|code| {
+                let mut bytes = [0xc0 | (code >> 6) as u8, 0x80 | code as u8 & 0x3f];
+                rule.lower_in_place(&mut bytes).map_or([0; 2], |()| bytes)
+            })
+        }
+        static PRESENT: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Present));
+        static OLD: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Old));
+        match self {
+            Self::Present => &PRESENT,
+            Self::Old => &OLD,
         }
     }
 }
@@ -131,40 +154,112 @@ pub(super) struct Tokeniser {
     /// Where each word or character starts in the cleaned text, and then where a further one would
     /// start.
     starts: Vec<usize>,
+    /// A stretch of text in lower case, with spaces in place of whatever parts its words.
+    lowered: Vec<u8>,
+    /// Where each word starts in `lowered`, and where it ends.
+    edges: Vec<usize>,
 }
 
 impl Tokeniser {
     pub fn new(rule: WordRule) -> Self {
-        Self { rule, starts: Vec::new() }
+        Self { rule, starts: Vec::new(), lowered: Vec::new(), edges: Vec::new() }
     }
 
     pub fn rule(&self) -> WordRule {
         self.rule
     }
 
-    /// Reports every n-gram of one to `longest` words, and returns the number of words. A word is a
-    /// sequence of letters, digits and marks, in lower case. Each is appended to `out` with a space after
-    /// it.
+    /// Appends each word to `out` with a space after it. Returns where each starts, and then where a
+    /// further one would. A word is a sequence of letters, digits and marks, in lower case.
     #[inline]
-    pub fn words(
-        &mut self,
-        text: &[u8],
-        longest: usize,
-        out: &mut String,
-        mut report: impl FnMut(&str, Range<usize>),
-    ) -> usize {
+    pub fn words(&mut self, mut text: &[u8], out: &mut Vec<u8>) -> &[usize] {
         self.starts.clear();
         self.starts.push(out.len());
-        match text.is_ascii() {
-            true => clean_ascii_words(text, out, &mut self.starts),
-            false => clean_words(self.rule, text, out, &mut self.starts),
-        }
-        for length in 1..=longest {
-            for run in self.starts.windows(length + 1) {
-                report(out, run[0]..run[length] - 1);
+        while !text.is_empty() {
+            let further = text.get(STRETCH_BYTES..).unwrap_or_default();
+            let end = further.iter().position(|it| it.is_ascii() && !it.is_ascii_alphanumeric());
+            let stretch;
+            (stretch, text) = text.split_at(end.map_or(text.len(), |end| STRETCH_BYTES + end));
+            match (stretch.len() <= 2 * STRETCH_BYTES).then(|| self.lower(stretch)).flatten() {
+                Some(()) => self.copy_lowered_words(out),
+                None => clean_words(self.rule, stretch, out, &mut self.starts),
             }
         }
-        self.starts.len() - 1
+        &self.starts
+    }
+
+    /// Fills `self.lowered`, unless some character [needs more](WordRule::lower_in_place).
+    #[inline]
+    fn lower(&mut self, text: &[u8]) -> Option<()> {
+        let (lowered, blocks) = (&mut self.lowered, text.len() / BLOCK_BYTES + 1);
+        lowered.clear();
+        lowered.extend_from_slice(text);
+        lowered.extend_from_slice(&[b' '; BLOCK_BYTES + WORD_STEP_BYTES]);
+        lowered.truncate(blocks * BLOCK_BYTES + WORD_STEP_BYTES);
+        let mut all_bits = 0;
+        for block in lowered.as_chunks_mut::<BLOCK_BYTES>().0 {
+            all_bits |= lower_ascii(block);
+        }
+        if all_bits.is_ascii() {
+            return Some(());
+        }
+        let table = self.rule.two_byte_table();
+        // If every lead byte starts a whole character, these are equal unless a byte has strayed.
+        let (mut high_bytes, mut lowered_bytes) = (0, 0);
+        for start in (0..blocks).map(|block| block * BLOCK_BYTES) {
+            let block = &mut [0; BLOCK_BYTES];
+            let given = &text[start..text.len().min(start + BLOCK_BYTES)];
+            block[..given.len()].copy_from_slice(given);
+            high_bytes += top_bits(block, |bytes| bytes).count_ones() as usize;
+            let mut leads = top_bits(block, |bytes| bytes & bytes << 1);
+            while leads != 0 {
+                let at = start + leads.trailing_zeros() as usize;
+                leads &= leads - 1;
+                if let [lead @ ..0xe0, next @ 0x80..0xc0] = *text[at..].first_chunk()? {
+                    let lower = table[usize::from(lead & 0x1f) << 6 | usize::from(next & 0x3f)];
+                    *lowered[at..].first_chunk_mut()? = Some(lower).filter(|&it| it != [0; 2])?;
+                    lowered_bytes += 2;
+                } else {
+                    let bytes = text[at].leading_ones() as usize;
+                    self.rule.lower_in_place(&mut lowered[at..at + bytes])?;
+                    lowered_bytes += bytes;
+                }
+            }
+        }
+        (high_bytes == lowered_bytes).then_some(())
+    }
+
+    /// Does for `self.lowered` what [`clean_words`] does, with no branch for each byte.
+    #[inline]
+    fn copy_lowered_words(&mut self, out: &mut Vec<u8>) {
+        let Self { lowered, edges, starts, .. } = self;
+        edges.clear();
+        let mut carry = 0;
+        for (number, block) in lowered.as_chunks().0.iter().enumerate() {
+            // Of the bytes that are left, only a space has none of these three bits.
+            let in_word = top_bits(block, |bytes| bytes | bytes << 1 | bytes << 3);
+            let mut changes = in_word ^ (in_word << 1 | carry);
+            carry = in_word >> 63;
+            edges.extend((0..changes.count_ones()).map(|_| {
+                let edge = number * BLOCK_BYTES + changes.trailing_zeros() as usize;
+                changes &= changes - 1;
+                edge
+            }));
+        }
+        let mut end = out.len();
+        out.resize(end + lowered.len(), 0);
+        let (from, to) = (&lowered[..], &mut out[..]);
+        starts.extend(edges.as_chunks().0.iter().map(|&[start, stop]| {
+            match stop - start {
+                ..WORD_STEP_BYTES => {
+                    to[end..][..WORD_STEP_BYTES].copy_from_slice(&from[start..][..WORD_STEP_BYTES]);
+                }
+                bytes => copy_long_word(&from[start..=stop], &mut to[end..=end + bytes]),
+            }
+            end += stop - start + 1;
+            end
+        }));
+        out.truncate(end);
     }
 
     /// Reports the character n-grams that scikit-learn's `char_wb` analyser finds. The text is cut
@@ -175,23 +270,26 @@ impl Tokeniser {
         &mut self,
         text: &[u8],
         lengths: CharNgrams,
-        out: &mut String,
-        mut report: impl FnMut(&str, Range<usize>),
+        out: &mut Vec<u8>,
+        mut report: impl FnMut(&[u8], Range<usize>),
     ) {
         for part in text.utf8_chunks().flat_map(|stretch| stretch.valid().split_whitespace()) {
             let start = out.len();
-            out.push(' ');
+            out.push(b' ');
             self.starts.clear();
             if part.is_ascii() {
-                out.push_str(part);
+                out.extend_from_slice(part.as_bytes());
                 out[start..].make_ascii_lowercase();
                 self.starts.extend(start..out.len());
             } else {
-                out.extend(part.chars().flat_map(char::to_lowercase));
-                self.starts.extend(out[start..].char_indices().map(|(at, _)| start + at));
+                self.starts.push(start);
+                for letter in part.chars().flat_map(char::to_lowercase) {
+                    self.starts.push(out.len());
+                    push(out, letter);
+                }
             }
             self.starts.extend([out.len(), out.len() + 1]);
-            out.push(' ');
+            out.push(b' ');
             let characters = self.starts.len() - 1;
             for length in lengths.lengths() {
                 let length = length.min(characters);
@@ -206,37 +304,49 @@ impl Tokeniser {
     }
 }
 
-/// Does what [`clean_words`] does, without a branch that depends on the text. Each byte is written
-/// out, and is then overwritten by the next unless it is wanted.
-fn clean_ascii_words(text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
-    let (mut cleaned, mut ends) = ([0; BLOCK_BYTES], [0_u8; BLOCK_BYTES]);
-    let mut is_in_word = false;
-    for block in text.chunks(BLOCK_BYTES) {
-        let (mut bytes, mut words) = (0, 0);
-        for &byte in block {
-            let byte = WORD_BYTES[usize::from(byte)];
-            let was_in_word = std::mem::replace(&mut is_in_word, byte != b' ');
-            cleaned[bytes % BLOCK_BYTES] = byte;
-            bytes += usize::from(is_in_word | was_in_word);
-            ends[words % BLOCK_BYTES] = bytes as u8;
-            words += usize::from(was_in_word & !is_in_word);
-        }
-        starts.extend(ends[..words].iter().map(|&end| out.len() + usize::from(end)));
-        out.push_str(str::from_utf8(&cleaned[..bytes]).expect("it is ASCII"));
+/// Puts ASCII letters in lower case, and turns all other ASCII but digits into spaces. Returns the
+/// bits that any of the bytes has. By itself, it compiles to vector code.
+#[inline(never)]
+fn lower_ascii(block: &mut [u8; BLOCK_BYTES]) -> u8 {
+    let mut all_bits = 0;
+    for byte in block {
+        let other = if byte.is_ascii_digit() | !byte.is_ascii() { *byte } else { b' ' };
+        all_bits |= *byte;
+        *byte = if (*byte | 0x20).is_ascii_lowercase() { *byte | 0x20 } else { other };
     }
-    if is_in_word {
-        out.push(' ');
-        starts.push(out.len());
-    }
+    all_bits
+}
+
+/// Applies `test` to eight bytes at a time, and gathers the top bit of each byte of the results.
+#[inline(always)]
+fn top_bits(block: &[u8; BLOCK_BYTES], test: impl Fn(u64) -> u64) -> u64 {
+    block.as_chunks().0.iter().fold(0, |bits, &bytes| {
+        let tops = test(u64::from_le_bytes(bytes)) & 0x8080_8080_8080_8080;
+        bits >> 8 | tops.wrapping_mul(0x0002_0408_1020_4081) & 0xff << 56
+    })
+}
+
+/// It is not inlined, or the compiler would join it with the copy of a short word into one call.
+#[inline(never)]
+fn copy_long_word(from: &[u8], to: &mut [u8]) {
+    to.copy_from_slice(from);
+}
+
+#[inline]
+fn push(out: &mut Vec<u8>, letter: char) {
+    let mut bytes = [0; 4];
+    let end = out.len() + letter.encode_utf8(&mut bytes).len();
+    out.extend_from_slice(&bytes);
+    out.truncate(end);
 }
 
 /// Appends each word to `out` with one space after it, and the position after that space to
 /// `starts`.
-fn clean_words(rule: WordRule, text: &[u8], out: &mut String, starts: &mut Vec<usize>) {
+fn clean_words(rule: WordRule, text: &[u8], out: &mut Vec<u8>, starts: &mut Vec<usize>) {
     let mut start = out.len();
-    let mut end_word = |out: &mut String, start: &mut usize| {
+    let mut end_word = |out: &mut Vec<u8>, start: &mut usize| {
         if out.len() > *start {
-            out.push(' ');
+            out.push(b' ');
             *start = out.len();
             starts.push(*start);
         }
@@ -244,15 +354,15 @@ fn clean_words(rule: WordRule, text: &[u8], out: &mut String, starts: &mut Vec<u
     for stretch in text.utf8_chunks() {
         for letter in stretch.valid().chars() {
             match rule.role_of(letter) {
-                Role::Letter if letter.is_ascii() => out.push(letter.to_ascii_lowercase()),
-                Role::Letter if letter.is_lowercase() => out.push(letter),
-                Role::Letter => out.extend(letter.to_lowercase()),
-                Role::Mark if out.len() > start => out.push(letter),
+                Role::Letter if letter.is_ascii() => push(out, letter.to_ascii_lowercase()),
+                Role::Letter if letter.is_lowercase() => push(out, letter),
+                Role::Letter => letter.to_lowercase().for_each(|it| push(out, it)),
+                Role::Mark if out.len() > start => push(out, letter),
                 Role::Mark | Role::Invisible => {}
                 Role::Separator => end_word(out, &mut start),
                 Role::Ideograph => {
                     end_word(out, &mut start);
-                    out.push(letter);
+                    push(out, letter);
                     end_word(out, &mut start);
                 }
             }
@@ -263,10 +373,10 @@ fn clean_words(rule: WordRule, text: &[u8], out: &mut String, starts: &mut Vec<u
 
 /// Returns the term that [`WordRule::Old`] makes of a word n-gram's text.
 pub fn cut_as_before(term: &[u8]) -> String {
-    let mut words = String::new();
+    let mut words = Vec::new();
     clean_words(WordRule::Old, term, &mut words, &mut Vec::new());
     words.pop();
-    words
+    String::from_utf8(words).expect("only whole characters were written")
 }
 
 /// Whether the character is a CJK ideograph. Chinese and Japanese have no spaces, so each ideograph
@@ -277,11 +387,15 @@ fn is_ideograph(letter: char) -> bool {
 
 /// Appends the cell to `out` as the name of a category, and returns its range, or `None` if it is
 /// blank. Each stretch of white space becomes one space.
-pub fn category(text: &[u8], out: &mut String) -> Option<Range<usize>> {
+pub fn category(text: &[u8], out: &mut Vec<u8>) -> Option<Range<usize>> {
     let start = out.len();
-    for word in String::from_utf8_lossy(text).split_whitespace() {
-        out.push_str(if out.len() > start { " " } else { "" });
-        out.push_str(word);
+    if text.iter().all(u8::is_ascii_graphic) {
+        out.extend_from_slice(text);
+    } else {
+        for word in String::from_utf8_lossy(text).split_whitespace() {
+            out.extend((out.len() > start).then_some(b' '));
+            out.extend_from_slice(word.as_bytes());
+        }
     }
     (out.len() > start).then_some(start..out.len())
 }
@@ -293,11 +407,10 @@ mod tests {
     use super::*;
 
     fn words(rule: WordRule, text: &str) -> Vec<String> {
-        let mut words = Vec::new();
-        let report = |all: &str, span: Range<usize>| words.push(all[span].to_owned());
-        let count = Tokeniser::new(rule).words(text.as_bytes(), 1, &mut String::new(), report);
+        let mut out = Vec::new();
+        let count = Tokeniser::new(rule).words(text.as_bytes(), &mut out).len() - 1;
         assert_eq!(count, CuttingSize::of_words(text.as_bytes(), 1, rule).terms);
-        words
+        str::from_utf8(&out).unwrap().split_terminator(' ').map(str::to_owned).collect()
     }
 
     #[test]
@@ -315,16 +428,26 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
         #[test]
-        fn ascii_is_cleaned_as_any_text_is(text in "[aZ9]{0,140}[\\x00-\\x7f]{0,300}") {
-            let clean_any: fn(&[u8], &mut String, &mut Vec<usize>) =
-                |text, out, starts| clean_words(WordRule::Present, text, out, starts);
-            let [quick, general] = [clean_ascii_words, clean_any].map(|clean| {
-                let (mut out, mut starts) = ("earlier ".to_owned(), Vec::new());
-                clean(text.as_bytes(), &mut out, &mut starts);
-                (out, starts)
-            });
-            prop_assert_eq!(quick, general);
+        fn the_quick_way_gives_the_words_of_the_general_one(
+            plain in "[aZ9]{0,70}([\\x00-\\x7f]{0,9}[À-ſА-я—€]{0,9}){0,9}",
+            odd in prop_oneof![
+                "[\\u{80}-\\u{7ff}]?|\\PC".prop_map(String::into_bytes),
+                prop::collection::vec(any::<u8>(), 0..3),
+            ],
+            (place, copies) in (any::<prop::sample::Index>(), prop_oneof![Just(1), 1..20_usize]),
+        ) {
+            let mut text = plain.repeat(copies).into_bytes();
+            let place = place.index(text.len() + 1);
+            text.splice(place..place, odd);
+            for rule in [WordRule::Present, WordRule::Old] {
+                let (mut quick, mut general, mut starts) = (vec![7], vec![7], vec![1]);
+                clean_words(rule, &text, &mut general, &mut starts);
+                prop_assert_eq!(Tokeniser::new(rule).words(&text, &mut quick).to_vec(), starts);
+                prop_assert_eq!(quick, general);
+            }
         }
     }
 }

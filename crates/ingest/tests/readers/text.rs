@@ -68,7 +68,10 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
     let mut rounded = rows[0].values.clone();
     rotamax_algorithm::RowCoding::round(&mut rounded);
     let asked: Vec<_> = rows[0].features.iter().copied().zip(rounded).collect();
-    assert!(data.block(0).unwrap().iter().any(|row| row.nonzeros().eq(asked.clone())));
+    let is_asked = |row: rotamax_algorithm::Row| {
+        row.count() == asked.len() && row.nonzeros().all(|nonzero| asked.contains(&nonzero))
+    };
+    assert!(data.block(0).unwrap().iter().any(is_asked));
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Shuffle {
     /// The memory of its steps, by which admission judges the job.
     pub fn sizes(parsing: &Parsing, data: &NumberedData) -> ShuffleSizes {
         let NumberedData { shape, most_page_bytes, row_spread, .. } = *data;
-        let chunk_bytes = parsing.chunks().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
+        let chunk_bytes = parsing.chunks().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0);
         let block_bytes = usual_section_bytes(shape);
         let usual_bytes = block_bytes.max(largest_page_bytes(data));
         let excess = Shape { rows: 0, nonzeros: SPREADS_OF_EXCESS * row_spread, ..shape };
@@ -241,6 +241,7 @@ impl Shuffle {
                 && let Some(on) = pick_scatterer(cx, parsed, data)
             {
                 let step = Scatter {
+                    chunk_bytes: largest_chunk_bytes(parsed),
                     chunks: parsed
                         .chunks
                         .iter()
@@ -290,11 +291,14 @@ fn page_table_bytes(data: &NumberedData) -> u64 {
     12 * u64::from(data.shape.features) / u64::from(Pages::new(data.shape.features).count().max(1))
 }
 
+fn largest_chunk_bytes(parsed: &Parsed) -> u64 {
+    parsed.chunks.iter().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0)
+}
+
 /// Picks a node that has a piece's chunks and the numbering, unless that node is suspected or too small.
 fn pick_scatterer(cx: &mut Context, parsed: &Parsed, data: &NumberedData) -> Option<Picked> {
     let Context { cluster, steps, .. } = cx;
-    let chunk_bytes = parsed.chunks.iter().map(|chunk| chunk.rows.bytes).max().unwrap_or(0);
-    let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes);
+    let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, largest_chunk_bytes(parsed));
     let suits = |node: &&NodeName| {
         let member = &cluster.members[*node];
         !cluster.members.is_quarantined(member)

@@ -8,7 +8,7 @@ pub(crate) mod term_memory;
 pub(crate) mod value_counts;
 pub(crate) mod vectors;
 
-use std::{borrow::Cow, ops::Range};
+use std::borrow::Cow;
 
 use bytemuck::cast_slice;
 use rotamax_base::{Error, Result};
@@ -34,7 +34,8 @@ pub struct RawRow {
     /// The row's sample weight.
     pub weight: f32,
     /// The keys of the row's terms, in ascending order. A key is the feature's index in the file
-    /// or, for text and tables, a hash of the term.
+    /// or, for text and tables, a hash of the term. But the keys of a training row of text are in
+    /// the order of [`Terms::lengths`], with one for each time that a term occurs.
     pub keys: Vec<u64>,
     /// The value for each key, which for text is how often the term occurs. Values are finite, and
     /// only a number column's can be zero.
@@ -75,22 +76,37 @@ pub enum FirstLine {
 /// What a row of text or of a table has in addition to its keys and values.
 #[derive(Clone, Default)]
 pub struct Terms {
-    /// A hash of the row's cells, which does not depend on how they are cut into terms.
+    /// A hash of the row's cells, which does not depend on how they are cut into terms. It is only
+    /// made with [`crate::ReadOptions::hold_out`].
     pub cells_hash: u64,
     /// Every term is a substring of this.
-    pub text: String,
-    /// For each of the row's keys, its feature group and the range of its term in `text`.
-    pub places: Vec<(u16, Range<u32>)>,
+    pub text: Vec<u8>,
+    /// For each of the row's keys, where its term is.
+    pub places: Vec<TermPlace>,
+    /// For each feature group, how many words the row has in it, or else how many terms. Terms are
+    /// found group by group: first its words in order, then their pairs in order, and so on.
+    pub lengths: Vec<u32>,
     /// The group and the value of each number column that is not missing.
     pub numbers: Vec<(u16, f32)>,
     /// The group and the size of each text that was cut into words.
     pub text_sizes: Vec<(u16, TextSize)>,
-    /// The number of feature groups that the row would have if no cell were missing.
-    pub groups: usize,
     /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
     pub inputs_not_utf8: Vec<usize>,
     /// The type of the cell of each of the featuriser's inputs.
     pub types: Vec<CellTypes>,
+}
+
+/// Where one term of a row is.
+#[derive(Clone, Copy, Debug)]
+pub struct TermPlace {
+    /// Where the term starts in [`Terms::text`].
+    pub start: u32,
+    /// The length of the term.
+    pub bytes: u32,
+    /// The term's feature group.
+    pub group: u16,
+    /// Whether the term is a run of several words, each of which is also a term of the row.
+    pub is_run: bool,
 }
 
 /// The total size of some texts, from which their features are chosen.
@@ -105,14 +121,6 @@ pub struct TextSize {
 }
 
 impl TextSize {
-    /// The size of one text, given as its words with a space after each.
-    pub fn of(spaced_words: &str, words: usize) -> Self {
-        let is_ascii = spaced_words.is_ascii();
-        let length = if is_ascii { spaced_words.len() } else { spaced_words.chars().count() };
-        let characters = length.saturating_sub(words) as u64;
-        Self { texts: (words > 0).into(), words: words as u64, characters }
-    }
-
     /// Adds the sizes of other texts.
     pub fn add(&mut self, other: Self) {
         self.texts = self.texts.saturating_add(other.texts);
@@ -122,10 +130,10 @@ impl TextSize {
 }
 
 impl Terms {
-    /// The group and the text of the row's key at `position`.
-    pub fn get(&self, position: usize) -> (u16, &str) {
-        let (group, span) = &self.places[position];
-        (*group, &self.text[span.start as usize..span.end as usize])
+    /// The text of one of the row's terms.
+    #[inline]
+    pub fn name(&self, place: TermPlace) -> &[u8] {
+        &self.text[place.start as usize..][..place.bytes as usize]
     }
 }
 

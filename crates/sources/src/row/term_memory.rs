@@ -30,7 +30,10 @@ impl TermMemory {
     #[inline]
     pub fn begin(&mut self, memory_limit: Option<&Arc<dyn MemoryLimit>>) {
         self.bytes = 0;
-        self.memory_limit = memory_limit.cloned();
+        // Cloning takes two atomic operations, and nearly every row has the limit of the last.
+        if !self.memory_limit.as_ref().zip(memory_limit).is_some_and(|(a, b)| Arc::ptr_eq(a, b)) {
+            self.memory_limit = memory_limit.cloned();
+        }
     }
 
     /// Reserves `bytes` more for this row.

@@ -129,7 +129,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         let Some(chunk) = chunk else { break };
         rows += chunk.rows;
         if step.keep == Keep::Nothing {
-            long_name_bytes += chunk.long_name_bytes(SHORT_NAME_BYTES);
+            long_name_bytes += chunk.long_name_bytes(SHORT_NAME_BYTES, step.buckets);
         }
         let saved = save_chunk(cx, chunk, step).await;
         chunks.push(saved.map_err(|it| Failure { error: it.error.at(&step.piece.name), ..it })?);
@@ -142,14 +142,13 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         return Ok(Parsed { chunks, rows, rows_hash, summary, was_touched, limits: None });
     }
     let measure = move || {
-        let chunk_bytes = || chunks.iter().map(|chunk| chunk.rows.bytes);
         let size = PieceSize {
             rows,
             nonzeros,
             listed_terms: listed_terms(chunks.iter().map(|chunk| chunk.term_list.bytes).sum()),
             long_name_bytes,
-            chunk_bytes: chunk_bytes().sum(),
-            row_bytes: chunk_bytes().max().unwrap_or(0),
+            chunk_bytes: chunks.iter().map(|chunk| chunk.rows.bytes).sum(),
+            row_bytes: chunks.iter().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0),
             ..PieceSize::default()
         };
         let size = size.with_summary(&summary, &work.step.options);
@@ -189,14 +188,14 @@ async fn save_chunk(
     chunk: Chunk,
     step: &Parse,
 ) -> Result<StoredChunk, Failure> {
-    let Chunk { bytes, term_list, .. } = chunk;
+    let Chunk { bytes, term_list, unpacked_bytes, .. } = chunk;
     let save_if = async |is_kept, bytes: Vec<u8>| match is_kept {
         true => cx.save(bytes, &step.to).await,
         false => Ok(cx.compute(move || Object::of(&bytes)).await),
     };
     let term_list = save_if(step.keep != Keep::Nothing, term_list).await?;
     let rows = save_if(step.keep == Keep::Everything, bytes).await?;
-    Ok(StoredChunk { rows, term_list })
+    Ok(StoredChunk { rows, term_list, unpacked_bytes })
 }
 
 impl Parsing {

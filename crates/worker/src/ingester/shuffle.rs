@@ -30,8 +30,7 @@ async fn read_stats(
 /// Sorts the rows of each chunk by the example block that they go to, and saves one run for each
 /// chunk.
 pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<Object>, Failure> {
-    let chunk_bytes = step.chunks.iter().map(|chunk| chunk.object.bytes).max().unwrap_or(0);
-    cx.reserve(Scatterer::memory_bytes(step.numbering.object.bytes, chunk_bytes))?;
+    cx.reserve(Scatterer::memory_bytes(step.numbering.object.bytes, step.chunk_bytes))?;
     let bytes = cx.fetch(&step.numbering).await?;
     let scatterer =
         Arc::new(cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new)).await?);

@@ -180,7 +180,7 @@ impl Parsing {
         let fitting_bytes = (least_bytes / CHUNK_MEMORY_FACTOR).max(small_chunk_bytes(cluster));
         let is_too_large = |(piece, state): (usize, &PieceState)| match state.slot.output() {
             _ if is_scattered(piece) => false,
-            Some(parsed) => parsed.chunks.iter().any(|chunk| chunk.rows.bytes > fitting_bytes),
+            Some(parsed) => parsed.chunks.iter().any(|chunk| chunk.unpacked_bytes > fitting_bytes),
             None => state.most_chunk_bytes(self.plan.chunk_bytes) > fitting_bytes,
         };
         self.plan.chunk_bytes > fitting_bytes

@@ -21,7 +21,8 @@ fn succeed<S: Variant<Of = IngestStep>>(cx: &mut Context, slot: &Slot<S>, reply:
 fn parsed(chunks: usize, was_touched: bool) -> Parsed {
     let summary =
         StoredSummary { parts: vec![object()], memory_bytes: 100, sketch: Default::default() };
-    let chunks = vec![StoredChunk { rows: object(), term_list: object() }; chunks];
+    let chunks =
+        vec![StoredChunk { rows: object(), term_list: object(), unpacked_bytes: 0 }; chunks];
     let rows_hash = RowsHash::default();
     Parsed { chunks, rows: 0, rows_hash, summary, was_touched, limits: None }
 }

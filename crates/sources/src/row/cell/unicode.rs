@@ -10,7 +10,7 @@ const NFC: ComposingNormalizerBorrowed = ComposingNormalizerBorrowed::new_nfc();
 /// Returns the composed spelling of a text.
 #[inline]
 pub fn composed(text: &str) -> Cow<'_, str> {
-    if text.is_ascii() { text.into() } else { NFC.normalize(text) }
+    if has_only_plain_letters(text) { text.into() } else { NFC.normalize(text) }
 }
 
 /// Returns a label without the invisible characters at its ends, and with a plain space for each
@@ -19,12 +19,34 @@ pub(super) fn with_plain_spaces(label: &str) -> Option<String> {
     const NO_BREAK_SPACES: [char; 3] = ['\u{a0}', '\u{2007}', '\u{202f}'];
     let is_invisible = |it: char| it.is_whitespace() || matches!(it, '\u{200b}' | '\u{feff}');
     let trimmed = label.trim_matches(is_invisible);
-    (trimmed.len() < label.len() || trimmed.contains(NO_BREAK_SPACES))
+    let may_have_one = memchr::memchr2(0xc2, 0xe2, trimmed.as_bytes()).is_some();
+    (trimmed.len() < label.len() || (may_have_one && trimmed.contains(NO_BREAK_SPACES)))
         .then(|| trimmed.replace(NO_BREAK_SPACES, " "))
 }
 
 /// Whether [`composed`] would leave the text as it is. It copies nothing, so a caller can reserve the
 /// memory first.
 pub fn is_composed(text: &str) -> bool {
-    NFC.is_normalized(text)
+    has_only_plain_letters(text) || NFC.is_normalized(text)
+}
+
+/// Whether every character is below the accents at U+0300, or is one of the usual Cyrillic letters up
+/// to U+047F. Composing changes no such text. The fold does not stop early, so that it compiles to
+/// vector code.
+#[inline]
+fn has_only_plain_letters(text: &str) -> bool {
+    text.bytes().fold(true, |all, byte| all & ((byte < 0xcc) | (byte & !1 == 0xd0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_letters_are_composed_in_any_order() {
+        let all = ('\0'..'\u{900}').filter(|it| has_only_plain_letters(&it.to_string()));
+        for first in all.clone() {
+            assert!(NFC.is_normalized(&String::from_iter(all.clone().flat_map(|it| [first, it]))));
+        }
+    }
 }

@@ -1,0 +1,124 @@
+//! Gives a key to each word of a text, and to each run of its words.
+
+use rotamax_sources::TermPlace;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::tokens::WORD_STEP_BYTES;
+
+/// Appends the place of every run of one to `longest` words, the shorter runs first. `starts` is
+/// what the tokeniser has returned.
+#[inline]
+pub(super) fn add_places(
+    starts: &[usize],
+    longest: usize,
+    group: u16,
+    places: &mut Vec<TermPlace>,
+) {
+    for words in 1..=longest.min(starts.len() - 1) {
+        places.extend(starts.iter().zip(&starts[words..]).map(|(&start, &next)| TermPlace {
+            start: start as u32,
+            bytes: (next - 1 - start) as u32,
+            group,
+            is_run: words > 1,
+        }));
+    }
+}
+
+/// Appends the keys by which a catalogue knows the terms at these places.
+#[inline]
+pub(super) fn add_catalogue_keys(
+    text: &[u8],
+    places: &[TermPlace],
+    seed: u64,
+    keys: &mut Vec<u64>,
+) {
+    let name = |place: &TermPlace| &text[place.start as usize..][..place.bytes as usize];
+    keys.extend(places.iter().map(|place| xxh3_64_with_seed(name(place), seed)));
+}
+
+/// Appends keys that only serve to tell terms apart during ingest, in the order of [`add_places`].
+///
+/// A catalogue makes its keys from the names, so these can be cheaper. XXH3 branches on a term's
+/// length, which the processor cannot predict. Here a word takes one multiplication, and a run one
+/// more, of the keys of its start and of its last word.
+#[inline]
+pub(super) fn add_counting_keys(
+    text: &mut Vec<u8>,
+    starts: &[usize],
+    longest: usize,
+    seed: u64,
+    keys: &mut Vec<u64>,
+) {
+    let (first, words, end) = (keys.len(), starts.len() - 1, text.len());
+    text.extend_from_slice(&[0; WORD_STEP_BYTES]);
+    let padded = &text[..];
+    let key_of = |(&start, &next)| word_key(&padded[start..], next - 1 - start, seed);
+    keys.extend(starts.iter().zip(&starts[1..]).map(key_of));
+    text.truncate(end);
+
+    let mut shorter = first;
+    for earlier_words in 1..longest.min(words) {
+        let start = keys.len();
+        keys.extend_from_within(first + earlier_words..first + words);
+        let (known, new) = keys.split_at_mut(start);
+        for (last_word, &earlier) in new.iter_mut().zip(&known[shorter..]) {
+            *last_word = folded_product(earlier ^ SALTS[2], *last_word ^ SALTS[3]);
+        }
+        shorter = start;
+    }
+}
+
+/// Digits of pi.
+const SALTS: [u64; 4] =
+    [0x243f_6a88_85a3_08d3, 0xbe54_66cf_34e9_0c6d, 0xa409_3822_299f_31d0, 0xc0ac_29b7_c97c_50dd];
+
+/// Hashes the first `bytes` of `padded`, which must be at least one.
+#[inline(always)]
+fn word_key(mut padded: &[u8], mut bytes: usize, mut key: u64) -> u64 {
+    loop {
+        let step = u128::from_le_bytes(*padded.first_chunk().expect("the text is padded"));
+        let step = step & u128::MAX >> (8 * WORD_STEP_BYTES.saturating_sub(bytes));
+        key = folded_product(
+            step as u64 ^ key ^ SALTS[0],
+            (step >> 64) as u64 ^ key.rotate_left(23) ^ SALTS[1],
+        );
+        if bytes <= WORD_STEP_BYTES {
+            return key;
+        }
+        (padded, bytes) = (&padded[WORD_STEP_BYTES..], bytes - WORD_STEP_BYTES);
+    }
+}
+
+#[inline(always)]
+fn folded_product(a: u64, b: u64) -> u64 {
+    let product = u128::from(a) * u128::from(b);
+    product as u64 ^ (product >> 64) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use foldhash::HashMap;
+
+    use super::*;
+    use crate::featuriser::tokens::{Tokeniser, WordRule};
+
+    #[test]
+    fn two_terms_have_one_counting_key_only_if_they_have_one_catalogue_key() {
+        let word = |i: usize| format!("{}{} ", "x".repeat(i % 37), i * i % 30_011);
+        let text = String::from_iter((0..60_000).map(word)) + "a b a b b a";
+        let (mut counting, mut catalogue) = (Vec::new(), Vec::new());
+        for seed in [0, rotamax_kernel::mix(1)] {
+            let (mut tokeniser, mut out, mut places) =
+                (Tokeniser::new(WordRule::Present), Vec::new(), Vec::new());
+            let starts = tokeniser.words(text.as_bytes(), &mut out);
+            add_places(starts, 3, 0, &mut places);
+            add_counting_keys(&mut out, starts, 3, seed, &mut counting);
+            add_catalogue_keys(&out, &places, seed, &mut catalogue);
+        }
+        assert_eq!(counting.len(), catalogue.len());
+        for (from, to) in [(&counting, &catalogue), (&catalogue, &counting)] {
+            let mut known = HashMap::default();
+            assert!(from.iter().zip(to).all(|(from, to)| *known.entry(from).or_insert(to) == to));
+        }
+    }
+}

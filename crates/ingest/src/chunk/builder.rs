@@ -1,0 +1,286 @@
+//! Makes chunks, one row at a time.
+
+use bytemuck::cast_slice;
+use rotamax_algorithm::varint;
+use rotamax_base::{Error, Result};
+use rotamax_sources::{RawRow, Terms, record};
+
+use super::{
+    dictionary::{Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES},
+    reader::{Chunk, Footer, Occurrences},
+    term_list::ListedTerm,
+};
+use crate::{
+    copies::{self, HashedRow, ListedRows, RowHashes},
+    rows_hash::RowHash,
+    vectors,
+};
+
+/// The memory that a term takes in addition to its name, when the hash table is at its emptiest.
+const TERM_BYTES: usize = 58;
+/// What [`Chunk::unpacked_bytes`] counts for each row beside its record, for each occurrence, and for
+/// each term beside its name.
+const UNPACKED_ROW_BYTES: usize = 40;
+const UNPACKED_OCCURRENCE_BYTES: usize = 5;
+const UNPACKED_TERM_BYTES: usize = 8;
+
+/// A long row's terms are added this many at a time, so that their slots stay in the cache, and so
+/// that the dictionary does not grow for those that turn out to be repeats.
+pub(crate) const TERMS_AT_ONCE: usize = 256;
+
+/// Makes one chunk after another. Call [`add`](Self::add) until it [`is_full`](Self::is_full), and
+/// then [`finish`](Self::finish).
+#[derive(Default)]
+pub(crate) struct ChunkBuilder {
+    rows: RowHashes,
+    label_keys: Vec<u64>,
+    records: Vec<u8>,
+    occurrences: Vec<u32>,
+    dictionary: Dictionary,
+}
+
+impl ChunkBuilder {
+    /// Prefetches the slots that adding the row will need first, so that other work can go on
+    /// meanwhile.
+    #[inline]
+    pub fn prefetch(&self, keys: &[u64]) {
+        keys.iter().take(TERMS_AT_ONCE).for_each(|&key| self.dictionary.table.prefetch(key));
+    }
+
+    /// Adds a row, and returns its number of distinct terms. `label_key` is the hash of its label, as
+    /// in [`rotamax_algorithm::ClassStats`]. Before a buffer grows, `ask` must grant the memory that
+    /// the builder then takes in all.
+    #[inline]
+    pub fn add(
+        &mut self,
+        row: &RawRow,
+        label_key: u64,
+        hash: RowHash,
+        ask: impl Fn(usize) -> Result<()>,
+    ) -> Result<usize> {
+        let (count, first, mut distinct) = (row.keys.len(), self.occurrences.len(), 0);
+        let fields = row.text.as_ref().map_or(count, |terms| terms.lengths.len());
+        let record_bytes =
+            record::HEADER_BYTES + 8 * (fields + 1) + vectors::most_stored_bytes(&row.vectors);
+        let growth = growth_bytes(&self.records, record_bytes)
+            + growth_bytes(&self.occurrences, count)
+            + 2 * growth_bytes(&self.rows, 1);
+        if growth > 0 {
+            ask(self.memory_bytes() + growth)?;
+            self.records.reserve(record_bytes);
+            self.occurrences.reserve(count);
+        }
+        copies::push(&mut self.rows, hash);
+        self.label_keys.push(label_key);
+        for start in (0..count).step_by(TERMS_AT_ONCE) {
+            let range = start..count.min(start + TERMS_AT_ONCE);
+            let name_bytes = match &row.text {
+                // Only runs of characters overlap, and those are short.
+                Some(terms) if range.len() == count => terms.text.len() + 64 * count,
+                Some(terms) => terms.places[range.clone()].iter().map(|it| it.bytes as usize).sum(),
+                None => size_of::<u64>() * range.len(),
+            };
+            self.make_room_for_terms(range.len(), name_bytes, &ask)?;
+            self.prefetch(&row.keys[range.end..]);
+            distinct += self.dictionary.add(row, range, self.rows.len(), &mut self.occurrences);
+        }
+        match &row.text {
+            Some(terms) => write_text_record(&mut self.records, row.weight, terms),
+            None => {
+                let local_numbers = &mut self.occurrences[first..];
+                local_numbers.iter_mut().for_each(|occurrence| *occurrence /= 2);
+                record::write(&mut self.records, &[], row.weight, local_numbers, &row.values);
+                self.occurrences.truncate(first);
+            }
+        }
+        vectors::write(&row.vectors, &mut self.records);
+        Ok(distinct)
+    }
+
+    #[inline]
+    fn make_room_for_terms(
+        &mut self,
+        more: usize,
+        name_bytes: usize,
+        ask: impl Fn(usize) -> Result<()>,
+    ) -> Result<()> {
+        let Dictionary { table, about, names, terms, .. } = &self.dictionary;
+        let (terms, name_bytes) = (terms + more, name_bytes + NAME_HEADER_BYTES * more);
+        let entries = if terms > about.len() { 2 * terms } else { about.len() };
+        let growth = table.growth_bytes(terms)
+            + 4 * (entries - about.len())
+            + growth_bytes(names, name_bytes);
+        if terms >= MOST_TERMS {
+            return Err(Error::bad_input(format!(
+                "a row has nearly {MOST_TERMS} distinct terms or more; shorten it, or use shorter n-grams"
+            )));
+        }
+        if growth > 0 {
+            ask(self.memory_bytes() + growth)?;
+            let Dictionary { table, about, names, .. } = &mut self.dictionary;
+            table.reserve(terms);
+            about.reserve_exact(entries - about.len());
+            about.resize(entries, (0, 0));
+            names.reserve(name_bytes);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn unpacked_bytes(&self) -> usize {
+        self.records.len()
+            + UNPACKED_ROW_BYTES * self.rows.len()
+            + UNPACKED_OCCURRENCE_BYTES * self.occurrences.len()
+            + UNPACKED_TERM_BYTES * self.dictionary.terms
+            + self.dictionary.name_bytes
+    }
+
+    /// Whether the chunk has at least one row, and takes `max_bytes` of memory with its dictionary.
+    /// One more row may still be added.
+    #[inline]
+    pub fn is_full(&self, max_bytes: usize) -> bool {
+        let bytes =
+            self.unpacked_bytes() + (TERM_BYTES - UNPACKED_TERM_BYTES) * self.dictionary.terms;
+        self.rows.len() + 2 >= MOST_ROWS || (!self.rows.is_empty() && bytes >= max_bytes)
+    }
+
+    /// The approximate memory that the builder keeps between chunks.
+    fn memory_bytes(&self) -> usize {
+        self.records.capacity()
+            + 4 * self.occurrences.capacity()
+            + 24 * self.rows.capacity()
+            + self.dictionary.memory_bytes()
+    }
+
+    /// The approximate memory that the builder and its chunk take together, if it is finished now.
+    pub fn finished_bytes(&self) -> usize {
+        let Dictionary { terms, names, .. } = &self.dictionary;
+        let term_bytes = size_of::<ListedTerm>() + 2 * size_of::<u32>();
+        let row_bytes = 2 * (size_of::<ListedRows>() + size_of::<HashedRow>() + size_of::<u64>());
+        let entry_bytes = term_bytes * terms + row_bytes * self.rows.len();
+        self.memory_bytes()
+            + self.records.len()
+            + 4 * self.occurrences.len()
+            + names.len()
+            + entry_bytes
+    }
+
+    /// The chunk of the rows that were added since the last call, if there are any.
+    pub fn finish(&mut self, buckets: u32) -> Option<Chunk> {
+        let rows = Some(self.rows.len() as u64).filter(|&rows| rows > 0)?;
+        let unpacked_bytes = self.unpacked_bytes();
+        let (entries, hashed_rows) = copies::list(&mut self.rows);
+        let (term_list, local_numbers) = self.dictionary.list(&entries, buckets);
+        let Dictionary { terms, names, .. } = &self.dictionary;
+        let footer = Footer {
+            rows,
+            occurrences: self.occurrences.len() as u64,
+            entries: local_numbers.len() as u64,
+            terms: *terms as u64,
+            name_bytes: names.len() as u64,
+        };
+        let last_parts = [
+            cast_slice(&self.label_keys),
+            cast_slice(&hashed_rows),
+            cast_slice(&local_numbers),
+            &names[..],
+            bytemuck::bytes_of(&footer),
+        ];
+        let last_bytes: usize = last_parts.iter().map(|part| part.len()).sum();
+        let mut bytes = Vec::with_capacity(
+            self.records.len() + footer.occurrence_bytes() as usize + last_bytes,
+        );
+        bytes.extend_from_slice(&self.records);
+        Occurrences::write(&self.occurrences, footer, &mut bytes);
+        last_parts.into_iter().for_each(|part| bytes.extend_from_slice(part));
+        self.records.clear();
+        self.occurrences.clear();
+        self.label_keys.clear();
+        self.dictionary.clear();
+        Some(Chunk {
+            rows,
+            unpacked_bytes: unpacked_bytes.max(bytes.len()) as u64,
+            bytes,
+            term_list,
+        })
+    }
+}
+
+#[inline]
+fn write_text_record(out: &mut Vec<u8>, weight: f32, terms: &Terms) {
+    varint::write(out, (weight.to_bits() ^ 1_f32.to_bits()).into());
+    let mut numbers = terms.numbers.iter().peekable();
+    for (group, &length) in (0..).zip(&terms.lengths) {
+        varint::write(out, length.into());
+        if let Some((_, number)) = numbers.next_if(|number| number.0 == group) {
+            out.extend_from_slice(&number.to_le_bytes());
+        }
+    }
+}
+
+/// How much a vector grows when it reserves room for `more` items.
+#[inline]
+fn growth_bytes<T>(items: &Vec<T>, more: usize) -> usize {
+    let (needed, capacity) = (items.len() + more, items.capacity());
+    if needed > capacity { size_of::<T>() * (needed.max(2 * capacity) - capacity) } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{
+        chunk::{
+            reader::{ChunkReader, Entry},
+            term_list::range_of,
+        },
+        sections::section,
+    };
+    use rotamax_features::index_name;
+    use rotamax_kernel::mix;
+
+    proptest! {
+            #[test]
+            fn the_term_list_counts_every_term_once_and_leads_to_its_name(
+                rows in prop::collection::vec(
+                    prop::collection::btree_set(prop_oneof![0..300_u64, any::<u64>()], 0..40), 1..60),
+                buckets in 1..20_u32,
+            ) {
+                let (mut builder, mut expected) = (ChunkBuilder::default(), BTreeMap::new());
+                let add = |builder: &mut ChunkBuilder, row| builder.add(&row, 0, RowHash::of(&row), |_| Ok(())).unwrap();
+                add(&mut builder, RawRow::from_pairs("of an earlier chunk", [(7, 100.0)]).unwrap());
+                builder.finish(buckets);
+                for (keys, row) in rows.iter().map(BTreeSet::iter).zip(0..) {
+                    let power = |key| 0.5_f32.powi((mix(key ^ row) % 40) as i32);
+                    let pairs = keys.clone().map(|&key| (key, -1.5 * power(key)));
+                    add(&mut builder, RawRow::from_pairs("a", pairs).unwrap());
+                    for &key in keys {
+                        let (rows, largest) = expected.entry(key).or_insert((0, 0.0));
+                        (*rows, *largest) = (*rows + 1, f64::max(*largest, power(key).into()));
+                    }
+                }
+                let chunk = builder.finish(buckets).unwrap();
+                let reader = ChunkReader::new(&chunk.bytes).unwrap();
+                let mut local_numbers = reader.entries().filter_map(|entry| match entry {
+                    Entry::Term(local_number) => Some(local_number),
+                    Entry::Rows(_) => None,
+                });
+                let names = reader.names().unwrap();
+    let mut listed = BTreeMap::new();
+                for bucket in 0..buckets {
+                    for term in ListedTerm::all_in(section(&chunk.term_list, bucket).unwrap()).unwrap().0 {
+                        prop_assert_eq!(range_of(term.key(), buckets as usize), bucket as usize);
+                        let name = names.get(local_numbers.next().unwrap()).unwrap();
+                        let key_bytes = term.key().to_le_bytes();
+                        prop_assert_eq!(name, index_name(&key_bytes));
+                        let counted = (term.rows(), term.largest().get());
+                        prop_assert_eq!(listed.insert(term.key(), counted), None);
+                    }
+                }
+                prop_assert_eq!(listed, expected);
+            }
+        }
+}
