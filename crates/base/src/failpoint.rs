@@ -19,8 +19,10 @@ pub enum Failpoint {
     FsyncOff,
     /// The first class block's mass is added twice.
     MassTwice,
-    /// The leader has the first stage of each epoch counted twice.
+    /// The leader deals the first leg of each plan twice.
     PartTwice,
+    /// Laps begin until every buffer is full, so that the replicas wait for each other.
+    Crowding,
     /// Admission reserves only a tenth of the disk that the weights need.
     Underbooked,
     /// On a node's compute threads, job 1's work panics and job 2's work asks for more memory than
@@ -60,6 +62,7 @@ mod switch {
             "fsync-off" => Failpoint::FsyncOff,
             "mass-twice" => Failpoint::MassTwice,
             "part-twice" => Failpoint::PartTwice,
+            "crowding" => Failpoint::Crowding,
             "underbooked" => Failpoint::Underbooked,
             "faulty-jobs" => Failpoint::FaultyJobs,
             "refused-buffer" => Failpoint::RefusedBuffer,

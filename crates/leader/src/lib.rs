@@ -178,8 +178,7 @@ impl Leader {
         self.cluster.set_unix_time(unix_time);
     }
 
-    /// Tells a new leader how many cores its machine has. With few, it gives its own node less work,
-    /// and runs jobs in fewer and longer stages.
+    /// Tells a new leader how many cores its machine has. With few, it gives its own node less work.
     pub fn set_machine_cores(&mut self, cores: u32) {
         self.cluster.members.set_leader_cores(cores);
     }
@@ -459,7 +458,8 @@ impl Leader {
 
     fn join(&mut self, session: SessionId, hello: Hello) -> Result<Welcome> {
         self.check_hello(&hello)?;
-        let Hello { spec, has_its_address, held, slice, epoch, crashed_by, leaving, .. } = hello;
+        let Hello { spec, has_its_address, term, held, slice, epoch, crashed_by, leaving, .. } =
+            hello;
         let name = spec.peer.name.clone();
         let known = self.cluster.members.get(&name);
         let replaced = known.and_then(|member| Some((member.session?, member.spec.incarnation)));
@@ -471,12 +471,15 @@ impl Leader {
         if let Some(job) = crashed_by.and_then(|id| self.jobs.get_mut(id)) {
             job.count_crash(cluster, &spec);
         }
-        // No task outlives its session, so whatever the node was still working on is fenced off.
-        held.into_iter().for_each(|token| cluster.tasks.reject(&name, token));
-        if let Some((job, epoch, age)) = epoch
-            && let Some(job) = self.jobs.get_mut(job)
-        {
-            job.backdate(cluster.now, epoch, age);
+        // No task outlives its session, so whatever the node was still working on is fenced off. But what it
+        // has done for an earlier leader may yet be adopted, under new tokens.
+        let newcomer = (term < cluster.term).then_some(&name);
+        let may_be_adopted = epoch.is_some_and(|(job, epoch, age)| {
+            let job = self.jobs.get_mut(job);
+            job.is_some_and(|job| job.note_earlier_work(cluster.now, (epoch, age), newcomer))
+        });
+        if !may_be_adopted {
+            held.into_iter().for_each(|token| cluster.tasks.reject(&name, token));
         }
         // This comes first, because the node's record is all that is known of a node which it displaces.
         if cluster.note_arrival(&spec, has_its_address) {
@@ -561,6 +564,7 @@ impl Leader {
             Report::Resumed(token) => cluster.tasks.note_stall(session, token, None),
             Report::Abandoned(bytes) => cluster.tasks.note_abandoned(session, bytes),
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
+            Report::News(token, news) => cluster.tasks.note_news(session, &node, token, *news),
             Report::Finished(token, result) => {
                 if let Err(failure) = &result {
                     self.jobs.fail_job_if_panicked(cluster, token, &node, failure);

@@ -4,7 +4,6 @@ mod accounts;
 mod clones;
 mod lists;
 mod outages;
-mod timing;
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -11,11 +11,12 @@ use rotamax_wire::{BlockRun, Workload};
 
 use crate::{Candidate, Problem};
 
-/// Light laps are put in batches, until there are at most about this many batches for each thread.
-const BATCHES_PER_THREAD: u64 = 12;
-/// The leader can spend this long on an epoch without slowing it, so batches are not made fewer
-/// merely to get below that.
-const CHEAP_LEADER_SECONDS: f64 = 0.1;
+/// Light laps are put in batches, of which there are about this many for each thread.
+const BATCHES_PER_THREAD: f64 = 8.0;
+/// The last batches of an epoch are smaller, so that the threads finish together. They shrink by at most
+/// this factor, and only while a stage still takes as long as this.
+const MOST_SHRINKING: f64 = 3.0;
+const LEAST_STAGE_SECONDS: f64 = 3e-3;
 
 /// What it costs a core to encrypt, check and copy a byte, in and then out, on a virtual machine.
 const CORE_SECONDS_PER_TRANSFERRED_BYTE: f64 = 4e-9;
@@ -34,20 +35,11 @@ const SCREENED_WORK_RANGE: [f64; 2] = [0.4, 3.0];
 const CORE_SECONDS_PER_EXACT_NONZERO: f64 = 5e-9;
 /// The messages and wake-ups of one stage on its slice replica.
 const REPLICA_SECONDS_PER_STAGE: f64 = 200e-6;
-/// The cores that the leader's machine is taken to have, if nothing else is known.
-pub const ASSUMED_LEADER_CORES: u32 = 32;
-/// What the leader's one thread needs to read the report of a task and to choose the next task.
-const LEADER_SECONDS_PER_TASK: f64 = 40e-6;
-/// What one task costs the leader's whole machine, including the packets of its command and its
-/// report. The machine's cores share this work. It was measured on a virtual machine.
-const MACHINE_CORE_SECONDS_PER_TASK: f64 = 280e-6;
-/// Saving a batch, and hearing of each of its copies, costs the leader as much as this many stages.
-const TASKS_TO_SAVE_A_BATCH: f64 = 6.0;
 /// A slow node's work spreads over this many runs of slices, divided by the share of all work that
-/// goes on hops. It is fitted to the model in `tests/timing`.
+/// goes on hops. See journal/overlapping-slices.md.
 const RUNS_THAT_SHARE_WORK: f64 = 0.3;
 /// From the end of one stage to the start of the next, besides the transfer itself.
-const HOP_SECONDS: f64 = 4e-3;
+const HOP_SECONDS: f64 = 2e-3;
 /// Saving the last objects of an epoch, and opening the next epoch.
 const BARRIER_SECONDS: f64 = 0.045;
 /// A further part, for which the slowest replica is waited for.
@@ -114,7 +106,7 @@ pub fn measured_workload(
 }
 
 /// What opening, closing and passing on the whole model once costs a usual thread.
-pub fn hop_seconds_workload(workload: Workload, layout: &Layout) -> f64 {
+fn hop_seconds_workload(workload: Workload, layout: &Layout) -> f64 {
     workload.model_bytes * (seconds_per_opened_byte(layout) + CORE_SECONDS_PER_TRANSFERRED_BYTE)
 }
 
@@ -126,23 +118,12 @@ pub fn lap_cost(layout: &Layout, class_block: u32) -> u64 {
     if layout.screened { mean_rows + layout.block(class_block).own_rows } else { mean_rows }
 }
 
-/// How many batches an epoch's laps should form, if its stages take `stage_seconds` in all.
-///
-/// With `g` batches, the threads are busy for about `g / (g + threads)` of the time. But the leader
-/// must start each of a batch's `stages`. So this is the `g` at which the threads and the leader need
-/// the same time.
-pub fn batch_count(stage_seconds: f64, threads: u64, stages: usize, leader_cores: u32) -> u64 {
-    let leader_seconds = leader_seconds_per_batch(stages as f64, leader_cores);
-    let half = stage_seconds / threads.max(1) as f64 / leader_seconds / 2.0;
-    let balanced = half + (half * half + stage_seconds / leader_seconds).sqrt();
-    let batches = balanced.max(CHEAP_LEADER_SECONDS / leader_seconds) as u64;
-    batches.min(BATCHES_PER_THREAD * threads).max(1)
-}
-
-/// How long a leader whose machine has this many cores is busy with one batch of this many stages.
-fn leader_seconds_per_batch(stages: f64, leader_cores: u32) -> f64 {
-    let machine_seconds = MACHINE_CORE_SECONDS_PER_TASK / f64::from(leader_cores);
-    (stages + TASKS_TO_SAVE_A_BATCH) * LEADER_SECONDS_PER_TASK.max(machine_seconds)
+/// The most work for a batch of several laps, in an epoch of `all_seconds` of which `queued_seconds` have yet
+/// to be begun. The replicas have this many `threads` in all, and a lap has this many `stages`.
+pub fn batch_seconds(all_seconds: f64, queued_seconds: f64, threads: f64, stages: f64) -> f64 {
+    let share = |seconds: f64| seconds / (BATCHES_PER_THREAD * threads.max(1.0));
+    let least = (stages * LEAST_STAGE_SECONDS).max(share(all_seconds) / MOST_SHRINKING);
+    share(queued_seconds).max(least).min(share(all_seconds))
 }
 
 /// The rows of a dense block are long, so it has far fewer of them to each byte.
@@ -173,11 +154,7 @@ impl Problem<'_> {
         let stages = replicas().count() as f64 / replicas().map(|it| run_share(it.1)).sum::<f64>();
         let stage_seconds =
             self.workload.core_seconds + stages * hop_seconds_workload(self.workload, layout);
-        // Laps that start in different slices are never in one batch. Nor are those that start at a
-        // slice's first example block and the others, or the parts of split laps.
-        let batches =
-            batch_count(stage_seconds, threads as u64, stages.ceil() as usize, self.leader_cores);
-        let batches = batches.max(2 * slices.len() as u64).min(self.laps) as f64;
+        let batches = (BATCHES_PER_THREAD * threads).min(self.laps as f64);
         let cost = |node, run, share| self.replica_seconds(node, run, share, batches);
 
         let (mut slowest, mut lap_seconds, mut barrier) = (0.0, 0.0, 0.0);
@@ -222,13 +199,12 @@ impl Problem<'_> {
             slowest = slowest.max(window.0 / window.1);
             window = (window.0 + joins.0 - leaves.0, window.1 + joins.1 - leaves.1);
         }
-        let leader = batches * leader_seconds_per_batch(stages, self.leader_cores);
         let usual_lap = lap_seconds / batches + stages * HOP_SECONDS;
         let longest_lap = lap_seconds * self.longest_lap_share + stages * HOP_SECONDS;
         // Replicas are partly idle while the first laps set out and the last ones come in.
         // That is no loss if each lap has a thread to itself, and then more threads gain nothing.
         let share_alone = (threads / batches).min(1.0) * (1.0 - stages / threads);
-        let laps = (slowest.max(leader) + usual_lap * (1.0 - share_alone)).max(longest_lap);
+        let laps = (slowest + usual_lap * (1.0 - share_alone)).max(longest_lap);
         let least_speed =
             replicas().map(|(node, _)| node.throughput.speed).fold(f64::INFINITY, f64::min);
         laps + barrier + BARRIER_SECONDS + BARRIER_SECONDS_ON_A_REPLICA / least_speed
@@ -298,19 +274,4 @@ struct Seconds {
     busy: f64,
     /// One after another.
     alone: f64,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_long_ring_gets_no_more_batches_than_its_leader_can_order() {
-        assert_eq!(batch_count(280.0, 64, 4, 8), 64 * BATCHES_PER_THREAD);
-        let (stage_seconds, threads, slices) = (4000.0, 900, 450);
-        let batches = batch_count(stage_seconds, threads, slices, 8) as f64;
-        let leader_seconds = batches * leader_seconds_per_batch(slices as f64, 8);
-        let thread_seconds = stage_seconds / threads as f64 * (1.0 + threads as f64 / batches);
-        assert!((leader_seconds / thread_seconds - 1.0).abs() < 0.02, "{batches} batches");
-    }
 }

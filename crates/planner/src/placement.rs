@@ -21,8 +21,7 @@ use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 use rotamax_wire::{BlockRun, Workload};
 
 use crate::{
-    ASSUMED_LEADER_CORES, Candidate, Footprint, Problem, estimated_workload,
-    footprint::slice_budget_bytes, lap_cost,
+    Candidate, Footprint, Problem, estimated_workload, footprint::slice_budget_bytes, lap_cost,
 };
 
 /// Placements are compared by their time multiplied by this power of their nodes. So twice the nodes
@@ -125,7 +124,6 @@ impl<'a> Problem<'a> {
             epochs_left,
             steady_seconds: f64::INFINITY,
             replicas_per_slice,
-            leader_cores: ASSUMED_LEADER_CORES,
             keeps_cut: false,
         }
     }
@@ -139,13 +137,6 @@ impl<'a> Problem<'a> {
     #[must_use]
     pub fn with_workload(self, workload: Workload) -> Self {
         Self { workload, ..self }
-    }
-
-    /// Says how many cores the leader's machine has. A leader with few can order few stages, which
-    /// makes it worth holding more copies of the data.
-    #[must_use]
-    pub fn with_leader_cores(self, leader_cores: u32) -> Self {
-        Self { leader_cores, ..self }
     }
 
     /// Replaces the estimate of the longest lap's share of the work.

@@ -16,7 +16,6 @@ pub struct Problem<'a> {
     /// How long the nodes are expected to stay as they are.
     pub(crate) steady_seconds: f64,
     pub(crate) replicas_per_slice: Option<u32>,
-    pub(crate) leader_cores: u32,
     pub(crate) keeps_cut: bool,
 }
 

@@ -41,7 +41,7 @@ fn place(data: Data, machines: Machines, work: Option<Work>, copies: Option<u32>
     let ((rows, nonzeros, features, classes), (count, threads)) = (data, machines);
     let shape = Shape::new(rows, nonzeros, features, classes);
     let footprint = Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)));
-    let mut problem = Problem::new(&footprint, 2, 10, copies).with_leader_cores(threads);
+    let mut problem = Problem::new(&footprint, 2, 10, copies);
     if let Some((core_seconds, megabytes)) = work {
         problem = problem.with_workload(Workload { core_seconds, model_bytes: 1e6 * megabytes });
     }
@@ -51,21 +51,23 @@ fn place(data: Data, machines: Machines, work: Option<Work>, copies: Option<u32>
     problem.place(&vec![node; count]).expect("the job has run there")
 }
 
-/// The constants were fitted to most of these runs, so this only guards against drift.
+/// The constants were fitted to most of these runs, so this only guards against drift. On 64 machines a
+/// leader that ordered every stage took up to half of the time, so those epochs should now be shorter.
 #[test]
 fn given_the_work_an_epoch_is_predicted_within_30_percent() {
     for (data, machines, work, runs) in MEASURED {
         for &(copies, seconds) in runs {
             let ratio = place(data, machines, Some(work), Some(copies)).epoch_seconds / seconds;
             println!("{data:?} on {machines:?} with {copies} copies: {ratio:.2} of {seconds} s");
-            assert!((0.7..1.3).contains(&ratio));
+            let least = if machines.0 == 64 { 0.5 } else { 0.7 };
+            assert!((least..1.3).contains(&ratio));
         }
     }
 }
 
 /// With two copies, these epochs took twice as long as with four.
 #[test]
-fn a_leader_with_one_core_gets_short_laps_from_the_first_epoch_on() {
+fn nodes_of_one_core_get_short_laps_from_the_first_epoch_on() {
     assert!(place(LISTINGS, (64, 1), None, None).copies() >= 4);
 }
 

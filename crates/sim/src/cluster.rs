@@ -112,7 +112,7 @@ impl Machine for Unmetered {
     }
 
     fn cores(&self) -> u32 {
-        rotamax_planner::ASSUMED_LEADER_CORES
+        32
     }
 
     fn sent_bytes(&self) -> u64 {

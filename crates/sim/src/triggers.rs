@@ -18,7 +18,7 @@ pub enum Trigger {
     ScratchWritten,
     /// A node has fsynced the only copy of an object.
     FirstCopy,
-    /// A node is being asked for the output of a stage.
+    /// A node is offering the output of a stage to another.
     Transfer,
     /// A worker has reported that it saved class blocks, and the leader has not yet read the
     /// report. The node of this trigger is the leader.

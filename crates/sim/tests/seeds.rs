@@ -25,6 +25,8 @@ fn the_first_seeds_keep_every_promise() {
         "rejected: a result",
         "rejected: a write",
         "recovered: stages counted again",
+        "recovered: epochs adopted",
+        "recovered: legs taken back",
         "recovered: damaged copies found",
         "recovered: unreadable copies found",
         "recovered: copies readable again",

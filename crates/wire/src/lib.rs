@@ -7,6 +7,7 @@
 //! | What a client can ask of the leader | [`ClientRequest`] |
 //! | What the leader and a node tell each other in a session | [`Command`] and [`Report`] |
 //! | The work that the leader gives out | [`Task`] and [`IngestStep`] |
+//! | How slice replicas run an epoch between themselves | [`Rotate`] and [`HandOff`] |
 //! | What etcd holds | [`record`] |
 //!
 //! Each request, task and step is a type that names the type of its reply. See
@@ -28,6 +29,7 @@ mod progress;
 mod receipts;
 pub mod record;
 mod request;
+mod rotation;
 mod score;
 mod session;
 mod settings;
@@ -47,6 +49,7 @@ pub use names::*;
 pub use progress::*;
 pub use receipts::*;
 pub use request::*;
+pub use rotation::*;
 pub use score::*;
 pub use session::*;
 pub use settings::*;

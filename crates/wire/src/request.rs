@@ -9,8 +9,9 @@ use rotamax_base::{Caller, Digest, Result, request_enum};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientRequest, ClientResponse, DiskPositions, Durability, FencingToken, Hello, LogPosition,
-    NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores, Timeouts, Welcome,
+    ClientRequest, ClientResponse, DiskPositions, Durability, FencingToken, HandOff, HandOffReply,
+    Hello, LogPosition, NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores,
+    Timeouts, Welcome,
 };
 
 request_enum! {
@@ -27,6 +28,7 @@ request_enum! {
         ScanRecords -> ScanReply,
         ReadRecords -> Vec<RecordChange>,
         Recover -> Recovery,
+        HandOff -> HandOffReply,
     }
 }
 
@@ -110,8 +112,6 @@ pub struct WriteBatch {
 /// bytes follow it. The caller then sends `()`, so that the replica can time the link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Pull {
-    /// The class blocks that the stage with this fencing token has made.
-    Output(FencingToken),
     /// Two byte strings for each of some example blocks: which class blocks an accumulator has
     /// counted, and their mass.
     Mass {

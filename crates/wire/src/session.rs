@@ -11,8 +11,8 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockRun, DiskPositions, Failure, FencingToken, IngestNote, JobId, Leaving, LogPosition,
-    NodeName, NodeSpec, Outcome, Remembered, StoredCopy, Task, Term, Users,
+    BlockRun, DiskPositions, Failure, FencingToken, IngestNote, JobId, Leaving, LogPosition, News,
+    NodeName, NodeSpec, Orders, Outcome, Remembered, StoredCopy, Task, Term, Users,
 };
 
 /// What a node tells the leader when it asks for a session.
@@ -30,13 +30,13 @@ pub struct Hello {
     /// The newest term that this node has served. A leader of an older term refuses the node.
     pub term: Term,
     /// The accumulators that the node still had when its last session ended. The leader counts
-    /// their work as rejected.
+    /// their work as rejected, unless it can still adopt their epoch.
     pub held: Vec<FencingToken>,
     /// The digest of a job's schedule, and the example blocks that the node still has in memory for
     /// it. The leader prefers to give it those again.
     pub slice: Option<(Digest, BlockRun)>,
     /// The job and the epoch that the node last worked on, and how long ago it began to. A new
-    /// leader uses it to report the epoch's true duration.
+    /// leader uses it to adopt the epoch, and to report its true duration.
     pub epoch: Option<(JobId, u32, Duration)>,
     /// The job whose work crashed the node's previous process, if one did.
     pub crashed_by: Option<JobId>,
@@ -89,6 +89,8 @@ pub enum Command {
     Drained,
     /// The drain of this node can get no further, for this reason.
     CannotDrain(String),
+    /// Pass these orders to the [`Rotate`](crate::Rotate) task that has this token.
+    Orders(FencingToken, Box<Orders>),
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to
@@ -132,6 +134,8 @@ pub enum Report {
     Remembered(JobId, Remembered),
     /// The node has been given notice, and waits for [`Command::Drained`] or [`Command::CannotDrain`].
     Leaving,
+    /// The [`Rotate`](crate::Rotate) task with this token has news.
+    News(FencingToken, Box<News>),
 }
 
 /// Why a copy has been set aside.

@@ -38,6 +38,11 @@ impl Timeouts {
         self.failure_timeout
     }
 
+    /// How long the nodes keep an epoch's work for a new leader to adopt.
+    pub fn time_to_adopt(&self) -> Duration {
+        5 * self.failure_timeout
+    }
+
     /// Adapts a time limit that suits the default timeouts to these ones.
     ///
     /// An operator who raises the timeouts expects healthy nodes to be silent for longer, and

@@ -22,9 +22,7 @@ request_enum! {
     Task -> Outcome {
         Ingest -> StepOutput,
         Hold -> (),
-        Open -> (),
-        Stage -> StageEnd,
-        Save -> Vec<Object>,
+        Rotate -> (),
         Combine -> Object,
         Merge -> MergeEnd,
         MakeCopy -> (),
@@ -151,105 +149,43 @@ pub struct Hold {
     pub working_bytes: u64,
 }
 
-/// Load an epoch's normalizers for a node's slices, and keep an accumulator of mass until this task
-/// is released. The task's fencing token names the accumulator.
+/// Take part in a plan until this task is released, or until a later one carries on its epoch. The
+/// task ends only if it fails. Its fencing token names the node's accumulator, and is the writer of
+/// every class block that the node saves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Open {
+pub struct Rotate {
     /// The [`Hold`] task that keeps the slices on this node.
     pub hold: FencingToken,
-    /// The epoch that is about to be run, counted from 1.
+    /// The epoch, counted from 1.
     pub epoch: u32,
     /// The shards of the last epoch's normalizers that cover the slices. It is empty in the first
     /// epoch.
     pub normalizers: Vec<NormalizerShard<Located>>,
+    /// The name of the plan.
+    pub plan: FencingToken,
+    /// The work that the node is to stop, keep, and list in its first [`News`](crate::News). If there is none, or if the
+    /// node no longer has it, the node begins with an empty accumulator.
+    pub carries_on: Option<EarlierWork>,
+    /// How many stages may run at once.
+    pub threads: u32,
+    /// The memory for class blocks.
+    pub buffer_bytes: u64,
 }
 
-/// Some consecutive tiles of one lap, or of one part of a split lap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LapTiles {
-    /// The class block whose lap it is.
-    pub class_block: u32,
-    /// Which part of a split lap it is. It is 0 if the lap is not split.
-    pub part: u32,
-    /// The example block of the first tile.
-    pub first: u32,
-    /// How many tiles there are. After the last example block they go on with block 0.
-    pub count: u32,
-}
-
-impl LapTiles {
-    /// The tiles' example blocks in order, for data that has `all` example blocks.
-    pub fn example_blocks(self, all: u32) -> impl Iterator<Item = u32> {
-        (self.first..self.first + self.count).map(move |block| block % all)
-    }
-}
-
-/// Run some laps' tiles, and keep their class blocks in memory until this task is released.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stage {
-    /// The [`Open`] task on this node, which has the example blocks and their normalizers.
-    pub accumulator: FencingToken,
-    /// The tiles to run, with one entry for each class block.
-    pub laps: Vec<LapTiles>,
-    /// Whether to add the tiles' mass to the accumulator. It is false if an accumulator has that
-    /// mass already, and the stage is run again only for its class blocks.
-    pub counts: bool,
-    /// The memory for the class blocks that the stage makes. If they come out larger, the node
-    /// drops them and reports their size.
-    pub capacity_bytes: u64,
-    /// Where the class blocks come from.
-    pub input: StageInput,
-    /// Of the stages that wait for a thread, the one with the highest priority goes first. It is 0
-    /// unless the epoch is likely to have to wait for this lap.
-    pub priority: u64,
-}
-
-/// Where a stage gets its class blocks, of which there is one for each lap.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum StageInput {
-    /// The node makes them from the schedule. This begins the first epoch of a job that has no
-    /// parent.
-    Initial,
-    /// The node reads them from disks. This begins a lap in any other epoch.
-    Stored(Vec<Located>),
-    /// The node pulls them from the memory of the node that ran the stage before.
-    Output {
-        /// The node that ran the stage before.
-        from: Peer,
-        /// That stage's task.
-        stage: FencingToken,
-    },
-}
-
-/// How a [`Stage`] has ended. If the task fails instead, its accumulator may have some of its mass.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum StageEnd {
-    /// The stage has run all its tiles, and has kept its class blocks if they had room.
-    Ran {
-        /// The size of those class blocks.
-        bytes: u64,
-        /// How long the tiles took on their thread.
-        seconds: f32,
-    },
-    /// The stage could not get its input. It has run no tile, so its accumulator is unchanged.
-    NotStarted(Failure),
-}
-
-/// Save the class blocks that a stage has made. The reply has an object for each, in their order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Save {
-    /// The stage, which ran on the same node.
-    pub stage: FencingToken,
-    /// Where to save the class blocks. They are dealt out to these in turn. There is only one,
-    /// unless the disks are short of space.
-    pub to: Vec<Destination>,
+/// What a [`Rotate`] task carries on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum EarlierWork {
+    /// The work of this task, which belongs to the epoch's last plan.
+    OfTask(FencingToken),
+    /// What the node had of the epoch when it joined this leader.
+    OfLastLeader,
 }
 
 /// Combine the parts of a split lap, and save the class block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Combine {
-    /// A [`Hold`] task on this node, which has the job's schedule.
-    pub hold: FencingToken,
+    /// The [`Rotate`] task of the epoch on this node.
+    pub accumulator: FencingToken,
     /// The class block whose lap was split.
     pub class_block: u32,
     /// The class block from which the parts started. It is `None` in the first epoch of a job that
@@ -283,6 +219,8 @@ pub enum MergeEnd {
         normalizers: Object,
         /// The running loss of the rows in those example blocks.
         loss: LossSum,
+        /// The bytes of class blocks that the node's stages have made in the epoch.
+        output_bytes: u64,
     },
     /// The accumulators do not hold the mass of each class block exactly once, which only a bug can
     /// cause. The text says which tile is wrong.

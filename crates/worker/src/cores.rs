@@ -69,6 +69,12 @@ impl Cores {
         }
     }
 
+    /// Drops the work that has no thread yet. Its futures will never complete.
+    pub fn drop_waiting_work(&self) {
+        let waiting = std::mem::take(&mut self.queue.lock().unwrap().waiting);
+        drop(waiting);
+    }
+
     fn submit(&self, priority: u64, work: Work) {
         let mut queue = self.queue.lock().unwrap();
         if queue.idle_threads == 0 {

@@ -480,7 +480,9 @@ impl Follower {
         let mut connection = self.peers.dialer().connect(&leader.address).await?;
         let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
         self.records.join_cluster(welcome.cluster).await?;
-        self.state().term = welcome.term;
+        if std::mem::replace(&mut self.state().term, welcome.term) < welcome.term {
+            self.slices.keep_for_adoption();
+        }
         tracing::info!("following {} in term {}", leader.name, welcome.term);
         Ok(connection)
     }
@@ -530,6 +532,7 @@ impl Follower {
                     self.tasks.start(token, job, task, reports.clone())
                 }
                 Command::Ingest(job, note) => self.tasks.ingest_notes().note(job, note),
+                Command::Orders(token, orders) => self.tasks.give_orders(token, *orders),
                 Command::Release(token) => self.tasks.release(token),
                 Command::PeersAreSuspected(peers) => {
                     peers.iter().for_each(|peer| self.peers.note_suspected(peer.clone()))
@@ -555,6 +558,7 @@ impl Follower {
         loop {
             self.store.watchdog().check()?;
             self.memory.set_copies(self.store.copy_count());
+            self.slices.expire_unadopted();
             if self.runtime.now() >= clock_sent_at + CLOCK_REPORT_INTERVAL {
                 clock_sent_at = self.runtime.now();
                 reports.send(Report::Clock(self.runtime.unix_time()));

@@ -385,6 +385,9 @@ impl Node {
             Request::Pull(it) => {
                 Box::pin(slices.serve_pull(Responder::new(connection, &it), it)).await
             }
+            Request::HandOff(it) => {
+                Box::pin(slices.serve_hand_off(Responder::new(connection, &it), it)).await
+            }
             Request::Score(it) => {
                 let query = queries.serve(Responder::new(connection, &it), it, caller.name());
                 Box::pin(watchdog.guard(query)).await
@@ -419,6 +422,7 @@ fn is_for_nodes_only(request: &Request) -> bool {
         }
         Request::Join(_)
         | Request::Pull(_)
+        | Request::HandOff(_)
         | Request::WriteBatch(_)
         | Request::SaveRecords(_)
         | Request::ScanRecords(_)

@@ -8,7 +8,8 @@ use std::{
 
 use rotamax_base::{Error, Failpoint, JobScope, Variant};
 use rotamax_runtime::{MAX_FRAME_BYTES, Runtime, Spawned, check_message_size};
-use rotamax_wire::{Failure, FencingToken, JobId, Object, Outcome, Report, Save, Task};
+use rotamax_wire::{Failure, FencingToken, JobId, Merge, MergeEnd, Orders, Outcome, Report, Task};
+use tokio::sync::mpsc;
 
 use crate::{
     host::{Machine, Shared},
@@ -30,7 +31,14 @@ pub(crate) struct TaskRunner {
     peers: Arc<PeerClient>,
     slices: Arc<SliceExecutor>,
     ingester: Ingester,
-    running: Mutex<BTreeMap<FencingToken, Spawned>>,
+    running: Mutex<BTreeMap<FencingToken, Running>>,
+}
+
+/// A task that has not been released.
+struct Running {
+    _work: Spawned,
+    /// Only a [`Task::Rotate`] takes orders after its start.
+    orders: Option<mpsc::UnboundedSender<Orders>>,
 }
 
 impl TaskRunner {
@@ -62,13 +70,26 @@ impl TaskRunner {
         reports: Reports,
     ) {
         let this = self.clone();
+        let (orders, inbox) =
+            matches!(*task, Task::Rotate(_)).then(mpsc::unbounded_channel).unzip();
         let run = async move {
-            let ended = this.runtime.isolate(job, this.run(token, *task, &reports)).await;
+            let ended = this.runtime.isolate(job, this.run(token, *task, inbox, &reports)).await;
             if let Err(failure) = ended.unwrap_or_else(|panic| Err(panic.into())) {
                 reports.send(Report::Finished(token, Err(failure)));
             }
         };
-        self.running.lock().unwrap().insert(token, self.runtime.spawn(run));
+        self.running
+            .lock()
+            .unwrap()
+            .insert(token, Running { _work: self.runtime.spawn(run), orders });
+    }
+
+    /// Passes orders to a task. They are dropped if it has failed.
+    pub fn give_orders(&self, token: FencingToken, orders: Orders) {
+        if let Some(Running { orders: Some(inbox), .. }) = self.running.lock().unwrap().get(&token)
+        {
+            let _ = inbox.send(orders);
+        }
     }
 
     /// Returns what this node keeps about the jobs' ingest.
@@ -88,7 +109,13 @@ impl TaskRunner {
 
     /// Reports a success itself, and returns a failure. The futures are boxed, so that a task that
     /// only waits for its release takes little memory.
-    async fn run(&self, token: FencingToken, task: Task, reports: &Reports) -> Result<(), Failure> {
+    async fn run(
+        &self,
+        token: FencingToken,
+        task: Task,
+        inbox: Option<mpsc::UnboundedReceiver<Orders>>,
+        reports: &Reports,
+    ) -> Result<(), Failure> {
         let Self { store, peers, slices, ingester, .. } = self;
         match task {
             Task::Ingest(it) => {
@@ -101,21 +128,9 @@ impl TaskRunner {
                 reply(());
                 pending().await
             }
-            Task::Open(it) => {
-                let reply = replier(&it, token, reports);
-                let _accumulator = Box::pin(slices.open_epoch(token, it)).await?;
-                reply(());
-                pending().await
-            }
-            Task::Stage(it) => {
-                let reply = replier(&it, token, reports);
-                let (end, _output) = Box::pin(slices.run_stage(token, it)).await?;
-                reply(end);
-                pending().await
-            }
-            Task::Save(it) => {
-                let reply = replier(&it, token, reports);
-                reply(Box::pin(slices.save_output(token, it.stage, &it.to)).await?);
+            Task::Rotate(it) => {
+                let inbox = inbox.expect("this kind of task has one");
+                match Box::pin(slices.rotate(token, it, inbox, reports)).await? {}
             }
             Task::Combine(it) => {
                 let reply = replier(&it, token, reports);
@@ -168,7 +183,7 @@ fn replier<'a, T: Variant<Of = Task>>(
 /// the task fails instead: trying to send it would end the session, and with it every job's work.
 fn success_report(token: FencingToken, mut outcome: Outcome) -> Report {
     if Failpoint::OversizedMessages.is_on() && JobScope::current().job() == Some(2) {
-        outcome = Save::wrap(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
+        outcome = Merge::wrap(MergeEnd::Miscounted("x".repeat(MAX_FRAME_BYTES)));
     }
     let report = Report::Finished(token, Ok(outcome));
     let fail = |error: Error| {
@@ -181,7 +196,7 @@ fn success_report(token: FencingToken, mut outcome: Outcome) -> Report {
 #[cfg(test)]
 mod tests {
     use rotamax_base::ErrorKind;
-    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Open};
+    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Rotate};
 
     use super::*;
     use crate::testing::{TIMEOUT, TestNode, World, tiny_job, token};
@@ -191,7 +206,7 @@ mod tests {
         TaskRunner::new(shared, store, peers, &slices, Ingester::new(shared, store, peers))
     }
 
-    /// Starts a task, and returns the kind of its error, or `None` if it succeeds.
+    /// Starts a task, and returns the kind of its error, or `None` if it succeeds or goes on.
     async fn run(
         runner: &Arc<TaskRunner>,
         serial: u64,
@@ -199,7 +214,8 @@ mod tests {
     ) -> Option<ErrorKind> {
         let (reports, mut sent) = Reports::channel();
         runner.start(token(serial), Some(1), Box::new(task.into()), reports);
-        let Some(Report::Finished(finished, result)) = sent.next().await else { unreachable!() };
+        let report = runner.runtime.within(TIMEOUT, async { Ok(sent.next().await) }).await.ok()?;
+        let Some(Report::Finished(finished, result)) = report else { unreachable!() };
         assert_eq!(finished, token(serial));
         result.err().map(|failure| failure.error.kind)
     }
@@ -216,14 +232,22 @@ mod tests {
                 in_memory_of: Vec::new(),
                 working_bytes: 0,
             };
-            let (runner, open) =
-                (runner(&node), Open { hold: token(1), epoch: 1, normalizers: Vec::new() });
+            let open = Rotate {
+                hold: token(1),
+                epoch: 1,
+                normalizers: Vec::new(),
+                plan: token(0),
+                carries_on: None,
+                threads: 1,
+                buffer_bytes: 0,
+            };
+            let runner = runner(&node);
             assert_eq!(run(&runner, 1, hold.clone()).await, None);
             assert_eq!(run(&runner, 2, open.clone()).await, None);
 
             // This slice lacks its example block, which is a bug that opening it trips over.
             assert_eq!(run(&runner, 3, Hold { example_blocks: Vec::new(), ..hold }).await, None);
-            let faulty = Open { hold: token(3), ..open.clone() };
+            let faulty = Rotate { hold: token(3), ..open.clone() };
             assert_eq!(run(&runner, 4, faulty).await, Some(ErrorKind::Internal));
 
             runner.release(token(1));
@@ -252,7 +276,7 @@ mod tests {
 
     #[test]
     fn a_result_that_is_too_long_for_one_message_becomes_a_failure() {
-        let outcome = Save::wrap(vec![Object::of(&[]); MAX_FRAME_BYTES / 32]);
+        let outcome = Merge::wrap(MergeEnd::Miscounted("x".repeat(MAX_FRAME_BYTES)));
         assert!(matches!(success_report(token(1), outcome), Report::Finished(_, Err(_))));
     }
 }

@@ -137,10 +137,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         return Err(refusal);
     }
     let footprint = &needs.footprint;
-    let new_problem = || {
-        Problem::new(footprint, replicas, needs.epochs, replicas_per_slice)
-            .with_leader_cores(args.cluster.threads)
-    };
+    let new_problem = || Problem::new(footprint, replicas, needs.epochs, replicas_per_slice);
     let mut problem = new_problem();
     if let Some(earlier) = &earlier {
         let from = Layout::worst_case(&config, earlier.shape, 0, &[]);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{
-    Object, Scheduled, Source, Validation,
+    NodeName, Object, Scheduled, Source, Validation,
     limits::{printable, printable_rows},
     record::{JobKey, Key, ParentRecord},
     upload_key,
@@ -202,13 +202,24 @@ impl Job {
         Ok(())
     }
 
-    /// Notes that a node has been working on `epoch` for `age`, perhaps since before this leader's
-    /// term. The epoch's recorded time then includes that work.
-    pub fn backdate(&mut self, now: Duration, epoch: u32, age: Duration) {
-        let is_older = self.epoch_age.is_none_or(|(then, known)| age > known + (now - then));
-        if self.next_epoch() == Some(epoch) && is_older {
+    /// Notes that a node has been working on `epoch` for `age`, perhaps since before this leader's term. The
+    /// epoch's recorded time then includes that work. `newcomer` is that node, if this is its first session
+    /// with this leader. Returns whether its work can still be adopted.
+    pub fn note_earlier_work(
+        &mut self,
+        now: Duration,
+        (epoch, age): (u32, Duration),
+        newcomer: Option<&NodeName>,
+    ) -> bool {
+        if self.next_epoch() != Some(epoch) {
+            return false;
+        }
+        if self.epoch_age.is_none_or(|(then, known)| age > known + (now - then)) {
             self.epoch_age = Some((now, age));
         }
+        let newcomer = newcomer.filter(|_| self.training().is_none_or(Training::can_adopt));
+        self.to_adopt.extend(newcomer.cloned());
+        newcomer.is_some()
     }
 
     fn advance_training(&mut self, cluster: &mut Cluster) -> Result<()> {
@@ -221,6 +232,7 @@ impl Job {
         if let Some((then, age)) = self.epoch_age.take() {
             training.backdate(cluster.now, age + (cluster.now - then));
         }
+        training.adopt_from(std::mem::take(&mut self.to_adopt));
         training.collect(cluster, &mut self.committed_epochs)?;
         let epoch = self.progress.committed_epoch + 1;
         if let Some(declared) = self.submission.max_model_bytes {
@@ -399,8 +411,10 @@ impl Job {
 
     /// Gives its slice replicas all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster) {
-        if let Some((training, committed_epochs)) = self.training_mut() {
-            training.dispatch(cluster, committed_epochs);
+        if let Some((training, committed_epochs)) = self.training_mut()
+            && let Err(error) = training.dispatch(cluster, committed_epochs)
+        {
+            self.fail(cluster, error);
         }
     }
 
@@ -449,6 +463,11 @@ impl Job {
             self.loss = Loss::None;
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
             return self.drop_old_lists(cluster);
+        }
+        let is_adopting =
+            !self.to_adopt.is_empty() || self.training().is_some_and(Training::is_adopting);
+        if is_adopting && self.is_active() {
+            desired.spare_earlier_work();
         }
         self.recover(cluster, desired, rebuilds);
         self.drop_old_lists(cluster);

@@ -137,6 +137,8 @@ pub(crate) struct Job {
     submitted_at: Option<Duration>,
     /// When a node last said how long it had been working on the next epoch, and what it said.
     epoch_age: Option<(Duration, Duration)>,
+    /// The nodes that have its next epoch from an earlier leader, until its training is told of them.
+    to_adopt: std::collections::BTreeSet<rotamax_wire::NodeName>,
 }
 
 impl Job {
@@ -184,6 +186,7 @@ impl Job {
             stall_state: StallState::Unblocked,
             submitted_at: None,
             epoch_age: None,
+            to_adopt: Default::default(),
         }
     }
 

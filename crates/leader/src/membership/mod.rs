@@ -27,7 +27,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_planner::{ASSUMED_LEADER_CORES, Overhead, task_budget_bytes};
+use rotamax_planner::{Overhead, task_budget_bytes};
 use rotamax_wire::{
     BlockRun, Command, Failure, Leaving, NodeMetrics, NodeName, NodeSpec, Object, Peer, Timeouts,
     record::AbsentNode,
@@ -106,7 +106,7 @@ impl Membership {
         Self {
             leader,
             leader_incarnation: None,
-            leader_cores: ASSUMED_LEADER_CORES,
+            leader_cores: u32::MAX,
             timeouts,
             now,
             members: BTreeMap::new(),
@@ -246,9 +246,8 @@ impl Membership {
         *node == self.leader && self.up_count() >= busy_from().min(NODES_FOR_A_FULL_TIME_LEADER)
     }
 
-    /// The cores of the machine that this leader runs on.
-    pub fn leader_cores(&self) -> u32 {
-        self.leader_cores
+    pub fn elected_at(&self) -> Duration {
+        self.elected_at
     }
 
     pub fn set_leader_cores(&mut self, cores: u32) {

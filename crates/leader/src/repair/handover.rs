@@ -74,7 +74,7 @@ impl DesiredObjects {
         let machines = BTreeSet::from_iter(disks.iter().map(|&(_, host)| host)).len();
         self.merge();
         let is_held = |it: &&(Object, _)| replicas.storage_nodes(&it.0).any(goes);
-        let mut held = Vec::from_iter(self.0.iter().filter(is_held));
+        let mut held = Vec::from_iter(self.objects.iter().filter(is_held));
         held.sort_by_key(|(object, _)| std::cmp::Reverse(object.bytes));
         let (mut moved_bytes, mut lacking_bytes) = (0, 0);
         for (object, desired) in held {

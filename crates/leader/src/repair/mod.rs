@@ -61,7 +61,10 @@ impl DesiredReplicas {
 
 /// The objects that the jobs want. If an object is listed several times, every entry is satisfied.
 #[derive(Default)]
-pub(crate) struct DesiredObjects(Vec<(Object, DesiredReplicas)>);
+pub(crate) struct DesiredObjects {
+    objects: Vec<(Object, DesiredReplicas)>,
+    spares_earlier_work: bool,
+}
 
 impl DesiredObjects {
     pub fn add<'a>(
@@ -69,23 +72,29 @@ impl DesiredObjects {
         objects: impl IntoIterator<Item = &'a Object>,
         desired: DesiredReplicas,
     ) {
-        self.0.extend(objects.into_iter().map(|&object| (object, desired)));
+        self.objects.extend(objects.into_iter().map(|&object| (object, desired)));
+    }
+
+    /// Asks that nothing be removed which the tasks of earlier leaders have saved, because a job is about to
+    /// adopt some of it. A leader heeds this only for as long as the nodes keep their work for it.
+    pub fn spare_earlier_work(&mut self) {
+        self.spares_earlier_work = true;
     }
 
     /// The hashes of the objects that have been added so far.
     pub fn digests(&self) -> BTreeSet<Digest> {
-        self.0.iter().map(|(object, _)| object.digest).collect()
+        self.objects.iter().map(|(object, _)| object.digest).collect()
     }
 
     /// Returns one entry for each object, in the order of their digests.
     fn merged(mut self) -> Vec<(Object, DesiredReplicas)> {
         self.merge();
-        self.0
+        self.objects
     }
 
     fn merge(&mut self) {
-        self.0.sort_by_key(|(object, _)| object.digest);
-        self.0.dedup_by(|(object, desired), (first, sum)| {
+        self.objects.sort_by_key(|(object, _)| object.digest);
+        self.objects.dedup_by(|(object, desired), (first, sum)| {
             let is_same = object.digest == first.digest;
             if is_same {
                 sum.replicas = sum.replicas.max(desired.replicas);
@@ -158,8 +167,15 @@ impl Repair {
     /// Starts repairs and removals. Returns the number of different objects that are desired.
     pub fn reconcile(&mut self, cluster: &mut Cluster, desired: DesiredObjects) -> usize {
         let failed = collect_transfers(cluster);
+        let spares_earlier_work = desired.spares_earlier_work
+            && cluster.now < cluster.members.elected_at() + cluster.timeouts.time_to_adopt();
         let desired = desired.merged();
         let Difference { short, mut garbage, mut excess } = compare(cluster, &desired);
+        if spares_earlier_work {
+            garbage.retain(
+                |(_, it)| matches!(it.pin, Pin::FencingToken(it) if it.term == cluster.term),
+            );
+        }
         garbage
             .extend(excess.iter_mut().flat_map(|it| self.verifications.take_cleared(cluster, it)));
         excess.retain(|it| !it.surplus.is_empty());

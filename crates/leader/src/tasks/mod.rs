@@ -5,16 +5,16 @@
 //! Each task gets a fencing token, which is the leader's term and a serial number, so no token is
 //! ever used twice. The code that starts a task gets a [`TaskHandle`], and can read the task's result
 //! only through that. Dropping the handle *retires* the token for good, and tells the node to stop.
-//! So a stage, a slice replica or a whole job is fenced off simply by being dropped.
+//! So a plan, a slice replica or a whole job is fenced off simply by being dropped.
 //!
 //! # How a paused worker's late write is rejected
 //!
-//! Suppose that node A is told to save a class block under token T, and then its process is paused.
+//! Suppose that node A is about to save a class block under token T, and then its process is paused.
 //!
 //! 1. The leader notices that A's heartbeats have stopped (`membership`). A then stops being a slice
 //!    replica, either because it is suspected (`SlicePlacement::remove_suspected_replicas`) or
 //!    because its session has timed out and [`Tasks::end_session`] has failed its tasks.
-//!    `EpochDriver::drop_accumulator` drops the handle of the save, and [`Tasks::release_retired`]
+//!    `EpochDriver::drop_member` drops the handle of its task, and [`Tasks::release_retired`]
 //!    retires T. Another node gets the work, under a new token.
 //! 2. A wakes up, knows nothing of this, and writes its block to two disks. That overwrites nothing,
 //!    because an object is named by the hash of its bytes. The block would become part of the model
@@ -30,6 +30,9 @@
 //! node that follows the new leader also refuses to store the block in step 2, because T has an older
 //! term (`Follower::check_writer`, in the crate `worker`). If the paused node was itself the leader,
 //! `write_log` explains why it can do no harm.
+//!
+//! A new leader accepts nothing under an earlier leader's tokens. To adopt an epoch, it gives the replicas new
+//! tasks, under which they report their results again (`training::epoch`).
 
 #[cfg(test)]
 mod tests;
@@ -43,8 +46,8 @@ use std::{
 use rotamax_base::{Error, Failpoint, JobScope, Variant};
 use rotamax_planner::task_budget_bytes;
 use rotamax_wire::{
-    Command, Durability, Failure, FencingToken, JobId, Located, MakeCopy, NodeName, Object,
-    Outcome, Peer, StageEnd, Task, Term, limits::MAX_MESSAGE_BYTES,
+    Command, Durability, Failure, FencingToken, JobId, Located, MakeCopy, News, NodeName, Object,
+    Orders, Outcome, Peer, Rotate, Task, Term, limits::MAX_MESSAGE_BYTES,
 };
 
 use crate::{
@@ -91,6 +94,10 @@ struct LiveTask {
     is_ingest: bool,
     /// Whether the task keeps an accumulator, whose mass is thrown away when the token is retired.
     is_accumulator: bool,
+    /// What a [`Rotate`] task has reported, and its job has not yet taken.
+    news: Vec<News>,
+    /// Whether the task is one that has not ended, but has nothing to do.
+    is_idle: bool,
     /// It is `None` while the task runs.
     result: Option<Result<Outcome, Fault>>,
 }
@@ -175,7 +182,9 @@ impl Tasks {
             session,
             memory_bytes,
             is_ingest,
-            is_accumulator: matches!(task, Task::Open(_)),
+            is_accumulator: matches!(task, Task::Rotate(_)),
+            news: Vec::new(),
+            is_idle: false,
             result: None,
         };
         self.live.insert(token, live);
@@ -184,6 +193,33 @@ impl Tasks {
         let task = Box::new(oversized_task(job).unwrap_or(task));
         actions.push(Action::Command(session, Command::Start(token, job, task)));
         TaskHandle { token, dropped: self.dropped.0.clone(), task: PhantomData }
+    }
+
+    /// Returns a token that names no task, and is later than all that have been issued.
+    pub fn new_token(&mut self) -> FencingToken {
+        self.last_token.serial += 1;
+        self.last_token
+    }
+
+    /// Sends orders to a task, unless it has failed.
+    pub fn give_orders(
+        &self,
+        handle: &TaskHandle<Rotate>,
+        orders: Orders,
+        actions: &mut Vec<Action>,
+    ) {
+        let command = Command::Orders(handle.token, Box::new(orders));
+        actions.extend(self.running_in(handle).map(|session| Action::Command(session, command)));
+    }
+
+    /// Returns the news that a task has sent since the last call.
+    pub fn take_news(&mut self, handle: &TaskHandle<Rotate>) -> Vec<News> {
+        std::mem::take(&mut self.live.get_mut(&handle.token).expect("it has a handle").news)
+    }
+
+    /// Says whether a task has nothing to do, so that it does not count as running.
+    pub fn set_idle(&mut self, handle: &TaskHandle<Rotate>, is_idle: bool) {
+        self.live.get_mut(&handle.token).expect("it has a handle").is_idle = is_idle;
     }
 
     /// Returns the task's reply, or `None` while it runs. A reply of the wrong kind is a fault.
@@ -216,7 +252,7 @@ impl Tasks {
     pub fn jobs_with_running_tasks(&self) -> BTreeSet<JobId> {
         self.live
             .values()
-            .filter(|task| task.result.is_none())
+            .filter(|task| task.result.is_none() && !task.is_idle)
             .filter_map(|task| task.job)
             .collect()
     }
@@ -248,6 +284,22 @@ impl Tasks {
             None if result.is_ok() => self.reject(node, token),
             // A late failure has produced nothing, so there is nothing to reject.
             None => {}
+        }
+    }
+
+    /// Keeps a task's news for [`take_news`](Self::take_news). It is fenced as a result is by
+    /// [`finish`](Self::finish).
+    pub fn note_news(
+        &mut self,
+        session: SessionId,
+        node: &NodeName,
+        token: FencingToken,
+        news: News,
+    ) {
+        match self.live.get_mut(&token).filter(|task| task.session == session) {
+            Some(task) => task.news.push(news),
+            None if news.saved.is_empty() && news.ended.is_empty() => {}
+            None => self.reject(node, token),
         }
     }
 
@@ -296,10 +348,8 @@ impl Tasks {
 
     /// Retires the tokens whose handles have been dropped, and tells their nodes to release them.
     ///
-    /// Two kinds of release are postponed until the node's next task or heartbeat. One is that of a
-    /// stage that has run. It holds only part of the node's buffer, which nothing needs before the
-    /// next task, and sending the two together halves the leader's socket writes in an epoch. The
-    /// other is any release for a suspected node, which is probably not listening.
+    /// A suspected node is probably not listening, so its releases are postponed until its next task or
+    /// heartbeat.
     pub fn release_retired(&mut self, members: &Membership, actions: &mut Vec<Action>) {
         for token in self.dropped.1.try_iter() {
             let task =
@@ -311,8 +361,7 @@ impl Tasks {
             load.reading_files.remove(&token);
             load.stalled.remove(&token);
             load.ingest_bytes -= u64::from(task.is_ingest) * task.memory_bytes;
-            let has_run = matches!(&task.result, Some(Ok(Outcome::Stage(end))) if matches!(**end, StageEnd::Ran { .. }));
-            if has_run || members[&task.node].is_suspected() {
+            if members[&task.node].is_suspected() {
                 load.postponed.push((token, task.is_accumulator));
             } else {
                 actions.push(release(task.session, token));

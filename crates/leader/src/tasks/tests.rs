@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use rotamax_base::ErrorKind;
-use rotamax_wire::{Hold, NodeMetrics, Open};
+use rotamax_wire::{Hold, NodeMetrics};
 
 use super::*;
 use crate::{
@@ -78,7 +78,16 @@ fn a_task_fails_with_its_session_and_holds_nothing_in_the_next() {
 #[test]
 fn a_suspected_node_s_accumulator_is_released_and_rejected_when_the_node_is_heard_from() {
     let mut cluster = cluster_of([0, 1].map(spec));
-    let open = Open { hold: FencingToken { term: 1, serial: 0 }, epoch: 1, normalizers: vec![] };
+    let hold = FencingToken { term: 1, serial: 0 };
+    let open = Rotate {
+        hold,
+        epoch: 1,
+        normalizers: vec![],
+        plan: hold,
+        carries_on: None,
+        threads: 1,
+        buffer_bytes: 0,
+    };
     let accumulator = cluster.start(&node(0), open, 0);
     cluster.members.heartbeat(&node(0), NodeMetrics::default());
     cluster.set_time(Duration::from_secs(3600));

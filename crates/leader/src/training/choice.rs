@@ -1,7 +1,7 @@
 //! Chooses which nodes a job uses. It describes the nodes to the planner, and applies the planner's
 //! answer to the job's placement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
 use rotamax_planner::{Candidate, Footprint, Problem, Throughput, slice_budget_bytes};
@@ -63,7 +63,7 @@ impl Training {
         let up = cluster.members.up_count();
         if self.useful_nodes.is_none_or(|(_, then_up)| then_up != up) {
             let candidates = self.candidates(cluster, cluster.members.hash_ring());
-            let placement = self.problem(cluster, committed_epochs).place(&candidates);
+            let placement = self.problem(committed_epochs).place(&candidates);
             self.useful_nodes = Some((placement.map_or(0, |placement| placement.nodes()), up));
         }
         self.useful_nodes.map_or(0, |(useful, _)| useful)
@@ -152,9 +152,10 @@ impl Training {
             return;
         }
         self.sort_best_first(cluster, &mut offer.free);
+        let has_adopted = self.adopt_placement(cluster, committed_epochs, &mut offer);
         // Nodes that are still loading have not yet shown what the last change was worth.
         let may_change = is_between_epochs && (is_over_share || !self.placement.is_loading());
-        if may_change || (is_over_share && is_stuck) {
+        if may_change || (is_over_share && is_stuck) || (has_adopted && self.is_placed()) {
             let most =
                 if is_over_share { offer.share } else { offer.share.max(self.nodes().len()) };
             if self.plan(cluster, committed_epochs, &offer.free, most) {
@@ -183,6 +184,32 @@ impl Training {
         if !(has_last_resort && self.plan(cluster, committed_epochs, &all, most)) {
             self.plan_on_largest(cluster, committed_epochs, &all, most);
         }
+    }
+
+    /// If the job has no nodes yet, takes from the offer those that have its epoch from an earlier leader,
+    /// each with the run that it has. Returns whether there were any.
+    fn adopt_placement(
+        &mut self,
+        cluster: &Cluster,
+        committed_epochs: &CommittedEpochs,
+        offer: &mut Offer,
+    ) -> bool {
+        let held_run = |node: &NodeName| {
+            let member = &cluster.members[node];
+            let run = member.slice_of(self.schedule)?;
+            self.footprint.slice_budget(run, member.memory_bytes, member.spec.threads)?;
+            Some((node.clone(), run))
+        };
+        let nodes = offer.free.iter().filter(|node| self.to_adopt.contains(*node));
+        let runs = BTreeMap::from_iter(nodes.filter_map(held_run).take(offer.share));
+        if runs.is_empty() || !self.placement.cut().is_empty() {
+            return false;
+        }
+        self.placement.apply(cluster, &self.footprint, &runs);
+        self.placement.make_gaps_vacant();
+        self.cut_backoff.note_cut(committed_epochs.last_epoch());
+        offer.free.retain(|node| !runs.contains_key(node));
+        true
     }
 
     /// Gives up small nodes for larger free ones. A job whose share is full may have lost the only
@@ -260,10 +287,9 @@ impl Training {
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
         let epoch = committed_epochs.last_epoch();
         let has_lost_nodes = self.placement.has_vacancy() || self.nodes().len() > most;
-        let problem =
-            self.problem(cluster, committed_epochs).steady_for(steady_seconds).keeping_cut(
-                self.is_placed() && !has_lost_nodes && !self.cut_backoff.allows_cut(epoch),
-            );
+        let problem = self.problem(committed_epochs).steady_for(steady_seconds).keeping_cut(
+            self.is_placed() && !has_lost_nodes && !self.cut_backoff.allows_cut(epoch),
+        );
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
         tracing::debug!(
@@ -285,7 +311,7 @@ impl Training {
     }
 
     /// Describes the job to the planner.
-    fn problem(&self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> Problem<'_> {
+    fn problem(&self, committed_epochs: &CommittedEpochs) -> Problem<'_> {
         let epochs_left =
             self.config.last_epoch().saturating_sub(committed_epochs.last_epoch()).max(1);
         let problem = Problem::new(
@@ -294,9 +320,7 @@ impl Training {
             epochs_left,
             self.replicas_per_slice,
         );
-        let problem = problem
-            .with_leader_cores(cluster.members.leader_cores())
-            .with_longest_lap(self.costs.longest_share(self.footprint.layout()));
+        let problem = problem.with_longest_lap(self.costs.longest_share(self.footprint.layout()));
         match committed_epochs.epochs.last() {
             Some(last) => problem.with_workload(last.view.work),
             None => problem,

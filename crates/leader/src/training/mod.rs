@@ -4,37 +4,27 @@
 //! |---|---|
 //! | [`choice`] | Asks the planner which nodes the job should use |
 //! | [`placement`] | Knows which nodes hold each slice, and has them load it |
-//! | [`epoch`] | Runs one epoch on those nodes, with the next four modules |
-//! | [`batches`] | Puts cheap laps together, and works out the slices that they visit |
-//! | [`stages`] | Decides which node runs which stage. It shows why that counts all mass once and cannot deadlock |
-//! | [`results`] | Accepts one saved result for each lap |
-//! | [`merges`] | Tracks the making of the next normalizers |
+//! | [`epoch`] | Runs one epoch on those nodes. It shows why that counts all mass once and cannot deadlock |
 //! | [`remakes`] | Has lost normalizers cut into the shards that their epoch's record lists |
 //! | [`costs`], [`stopwatch`] | Measure the laps and the epoch, for the planner and the job's status |
-//! | [`decisions`] | Logs what the fault tests need to see |
 //!
 //! Two terms are used throughout. The **cut** is the list of the slices, each as a range of example
 //! blocks. A **usual thread** is one of the median speed among the job's nodes. Work is measured
 //! in the time that it takes on such a thread, so that it does not depend on where it was run.
 
-mod batches;
 mod choice;
 mod costs;
 mod cut_backoff;
-mod decisions;
 mod epoch;
-mod merges;
 mod placement;
 mod remakes;
-mod results;
-mod stages;
 mod stopwatch;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_algorithm::{Config, fingerprint};
 use rotamax_base::{Digest, Error, Result};
-use rotamax_planner::{Footprint, estimated_workload};
+use rotamax_planner::{Footprint, measured_workload};
 use rotamax_wire::{
     EpochView, JobId, NodeName, Object, SavedBlock, SliceView, Submission,
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
@@ -95,11 +85,13 @@ pub(super) struct Training {
     /// every copy of a block is cut off, and with two copies that is likely whenever a few nodes
     /// fail together.
     has_spare_copies: bool,
-    /// Whether a batch has ever outgrown its room. From then on, every class block is expected to
-    /// be as large as it can be.
-    batches_by_bounds: bool,
+    /// The nodes that have the next epoch from an earlier leader, until that epoch has a driver.
+    to_adopt: BTreeSet<NodeName>,
     /// No task is started before this time, after a fault that an immediate retry would meet again.
     backoff_until: Duration,
+    /// Whether nothing has been dispatched since the backoff began. Further faults do not prolong it, or
+    /// replicas that kept reporting a fault would never get the plan that mends it.
+    is_backing_off: bool,
     cut_backoff: CutBackoff,
     /// The latest fault since a lap was last saved, for the job's status.
     last_fault: Option<String>,
@@ -130,7 +122,8 @@ impl Training {
             useful_nodes: None,
             is_between_epochs: false,
             has_spare_copies: false,
-            batches_by_bounds: false,
+            to_adopt: BTreeSet::new(),
+            is_backing_off: false,
             backoff_until: Duration::ZERO,
             cut_backoff: CutBackoff::default(),
             last_fault: None,
@@ -169,6 +162,21 @@ impl Training {
     /// leader.
     pub fn backdate(&mut self, now: Duration, age: Duration) {
         self.stopwatch.backdate(now, age);
+    }
+
+    /// Notes nodes that have the next epoch from an earlier leader. Call it only if [`Self::can_adopt`].
+    pub fn adopt_from(&mut self, nodes: BTreeSet<NodeName>) {
+        self.to_adopt.extend(nodes);
+    }
+
+    /// Whether the next epoch has not begun under this leader, so that it can still adopt a node's work.
+    pub fn can_adopt(&self) -> bool {
+        self.forward_driver().is_none()
+    }
+
+    /// Whether some node may have results of the next epoch that this leader has yet to ask for.
+    pub fn is_adopting(&self) -> bool {
+        !self.to_adopt.is_empty() || self.forward_driver().is_some_and(EpochDriver::is_adopting)
     }
 
     /// The nodes that hold its slices.
@@ -279,7 +287,7 @@ impl Training {
         self.placement.spread_schedule(cluster, self.schedule);
         desired.add([&self.schedule], DesiredReplicas::KEPT);
         for driver in self.drivers() {
-            driver.add_desired(desired, committed_epochs.copies_for(driver.epoch()));
+            driver.add_desired(cluster.now, desired, committed_epochs.copies_for(driver.epoch()));
         }
     }
 
@@ -300,9 +308,9 @@ impl Training {
         let mut faults = self.placement.poll(cluster, self.schedule);
         self.placement.remove_crowded_replicas(cluster);
         self.give_up_leaving_nodes(cluster);
-        self.placement.remove_suspected_replicas(cluster, |node, waited| {
+        self.placement.remove_suspected_replicas(cluster, |node, since| {
             let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
-            drivers.any(|driver| driver.is_worth_waiting_for(node, waited))
+            drivers.any(|driver| driver.is_worth_waiting_for(cluster, node, since))
         });
         let done_before = self.laps_done();
         for pass in self.forward.iter_mut().chain(&mut self.replay) {
@@ -333,7 +341,7 @@ impl Training {
             self.placement.remove(&suspect, &why);
         }
         failure.input.iter().for_each(|input| self.note_not_cached(cluster, node, **input));
-        if cluster.members.is_up(node) {
+        if cluster.members.is_up(node) && !std::mem::replace(&mut self.is_backing_off, true) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;
         }
         self.last_fault = Some(why);
@@ -427,9 +435,12 @@ impl Training {
         let epoch = driver.epoch();
         assert_eq!(epoch, progress.committed_epoch + 1, "epochs are committed in order");
         let threads = self.placement.threads();
-        let (seconds, time) = self.stopwatch.finish_epoch(cluster.now, driver.totals(), threads);
+        let totals = driver.totals();
+        let (seconds, time) = self.stopwatch.finish_epoch(cluster.now, &totals, threads);
         self.costs = driver.costs();
-        let work = driver.totals().workload(self.footprint.layout(), &self.costs);
+        let (layout, stage_seconds) = (self.footprint.layout(), self.costs.epoch_seconds());
+        let work =
+            measured_workload(layout, stage_seconds, totals.model_bytes, totals.stages_in_a_lap);
         let fingerprint = self.fingerprint(&blocks);
         let view = EpochView {
             epoch,
@@ -468,19 +479,19 @@ impl Training {
         cluster.log.announce(format!("job {job}: committed epoch {epoch}, {fingerprint}"));
     }
 
-    /// Gives the replicas all the work that they should have now.
-    pub fn dispatch(&mut self, cluster: &mut Cluster, committed_epochs: &CommittedEpochs) {
+    /// Gives the replicas all the work that they should have now. An error means that the job must fail.
+    pub fn dispatch(
+        &mut self,
+        cluster: &mut Cluster,
+        committed_epochs: &CommittedEpochs,
+    ) -> Result<()> {
         self.placement.record(cluster);
-        for pass in self.forward.iter_mut().chain(&mut self.replay) {
-            let oversized = pass.driver.take_if(|driver| driver.has_oversized_batch());
-            self.batches_by_bounds |= oversized.is_some();
-            pass.driver.take_if(|driver| !driver.suits(&self.placement));
-        }
         if cluster.now < self.backoff_until
             || (self.inherits() && committed_epochs.inherited.is_empty())
         {
-            return;
+            return Ok(());
         }
+        self.is_backing_off = false;
         let slice_data = SliceData {
             footprint: &self.footprint,
             schedule: self.schedule,
@@ -492,43 +503,38 @@ impl Training {
         if self.replay.is_some()
             && let Some(forward) = self.forward.as_mut().and_then(|pass| pass.driver.as_mut())
         {
-            if !forward.is_idle() {
-                return forward.wind_down(
-                    cluster,
-                    &self.placement,
-                    committed_epochs.inputs_of(forward.epoch()),
-                );
+            forward.stop(cluster, &self.placement, committed_epochs.inputs_of(forward.epoch()));
+            if !forward.has_stopped() {
+                return Ok(());
             }
-            forward.free_buffers();
         }
-        let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return };
+        let is_forward = self.replay.is_none();
+        let Some(pass) = self.replay.as_mut().or(self.forward.as_mut()) else { return Ok(()) };
         if pass.driver.is_none() && self.placement.is_complete() {
-            let (goal, layout) = (pass.goal.clone(), self.footprint.layout().clone());
-            let work = committed_epochs
-                .epochs
-                .last()
-                .map_or_else(|| estimated_workload(&layout), |it| it.view.work);
+            let (goal, layout) = ((self.job, pass.goal.clone()), self.footprint.layout().clone());
+            let to_adopt =
+                if is_forward { std::mem::take(&mut self.to_adopt) } else { BTreeSet::new() };
             pass.driver = Some(EpochDriver::new(
-                self.job,
+                cluster,
                 goal,
                 layout,
                 &self.costs,
-                work,
-                self.batches_by_bounds,
                 &self.placement,
+                to_adopt,
             ));
         }
         if let Some(driver) = &mut pass.driver {
             let is_new = driver.epoch() > committed_epochs.last_epoch();
             let spare_copies = u8::from(self.has_spare_copies && is_new);
             let inputs = Inputs { spare_copies, ..committed_epochs.inputs_of(driver.epoch()) };
-            driver.dispatch(cluster, &self.placement, inputs);
+            driver.dispatch(cluster, &self.placement, inputs)?;
             self.stopwatch.observe(
                 cluster.now,
                 driver.has_queued_laps(),
                 driver.laps_in_flight() > 0,
             );
         }
+        Ok(())
     }
 
     /// What holds up a job that has nodes, if anything does, in words that follow "waiting for".

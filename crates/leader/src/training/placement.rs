@@ -6,9 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rotamax_planner::{
-    ASSUMED_LEADER_CORES, Footprint, SliceBudget, Throughput, batch_count, slice_budget_bytes,
-};
+use rotamax_planner::{Footprint, SliceBudget, Throughput, slice_budget_bytes};
 use rotamax_wire::{
     BlockRun, FencingToken, Hold, JobId, NodeName, Object, Peer, SliceView,
     record::{JobKey, Key, PlacementRecord},
@@ -95,8 +93,6 @@ pub(super) struct SlicePlacement {
     /// The runs of the replicas that have been lost.
     vacancies: Vec<BlockRun>,
     replicas: BTreeMap<NodeName, SliceReplica>,
-    /// The cores of the leader's machine, which limit how many stages it can order.
-    leader_cores: u32,
     /// Whether etcd has been told of the latest change.
     is_recorded: bool,
 }
@@ -109,7 +105,6 @@ impl SlicePlacement {
             example_blocks,
             vacancies: Vec::new(),
             replicas: BTreeMap::new(),
-            leader_cores: ASSUMED_LEADER_CORES,
             is_recorded: true,
         }
     }
@@ -149,15 +144,10 @@ impl SlicePlacement {
         self.replicas.values().map(|replica| replica.slice_budget.threads).sum()
     }
 
-    /// How many batches an epoch's laps should form, if their stages take `seconds` in all.
-    pub fn batch_count(&self, seconds: f64) -> u64 {
-        batch_count(seconds, self.threads().into(), self.stages_in_a_lap(), self.leader_cores)
-    }
-
     /// How many stages a lap usually has, which is how many runs of the mean length cover the data.
-    fn stages_in_a_lap(&self) -> usize {
+    pub fn stages_in_a_lap(&self) -> f64 {
         let held: usize = self.replicas.values().map(|it| it.run.count() as usize).sum();
-        (self.example_blocks as usize * self.replicas.len()).div_ceil(held.max(1))
+        f64::from(self.example_blocks) * self.replicas.len() as f64 / held.max(1) as f64
     }
 
     /// How fast a replica has lately been.
@@ -194,13 +184,12 @@ impl SlicePlacement {
     /// Whether an epoch can be run: every slice has a replica, though perhaps one that is still
     /// loading, and some replica has room to combine split laps.
     pub fn is_complete(&self) -> bool {
-        self.is_complete_with(|_, _| true)
+        self.is_complete_without(&[])
     }
 
-    /// Like [`Self::is_complete`], counting only the replicas whose runs and slice budgets are
-    /// `usable`.
-    pub fn is_complete_with(&self, usable: impl Fn(BlockRun, SliceBudget) -> bool) -> bool {
-        let replicas = || self.replicas.values().filter(|it| usable(it.run, it.slice_budget));
+    /// Like [`Self::is_complete`], if these nodes are left out.
+    pub fn is_complete_without(&self, nodes: &[&NodeName]) -> bool {
+        let replicas = || self.replicas.values().filter(|it| !nodes.contains(&&it.peer.name));
         replicas().any(|replica| replica.slice_budget.can_combine)
             && !self.replica_counts(replicas()).contains(&0)
     }
@@ -256,7 +245,6 @@ impl SlicePlacement {
         footprint: &Footprint,
         plan: &BTreeMap<NodeName, BlockRun>,
     ) {
-        self.leader_cores = cluster.members.leader_cores();
         for node in Vec::from_iter(self.nodes().filter(|it| !plan.contains_key(*it)).cloned()) {
             self.remove(&node, "the job is as fast without it");
             // Its run is not to be filled again.
@@ -301,6 +289,19 @@ impl SlicePlacement {
             let (job, slices, nodes) = (self.job, cut.len(), self.replicas.len());
             tracing::info!("job {job}: cut the data into {slices} slices on {nodes} nodes");
             self.cut = cut;
+        }
+    }
+
+    /// Makes a vacant run of each stretch of example blocks that no replica has.
+    pub fn make_gaps_vacant(&mut self) {
+        let counts = self.replica_counts(self.replicas.values());
+        let (slices, all) = (self.cut.len(), self.example_blocks);
+        let is_gap = |slice: &usize| counts[slice % slices] == 0;
+        for first in (0..slices).filter(|it| is_gap(it) && !is_gap(&(it + slices - 1))) {
+            let blocks: usize =
+                (first..).take_while(is_gap).map(|it| self.cut[it % slices].len()).sum();
+            let start = self.cut[first].start;
+            self.vacancies.push(BlockRun::new(start..start + blocks as u32, all));
         }
     }
 
@@ -441,7 +442,7 @@ impl SlicePlacement {
     }
 
     /// Removes the replicas that have missed their heartbeats, except those that are still worth
-    /// waiting for after so long. A slice's last working replica is always kept, until it is down.
+    /// waiting for, given when they were first suspected. A slice's last working replica is always kept, until it is down.
     pub fn remove_suspected_replicas(
         &mut self,
         cluster: &Cluster,
@@ -456,9 +457,8 @@ impl SlicePlacement {
             self.fewest_replicas(&self.replica_counts(working), run) > 0
         };
         let suspected = self.replicas.iter().filter(|(node, it)| {
-            suspected_since(node).is_some_and(|since| {
-                is_replaceable(it.run) && !is_worth_waiting_for(node, cluster.now - since)
-            })
+            suspected_since(node)
+                .is_some_and(|since| is_replaceable(it.run) && !is_worth_waiting_for(node, since))
         });
         for node in Vec::from_iter(suspected.map(|(node, _)| node.clone())) {
             self.remove(&node, "it has missed its heartbeats");

@@ -1,44 +1,20 @@
 //! Measures where an epoch's time goes, for the job's status and for the planner.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use rotamax_algorithm::Layout;
-use rotamax_planner::measured_workload;
-use rotamax_wire::{EpochTime, LapTiles, NodeName, Workload};
+use rotamax_wire::EpochTime;
 
-use super::costs::LapCosts;
-
-/// Totals over the stages that one epoch has run so far.
+/// What the stages of one epoch have taken.
 #[derive(Default)]
 pub(super) struct StageTotals {
     /// The time spent on tiles, added up over all threads.
-    arithmetic_seconds: f64,
-    tiles: u64,
-    /// The number of stages, counting one for each lap in a batch.
-    lap_stages: u64,
-    /// The bytes of class blocks that each node's stages have made. This is nearly what the node
+    pub arithmetic_seconds: f64,
+    pub stages_in_a_lap: f64,
+    /// The usual size of all the class blocks between two stages.
+    pub model_bytes: f64,
+    /// The most bytes of class blocks that any node's stages have made. This is nearly what the node
     /// has sent, since only the first copy of a finished block stays on it.
-    output_bytes: BTreeMap<NodeName, u64>,
-}
-
-impl StageTotals {
-    pub fn add_stage(&mut self, node: &NodeName, laps: &[LapTiles], bytes: u64, seconds: f32) {
-        self.tiles += laps.iter().map(|lap| u64::from(lap.count)).sum::<u64>();
-        self.lap_stages += laps.len() as u64;
-        self.arithmetic_seconds += f64::from(seconds);
-        *self.output_bytes.entry(node.clone()).or_default() += bytes;
-    }
-
-    /// What another epoch would cost, judging by this one.
-    pub fn workload(&self, layout: &Layout, costs: &LapCosts) -> Workload {
-        // Stages that were run again after a fault will not be in the next epoch.
-        let laps_run = (self.tiles as f64 / f64::from(layout.shape.example_blocks)).max(1.0);
-        let stages_in_a_lap = (self.lap_stages as f64 / laps_run).max(1.0);
-        let sent_bytes = self.output_bytes.values().sum::<u64>() as f64;
-        let model_bytes =
-            sent_bytes / laps_run / stages_in_a_lap * f64::from(layout.class_blocks());
-        measured_workload(layout, costs.epoch_seconds(), model_bytes, stages_in_a_lap)
-    }
+    pub bytes_per_link: u64,
 }
 
 /// Times a job's epochs, one after the other.
@@ -98,7 +74,7 @@ impl Stopwatch {
             waiting_seconds: idle_seconds - tail_seconds,
             tail_seconds,
             commit_seconds,
-            bytes_per_link: totals.output_bytes.values().copied().max().unwrap_or(0),
+            bytes_per_link: totals.bytes_per_link,
         };
         *self = Self { began: Some(now), ..Self::default() };
         (seconds, time)
@@ -115,12 +91,12 @@ mod tests {
 
     #[test]
     fn the_parts_of_an_epoch_s_time_add_up_to_it() {
-        let (mut stopwatch, mut totals) = (Stopwatch::default(), StageTotals::default());
+        let mut stopwatch = Stopwatch::default();
         stopwatch.observe(at(1), true, false);
         stopwatch.observe(at(2), true, true);
         stopwatch.observe(at(8), false, true);
         stopwatch.observe(at(12), false, false);
-        totals.add_stage(&"node".into(), &[], 100, 10.0);
+        let totals = StageTotals { arithmetic_seconds: 10.0, ..StageTotals::default() };
         let (seconds, time) = stopwatch.finish_epoch(at(13), &totals, 2);
         let EpochTime { arithmetic_seconds, waiting_seconds, tail_seconds, commit_seconds, .. } =
             time;

@@ -5,6 +5,7 @@
 
 mod answers;
 mod decisions;
+mod plans;
 mod receipts;
 mod recovery;
 mod sessions;
@@ -174,6 +175,7 @@ struct Checker {
     /// The highest counter that any client has been shown.
     shown: BTreeMap<JobId, u32>,
     writers: sessions::Writers,
+    plans: plans::Plans,
     decisions: decisions::Decisions,
 }
 

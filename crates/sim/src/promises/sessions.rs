@@ -27,6 +27,7 @@ impl Writers {
 
 /// Notes a command that the leader is sending.
 pub(super) fn see_command(command: Command) {
+    CHECKER.with_borrow_mut(|checker| checker.plans.see_command(&command));
     if let Command::Release(token) = command {
         CHECKER.with_borrow_mut(|checker| checker.writers.released.insert(token));
     }
@@ -34,14 +35,27 @@ pub(super) fn see_command(command: Command) {
 
 /// Notes a report that a worker is sending to the node `leader`.
 pub(super) fn see_report(leader: usize, report: Report) {
+    if let Report::News(token, news) = &report {
+        CHECKER.with_borrow_mut(|checker| checker.plans.see_news(*token, news));
+    }
     let (token, objects) = match report {
-        Report::Finished(token, Ok(Outcome::Save(objects))) => (token, *objects),
+        Report::News(token, news) if !news.saved.is_empty() => {
+            (token, news.saved.iter().map(|(_, result)| result.object).collect())
+        }
+        Report::News(token, news)
+            if news.holdings.as_ref().is_some_and(|it| !it.saved.is_empty()) =>
+        {
+            (
+                token,
+                news.holdings.iter().flat_map(|it| &it.saved).map(|result| result.object).collect(),
+            )
+        }
         Report::Finished(token, Ok(Outcome::Combine(object))) => (token, vec![*object]),
         _ => return,
     };
     CHECKER.with_borrow_mut(|checker| {
         if !checker.writers.released.contains(&token) {
-            checker.writers.saved.insert(token, objects);
+            checker.writers.saved.entry(token).or_default().extend(objects);
         }
     });
     Trigger::BeforeAccept.fire(leader);

@@ -118,7 +118,7 @@ impl Connection {
         }
         if side == 0 && (Trigger::Transfer.is_awaited() || Trigger::Merge.is_awaited()) {
             match request_in(bytes) {
-                Some((Request::Pull(Pull::Output(_)), _)) => Trigger::Transfer.fire(self.ends[1]),
+                Some((Request::HandOff(_), _)) => Trigger::Transfer.fire(self.ends[0]),
                 Some((Request::Pull(Pull::Mass { .. }), _)) => Trigger::Merge.fire(self.ends[1]),
                 _ => {}
             }

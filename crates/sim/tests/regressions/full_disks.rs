@@ -266,10 +266,9 @@ fn blocks_dropped_for_a_rebuild(seed: u64, laps_before_the_loss: u32) -> Option<
 /// The working space holds either the next epoch or a rebuild, but not both.
 #[test]
 fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
-    // Writes stop early, before the epoch's normalizers are saved, or it could still be committed. Its
-    // other laps run meanwhile, and are saved before the rebuild can go on. Where the copies happen to
-    // lie, a rebuild may just fit, so the runs go on until four have needed the remedy.
-    let dropped = (0..10).filter_map(|seed| blocks_dropped_for_a_rebuild(seed, 1));
+    // Writes stop before the epoch's normalizers are saved, or it could still be committed. Where the
+    // copies happen to lie, a rebuild may just fit, so the runs go on until four have needed the remedy.
+    let dropped = (0..10).filter_map(|seed| blocks_dropped_for_a_rebuild(seed, 180));
     let dropped = Vec::from_iter(dropped.take(4));
     assert!(dropped.len() == 4 && dropped.iter().all(|&it| it >= 180), "{dropped:?}");
 }

@@ -24,6 +24,7 @@ mod read_errors;
 mod recovery;
 mod reports;
 mod requests;
+mod rotation;
 mod slice_replicas;
 mod slow_links;
 mod small_disks;

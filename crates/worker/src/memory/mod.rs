@@ -36,6 +36,8 @@ pub(crate) struct Memory {
     freed: Notify,
     cached_blocks: Mutex<BlockCache>,
     spiller: OnceLock<Weak<dyn Spiller>>,
+    /// Work that waits for a new leader to adopt it. It holds permits, and is dropped if a task needs them.
+    unadopted: Mutex<Option<Box<dyn Send>>>,
 }
 
 #[derive(Default)]
@@ -71,8 +73,8 @@ pub(crate) struct MemoryPermit {
 
 impl Memory {
     pub fn new(memory_bytes: u64) -> Self {
-        let (used, freed, cached_blocks, spiller) = Default::default();
-        Self { memory_bytes, used, freed, cached_blocks, spiller }
+        let (used, freed, cached_blocks, spiller, unadopted) = Default::default();
+        Self { memory_bytes, used, freed, cached_blocks, spiller, unadopted }
     }
 
     /// Names the holder of the [spillable permits](Self::spillable_permit). Until then none is given.
@@ -142,7 +144,10 @@ impl Memory {
             self.make_room_for(0);
         }
         let budget_bytes = self.budget_bytes();
-        self.used.lock().unwrap().permit_bytes <= budget_bytes
+        match bytes {
+            0 => self.used.lock().unwrap().permit_bytes <= budget_bytes,
+            _ => self.take(0, budget_bytes),
+        }
     }
 
     /// Sets how many copies this node has, and evicts cached blocks to make room for their list.
@@ -213,7 +218,19 @@ impl Memory {
         permit.grow_to(bytes).ok().map(|()| permit)
     }
 
+    /// Keeps `work` until a permit needs its memory, or until this is called again. Returns whether
+    /// it has dropped other work.
+    pub fn set_unadopted(&self, work: Option<Box<dyn Send>>) -> bool {
+        let before = std::mem::replace(&mut *self.unadopted.lock().unwrap(), work);
+        before.is_some()
+    }
+
     fn take(&self, bytes: u64, budget_bytes: u64) -> bool {
+        self.take_if_free(bytes, budget_bytes)
+            || (self.set_unadopted(None) && self.take_if_free(bytes, budget_bytes))
+    }
+
+    fn take_if_free(&self, bytes: u64, budget_bytes: u64) -> bool {
         self.evict_for(bytes);
         let mut used = self.used.lock().unwrap();
         let fits = used.permit_bytes + bytes <= budget_bytes;

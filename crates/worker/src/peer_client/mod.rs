@@ -116,7 +116,7 @@ impl PeerClient {
 }
 
 /// Turns the error of a call into a task's failure, which names the peer if it did not answer.
-fn blame(peer: &Peer, error: Error) -> Failure {
+pub(crate) fn blame(peer: &Peer, error: Error) -> Failure {
     let is_unreachable = error.kind == ErrorKind::Unavailable;
     let error = fault_of_a_machine(error);
     Failure { peer: is_unreachable.then(|| peer.name.clone()), ..error.at(&peer.name).into() }

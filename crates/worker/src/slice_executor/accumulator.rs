@@ -2,11 +2,9 @@
 //! they find.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex},
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,9 +13,9 @@ use rotamax_algorithm::{
     unpack_normalizers,
 };
 use rotamax_base::{Arena, ArenaArray, Error, Failpoint, Result};
-use rotamax_wire::{Failure, FencingToken, Located, NormalizerShard, Open};
+use rotamax_wire::{BlockRun, Failure, FencingToken, Located, NormalizerShard};
 
-use super::{Held, SliceExecutor, sections::Sections, slice::HeldSlice};
+use super::{SliceExecutor, sections::Sections, slice::HeldSlice};
 use crate::peer_client::staggered;
 
 /// The mass that some class blocks have found for one example block.
@@ -60,7 +58,16 @@ pub(crate) struct Accumulator {
     /// `normalizers` and `sums` each have an entry for every example block of the slice.
     normalizers: Vec<Normalizers>,
     sums: Vec<Mutex<Sum>>,
-    is_released: AtomicBool,
+    ledger: Mutex<Ledger>,
+}
+
+/// Which tiles' mass an accumulator has, in a form that is short enough to send to the leader.
+#[derive(Default)]
+struct Ledger {
+    /// For each run of example blocks that a stage has counted, the class blocks that it counted.
+    counted: BTreeMap<BlockRun, Vec<u32>>,
+    /// How many stages may have added mass that is not yet listed.
+    unlisted_stages: u32,
 }
 
 impl Accumulator {
@@ -76,13 +83,25 @@ impl Accumulator {
         &self.normalizers[self.slice.place_of(example_block)]
     }
 
-    /// Tells the stages that are running to stop after their present tile.
-    pub fn release(&self) {
-        self.is_released.store(true, Ordering::Relaxed);
+    /// Call it before a stage adds a class block's mass, and [`Self::end_counting`] afterwards.
+    pub fn begin_counting(&self) {
+        self.ledger.lock().unwrap().unlisted_stages += 1;
     }
 
-    pub fn is_released(&self) -> bool {
-        self.is_released.load(Ordering::Relaxed)
+    /// Notes the example blocks for which a stage has added a class block's mass.
+    pub fn end_counting(&self, class_block: u32, runs: impl Iterator<Item = BlockRun>) {
+        let ledger = &mut *self.ledger.lock().unwrap();
+        runs.for_each(|run| ledger.counted.entry(run).or_default().push(class_block));
+        ledger.unlisted_stages -= 1;
+    }
+
+    /// Lists the tiles whose mass it has. Call it only when no stage is running. It fails if a stage
+    /// has broken off, because the accumulator is then of no use.
+    pub fn counted(&self) -> Result<Vec<(BlockRun, Vec<u32>)>> {
+        match &*self.ledger.lock().unwrap() {
+            Ledger { counted, unlisted_stages: 0 } => Ok(counted.clone().into_iter().collect()),
+            _ => Err(Error::unavailable("a stage has failed after it had added some of its mass")),
+        }
     }
 
     /// Adds the mass of one tile.
@@ -134,19 +153,18 @@ impl Arenas {
 type Prepared = (u32, (Normalizers, Mutex<Sum>));
 
 impl SliceExecutor {
-    /// Runs [`Open`], which makes an accumulator with no mass. Each shard of normalizers is
-    /// unpacked as soon as it has arrived.
-    pub async fn open_epoch(
+    /// Makes an accumulator with no mass. Each shard of normalizers is unpacked as soon as it has
+    /// arrived.
+    pub(super) async fn new_accumulator(
         &self,
         token: FencingToken,
-        open: Open,
-    ) -> Result<Held<'_, Accumulator>, Failure> {
-        let Open { hold, epoch, normalizers: shards } = open;
-        let slice = self.slices.get(hold)?;
-        self.note_epoch(slice.job(), epoch);
+        slice: Arc<HeldSlice>,
+        epoch: u32,
+        shards: &[NormalizerShard<Located>],
+    ) -> Result<Accumulator, Failure> {
         let held = slice.blocks();
         let mut runs: Vec<(Range<u32>, Option<&NormalizerShard<Located>>)> = Vec::new();
-        for shard in &shards {
+        for shard in shards {
             runs.extend(held.intersect(shard.blocks.clone()).map(|blocks| (blocks, Some(shard))));
         }
         for Range { start, end } in held.ranges().filter(|_| shards.is_empty()) {
@@ -164,10 +182,7 @@ impl SliceExecutor {
         prepared.sort_by_key(|&(block, _)| held.place_of(block));
         assert!(prepared.iter().map(|it| it.0).eq(held.blocks()), "the shards cover the slice");
         let (normalizers, sums) = prepared.into_iter().map(|(_, parts)| parts).unzip();
-        let is_released = AtomicBool::new(false);
-        Ok(self
-            .accumulators
-            .insert(token, Accumulator { epoch, slice, normalizers, sums, is_released }))
+        Ok(Accumulator { epoch, slice, normalizers, sums, ledger: Mutex::default() })
     }
 
     /// Makes the accumulator's entries for some consecutive example blocks. With no `shard`, they

@@ -21,7 +21,8 @@ impl SliceExecutor {
     /// Runs [`Merge`], which saves one shard of normalizers.
     pub async fn merge(&self, token: FencingToken, merge: Merge) -> Result<MergeEnd, Failure> {
         let Merge { accumulator, blocks, sources, to } = merge;
-        let own = self.accumulators.get(accumulator)?;
+        let epoch = self.epochs.get(accumulator)?;
+        let own = epoch.accumulator().await?;
         let (held, run) = (own.clone(), blocks.clone());
         let copy = move || Vec::from_iter(run.map(|block| held.sum(block)));
         let totals = Mutex::new(self.runtime.blocking(copy).await);
@@ -56,6 +57,7 @@ impl SliceExecutor {
         Ok(MergeEnd::Merged {
             normalizers: self.peers.save(Arc::new(shard), &to, token).await?,
             loss,
+            output_bytes: epoch.output_bytes(),
         })
     }
 

@@ -1,43 +1,49 @@
 //! The training that a node does as a slice replica.
 //!
-//! The leader's tasks come in this order. `Hold` loads a slice (`slice`). In each epoch, `Open`
-//! loads the normalizers and makes an accumulator (`accumulator`), many `Stage` tasks run tiles and
-//! add their mass to it (`stage`), and `Merge` turns the mass into the next normalizers (`merge`).
-//! Other replicas read the class blocks and the mass from this node's memory (`pull`).
+//! `Hold` loads a run of slices (`slice`). In each epoch, `Rotate` loads the normalizers and makes an
+//! accumulator (`epoch`, `accumulator`). It then runs stages, and hands class blocks to other replicas
+//! (`rotation`), within the memory of a `buffer`. `Combine` joins the parts of a split lap (`combine`), and
+//! `Merge` turns the mass into the next normalizers (`merge`), for which replicas read each other's
+//! mass (`pull`).
 
 mod accumulator;
+mod buffer;
+mod combine;
+mod epoch;
 mod merge;
 mod pull;
+mod rotation;
 mod sections;
 mod slice;
-mod stage;
 #[cfg(test)]
 mod tests;
+mod watched;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_runtime::Runtime;
-use rotamax_wire::{BlockRun, FencingToken, JobId};
+use rotamax_wire::{BlockRun, FencingToken, JobId, Timeouts};
 
 pub(crate) use self::sections::remake_shard;
-use self::{accumulator::Accumulator, slice::HeldSlice, stage::Output};
+use self::{epoch::OpenEpoch, rotation::Plans, slice::HeldSlice};
 use crate::{
     cores::Cores, host::Shared, memory::Memory, metrics::Counters, peer_client::PeerClient,
     store::ObjectStore,
 };
 
-/// Holds slices, accumulators and the outputs of stages in memory, and trains on them.
+/// Holds slices, accumulators and class blocks in memory, and trains on them.
 ///
 /// Each of these is found by the fencing token of the task that made it, and only for as long as
 /// that task keeps its [`Held`]. So nothing can be added to, or read from, work that the leader has
 /// fenced off.
 pub(crate) struct SliceExecutor {
     threads: u32,
+    timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
     memory: Arc<Memory>,
     counters: Arc<Counters>,
@@ -45,8 +51,10 @@ pub(crate) struct SliceExecutor {
     peers: Arc<PeerClient>,
     cores: Cores,
     slices: Register<HeldSlice>,
-    accumulators: Register<Accumulator>,
-    outputs: Register<Output>,
+    epochs: Register<OpenEpoch>,
+    plans: Plans,
+    /// The epoch that was open when the leader changed, and until when it is kept. [`Memory`] owns it.
+    unadopted: Mutex<Option<(Weak<OpenEpoch>, Duration)>>,
     last_slice: Mutex<Option<(Digest, BlockRun)>>,
     /// The job and the epoch that were opened last, and when that epoch was first opened.
     last_epoch: Mutex<Option<(JobId, u32, Duration)>>,
@@ -56,15 +64,17 @@ impl SliceExecutor {
     pub fn new(shared: &Shared, store: &Arc<ObjectStore>, peers: &Arc<PeerClient>) -> Arc<Self> {
         Arc::new(Self {
             threads: shared.spec.threads,
+            timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
             memory: shared.memory.clone(),
             counters: shared.counters.clone(),
             store: store.clone(),
             peers: peers.clone(),
             cores: Cores::new(shared.runtime.clone(), shared.spec.threads),
-            slices: Register::new(|_| {}),
-            accumulators: Register::new(Accumulator::release),
-            outputs: Register::new(|_| {}),
+            slices: Register::new(),
+            epochs: Register::new(),
+            plans: Plans::default(),
+            unadopted: Mutex::default(),
             last_slice: Mutex::default(),
             last_epoch: Mutex::default(),
         })
@@ -72,7 +82,34 @@ impl SliceExecutor {
 
     /// Returns the fencing tokens of the accumulators that have not been released.
     pub fn open_accumulators(&self) -> Vec<FencingToken> {
-        self.accumulators.values.lock().unwrap().keys().copied().collect()
+        self.epochs.values.lock().unwrap().keys().copied().collect()
+    }
+
+    /// Keeps the latest open epoch, with its slices, after its tasks have been released. Call it on
+    /// joining a new leader, which may then have the node carry on with that epoch.
+    pub fn keep_for_adoption(&self) {
+        let open = self.epochs.all().into_iter();
+        let latest = self.unadopted().into_iter().chain(open).max_by_key(|it| it.number());
+        let until = self.runtime.now() + self.timeouts.time_to_adopt();
+        *self.unadopted.lock().unwrap() = latest.as_ref().map(|it| (Arc::downgrade(it), until));
+        self.memory.set_unadopted(latest.map(|it| Box::new(it) as _));
+    }
+
+    /// Frees an epoch that the leader has not adopted in time. Call it now and then.
+    pub fn expire_unadopted(&self) {
+        let until = self.unadopted.lock().unwrap().as_ref().map(|it| it.1);
+        if until.is_some_and(|until| self.runtime.now() >= until) {
+            self.drop_unadopted();
+        }
+    }
+
+    fn unadopted(&self) -> Option<Arc<OpenEpoch>> {
+        self.unadopted.lock().unwrap().as_ref()?.0.upgrade()
+    }
+
+    fn drop_unadopted(&self) {
+        *self.unadopted.lock().unwrap() = None;
+        self.memory.set_unadopted(None);
     }
 
     /// Returns the schedule's digest and the example blocks of the slice that was loaded last. They
@@ -98,18 +135,20 @@ impl SliceExecutor {
 /// What the tasks of one kind hold in memory, by their fencing tokens.
 struct Register<T> {
     values: Mutex<BTreeMap<FencingToken, Arc<T>>>,
-    /// Is called on each value that is removed, because threads may still be using it.
-    retire: fn(&T),
 }
 
 impl<T> Register<T> {
-    fn new(retire: fn(&T)) -> Self {
-        Self { values: Mutex::default(), retire }
+    fn new() -> Self {
+        Self { values: Mutex::default() }
     }
 
-    fn insert(&self, token: FencingToken, value: T) -> Held<'_, T> {
-        self.values.lock().unwrap().insert(token, Arc::new(value));
+    fn insert(&self, token: FencingToken, value: Arc<T>) -> Held<'_, T> {
+        self.values.lock().unwrap().insert(token, value);
         Held { register: self, token }
+    }
+
+    fn all(&self) -> Vec<Arc<T>> {
+        self.values.lock().unwrap().values().cloned().collect()
     }
 
     fn get(&self, token: FencingToken) -> Result<Arc<T>> {
@@ -128,6 +167,6 @@ pub(crate) struct Held<'a, T> {
 impl<T> Drop for Held<'_, T> {
     fn drop(&mut self) {
         let value = self.register.values.lock().unwrap().remove(&self.token);
-        value.as_deref().map(self.register.retire);
+        drop(value);
     }
 }

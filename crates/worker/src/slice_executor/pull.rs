@@ -6,7 +6,7 @@ use rotamax_wire::Pull;
 
 use super::SliceExecutor;
 use crate::{
-    call::{CallError, Served},
+    call::{CallError, Served, wait_for},
     memory::CachedBlockKey,
     metrics::Direction,
     store::Traffic,
@@ -18,16 +18,12 @@ impl SliceExecutor {
         let reject =
             |what| CallError::Refused(self.counters.reject(format!("a transfer of {what}")));
         match what {
-            Pull::Output(stage) => {
-                let output = self.outputs.get(stage);
-                let output = output.map_err(|_| reject(format!("the output of stage {stage}")))?;
-                self.send(connection, output.iter().map(|block| &block[..]).collect()).await
-            }
             Pull::Mass { accumulator, blocks } => {
-                let held = self.accumulators.get(accumulator).ok();
+                let held = self.epochs.get(accumulator).ok();
                 let held = held
                     .filter(|held| blocks.clone().all(|it| held.slice().blocks().contains(it)))
                     .ok_or_else(|| reject(format!("the mass of accumulator {accumulator}")))?;
+                let held = wait_for(&mut connection, held.accumulator()).await?;
                 let pack = self.runtime.blocking(move || held.packed_sums(blocks));
                 let sums = connection.keep_waiting(pack).await?;
                 self.send(connection, sums.iter().map(Vec::as_slice).collect()).await

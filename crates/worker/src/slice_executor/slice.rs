@@ -9,7 +9,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
 use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull, SaveFromMemory};
 
-use super::{Held, SliceExecutor};
+use super::{Held, SliceExecutor, buffer::BlockBuffer};
 use crate::{
     memory::{CachedBlock, CachedBlockKey, MemoryPermit},
     peer_client::staggered,
@@ -24,11 +24,13 @@ pub(crate) struct HeldSlice {
     job: JobId,
     schedule: Arc<Schedule>,
     blocks: BlockRun,
+    keys: Vec<CachedBlockKey>,
     cached_blocks: Vec<Arc<CachedBlock>>,
+    buffer: Arc<BlockBuffer>,
     /// Workspaces that no stage is using. There are never more than stages that ran at once.
     idle_runners: Mutex<Vec<LapRunner>>,
     /// Covers the workspaces, the normalizers, the accumulators and the class blocks.
-    _permit: MemoryPermit,
+    permit: Mutex<MemoryPermit>,
 }
 
 impl HeldSlice {
@@ -38,6 +40,18 @@ impl HeldSlice {
 
     pub fn schedule(&self) -> &Arc<Schedule> {
         &self.schedule
+    }
+
+    pub(super) fn buffer(&self) -> &Arc<BlockBuffer> {
+        &self.buffer
+    }
+
+    /// Changes the memory that it has besides the example blocks. Returns false if that is not free.
+    fn set_working_bytes(&self, bytes: u64) -> bool {
+        let mut permit = self.permit.lock().unwrap();
+        self.idle_runners.lock().unwrap().clear();
+        permit.shrink_to(bytes);
+        permit.grow_to(bytes).is_ok()
     }
 
     /// Returns the numbers of the slice's example blocks.
@@ -77,13 +91,20 @@ impl SliceExecutor {
             example_block: block.object.digest,
         };
         let keys = Vec::from_iter(hold.slice.blocks().zip(&hold.example_blocks).map(key));
+        if let Some(slice) = self.unadopted().map(|epoch| epoch.slice().clone())
+            && (slice.job, &slice.keys) == (hold.job, &keys)
+            && slice.set_working_bytes(hold.working_bytes)
+        {
+            return Ok(self.slices.insert(token, slice));
+        }
+        self.drop_unadopted();
         // The cached blocks are taken first, so that making room for the others does not evict
         // them.
         let present = Vec::from_iter(keys.iter().map(|&key| self.memory.cached_block(key)));
         let bytes = self.peers.fetch(&hold.schedule).await?;
         let schedule = Arc::new(self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?);
 
-        let loads = keys.into_iter().zip(present).map(|(key, present)| {
+        let loads = keys.clone().into_iter().zip(present).map(|(key, present)| {
             let (hold, schedule) = (&hold, &schedule);
             let load = async move {
                 match present {
@@ -108,11 +129,13 @@ impl SliceExecutor {
             job: hold.job,
             schedule,
             blocks: hold.slice,
+            keys,
+            buffer: Arc::default(),
             cached_blocks: loaded.into_values().collect(),
             idle_runners: Mutex::default(),
-            _permit: permit,
+            permit: Mutex::new(permit),
         };
-        Ok(self.slices.insert(token, slice))
+        Ok(self.slices.insert(token, Arc::new(slice)))
     }
 
     async fn load_block(

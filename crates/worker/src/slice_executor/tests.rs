@@ -1,22 +1,35 @@
 use futures::FutureExt;
 use rotamax_algorithm::{Kernel, pack_normalizers, reference};
 use rotamax_base::ErrorKind;
-use rotamax_runtime::Responder;
+use rotamax_runtime::{Responder, Spawned};
 use rotamax_wire::{
-    Hold, LapTiles, Merge, MergeEnd, Object, Open, Pull, Request, Stage, StageEnd, StageInput,
+    EarlierWork, HandOff, Hold, LapPosition, Leg, LegInput, Located, Merge, MergeEnd, News, Object,
+    Orders, Pull, Report, Request, Rotate, Spent,
 };
+use tokio::sync::mpsc;
 
 use super::*;
-use crate::testing::{TestNode, World, destination, peer, tiny_job, token};
+use crate::{
+    reports::{Reports, Unsent},
+    testing::{TIMEOUT, TestNode, World, destination, peer, tiny_job, token},
+};
 
 const HOLD: FencingToken = FencingToken { term: 1, serial: 100 };
 const OPEN: FencingToken = FencingToken { term: 1, serial: 101 };
 
-/// A node that has the tiny job's objects on its disk, and serves pulls.
+/// A node that has the tiny job's objects on its disk, and serves other replicas.
 struct Replica {
     node: TestNode,
     executor: Arc<SliceExecutor>,
     hold: Hold,
+}
+
+/// The leader's end of a [`Rotate`] task. Dropping it releases the task.
+struct Task {
+    to: rotamax_wire::Destination,
+    orders: mpsc::UnboundedSender<Orders>,
+    reports: Unsent,
+    _work: Spawned,
 }
 
 impl Replica {
@@ -25,8 +38,19 @@ impl Replica {
         let executor = SliceExecutor::new(&node.shared, &node.store, &node.peers);
         let served = executor.clone();
         world.listen(name, move |connection, request| {
-            let (Request::Pull(it), executor) = (request, served.clone()) else { unreachable!() };
-            async move { executor.serve_pull(Responder::new(connection, &it), it).await }.boxed()
+            let executor = served.clone();
+            let serve = async move {
+                match request {
+                    Request::Pull(it) => {
+                        executor.serve_pull(Responder::new(connection, &it), it).await
+                    }
+                    Request::HandOff(it) => {
+                        executor.serve_hand_off(Responder::new(connection, &it), it).await
+                    }
+                    other => panic!("{other:?} was not expected"),
+                }
+            };
+            serve.boxed()
         });
         let hold = Hold {
             job: 1,
@@ -40,22 +64,30 @@ impl Replica {
     }
 
     /// Loads the slice, and opens its first epoch under the token `open`.
-    async fn open(&self, open: FencingToken) -> (Held<'_, HeldSlice>, Held<'_, Accumulator>) {
-        let slice = self.executor.hold(HOLD, self.hold.clone()).await.unwrap();
-        let task = Open { hold: HOLD, epoch: 1, normalizers: Vec::new() };
-        (slice, self.executor.open_epoch(open, task).await.unwrap())
+    async fn open(&self, open: FencingToken) -> (Held<'_, HeldSlice>, Task) {
+        (self.executor.hold(HOLD, self.hold.clone()).await.unwrap(), self.rotate(open, None))
     }
 
-    /// Runs a class block's whole lap, and returns the block that it makes.
-    async fn run_lap(&self, accumulator: FencingToken, class_block: u32) -> Object {
-        let _output =
-            self.executor.run_stage(token(1), lap(accumulator, class_block)).await.unwrap();
-        self.executor.save_output(token(2), token(1), &[self.here()]).await.unwrap()[0]
+    /// Starts a task whose plan has the same name as the task.
+    fn rotate(&self, plan: FencingToken, carries_on: Option<EarlierWork>) -> Task {
+        let task = Rotate {
+            hold: HOLD,
+            epoch: 1,
+            normalizers: Vec::new(),
+            plan,
+            carries_on,
+            threads: 1,
+            buffer_bytes: 1 << 20,
+        };
+        let ((orders, inbox), (sender, reports)) = (mpsc::unbounded_channel(), Reports::channel());
+        let executor = self.executor.clone();
+        let run = async move { panic!("{:?}", executor.rotate(plan, task, inbox, &sender).await) };
+        Task { to: self.here(), orders, reports, _work: self.executor.runtime.spawn(run) }
     }
 
-    async fn merge(&self, others: &[(&str, FencingToken)]) -> MergeEnd {
+    async fn merge(&self, accumulator: FencingToken, others: &[(&str, FencingToken)]) -> MergeEnd {
         let sources = others.iter().map(|&(name, token)| (peer(name), token)).collect();
-        let merge = Merge { accumulator: OPEN, blocks: 0..1, sources, to: self.here() };
+        let merge = Merge { accumulator, blocks: 0..1, sources, to: self.here() };
         self.executor.merge(token(3), merge).await.unwrap()
     }
 
@@ -64,14 +96,44 @@ impl Replica {
     }
 }
 
-fn lap(accumulator: FencingToken, class_block: u32) -> Stage {
-    Stage {
-        accumulator,
-        laps: vec![LapTiles { class_block, part: 0, first: 0, count: 1 }],
-        counts: true,
-        capacity_bytes: 1 << 20,
-        input: StageInput::Initial,
-        priority: 0,
+impl Task {
+    /// Deals a class block's whole lap to the replica.
+    fn deal(&self, class_block: u32, input: LegInput) {
+        let leg = Leg {
+            number: class_block,
+            at: LapPosition { class_block, part: 0, tile: 0 },
+            end: 1,
+            counts: Vec::from_iter(Some(0..1)),
+            saves: true,
+            room_bytes: 1,
+            tile_seconds: 1.0,
+            spent: Spent::default(),
+        };
+        let orders = Orders {
+            successors: Vec::new(),
+            to: vec![self.to.clone()],
+            speed: 1.0,
+            most_batch_bytes: 1 << 20,
+            writers: OPEN..OPEN,
+            has_more: false,
+            batches: vec![vec![(leg, input)]],
+        };
+        self.orders.send(orders).unwrap();
+    }
+
+    async fn news(&mut self) -> News {
+        let Some(Report::News(_, news)) = self.reports.next().await else { unreachable!() };
+        *news
+    }
+
+    /// Runs a class block's whole lap, and returns the block that it makes.
+    async fn run_lap(&mut self, class_block: u32) -> Object {
+        self.deal(class_block, LegInput::Initial);
+        loop {
+            if let Some((_, result)) = self.news().await.saved.pop() {
+                return result.object;
+            }
+        }
     }
 }
 
@@ -84,11 +146,11 @@ fn an_epoch_on_two_replicas_gives_the_bits_of_the_reference() {
     let shard = rotamax_ingest::sections::join(vec![pack_normalizers(&expected.normalizers[0])]);
     World::run(async |world| {
         let (a, b) = (Replica::new(world, "a").await, Replica::new(world, "b").await);
-        let _held = (a.open(OPEN).await, b.open(token(7)).await);
-        let blocks = [a.run_lap(OPEN, 0).await, b.run_lap(token(7), 1).await];
+        let (mut on_a, mut on_b) = (a.open(OPEN).await, b.open(token(7)).await);
+        let blocks = [on_a.1.run_lap(0).await, on_b.1.run_lap(1).await];
         assert_eq!(blocks, [0, 1].map(|it| Object::of(expected.blocks[it].as_bytes())));
-        let end = a.merge(&[("a", OPEN), ("b", token(7))]).await;
-        let MergeEnd::Merged { normalizers, loss } = end else { panic!("{end:?}") };
+        let end = a.merge(OPEN, &[("a", OPEN), ("b", token(7))]).await;
+        let MergeEnd::Merged { normalizers, loss, .. } = end else { panic!("{end:?}") };
         assert_eq!((normalizers, schedule.mean_loss(loss)), (Object::of(&shard), expected.loss));
     });
 }
@@ -97,10 +159,10 @@ fn an_epoch_on_two_replicas_gives_the_bits_of_the_reference() {
 fn a_merge_refuses_mass_that_is_missing_or_counted_twice() {
     World::run(async |world| {
         let replica = Replica::new(world, "a").await;
-        let _held = replica.open(OPEN).await;
+        let (_slice, mut task) = replica.open(OPEN).await;
         for problem in ["class block 1 was not counted", "class block 0 was counted twice"] {
-            replica.run_lap(OPEN, 0).await;
-            let end = replica.merge(&[]).await;
+            task.run_lap(0).await;
+            let end = replica.merge(OPEN, &[]).await;
             assert!(matches!(&end, MergeEnd::Miscounted(why) if why.contains(problem)), "{end:?}");
         }
     });
@@ -109,39 +171,68 @@ fn a_merge_refuses_mass_that_is_missing_or_counted_twice() {
 #[test]
 fn what_a_released_task_has_made_can_be_neither_read_nor_added_to() {
     World::run(async |world| {
-        let (replica, puller) = (Replica::new(world, "a").await, world.node("b"));
-        let held = replica.open(OPEN).await;
-        let output = replica.executor.run_stage(token(1), lap(OPEN, 0)).await.unwrap();
-        let pull = async |what| {
-            puller.peers.pull_all(&peer("a"), what).await.err().map(|it| it.error.kind)
+        let (replica, other) = (Replica::new(world, "a").await, world.node("b"));
+        let (_slice, mut task) = replica.open(OPEN).await;
+        task.run_lap(0).await;
+        let refusals = async || {
+            let mass = Pull::Mass { accumulator: OPEN, blocks: 0..1 };
+            let pulled = other.peers.pull_all(&peer("a"), mass).await.err().map(|it| it.error);
+            let offer = HandOff { plan: OPEN, legs: Vec::new(), waits: false };
+            let offered = other.peers.dialer().open(&peer("a").address, offer).await.err();
+            [pulled, offered].map(|error| error.map(|it| it.kind))
         };
-        let mass = Pull::Mass { accumulator: OPEN, blocks: 0..1 };
-        assert_eq!([pull(Pull::Output(token(1))).await, pull(mass.clone()).await], [None; 2]);
-
-        // This stage has found its accumulator, but has not yet been given a thread.
-        let mut late = Box::pin(replica.executor.run_stage(token(2), lap(OPEN, 1)));
-        assert!((&mut late).now_or_never().is_none());
-        drop((held, output));
-        assert_eq!(late.await.err().unwrap().error.kind, ErrorKind::Fenced);
-        let refusals = [pull(Pull::Output(token(1))).await, pull(mass).await];
-        assert_eq!(refusals, [Some(ErrorKind::Fenced); 2]);
+        assert_eq!(refusals().await, [None; 2]);
+        drop(task);
+        world.runtime.sleep(TIMEOUT).await;
+        assert_eq!(refusals().await, [Some(ErrorKind::Fenced); 2]);
         assert_eq!(replica.node.shared.counters.totals().rejections, 2);
     });
 }
 
 #[test]
-fn a_stage_that_cannot_get_its_input_leaves_the_accumulator_usable() {
+fn a_leg_that_cannot_get_its_input_is_returned_and_leaves_the_accumulator_usable() {
     World::run(async |world| {
         let replica = Replica::new(world, "a").await;
-        let _held = replica.open(OPEN).await;
-        let input = StageInput::Output { from: peer("down"), stage: token(9) };
-        let (end, _) =
-            replica.executor.run_stage(token(1), Stage { input, ..lap(OPEN, 0) }).await.unwrap();
-        assert!(matches!(end, StageEnd::NotStarted(it) if it.peer.as_deref() == Some("down")));
-        replica.run_lap(OPEN, 0).await;
-        replica.run_lap(OPEN, 1).await;
-        assert!(matches!(replica.merge(&[]).await, MergeEnd::Merged { .. }));
+        let (_slice, mut task) = replica.open(OPEN).await;
+        let input = Located { object: Object::of(b"block"), storage_nodes: vec![peer("down")] };
+        task.deal(0, LegInput::Stored(input));
+        let News { returned, faults, .. } = task.news().await;
+        assert_eq!((returned.len(), faults[0].peer.as_deref()), (1, Some("down")));
+        task.run_lap(0).await;
+        task.run_lap(1).await;
+        assert!(matches!(replica.merge(OPEN, &[]).await, MergeEnd::Merged { .. }));
     });
+}
+
+#[test]
+fn a_new_leader_s_task_gets_the_mass_and_the_results_unless_their_memory_was_needed() {
+    for needs_memory in [false, true] {
+        World::run(async |world| {
+            let mut replica = Replica::new(world, "a").await;
+            let memory = replica.node.shared.memory.clone();
+            let most_bytes =
+                (20..).map(|bits| 1 << bits).take_while(|&it| memory.can_hold(it)).last();
+            replica.hold.working_bytes = most_bytes.unwrap();
+            let (slice, mut task) = replica.open(OPEN).await;
+            let block = task.run_lap(0).await;
+            replica.executor.keep_for_adoption();
+            drop((slice, task));
+            world.runtime.sleep(TIMEOUT).await;
+            if needs_memory {
+                memory.permit(replica.hold.working_bytes).await.unwrap();
+            }
+
+            let _slice = replica.executor.hold(HOLD, replica.hold.clone()).await.unwrap();
+            let later = FencingToken { term: 2, serial: 1 };
+            let mut task = replica.rotate(later, Some(EarlierWork::OfLastLeader));
+            let holdings = task.news().await.holdings.unwrap();
+            let saved = holdings.saved.first().map(|it| it.object);
+            assert_eq!(holdings.plan.zip(saved), (!needs_memory).then_some((OPEN, block)));
+            task.run_lap(1).await;
+            let is_merged = matches!(replica.merge(later, &[]).await, MergeEnd::Merged { .. });
+            assert_eq!([is_merged, !holdings.counted.is_empty()], [!needs_memory; 2]);
+        });
+    }
 }
 
 #[test]
@@ -153,7 +244,7 @@ fn an_example_block_with_no_stored_copy_comes_from_the_cache_of_another_replica(
         b.node.store.remove(&[b.node.store.find(block.object.digest).unwrap().number]);
         assert!(b.executor.hold(HOLD, b.hold.clone()).await.is_err());
         b.hold.in_memory_of = vec![(peer("a"), b.hold.slice)];
-        let _held = (a.open(OPEN).await, b.open(OPEN).await);
-        assert_eq!(a.run_lap(OPEN, 0).await, b.run_lap(OPEN, 0).await);
+        let (mut on_a, mut on_b) = (a.open(OPEN).await, b.open(OPEN).await);
+        assert_eq!(on_a.1.run_lap(0).await, on_b.1.run_lap(0).await);
     });
 }

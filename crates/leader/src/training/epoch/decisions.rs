@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use rotamax_wire::{FencingToken, JobId, Object};
+use rotamax_wire::{FencingToken, JobId, NodeName, Object};
 
 /// What a saved object is the result of: a whole lap, or one part of a split lap.
 #[derive(Clone, Copy)]
@@ -45,6 +45,16 @@ impl DecisionLog {
         let log = Self { job, epoch };
         log.write(format_args!("starting {class_blocks} class blocks on {slices} slices"));
         log
+    }
+
+    /// Logs that the replicas are about to get the legs of a new plan, which have this many tiles.
+    pub fn planned(self, plan: FencingToken, tiles: u64) {
+        self.write(format_args!("plan {plan} has {tiles} tiles"));
+    }
+
+    /// Logs that some legs will start again from the beginning of their laps.
+    pub fn returned(self, legs: usize, node: &NodeName) {
+        tracing::debug!(target: "decisions", "job {}: taking back {legs} legs from {node}", self.job);
     }
 
     /// Logs that this object is the accepted result of a lap or a part.

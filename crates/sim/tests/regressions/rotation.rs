@@ -1,0 +1,157 @@
+//! Replicas that hand class blocks on by themselves, and new leaders that adopt their epoch.
+
+use std::{cell::Cell, rc::Rc};
+
+use rotamax_sim::{count_of, network};
+
+use crate::*;
+
+/// A job of 120 laps, whose data is held three times by twelve nodes.
+fn plan(epochs: u32) -> JobPlan {
+    let replicas_per_slice = Some(3);
+    JobPlan {
+        rows: 384,
+        classes: 120,
+        block_width: 1,
+        epochs,
+        replicas_per_slice,
+        ..JobPlan::default()
+    }
+}
+
+/// Those twelve nodes, each this many times as slow as usual.
+fn ring(slowness: u32) -> Vec<NodePlan> {
+    let slowed = |node: NodePlan| NodePlan { longest_work: node.longest_work * slowness, ..node };
+    nodes_for_slices(12, &plan(1), 4).into_iter().map(slowed).collect()
+}
+
+/// Starts the job, and waits until its second epoch begins.
+async fn second_epoch(nodes: Vec<NodePlan>, epochs: u32) -> (Cluster, JobId) {
+    let (cluster, job) = start_job(nodes, plan(epochs)).await;
+    first_commit(job).await;
+    assert_eq!(replicas(job).len(), 12);
+    (cluster, job)
+}
+
+async fn epoch_seconds(cluster: &Cluster, job: JobId) -> Vec<f64> {
+    cluster.status(job).await.unwrap().epochs.iter().map(|epoch| epoch.seconds).collect()
+}
+
+fn on_a_few_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
+    (0..5).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+}
+
+#[test]
+fn a_job_finishes_although_its_leader_dies_more_often_than_an_epoch_lasts() {
+    on_a_few_seeds(|| async {
+        let (cluster, job) = second_epoch(ring(40), 3).await;
+        let reign = Duration::from_secs_f64(epoch_seconds(&cluster, job).await[0] / 2.0);
+        let mut deaths = 0;
+        while records(job).unwrap().is_active() {
+            let leader = cluster.leader().await;
+            sleep(reign).await;
+            cluster.crash(leader);
+            cluster.boot(leader);
+            deaths += 1;
+            assert!(deaths < 30, "the job is still at epoch {}", counter(job));
+        }
+        assert_finishes(&cluster, job).await;
+        assert!(count_of("recovered: epochs adopted") >= 2);
+    });
+}
+
+#[test]
+fn a_new_leader_rejects_the_mass_of_a_replica_that_the_last_one_had_fenced_off() {
+    on_a_few_seeds(|| async {
+        let (cluster, job) = second_epoch(ring(40), 2).await;
+        let leader = cluster.leader().await;
+        sleep(seconds(3)).await;
+        let replace_it_and_then_the_leader = async {
+            as_soon_as("it is replaced", async || count_of("recovered: stages counted again") > 0)
+                .await;
+            sleep(seconds(3)).await;
+            cluster.crash(leader);
+        };
+        cluster.pause(cluster.others(&[leader])[0], replace_it_and_then_the_leader).await;
+        assert_eq!((counter(job), count_of("rejected: a result")), (1, 0));
+        cluster.boot(leader);
+        assert_finishes(&cluster, job).await;
+        assert!(count_of("recovered: epochs adopted") == 1 && count_of("rejected: a result") > 0);
+    });
+}
+
+#[test]
+fn the_leader_hears_less_often_from_a_replica_than_that_runs_a_stage() {
+    on_a_few_seeds(|| async {
+        let (cluster, _) = second_epoch(ring(1), 3).await;
+        let before = cluster.client.cluster().await.unwrap().reports;
+        Trigger::AfterCommit.wait().await;
+        let reports = cluster.client.cluster().await.unwrap().reports - before;
+        assert!(reports < 12 * 40, "{reports} reports, and each replica has run over 40 stages");
+    });
+}
+
+/// The time of a job's second and third epochs, if `fault` strikes a node halfway through the second.
+fn seconds_with<F>(seed: u64, nodes: fn() -> Vec<NodePlan>, fault: F) -> f64
+where
+    F: Fn(&Cluster, usize) + 'static,
+{
+    let total = Rc::new(Cell::new(0.0));
+    let found = total.clone();
+    let regression_test = async move {
+        let (cluster, job) = second_epoch(nodes(), 3).await;
+        sleep(Duration::from_secs_f64(epoch_seconds(&cluster, job).await[0] / 2.0)).await;
+        fault(&cluster, cluster.others(&[cluster.leader().await])[0]);
+        assert_finishes(&cluster, job).await;
+        found.set(epoch_seconds(&cluster, job).await[1..].iter().sum());
+    };
+    simulate(seed, regression_test).assert_clean();
+    total.get()
+}
+
+#[test]
+fn a_slow_or_lost_replica_costs_far_less_than_waiting_for_it_or_starting_again() {
+    let with_slow_node = || {
+        let mut nodes = ring(10);
+        nodes[5].longest_work *= 4;
+        nodes
+    };
+    let mean = |nodes, fault: fn(&Cluster, usize)| {
+        (0..3).map(|seed| seconds_with(seed, nodes, fault)).sum::<f64>()
+    };
+    let even: fn() -> _ = || ring(10);
+    let calm = mean(even, |_, _| ());
+    let ratios = [mean(with_slow_node, |_, _| ()) / calm, mean(even, Cluster::crash) / calm];
+    assert!(ratios.iter().all(|&ratio| ratio < 1.5), "{ratios:?}");
+}
+
+#[test]
+fn replicas_that_were_restarted_or_cut_off_are_used_again_and_nothing_is_rebuilt() {
+    on_a_few_seeds(|| async {
+        let (cluster, job) = second_epoch(ring(10), 10).await;
+        let others = cluster.others(&[cluster.leader().await]);
+        cluster.crash(others[0]);
+        cluster.boot(others[0]);
+        Trigger::AfterCommit.wait().await;
+        let cut = network::cut(&others[1..2], &cluster.others(&others[1..2]));
+        sleep(seconds(8)).await;
+        assert_eq!(replicas(job).len(), 11);
+        drop(cut);
+        as_soon_as("every node is a replica again", async || replicas(job).len() == 12).await;
+        assert_finishes(&cluster, job).await;
+        assert_eq!(count_of("recovered: rebuilds begun"), 0);
+    });
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn replicas_whose_buffers_are_all_full_get_moving_again() {
+    rotamax_base::Failpoint::Crowding.during(|| {
+        on_a_few_seeds(|| async {
+            let plan = JobPlan { replicas_per_slice: Some(1), ..plan(1) };
+            let (cluster, job) = start_job(nodes_for_slices(4, &plan, 4), plan).await;
+            assert_finishes(&cluster, job).await;
+            assert!(count_of("recovered: jams") > 0);
+        })
+    });
+}

@@ -1,0 +1,198 @@
+//! Both ends of a hand-off, in which a batch of legs moves from one replica to the next.
+//!
+//! The legs are the receiver's from the moment that it has all their class blocks. So once the sender has
+//! begun to send those, it never offers the legs again, whatever happens. If it gets no confirmation, it
+//! tells the leader, which finds out where they are by making a new plan. If the network
+//! delivers a hand-off twice, the receiver refuses the second.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_runtime::Responder;
+use rotamax_wire::{HandOff, HandOffReply, Leg};
+
+use super::{
+    Rotation,
+    batch::{Batch, Lap},
+    outbox::Doing,
+    router::{Choice, Demand},
+};
+use crate::{
+    call::{CallError, Served},
+    metrics::Direction,
+    peer_client::blame,
+    slice_executor::{SliceExecutor, buffer::Room},
+};
+
+impl Rotation {
+    /// Offers a batch to one successor after another, until it has left this node.
+    pub(super) async fn hand_on(&self, mut batch: Batch) {
+        let demand = Demand {
+            tiles: batch.legs().map(Leg::tiles_left).max().expect("a batch has a leg"),
+            tile_seconds: batch.legs().map(|leg| f64::from(leg.tile_seconds)).sum(),
+        };
+        let _place = self.offers.acquire().await;
+        loop {
+            let (serial, now) = (self.standing.lock().serial, self.runtime.now());
+            let is_suspected = |peer: &_| self.peers.is_suspected(peer);
+            let choice = self.router.lock().unwrap().choose(demand, now, is_suspected);
+            let Some(choice) = choice else {
+                self.router.lock().unwrap().note_movement(now);
+                self.pause_unless_ordered(serial).await;
+                continue;
+            };
+            let (peer, mut sent_at) = (&choice.peer, None);
+            let offer = self.offer(&choice, &batch, &mut sent_at);
+            let reply = self.peers.unless_suspected(peer, offer).await;
+            let during = sent_at.unwrap_or(now)..self.runtime.now();
+            self.router.lock().unwrap().note_reply(peer, reply.clone().ok(), during.clone());
+            match reply {
+                Ok(HandOffReply::Accepted { .. }) => {
+                    self.counters.count_transfer(Direction::Out, batch.bytes(), during);
+                    return batch.leave();
+                }
+                Ok(HandOffReply::Full { .. })
+                    if self.still_for() < self.timeouts.failure_timeout => {}
+                // Nothing has moved for so long that the full nodes must be waiting for each other.
+                Ok(HandOffReply::Full { .. }) => {
+                    self.router.lock().unwrap().note_movement(during.end);
+                    let legs = batch.laps.drain(..).map(|lap| lap.leg);
+                    return self.outbox.send_now(|news| {
+                        news.returned.extend(legs);
+                        news.is_jammed = true;
+                    });
+                }
+                Err(error) => {
+                    self.outbox.send_now(|news| {
+                        news.faults.push(blame(peer, error));
+                        news.has_lost_legs |= sent_at.is_some();
+                    });
+                    if sent_at.is_some() {
+                        return;
+                    }
+                    self.pause_unless_ordered(serial).await;
+                }
+            }
+        }
+    }
+
+    /// Waits a moment, or until there are later orders than those with this serial number.
+    async fn pause_unless_ordered(&self, serial: u64) {
+        let ordered = self.standing.until(|it| (it.serial > serial).then_some(Ok(())));
+        let _ = self.runtime.within(self.timeouts.heartbeat() / 4, ordered).await;
+    }
+
+    /// Makes one offer, and returns the last reply. It sets `sent_at` before it sends any class block.
+    async fn offer(
+        &self,
+        &Choice { ref peer, waits }: &Choice,
+        batch: &Batch,
+        sent_at: &mut Option<Duration>,
+    ) -> Result<HandOffReply> {
+        let legs = batch.laps.iter().map(|lap| (lap.leg.clone(), lap.bytes())).collect();
+        let request = HandOff { plan: self.plan, legs, waits };
+        let (mut call, mut reply) = self.peers.dialer().open(&peer.address, request).await?;
+        if matches!(reply, HandOffReply::Accepted { .. }) {
+            *sent_at = Some(self.runtime.now());
+            let blocks = batch.laps.iter().flat_map(|lap| &lap.block).map(|block| &block[..]);
+            call.sender.send_byte_strings(&Vec::from_iter(blocks)).await?;
+            reply = call.next_reply().await?;
+        }
+        call.end();
+        Ok(reply)
+    }
+
+    /// See [`HandOffReply::Full`].
+    fn still_for(&self) -> Duration {
+        let (is_busy, now) = (self.outbox.is_busy(), self.runtime.now());
+        let mut router = self.router.lock().unwrap();
+        if is_busy {
+            router.note_movement(now);
+        }
+        router.still_for(now)
+    }
+
+    /// Takes a batch if there is room for it, or if there soon is and the caller waits.
+    async fn consider(
+        self: &Arc<Self>,
+        connection: &mut Responder<'_, HandOff>,
+        HandOff { legs, waits, .. }: HandOff,
+    ) -> Result<()> {
+        let room_bytes = legs.iter().map(|(leg, bytes)| leg.room_bytes.max(*bytes)).sum();
+        let room = self.epoch.slice().buffer().take(room_bytes);
+        let room = match waits {
+            true => self.runtime.within(self.timeouts.heartbeat() / 8, room.map(Ok)).await.ok(),
+            false => room.now_or_never(),
+        };
+        match room {
+            Some(room) => self.receive(connection, legs, room).await,
+            None => connection.reply(Ok(HandOffReply::Full { still_for: self.still_for() })).await,
+        }
+    }
+
+    /// Fails if these legs have been here already. A leg that really comes again has had more stages.
+    fn note_arrival(&self, laps: &[Lap]) -> Result<()> {
+        let mut arrivals = self.arrivals.lock().unwrap();
+        let stages = laps.iter().map(|Lap { leg, .. }| (leg.number, leg.spent.stages));
+        if stages.clone().any(|(number, stages)| arrivals.get(&number) >= Some(&stages)) {
+            return Err(Error::unavailable("a hand-off has arrived twice"));
+        }
+        arrivals.extend(stages);
+        Ok(())
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        connection: &mut Responder<'_, HandOff>,
+        legs: Vec<(Leg, u64)>,
+        room: Room,
+    ) -> Result<()> {
+        let _staging = self.outbox.begin(Doing::Staging);
+        let acceptance = || Ok(self.router.lock().unwrap().acceptance());
+        connection.reply(acceptance()).await?;
+        let (mut laps, began) = (Vec::new(), self.runtime.now());
+        for (leg, bytes) in legs {
+            let mut block = Buffer::zeroed(bytes as usize);
+            connection.receiver.receive_bytes(&mut block).await?;
+            laps.push(Lap { leg, block: Some(Arc::new(block)) });
+        }
+        self.note_arrival(&laps)?;
+        let batch = Batch::new(laps, room, &self.epoch);
+        self.counters.count_transfer(Direction::In, batch.bytes(), began..self.runtime.now());
+        self.admit(batch);
+        connection.reply(acceptance()).await
+    }
+}
+
+impl SliceExecutor {
+    /// Serves [`HandOff`]. It rejects the legs of a plan that this node has left, or has seen replaced.
+    pub async fn serve_hand_off(
+        &self,
+        mut connection: Responder<'_, HandOff>,
+        hand_off: HandOff,
+    ) -> Served {
+        let plan = hand_off.plan;
+        // The caller's orders may have come a moment before this node's.
+        let found =
+            self.runtime.within(self.timeouts.heartbeat() / 8, self.plans.find(plan).map(Ok));
+        let rotation = match found.await {
+            Ok(Some(rotation)) => rotation,
+            Ok(None) => {
+                let what = format!("a transfer of class blocks under plan {plan}");
+                return Err(CallError::Refused(self.counters.reject(what)));
+            }
+            Err(_) => {
+                let not_yet = HandOffReply::Full { still_for: Duration::ZERO };
+                return Ok(connection.reply(Ok(not_yet)).await?);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = rotation.is_stopped.until(|it| it.then_some(())) => {
+                Err(Error::fenced(format!("plan {plan} has been replaced")).into())
+            }
+            served = rotation.consider(&mut connection, hand_off) => Ok(served?),
+        }
+    }
+}

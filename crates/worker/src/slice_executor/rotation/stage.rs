@@ -1,0 +1,178 @@
+//! Runs a stage: all the next tiles of a batch's legs for which this node has the example blocks.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use rotamax_algorithm::{ClassBlock, LapPart, LapRunner, MassList};
+use rotamax_base::{Error, Result};
+use rotamax_wire::{BlockRun, LapPosition, Leg, Spent};
+
+use super::{
+    Rotation,
+    batch::{Batch, Lap},
+};
+use crate::slice_executor::accumulator::Accumulator;
+
+/// Scoring a row takes about this many times as long as deciding whether to score it.
+const SCREENINGS_PER_SCORED_ROW: u64 = 256;
+
+/// What a hop adds to the time of a lap, besides any wait for a thread.
+const HOP_SECONDS: f64 = 1e-3;
+
+impl Rotation {
+    /// The example block of a leg's next tile.
+    fn next_example_block(&self, leg: &Leg) -> u32 {
+        let (layout, LapPosition { class_block, part, tile }) = (self.layout(), leg.at);
+        let first = layout.tiles(class_block, part).next().expect("a part has a tile");
+        (first + tile) % layout.shape.example_blocks
+    }
+
+    /// How many of a leg's next tiles this node can run.
+    fn tiles_here(&self, leg: &Leg) -> u32 {
+        let held = self.epoch.slice().blocks();
+        if held.count() == self.layout().shape.example_blocks {
+            return leg.tiles_left();
+        }
+        let place = held.place_of(self.next_example_block(leg));
+        place.map_or(0, |place| leg.tiles_left().min(held.count() - place))
+    }
+
+    /// Adds a batch to this node's backlog, and returns the future that runs its stage. Of the batches
+    /// that wait for a thread, the one with the longest way to go is first.
+    pub(super) fn run_stage(
+        self: &Arc<Self>,
+        batch: Batch,
+    ) -> impl Future<Output = Result<Batch>> + use<> {
+        let seconds_here = |leg: &Leg| f64::from(self.tiles_here(leg) as f32 * leg.tile_seconds);
+        let expected_seconds: f64 = batch.legs().map(seconds_here).sum();
+        let tiles_left = batch.legs().map(Leg::tiles_left).max().unwrap_or(0);
+        let hops = f64::from(tiles_left / self.epoch.slice().blocks().count());
+        let seconds_left = batch.legs().map(Leg::seconds_left).sum::<f64>() + hops * HOP_SECONDS;
+        self.router.lock().unwrap().add_backlog(expected_seconds);
+        let this = self.clone();
+        async move {
+            if batch.legs().all(|leg| this.tiles_here(leg) == 0) {
+                return Ok(batch);
+            }
+            let (rotation, accumulator) = (this.clone(), this.epoch.accumulator().await?);
+            let work = move || {
+                let (mut batch, began) = (batch, rotation.runtime.now());
+                let run =
+                    |runner: &mut _| rotation.run_laps(runner, &accumulator, &mut batch, began);
+                let ran = accumulator.slice().with_runner(run);
+                let during = began..rotation.runtime.now();
+                rotation.router.lock().unwrap().note_stage(expected_seconds, during);
+                // The batch is dropped first, so its checkpoints exist when the next plan gets its turn.
+                ran.map(|()| (batch, rotation))
+            };
+            Ok(this.cores.run_with_priority((seconds_left * 1e9) as u64, work).await?.0)
+        }
+    }
+
+    /// Runs each lap's tiles. A leg whose class block outgrows the buffer is returned to the leader.
+    fn run_laps(
+        &self,
+        runner: &mut LapRunner,
+        accumulator: &Accumulator,
+        batch: &mut Batch,
+        mut began: Duration,
+    ) -> Result<()> {
+        let (mut mass, mut place) = (MassList::default(), 0);
+        while place < batch.laps.len() && !*self.is_stopped.lock() {
+            self.run_lap(runner, accumulator, &mut batch.laps[place], &mut mass, began)?;
+            began = self.runtime.now();
+            if batch.room.grow_to(batch.bytes()) {
+                place += 1;
+            } else {
+                let leg = batch.laps.remove(place).leg;
+                let room_bytes = self.layout().max_transfer_bytes(leg.at.class_block);
+                self.outbox.give_back([Leg { room_bytes, ..leg }], None);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs one lap's tiles, or fewer if the rotation is stopped meanwhile, and updates its leg.
+    fn run_lap(
+        &self,
+        runner: &mut LapRunner,
+        accumulator: &Accumulator,
+        Lap { leg, block }: &mut Lap,
+        mass: &mut MassList,
+        began: Duration,
+    ) -> Result<()> {
+        let slice = accumulator.slice();
+        let LapPosition { class_block, part, tile: first_tile } = leg.at;
+        let (first_block, count) = (self.next_example_block(leg), self.tiles_here(leg));
+        if count == 0 {
+            return Ok(());
+        }
+        let input = match block.take() {
+            Some(bytes) => ClassBlock::from_buffer(Arc::unwrap_or_clone(bytes))?,
+            None => slice.schedule().initial_block(class_block),
+        };
+        runner.open(LapPart { epoch: accumulator.epoch(), class_block, part }, &input)?;
+        drop(input);
+        if runner.next_example_block() != Some(first_block) {
+            return Err(Error::damaged(format!(
+                "class block {class_block} is not at example block {first_block}, where the stage \
+                 starts"
+            )));
+        }
+        let (all, mut rows_scored) = (self.layout().shape.example_blocks, 0);
+        accumulator.begin_counting();
+        for example_block in (first_block..first_block + count).map(|block| block % all) {
+            let examples = slice.examples(example_block);
+            mass.clear();
+            runner.run_tile(examples, accumulator.normalizers(example_block), mass);
+            for (_, found) in mass.tiles() {
+                rows_scored +=
+                    found.len() as u64 + 1 + examples.rows() as u64 / SCREENINGS_PER_SCORED_ROW;
+                if leg.counts.iter().any(|tiles| tiles.contains(&leg.at.tile)) {
+                    accumulator.add(class_block, example_block, found);
+                }
+            }
+            leg.at.tile += 1;
+            if *self.is_stopped.lock() {
+                break;
+            }
+        }
+        let block_of = |tile: u32| first_block + tile - first_tile;
+        let run_of = |it: Range<u32>| BlockRun::new(block_of(it.start)..block_of(it.end), all);
+        accumulator.end_counting(class_block, take_counted(leg).into_iter().map(run_of));
+
+        if leg.saves || leg.tiles_left() > 0 {
+            *block = Some(Arc::new(runner.close().into_buffer()));
+        }
+        let time = self.runtime.now().saturating_sub(began);
+        self.counters.count_arithmetic(rows_scored, time);
+        let bytes = block.as_ref().map_or(0, |block| block.len() as u64);
+        self.note_cost(leg, leg.at.tile - first_tile, time.as_secs_f32(), bytes);
+        Ok(())
+    }
+
+    /// Adds a stage to a leg's totals. Its next stage gets half as much room again as its output took.
+    fn note_cost(&self, leg: &mut Leg, tiles: u32, seconds: f32, bytes: u64) {
+        let bound_bytes = self.layout().max_transfer_bytes(leg.at.class_block);
+        leg.room_bytes = leg.room_bytes.max(bound_bytes.min(bytes + bytes / 2));
+        let usual_seconds = seconds * self.standing.lock().speed;
+        leg.spent.add(Spent {
+            stages: 1,
+            tiles,
+            seconds,
+            usual_seconds,
+            bytes,
+            largest_bytes: bytes,
+        });
+        self.epoch.note_output(bytes);
+    }
+}
+
+/// Removes from [`Leg::counts`] the tiles that the leg has passed, and returns them.
+fn take_counted(leg: &mut Leg) -> Vec<Range<u32>> {
+    let reached = leg.at.tile;
+    let passed = leg.counts.iter().map(|tiles| tiles.start..tiles.end.min(reached));
+    let passed = passed.filter(|tiles| !tiles.is_empty()).collect();
+    leg.counts.iter_mut().for_each(|tiles| tiles.start = tiles.start.max(reached));
+    leg.counts.retain(|tiles| !tiles.is_empty());
+    passed
+}
