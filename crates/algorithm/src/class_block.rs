@@ -234,8 +234,7 @@ impl ClassBlock {
     }
 
     /// The weights of every feature of the vector columns, in rising order, if the block is finished.
-    /// The features of the numbers share one unit, and the presence features another. There are none
-    /// with the exact recipe, which stores them as it does any other feature's.
+    /// A dense matrix that was trained as vectors has all its weights here. The exact recipe has none.
     pub fn vector_rows(&self) -> impl Iterator<Item = FeatureWeights<'_>> {
         let section = self.vector_section().filter(|_| self.is_finished());
         let rows =

@@ -192,7 +192,7 @@ const LEAST_INHERITED_RATIO: f32 = 1.0 / 256.0;
 /// Rows whose typical `‖x‖²` is beyond this, or under its inverse, are scaled as a whole. The
 /// kernel's 32-bit arithmetic needs room for the squares of far longer rows, and for far smaller
 /// steps.
-const LARGEST_PLAIN_NORM: f64 = 1e16;
+pub(crate) const LARGEST_PLAIN_NORM: f64 = 1e16;
 
 /// A model's weights are `f32`s, and those of smaller values than this would overflow.
 pub(crate) const LEAST_TYPICAL_VALUE: f64 = 1e-34;

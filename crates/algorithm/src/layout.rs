@@ -16,6 +16,7 @@ use crate::{
     ClassOrder, Config, Shape, changes,
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
+    matrix::{has_matrix_shape, most_dense_features},
     vector_section::VectorSection,
 };
 
@@ -132,6 +133,9 @@ impl Layout {
                 weight_bytes =
                     (max_features * row_bytes).min(allowed.max(contents.inherited_bytes));
             }
+            if !config.exact && has_matrix_shape(shape) {
+                weight_bytes = weight_bytes.max(VectorSection::bytes(shape.features, parts == 1));
+            }
             let column_bytes = columns as u64 * size_of::<ScaledColumn>() as u64;
             BlockLayout {
                 own_rows: contents.rows,
@@ -218,9 +222,14 @@ impl Layout {
         sparse_shape(self.exact, self.shape)
     }
 
-    /// How many features are trained by the tiles for vectors.
+    /// How many features of vector columns are trained by the tiles for vectors.
     pub fn vector_features(&self) -> u32 {
         if self.exact { 0 } else { self.shape.vector_features }
+    }
+
+    /// The most features that the tiles for vectors may train, counting those of a matrix.
+    fn most_dense_features(&self) -> u32 {
+        if self.exact { 0 } else { most_dense_features(self.shape) }
     }
 
     /// Whether the job trains vectors and other columns apart, and then blends their scores.
@@ -289,7 +298,7 @@ impl Layout {
     pub fn max_transfer_bytes(&self, class_block: u32) -> u64 {
         let block = self.block(class_block);
         let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
-        let vectors = vector_bytes(self.vector_features())(false);
+        let vectors = vector_bytes(self.most_dense_features())(false);
         block.max_stored_bytes.max(HEADER_BYTES as u64 + vectors + rows)
     }
 
@@ -306,7 +315,7 @@ impl Layout {
     /// The most bytes that the job's schedule has for vectors. Its lists of near classes are the
     /// order's, in a shorter form.
     pub fn vector_recipe_bytes(&self) -> u64 {
-        let whitener = Whitener::memory_bytes(self.shape.vector_features);
+        let whitener = Whitener::memory_bytes(self.most_dense_features());
         if self.exact { 0 } else { (whitener + ClassOrder::most_vector_bytes(self.shape)) / 2 }
     }
 
@@ -314,7 +323,7 @@ impl Layout {
     /// lists of rows, and that of the near classes.
     fn vector_state_bytes(&self) -> u64 {
         let lists = VectorScratch::MEMORY_BYTES + 8 * u64::from(self.shape.classes);
-        let features = self.vector_features();
+        let features = self.most_dense_features();
         if features == 0 { 0 } else { 4 * VectorWeights::memory_bytes(features) + lists }
     }
 
@@ -333,7 +342,12 @@ impl Layout {
             0 => (nonzeros + rows * u64::from(self.shape.vector_features), 0),
             features => (nonzeros, VectorRowsBuilder::max_bytes(features - 1, counts.1, rows)),
         };
-        Examples::max_bytes(self.nonzero_format, counts, (rows, nonzeros)) + vectors
+        let bytes = |nonzeros| Examples::max_bytes(self.nonzero_format, counts, (rows, nonzeros));
+        let as_a_matrix = match self.most_dense_features() - self.vector_features() {
+            0 => 0,
+            features => bytes(0) + VectorRowsBuilder::max_bytes(features, counts.1, rows),
+        };
+        as_a_matrix.max(bytes(nonzeros) + vectors)
     }
 
     /// Hints use at most this many features, the commonest. So an example block's index has a size

@@ -29,6 +29,7 @@ mod example_block;
 mod lap;
 mod layout;
 mod level;
+mod matrix;
 mod order;
 mod packing;
 mod padded_row;
@@ -43,6 +44,7 @@ pub mod varint;
 mod vector_basis;
 mod vector_lap;
 mod vector_recipe;
+mod vector_rows;
 mod vector_section;
 mod warm_start;
 

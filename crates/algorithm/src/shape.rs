@@ -207,7 +207,9 @@ fn example_block_count(rows: u64, nonzeros: u64, vector_features: u32) -> u32 {
     let bytes = rows
         .saturating_mul(16 + u64::from(vector_features))
         .saturating_add(nonzeros.saturating_mul(8));
-    let small = (rows / SMALL_BLOCK_ROWS).max(bytes / SMALL_BLOCK_BYTES);
+    // A byte of a vector is much less work than one of a non-zero, so a tile needs more of them.
+    let work = bytes - rows.saturating_mul(vector_features.into()) / 8 * 7;
+    let small = (rows / SMALL_BLOCK_ROWS).max(work / SMALL_BLOCK_BYTES);
     let at_least = small.clamp(FEWEST_BLOCKS, USUAL_BLOCKS).min(rows / MIN_BLOCK_ROWS).max(1);
     let needed = rows.div_ceil(MAX_MEAN_ROWS).max(bytes.div_ceil(MAX_MEAN_BYTES));
     needed.clamp(at_least, MAX_EXAMPLE_BLOCKS) as u32

@@ -27,6 +27,10 @@ pub struct VectorBasis {
 }
 
 impl VectorBasis {
+    pub(crate) fn new(centres: Vec<f32>, factors: Vec<f32>) -> Self {
+        Self { centres, factors }
+    }
+
     /// Fits the basis to sampled vectors of `length` finite numbers each, of which there must be at
     /// least one. All dimensions get the same spread, and a typical vector gets length 1.
     pub fn fit(length: usize, rows: &[f32]) -> Self {
@@ -72,6 +76,19 @@ impl VectorBasis {
         for ((value, centre), factor) in vector.iter_mut().zip(&self.centres).zip(&self.factors) {
             *value = ((*value - centre) * factor).clamp(-LARGEST_VALUE, LARGEST_VALUE);
         }
+    }
+
+    /// Like [`Self::apply`], for a vector that is given by its non-zeros. It overwrites `vector`.
+    pub(crate) fn apply_to_nonzeros(&self, places: &[u32], values: &[f32], vector: &mut Vec<f32>) {
+        vector.clear();
+        vector.resize(self.length(), 0.0);
+        places.iter().zip(values).for_each(|(&place, value)| vector[place as usize] += value);
+        self.apply(vector);
+    }
+
+    /// Each dimension's centre and factor.
+    pub(crate) fn dimensions(&self) -> impl Iterator<Item = (f32, f32)> {
+        self.centres.iter().copied().zip(self.factors.iter().copied())
     }
 
     /// Returns the slope and the offset that turn a dimension's value in the `other` basis into its

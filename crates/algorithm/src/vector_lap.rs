@@ -12,15 +12,22 @@ use rotamax_kernel::{
 };
 
 use crate::{
-    ClassBlock, Examples, Kernel, Mass, Normalizers, Schedule, Work, class_block::Header,
-    vector_recipe::VectorRecipe, vector_section::VectorSection,
+    Calibration, ClassBlock, Examples, Kernel, Mass, Normalizers, Schedule, VectorBasis, Work,
+    class_block::Header,
+    matrix,
+    vector_recipe::VectorRecipe,
+    vector_section::{Kind, VectorSection},
 };
 
-/// A block that a warm start has inherited takes this share of the usual step.
-const INHERITED_STEP_SHARE: f64 = 0.5;
+/// A block that a warm start has inherited takes the same share of a cold start's step as its sparse
+/// weights do, but at most this.
+const MOST_INHERITED_STEP: f64 = 0.5;
+
+/// See [`step_boost`].
+const LARGEST_STEP_OF_A_PART: f64 = 4.0;
 
 /// See [`VectorState::add_part`].
-const STEPS_THAT_SETTLE_A_CLASS: f32 = 16.0;
+const STEPS_THAT_SETTLE_A_CLASS: f32 = 64.0;
 
 /// One class block's weights for the vector columns, and all else that its lap carries for them.
 pub(crate) struct VectorState {
@@ -37,26 +44,37 @@ impl VectorState {
     pub fn new(schedule: &Schedule) -> Option<Self> {
         let recipe = schedule.vectors.as_ref()?;
         Some(Self {
-            weights: VectorWeights::new(recipe.whitener.length(), schedule.vector_lengths.len()),
+            weights: VectorWeights::new(
+                recipe.whitener.length(),
+                schedule.vector_lengths.len().max(1),
+            ),
             weight: usual_weight(schedule),
             held_out: HeldOutSums::default(),
             blend: BlendSums::default(),
         })
     }
 
-    /// The first state of a warm start's block. `rows` has the parent's weights for the features of
-    /// the vector columns, and `weight` is its [`ClassBlock::vector_weight`].
+    /// The first state of a warm start's block, which takes the vectors' features off the end of the
+    /// parent's `rows`. `weight` is the parent's [`ClassBlock::vector_weight`].
     pub fn inherited(
         schedule: &Schedule,
-        header: &Header,
-        weight: Option<f32>,
-        rows: &[(u32, [f32; LANES])],
+        header: &mut Header,
+        (calibration, weight): (Calibration, Option<f32>),
+        rows: &mut Vec<(u32, [f32; LANES])>,
     ) -> Option<Self> {
-        let (mut state, shape) = (Self::new(schedule)?, schedule.layout().shape);
-        state.weight = weight.filter(|_| !rows.is_empty())?;
-        let mut all = vec![Lanes::default(); shape.vector_features as usize];
-        for &(feature, weights) in rows {
-            all[(feature - shape.sparse_features()) as usize] = Lanes(weights);
+        let mut state = Self::new(schedule)?;
+        let first = header.features - features(schedule);
+        let rows = rows.split_off(rows.partition_point(|row| row.0 < first));
+        if rows.is_empty() {
+            return None;
+        }
+        // A parent of the exact recipe has one temperature for all its weights.
+        state.weight = weight.unwrap_or(1.0 / calibration.temperature);
+        let mut all = vec![Lanes::default(); features(schedule) as usize];
+        rows.into_iter().for_each(|(feature, row)| all[(feature - first) as usize] = Lanes(row));
+        if let Some(basis) = &matrix_basis(schedule) {
+            let at_centre = scores_at_centre(basis, all.iter().copied());
+            header.intercepts.iter_mut().zip(at_centre).for_each(|(to, score)| *to += score);
         }
         state.set_from_model(schedule, header, all.into_iter());
         Some(state)
@@ -71,13 +89,12 @@ impl VectorState {
             self.weight = usual_weight(schedule);
             return Ok(());
         };
-        if section.features() != schedule.layout().shape.vector_features {
+        if section.features() != features(schedule) {
             return Err(Error::damaged("a class block's vector columns are not those of its job"));
         }
         self.weight = section.weight();
         if block.is_finished() {
-            let rows = section.rows().map(|(unit, row)| Lanes(row.map(|it| f32::from(it) * unit)));
-            self.set_from_model(schedule, block.header(), rows);
+            self.set_from_model(schedule, block.header(), section.weights());
             return Ok(());
         }
         let (mut body, length) = (section.body(), recipe_of(schedule).whitener.length());
@@ -85,7 +102,7 @@ impl VectorState {
             bytes_of_mut(&mut self.blend),
             bytes_of_mut(&mut self.held_out),
             cast_slice_mut(&mut self.weights.numbers[..length]),
-            cast_slice_mut(&mut self.weights.intercepts),
+            cast_slice_mut(&mut self.weights.intercepts[..schedule.vector_lengths.len()]),
         ] {
             part.copy_from_slice(body.split_off(..part.len()).expect("the length was checked"));
         }
@@ -102,16 +119,35 @@ impl VectorState {
         let prior = self.prior_in_a_column(schedule, header);
         let numbers = &mut self.weights.numbers[..recipe.whitener.length()];
         if !header.is_finished() {
-            let (sums, intercepts) = (bytes_of(&self.blend), cast_slice(&self.weights.intercepts));
+            let (sums, intercepts) = (
+                bytes_of(&self.blend),
+                cast_slice(&self.weights.intercepts[..schedule.vector_lengths.len()]),
+            );
             let parts = [sums, bytes_of(&self.held_out), cast_slice(numbers), intercepts];
-            let features = schedule.layout().shape.vector_features;
-            return VectorSection::write(features, self.weight, &parts);
+            return VectorSection::write(features(schedule), self.weight, &parts);
         }
         recipe.whitener.fold(numbers);
+        if let Some(basis) = &matrix_basis(schedule) {
+            let kinds = basis.dimensions().map(|(_, factor)| Kind::Number { factor });
+            let rows = Vec::from_iter(numbers.iter().copied().zip(kinds));
+            let bytes = VectorSection::write_finished(self.weight, &rows);
+            let rounded = VectorSection::new(&bytes).into_iter().flat_map(VectorSection::weights);
+            header.model_intercepts =
+                scores_at_centre(basis, rounded).map(|it| 0.0 - it / self.weight);
+            return bytes;
+        }
         let (mut numbers, mut rows) = (numbers.iter(), Vec::new());
         for (&length, intercepts) in schedule.vector_lengths.iter().zip(&self.weights.intercepts) {
-            rows.extend(numbers.by_ref().take(length as usize).map(|&row| (row, false)));
-            rows.push((Lanes(std::array::from_fn(|lane| intercepts.0[lane] + prior[lane])), true));
+            rows.extend(
+                numbers
+                    .by_ref()
+                    .take(length as usize)
+                    .map(|&row| (row, Kind::Number { factor: 1.0 })),
+            );
+            rows.push((
+                Lanes(std::array::from_fn(|lane| intercepts.0[lane] + prior[lane])),
+                Kind::Presence,
+            ));
         }
         VectorSection::write_finished(self.weight, &rows)
     }
@@ -127,6 +163,14 @@ impl VectorState {
         let prior = self.prior_in_a_column(schedule, header);
         let mut rows = rows.map(|row| row.0.map(|weight| weight * factor));
         let mut numbers = self.weights.numbers.iter_mut();
+        for (((_, factor), to), row) in matrix_basis(schedule)
+            .iter()
+            .flat_map(VectorBasis::dimensions)
+            .zip(&mut numbers)
+            .zip(&mut rows)
+        {
+            to.0 = row.map(|weight| weight / factor);
+        }
         for (&length, intercepts) in
             schedule.vector_lengths.iter().zip(&mut self.weights.intercepts)
         {
@@ -143,10 +187,21 @@ impl VectorState {
         if !schedule.layout().blends() {
             return [0.0; LANES];
         }
-        let share =
-            1.0 - Blend::repeated_prior([1.0 / header.temperature, self.weight]) / self.weight;
-        let share = share / self.weights.intercepts.len() as f32;
-        relative_log_priors(schedule, header.index).0.map(|prior| prior * share)
+        let (sparse, log_classes) =
+            (1.0 / header.temperature, ln(schedule.layout().shape.classes.into()));
+        let own_share = self.weight - Blend::repeated_prior([sparse, self.weight]);
+        let of_both =
+            Calibration { temperature: 1.0 / (sparse + own_share), ..header.calibration() };
+        let mut priors = [0.0; LANES];
+        for (prior, &class) in priors.iter_mut().zip(schedule.classes_of(header.index)) {
+            // The block's intercepts are shifted as if they held all of the prior that the model has.
+            let [needed, made] =
+                [of_both, header.calibration()].map(|it| schedule.intercept_shift(it, class));
+            let added = own_share * (schedule.log_prior(class) + log_classes as f32)
+                + (needed - made) as f32;
+            *prior = added / self.weight / self.weights.intercepts.len() as f32;
+        }
+        priors
     }
 
     /// Sets the weight of the vectors at the end of a lap, once the `header` has been finished. If
@@ -173,10 +228,10 @@ impl VectorState {
         self.blend.add(&part.blend);
         let parts = schedule.layout().block(header.index).parts as f32;
         let step = recipe_of(schedule).rule(step_share(schedule, header, 0, 1)).step;
-        let mut shares = [0.0; LANES];
+        let (mut shares, boost) = ([0.0; LANES], step_boost(schedule, header) as f32);
         for (share, &class) in shares.iter_mut().zip(schedule.classes_of(header.index)) {
             let steps = step * schedule.class_rows(class) / parts;
-            *share = 1.0 / (1.0 + (parts - 1.0) * steps / (steps + STEPS_THAT_SETTLE_A_CLASS));
+            *share = 1.0 / (boost + (parts - boost) * steps / (steps + STEPS_THAT_SETTLE_A_CLASS));
         }
         let [start, part] =
             [start, part].map(|it| it.weights.numbers.iter().chain(&it.weights.intercepts));
@@ -231,7 +286,7 @@ impl VectorRunner {
     pub fn run_tile(
         &mut self,
         (schedule, kernel): (&Schedule, Kernel),
-        (header, sparse): (&Header, &WeightTable),
+        (header, sparse): (&mut Header, &WeightTable),
         (rows, normalizers): (&Examples, &Normalizers),
         (key, first_draw): (u64, u32),
         mass: &mut Vec<Mass>,
@@ -256,6 +311,12 @@ impl VectorRunner {
             mass,
         };
         let work = tile.run_on(kernel, &mut self.scratch);
+        if recipe_of(schedule).matrix.is_some() {
+            // Every row of a matrix has its vector, so the block's own intercepts can serve.
+            let learnt = std::mem::take(&mut self.state.weights.intercepts[0]).0;
+            header.intercepts.iter_mut().zip(learnt).for_each(|(sum, change)| *sum += change);
+            self.base = Lanes(header.intercepts);
+        }
         if measures_blend(schedule, header.epoch) {
             let tile = BlendTile {
                 rows,
@@ -280,6 +341,25 @@ fn recipe_of(schedule: &Schedule) -> &VectorRecipe {
     schedule.vectors.as_ref().expect("only a job with vectors has their state")
 }
 
+/// How many features the vectors have. They are the last.
+fn features(schedule: &Schedule) -> u32 {
+    (recipe_of(schedule).whitener.length() + schedule.vector_lengths.len()) as u32
+}
+
+/// The basis of a matrix that is trained as vectors, in the user's units.
+fn matrix_basis(schedule: &Schedule) -> Option<VectorBasis> {
+    let basis = recipe_of(schedule).matrix.as_ref()?;
+    Some(matrix::in_users_units(basis, &schedule.recipe.units.columns))
+}
+
+/// The scores that a matrix's `weights`, in the user's units, give the centre of its `basis`.
+fn scores_at_centre(basis: &VectorBasis, weights: impl Iterator<Item = Lanes>) -> [f32; LANES] {
+    let add = |sums: [f32; LANES], ((centre, _), row): ((f32, f32), Lanes)| {
+        std::array::from_fn(|lane| sums[lane] + centre * row.0[lane])
+    };
+    basis.dimensions().zip(weights).fold([0.0; LANES], add)
+}
+
 /// The weight of the vectors until one has been fitted.
 fn usual_weight(schedule: &Schedule) -> f32 {
     Blend::USUAL_VECTORS / schedule.recipe.calibration.temperature
@@ -295,17 +375,15 @@ fn measures_blend(schedule: &Schedule, epoch: u32) -> bool {
 fn step_share(schedule: &Schedule, header: &Header, tile: usize, tiles: usize) -> f64 {
     let factor = match schedule.parent_block(header.index) {
         _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
-        Some(_) => INHERITED_STEP_SHARE,
+        Some(_) => MOST_INHERITED_STEP.min(1.0 / f64::from(schedule.recipe.new_class_step_factor)),
         None => 1.0,
     };
-    factor * schedule.share_left(header.epoch, tile, tiles)
+    factor * step_boost(schedule, header) * schedule.share_left(header.epoch, tile, tiles)
 }
 
-/// For each class of a block, the logarithm of its prior divided by the mean class's.
-fn relative_log_priors(schedule: &Schedule, class_block: u32) -> Lanes {
-    let (mut logs, log_classes) = (Lanes::default(), ln(schedule.layout().shape.classes.into()));
-    for (log, &class) in logs.0.iter_mut().zip(schedule.classes_of(class_block)) {
-        *log = schedule.log_prior(class) + log_classes as f32;
-    }
-    logs
+/// The parts of a split lap are averaged, so each takes a step that is this many times the usual.
+fn step_boost(schedule: &Schedule, header: &Header) -> f64 {
+    let step = f64::from(recipe_of(schedule).rule(1.0).step);
+    let parts = f64::from(schedule.layout().block(header.index).parts);
+    (LARGEST_STEP_OF_A_PART / step).clamp(1.0, parts.sqrt())
 }

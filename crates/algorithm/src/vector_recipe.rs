@@ -7,15 +7,19 @@ use rotamax_base::Result;
 use rotamax_kernel::{LANES, VectorRule, Whitener, exp, ln};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClassOrder, Config, DataStats, Layout, order::VectorSummary, varint};
+use crate::{
+    ClassOrder, Config, DataStats, Layout, VectorBasis, matrix, order::VectorSummary, varint,
+};
 
-/// The default `C`.
-const DEFAULT_C: f64 = 40.0;
+/// The default `C`, and the share of a user's own that applies to vectors.
+const DEFAULT_C: f64 = 30.0;
+const SHARE_OF_GIVEN_C: f64 = 0.5;
 
-/// The first step times the number of epochs, at 32 rows a class. It falls with this power of the rows
-/// in a class, and no first step is above the last of these.
-const TOTAL_STEP: f64 = 20.0;
-const STEP_EXPONENT: f64 = 0.2;
+/// The first step times the number of epochs is the first of these for very large classes. At 32 rows
+/// a class it is larger by the second, which falls with this power of the rows.
+const LEAST_TOTAL_STEP: f64 = 10.0;
+const FURTHER_TOTAL_STEP: f64 = 7.0;
+const STEP_EXPONENT: f64 = 0.8;
 const LARGEST_STEP: f64 = 8.0;
 
 /// The margin of a class of 32 rows among many classes. It falls with this power of its rows.
@@ -26,12 +30,13 @@ const MARGIN_EXPONENT: f64 = 0.25;
 const INTERCEPT_SHARE: f64 = 0.1;
 const SAMPLE_BELOW: f64 = 0.03;
 const NEIGHBOUR_SHARE: f64 = 0.1;
-const MOST_MOVEMENT: f64 = 8.0;
+const MOST_MOVEMENT: f64 = 12.0;
 
-/// In each epoch a row is scored by this many class blocks that are near its class, and by this many
-/// that are drawn.
-const NEAR_BLOCKS: f64 = 32.0;
-const DRAWN_BLOCKS: f64 = 32.0;
+/// In each epoch a row is scored by some class blocks that are near its class, and by as many that are
+/// drawn. Over the job that makes this many of each kind, within these limits for one epoch.
+const SCORED_IN_A_JOB: f64 = 200.0;
+const FEWEST_SCORED: f64 = 16.0;
+const MOST_SCORED: f64 = 32.0;
 
 /// This share of the draws goes by the class blocks' priors, because large classes have more mass in
 /// every row. The rest is even.
@@ -40,6 +45,8 @@ const SHARE_BY_PRIOR: f64 = 0.5;
 /// The settings of the vectors' tiles, which follow from a job's options and data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VectorRecipe {
+    /// The basis of the numbered features, if they are [trained as vectors](crate::matrix).
+    pub matrix: Option<VectorBasis>,
     pub whitener: Whitener,
     /// The rule of the first tile, but with the logarithm of its decay.
     first_rule: VectorRule,
@@ -64,21 +71,29 @@ impl VectorRecipe {
         order: &ClassOrder,
         (positions, priors, total_weight): (&[u32], &[f32], f64),
     ) -> Result<Option<Self>> {
-        if layout.vector_features() == 0 {
-            return Ok(None);
-        }
-        let summary = order.vectors(stats)?;
+        let matrix = matrix::basis(stats).filter(|_| matrix::is_allowed(config));
+        // A matrix that release 0.4.0 has stored has no summary.
+        let summary = match (order.vectors(stats), layout.vector_features()) {
+            (Ok(summary), _) if matrix.is_some() => summary,
+            (_, 0) => return Ok(None),
+            (summary, _) => summary?,
+        };
         let (shape, epochs) = (stats.shape, f64::from(config.epochs_for(stats.shape)));
         let rows_per_class = shape.rows as f64 / f64::from(shape.classes);
-        let mean_weight = total_weight / shape.rows as f64;
-        let c = config.c.map_or(DEFAULT_C, |c| (c * mean_weight).clamp(1e-30, 1e30));
-        let total_step = TOTAL_STEP * exp(-STEP_EXPONENT * ln(rows_per_class / 32.0));
-        let step = config.step.unwrap_or((total_step / epochs).min(LARGEST_STEP)).min(8.0 * c);
+        let norm = if stats.typical_norm > 0.0 { stats.typical_norm } else { 1.0 };
+        let unit_of_c = SHARE_OF_GIVEN_C * norm * total_weight / shape.rows as f64;
+        let c = config.c.map_or(DEFAULT_C, |c| (c * unit_of_c).clamp(1e-30, 1e30));
+        let further = FURTHER_TOTAL_STEP * exp(-STEP_EXPONENT * ln(rows_per_class / 32.0));
+        let usual_step = ((LEAST_TOTAL_STEP + further) / epochs).min(LARGEST_STEP);
+        // No lap may shrink the weights by more than e to the 8th.
+        let step = config.step.unwrap_or(usual_step).min(8.0 * c);
+        let scored = (SCORED_IN_A_JOB / epochs).clamp(FEWEST_SCORED, MOST_SCORED) as usize;
         let competition = (ln(shape.classes.into()) / ln(300.0)).min(1.0);
         let size = MARGIN * competition;
         let margin =
             |rows: u64| (size * exp(-MARGIN_EXPONENT * ln((rows as f64 + 8.0) / 40.0))) as f32;
         Ok(Some(Self {
+            matrix,
             whitener: summary.whitener.clone(),
             first_rule: VectorRule {
                 step: step as f32,
@@ -90,7 +105,7 @@ impl VectorRecipe {
                 most_movement: MOST_MOVEMENT as f32,
             },
             margins: stats.classes.iter().map(|class| margin(class.rows)).collect(),
-            screens: screens(layout.class_blocks() as usize, summary, positions, priors),
+            screens: screens((layout.class_blocks() as usize, scored), summary, positions, priors),
         }))
     }
 
@@ -120,20 +135,20 @@ impl VectorRecipe {
     pub fn memory_bytes(&self) -> usize {
         let screens = self.screens.iter().map(|it| size_of_val(it) + it.near_classes.capacity());
         let whitener = Whitener::memory_bytes(self.whitener.length() as u32) as usize;
-        whitener + size_of_val(&*self.margins) + screens.sum::<usize>()
+        whitener + 8 * self.whitener.length() + size_of_val(&*self.margins) + screens.sum::<usize>()
     }
 }
 
-/// Chooses each class block's near classes and the size of its window.
+/// Chooses each class block's near classes and the size of its window. Each class is `near` to that
+/// many blocks.
 fn screens(
-    class_blocks: usize,
+    (class_blocks, near): (usize, usize),
     summary: &VectorSummary,
     positions: &[u32],
     priors: &[f32],
 ) -> Vec<BlockScreen> {
-    let (near, drawn) = (NEAR_BLOCKS as usize, DRAWN_BLOCKS as f32);
     let mut screens = vec![BlockScreen { window_share: 1.0, ..Default::default() }; class_blocks];
-    if !summary.has_neighbours() || class_blocks as f32 <= near as f32 + drawn {
+    if !summary.has_neighbours() || class_blocks <= 2 * near {
         return screens;
     }
     let mut classes = Vec::from_iter(0..positions.len());
@@ -156,7 +171,8 @@ fn screens(
     // Large classes have more mass in every row.
     let by = SHARE_BY_PRIOR as f32;
     for (screen, share) in screens.iter_mut().zip(shares) {
-        screen.window_share = (drawn * (by * share + (1.0 - by) / class_blocks as f32)).min(1.0);
+        screen.window_share =
+            (near as f32 * (by * share + (1.0 - by) / class_blocks as f32)).min(1.0);
         screen.near_classes.shrink_to_fit();
     }
     screens

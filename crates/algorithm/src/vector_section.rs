@@ -1,4 +1,4 @@
-//! The part of a class block that holds its weights for the vector columns:
+//! The part of a class block that holds its weights for the vector columns, or for a dense matrix:
 //!
 //! ```text
 //! in a finished block   header | a unit for each feature: f32 | 32 weights for each feature: i16
@@ -20,6 +20,15 @@ struct SectionHeader {
     features: u32,
     /// The model's scores for vectors are training's times this.
     weight: f32,
+}
+
+/// What a feature stands for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    /// One of a vector's numbers, which training has seen multiplied by `factor`.
+    Number { factor: f32 },
+    /// That a row has a vector in some column. These features have a unit of their own.
+    Presence,
 }
 
 /// A view of a class block's section, whose length has been checked.
@@ -53,19 +62,19 @@ impl<'a> VectorSection<'a> {
         Some(Self { header: pod_read_unaligned(header), body })
     }
 
-    /// Writes the section of a finished block. Each of `rows` has a feature's weights in training's
-    /// scale, and says whether it is a column's presence feature. Those have a unit of their own.
-    pub fn write_finished(weight: f32, rows: &[(Lanes, bool)]) -> Vec<u8> {
-        let mut largest = [1e-20_f32; 2];
-        for (Lanes(row), is_presence) in rows {
-            let largest = &mut largest[usize::from(*is_presence)];
+    /// Writes the section of a finished block. `rows` has each feature's weights in training's scale.
+    pub fn write_finished(weight: f32, rows: &[(Lanes, Kind)]) -> Vec<u8> {
+        let mut largest = [1e-6_f32; 2];
+        for &(Lanes(row), kind) in rows {
+            let largest = &mut largest[usize::from(kind == Kind::Presence)];
             // The bits of magnitudes are in the same order as the magnitudes.
             let bits = row.iter().fold(0, |most, weight| most.max(weight.abs().to_bits() as i32));
             *largest = largest.max(f32::from_bits(bits as u32));
         }
-        let round = |&(Lanes(row), is_presence): &(Lanes, bool)| {
-            let per_unit = f32::from(i16::MAX) / largest[usize::from(is_presence)];
-            (weight / per_unit, row.map(|it| (it * per_unit + ROUNDER).to_bits() as i16))
+        let round = |&(Lanes(row), kind): &(Lanes, Kind)| {
+            let per_unit = f32::from(i16::MAX) / largest[usize::from(kind == Kind::Presence)];
+            let factor = if let Kind::Number { factor } = kind { factor } else { 1.0 };
+            (weight / per_unit * factor, row.map(|it| (it * per_unit + ROUNDER).to_bits() as i16))
         };
         let (units, multiples): (Vec<f32>, Vec<[i16; LANES]>) = rows.iter().map(round).unzip();
         Self::write(rows.len() as u32, weight, &[cast_slice(&units), cast_slice(&multiples)])
@@ -95,7 +104,18 @@ impl<'a> VectorSection<'a> {
         self.body
     }
 
-    /// Each feature's unit and weights in a finished block.
+    /// Each feature's weights in a finished block. Unlike [`Self::rows`], this needs no alignment.
+    pub fn weights(self) -> impl Iterator<Item = Lanes> + use<'a> {
+        let (units, rows) = self.body.split_at(self.features() as usize * size_of::<f32>());
+        units.as_chunks().0.iter().zip(rows.as_chunks().0).map(
+            |(&unit, &row): (_, &[u8; 2 * LANES])| {
+                let multiples: [i16; LANES] = bytemuck::cast(row);
+                Lanes(multiples.map(|it| f32::from(it) * f32::from_le_bytes(unit)))
+            },
+        )
+    }
+
+    /// Each feature's unit and multiples in a finished block.
     pub fn rows(self) -> impl Iterator<Item = (f32, &'a [i16; LANES])> {
         let (units, rows) = self.body.split_at(self.features() as usize * size_of::<f32>());
         cast_slice(units).iter().copied().zip(cast_slice::<_, i16>(rows).as_chunks().0)

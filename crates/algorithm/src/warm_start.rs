@@ -46,13 +46,11 @@ impl Schedule {
         let classes = header.class_count as usize;
         assert_eq!(intercepts.len(), classes);
         rows.sort_unstable_by_key(|&(feature, _)| feature);
-        let sparse_features = self.layout().sparse_shape().features;
-        let of_vectors = rows.split_off(rows.partition_point(|row| row.0 < sparse_features));
-        let vectors = VectorState::inherited(self, &header, vector_weight, &of_vectors);
-        let vectors = vectors.map_or(Vec::new(), |mut it| it.write(self, &mut header));
 
         // Go from the model's units to training's.
         header.intercepts[..classes].copy_from_slice(intercepts);
+        let scales = (calibration, vector_weight);
+        let vectors = VectorState::inherited(self, &mut header, scales, &mut rows);
         for column in &self.recipe.units.columns {
             if let Ok(place) = rows.binary_search_by_key(&column.feature, |row| row.0) {
                 for (weight, intercept) in
@@ -67,6 +65,8 @@ impl Schedule {
             let shift = self.intercept_shift(calibration, class);
             *intercept = (*intercept - shift as f32) * calibration.temperature;
         }
+
+        let vectors = vectors.map_or(Vec::new(), |mut it| it.write(self, &mut header));
 
         let weights = rows.iter().flat_map(|(_, row)| &row[..classes]);
         let largest = weights.fold(0.0, |largest, weight| weight.abs().min(f32::MAX).max(largest));

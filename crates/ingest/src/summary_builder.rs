@@ -211,9 +211,11 @@ impl SummaryBuilder {
         self.summary.highest_index = self.summary.highest_index.max(highest_index);
         let bucket = norm_bucket(&row.values);
         *self.norms.entry(bucket).or_default() += 1;
+        // The columns of a dense matrix are centred for training, which needs their means.
+        let is_dense = row.keys.len() >= 32 && highest_index / 2 < row.keys.len() as u64;
         if !is_unit_length(bucket) {
             self.summary.sample.offer(&row.keys, &row.values, label_key as u32);
-        } else if may_have_tiny_column(&row.values) {
+        } else if may_have_tiny_column(&row.values) || is_dense {
             self.summary.unit_sample.offer(&row.keys, &row.values, label_key as u32);
         }
     }

@@ -61,7 +61,7 @@ impl ClassOrder {
             *count =
                 (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
         }
-        if stats.vectors.is_empty() {
+        if vector_length(stats) == 0 {
             let classes = bisect::order(all.entries, stats.shape.features, parallel);
             return Ok(Self { classes, nonzeros, vectors: None });
         }
@@ -69,13 +69,15 @@ impl ClassOrder {
             return Err(Error::damaged("the classes' profiles lack the means of their vectors"));
         }
         let means = ClassMeans::new(stats, &all.means, &all.residuals);
-        let by_vectors = stats.shape.nonzeros == 0 || probes::favour_vectors(&all, &means);
+        let by_vectors = stats.shape.nonzeros == 0
+            || stats.vectors.is_empty()
+            || probes::favour_vectors(&all, &means);
         let classes = if by_vectors {
             let profile =
                 |class| Vec::from_iter((0..).zip(means.direction(class)).map(sample::pack));
             let mut profiles = Vec::from_iter((0..stats.classes.len()).map(profile));
             let profiles = profiles.iter_mut().map(Vec::as_mut_slice).collect();
-            bisect::order(profiles, stats.shape.vector_features, parallel)
+            bisect::order(profiles, vector_length(stats) as u32, parallel)
         } else {
             bisect::order(all.entries, stats.shape.features, parallel)
         };

@@ -9,7 +9,10 @@ use rotamax_base::{Error, Result};
 use rotamax_kernel::{mix, scale_hash};
 
 use super::vectors::{VectorSampling, to_steps, vector_length};
-use crate::{DataStats, RowVector, Shape};
+use crate::{
+    DataStats, RowVector, Shape, VectorBasis,
+    matrix::{self, most_dense_features},
+};
 
 /// The sample has about this many non-zeros in all, within the limits on rows for each class.
 const SAMPLE_NONZEROS: u64 = 1 << 25;
@@ -68,7 +71,7 @@ fn entry(feature: u32, value: f32) -> Entry {
 
 /// How many entries take as many bytes as the record of a sampled vector.
 fn entries_of_a_vector(shape: Shape) -> u64 {
-    (u64::from(shape.vector_features) + RECORD_HEADER_BYTES as u64) / ENTRY_BYTES as u64 + 2
+    (u64::from(most_dense_features(shape)) + RECORD_HEADER_BYTES as u64) / ENTRY_BYTES as u64 + 2
 }
 
 /// One sampled row, or one profile.
@@ -148,6 +151,8 @@ pub struct Sampler {
     mean_nonzeros: u64,
     shape: Shape,
     vectors: VectorSampling,
+    /// The basis of a [matrix], whose rows are sampled only as vectors.
+    matrix: Option<VectorBasis>,
     /// How many numbers a vector has, and the factor that turns them into the sample's units.
     vector_length: usize,
     steps_of_one: f32,
@@ -161,7 +166,10 @@ impl Sampler {
         let shape = stats.shape;
         let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let class_rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
-        let vectors = VectorSampling::new(shape);
+        let (matrix, vector_length) = (matrix::basis(stats), vector_length(stats));
+        let vectors =
+            if vector_length > 0 { VectorSampling::new(shape) } else { Default::default() };
+        let rows_wanted = if matrix.is_some() { 0 } else { rows_wanted };
         let (mut range_starts, mut in_range) = (vec![0], 0);
         for (class, rows) in (0..).zip(&class_rows) {
             if in_range >= RANGE_NONZEROS {
@@ -179,7 +187,8 @@ impl Sampler {
             mean_nonzeros,
             shape,
             vectors,
-            vector_length: vector_length(stats),
+            matrix,
+            vector_length,
             steps_of_one: VectorSampling::steps_of_one(stats),
             range_starts,
         }
@@ -259,11 +268,18 @@ impl Sampler {
     /// Whether the row with this [`crate::shuffle_key`] is in the sample.
     #[inline]
     pub fn takes(&self, shuffle_key: u64, class: u32) -> bool {
-        self.draw(shuffle_key, class) < self.rows_wanted
+        let wanted =
+            if self.matrix.is_some() { self.vectors.rows_wanted } else { self.rows_wanted };
+        self.draw(shuffle_key, class) < wanted
     }
 
     /// Adds a row that is in the sample to `sections`, which has one *section* for each range.
     pub fn add(&self, class: u32, features: &[u32], values: &[f32], sections: &mut [Vec<u8>]) {
+        if let Some(basis) = &self.matrix {
+            let mut vector = Vec::new();
+            basis.apply_to_nonzeros(features, values, &mut vector);
+            return self.add_vector(class, vector.into_iter(), sections);
+        }
         let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
         let factor = LENGTH / (squared_norm.sqrt() as f32).max(1e-30);
         let entries = features.iter().zip(values).map(|(&feature, x)| (feature, x * factor));
@@ -283,9 +299,13 @@ impl Sampler {
         if let Some(vector) = vector
             && self.draw(shuffle_key, class) < self.vectors.rows_wanted
         {
-            let numbers = to_steps(vector.values().map(|value| value * self.steps_of_one));
-            Record::write_vector(&mut sections[self.range_of(class)], (class, VECTOR), &numbers);
+            self.add_vector(class, vector.values(), sections);
         }
+    }
+
+    fn add_vector(&self, class: u32, values: impl Iterator<Item = f32>, sections: &mut [Vec<u8>]) {
+        let numbers = to_steps(values.map(|value| value * self.steps_of_one));
+        Record::write_vector(&mut sections[self.range_of(class)], (class, VECTOR), &numbers);
     }
 
     /// A number under the class's count of rows, which is uniform over its rows.

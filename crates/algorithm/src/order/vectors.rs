@@ -7,7 +7,10 @@ use rayon::prelude::*;
 use rotamax_kernel::{ByteMatrix, ByteRows, LANES, Whitener, ln};
 use serde::{Deserialize, Serialize};
 
-use crate::{DataStats, Shape};
+use crate::{
+    DataStats, Shape,
+    matrix::{self, most_dense_features},
+};
 
 /// A typical number of a sampled vector is this many units.
 const TYPICAL_STEPS: f32 = 28.0;
@@ -39,7 +42,7 @@ const SEARCHED_BLOCKS: usize = 4096;
 const CLASSES_AT_A_TIME: usize = 64;
 
 /// How much of the vector columns is sampled, for data of one shape.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct VectorSampling {
     /// The expected number of sampled rows of a class that has more than this.
     pub rows_wanted: u64,
@@ -51,9 +54,10 @@ pub(super) struct VectorSampling {
 
 impl VectorSampling {
     pub fn new(shape: Shape) -> Self {
-        let (length, classes) = (u64::from(shape.vector_features), u64::from(shape.classes.max(1)));
+        let (length, classes) =
+            (u64::from(most_dense_features(shape)), u64::from(shape.classes.max(1)));
         if length == 0 {
-            return Self { rows_wanted: 0, residuals: 0, mean_length: 0 };
+            return Self::default();
         }
         let residuals = (RESIDUAL_NUMBERS / length).clamp(1, MOST_RESIDUALS);
         let usual = (SAMPLE_NUMBERS / classes / length)
@@ -93,7 +97,7 @@ impl VectorSampling {
     /// The most memory that [`ClassMeans`] and [`VectorSummary`] take on one thread, with their inputs.
     pub fn memory_bytes(shape: Shape) -> u64 {
         let (sampling, classes) = (Self::new(shape), u64::from(shape.classes));
-        let (length, residuals) = (shape.vector_features, sampling.residuals.min(shape.rows));
+        let (length, residuals) = (most_dense_features(shape), sampling.residuals.min(shape.rows));
         if length == 0 {
             return 0;
         }
@@ -112,9 +116,9 @@ pub(super) fn to_steps(numbers: impl Iterator<Item = f32>) -> Vec<i8> {
     numbers.map(|it| (it.clamp(-127.0, 127.0) + rotamax_kernel::ROUNDER).to_bits() as i8).collect()
 }
 
-/// How many numbers the vector columns have together.
+/// How many numbers a row's vectors have together.
 pub(super) fn vector_length(stats: &DataStats) -> usize {
-    stats.vectors.iter().map(|basis| basis.length()).sum()
+    stats.vectors.iter().chain(&matrix::basis(stats)).map(|basis| basis.length()).sum()
 }
 
 /// The direction of each class's mean, after whitening.
@@ -261,8 +265,9 @@ pub(crate) struct VectorSummary {
 impl VectorSummary {
     /// The most bytes that the summary of data of this shape takes, in memory or stored.
     pub fn most_bytes(shape: Shape) -> u64 {
-        let neighbours = if shape.vector_features > 0 { NEIGHBOURS as u64 } else { 0 };
-        Whitener::memory_bytes(shape.vector_features) + 4 * neighbours * u64::from(shape.classes)
+        let neighbours = if most_dense_features(shape) > 0 { NEIGHBOURS as u64 } else { 0 };
+        Whitener::memory_bytes(most_dense_features(shape))
+            + 4 * neighbours * u64::from(shape.classes)
     }
 
     pub fn has_neighbours(&self) -> bool {

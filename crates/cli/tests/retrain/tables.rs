@@ -150,3 +150,27 @@ fn held_out_rows_are_not_read_in_the_format_of_an_earlier_job() {
     let job = cluster.json("submit --data-of 1 --validation held.txt --wait");
     assert!(job["validation"].to_string().contains(r#""top1":1.0"#), "{job}");
 }
+
+#[test]
+fn a_vector_beside_text_gives_the_same_model_everywhere_and_survives_compacting() {
+    let cluster = Cluster::start(TINY, 3, "--memory 256MiB");
+    // So many classes make the vectors' tiles screen the rows.
+    cluster.exits(0, "synth --listings --whole --rows 30000 --classes 2400 --out whole");
+    let columns = "--label-column category --text-column title --vector-column embedding";
+    let here = cluster.json(&format!("train whole/train {columns} --epochs 3 --out old"));
+    let there = cluster.json(&format!("submit whole/train {columns} --epochs 3 --wait"));
+    assert_eq!(there["fingerprint"], here["fingerprint"]);
+    let warm = cluster.json("train whole/test.parquet --warm-start old --epochs 1 --out new");
+    let there = cluster.json("submit whole/test.parquet --warm-start 1 --epochs 1 --wait");
+    assert_eq!(there["fingerprint"], warm["fingerprint"]);
+    cluster.exits(0, "export 1 --out exported");
+    cluster.exits(0, "audit exported whole/train --blocks 2");
+
+    cluster.exits(0, "compact old --out old.rmx");
+    let top1 = |model| {
+        cluster.json(&format!("evaluate {model} whole/test.parquet"))["top1"].as_f64().unwrap()
+    };
+    let (folder, compact) = (top1("old"), top1("old.rmx"));
+    assert_eq!(top1("1"), folder);
+    assert!(folder > 0.5 && compact > folder - 0.005, "{compact} against {folder}");
+}

@@ -3,7 +3,7 @@
 //! The two are trained apart, each as a softmax model of its own, and the model's scores are
 //!
 //! ```text
-//! s = α · sparse scores + β · vector scores − min(α, β) · ln prior
+//! s = α · sparse scores + β · vector scores − min(α, β) / 2 · ln prior
 //! ```
 //!
 //! In one epoch, every class block scores some held-out rows with both sets of weights, and records
@@ -44,6 +44,10 @@ const LOSS_ONE: f32 = 4096.0;
 const USUAL_SHARE: f64 = 0.4;
 const PRIOR_STRENGTH: f64 = 2.0;
 
+/// The weaker kind of score counts only if it lowers the loss by this share. It is measured before it has
+/// finished fitting its noise, so a smaller gain tends to be a loss in the end.
+const LEAST_GAIN: f64 = 0.01;
+
 /// The weights of the sparse scores and of the vectors' scores at a scale of 1.
 fn direction(share: f64) -> [f64; 2] {
     let length = (share * share + (1.0 - share) * (1.0 - share)).sqrt();
@@ -79,10 +83,10 @@ impl Blend {
     pub const NORMALIZERS_OF_A_ROW: usize = 2 * CANDIDATES;
 
     /// Both kinds of score hold the classes' log priors. Returns how much of those a model with these
-    /// two weights takes off again, so as not to count them twice.
+    /// two weights takes off again, so as not to count them twice. Margins leave each only about half.
     #[inline(always)]
     pub fn repeated_prior([sparse, vectors]: [f32; 2]) -> f32 {
-        sparse.min(vectors)
+        0.5 * sparse.min(vectors)
     }
 
     /// Turns what [`BlendTile`]s have found in an example block into the normalizers that hold its
@@ -144,8 +148,12 @@ impl BlendSums {
         let middle = lowest.unwrap_or(0).clamp(1, SHARES.len() - 2);
         let near = middle - 1..middle + 2;
         let shares = &SHARES[near.clone()];
-        let (share, _) = minimum(shares, &losses[near.clone()]);
-        let scale = scale_at(interpolate(shares, &steps[near], share));
+        let (share, loss) = minimum(shares, &losses[near.clone()]);
+        let end = if losses[0] <= losses[SHARES.len() - 1] { 0 } else { SHARES.len() - 1 };
+        let (share, scale) = match loss < (1.0 - LEAST_GAIN) * losses[end] {
+            true => (share, scale_at(interpolate(shares, &steps[near], share))),
+            false => (SHARES[end], scale_at(steps[end])),
+        };
         let [sparse, vectors] = direction(share);
         let between =
             |[first, second]: [f64; 2]| first * exp(vectors * vectors * ln(second / first));

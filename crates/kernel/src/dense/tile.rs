@@ -18,7 +18,6 @@ use crate::{
     Summing, Target, UNUSED_LANE, Work,
     elementary::fast_ln,
     gradient::{RowLoss, TrueClass},
-    hash::uniform_pair,
     prefetch,
     simd::{Routine, Simd, bytes::ROWS_AT_ONCE, list_set_bits, one_at},
     tile::{SCREENED_COARSE_BITS, boosted, log_sum_exp, share_with_neighbours},
@@ -233,7 +232,7 @@ impl Pass<'_> {
             *scores = tile.weights.scores(*scores, head, base.add(level));
             let mass = scores.exp().sum();
             let target: Target = bytemuck::must_cast(head.target);
-            let (draw, dither) = uniform_pair(tile.key.wrapping_add(row as u64));
+            let (draw, dither) = draws(tile.key, row as u32);
             let is_special =
                 (target.class_block() == tile.classes.index) | target.is_held_out() | is_floating;
             let (number, has_vector) = (self.first_normalizer + row, head.present != 0);
@@ -261,7 +260,7 @@ impl Pass<'_> {
         let (head, normalizer) = (self.rows.heads[row as usize], self.normalizers[row as usize]);
         let (target, log_total): (Target, _) =
             (bytemuck::must_cast(head.target), normalizer.log_total());
-        let (draw, dither) = uniform_pair(tile.key.wrapping_add(row.into()));
+        let (draw, dither) = draws(tile.key, row.into());
         let number = self.first_normalizer + usize::from(row);
 
         let is_own = target.class_block() == tile.classes.index;
@@ -310,4 +309,15 @@ impl Pass<'_> {
             self.work.vector_updates += 1;
         }
     }
+}
+
+/// The uniform numbers that decide whether a row makes an update, and how its mass is rounded. The rows
+/// are shuffled, so steps of an irrational share of the range serve as well as a hash, for less.
+#[inline(always)]
+fn draws(key: u64, row: u32) -> (f32, f32) {
+    let uniform = |start: u64, step: u32| {
+        let bits = (start as u32).wrapping_add(row.wrapping_mul(step));
+        (bits >> 8 | 1) as i32 as f32 / (1 << 24) as f32
+    };
+    (uniform(key, 0x9e37_79b9), uniform(key >> 32, 0x6a09_e667))
 }

@@ -23,7 +23,7 @@ const WIDEST_PANEL: usize = 512;
 
 /// This share of the mean variance is added in every direction, so that one in which rows hardly
 /// differ is not magnified without limit. A small sample gets more.
-const SHRINKAGE: f64 = 0.1;
+const SHRINKAGE: f64 = 0.002;
 
 /// Rows are whitened this many at a time.
 const ROWS_AT_A_TIME: usize = 32;
@@ -260,7 +260,7 @@ mod tests {
         let (_, rows) = whitened(&correlated_rows(45));
         for (i, j) in (0..45).flat_map(|i| (0..=i).map(move |j| (i, j))) {
             let moment = rows.iter().map(|row| row[i] * row[j]).sum::<f32>() / 3000.0;
-            let wanted = if i == j { 0.85 } else { 0.0 };
+            let wanted = if i == j { 0.97 } else { 0.0 };
             assert!((moment - wanted).abs() < 0.08, "{i}, {j}: {moment}");
         }
     }

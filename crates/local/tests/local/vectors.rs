@@ -1,17 +1,18 @@
 //! Vector columns, alone and beside text. The vectors are drawn round a known mean for each class.
 
-use std::fmt::Write;
+use std::{fmt::Write, ops::Range};
 
 use rotamax_algorithm::Config;
 use rotamax_kernel::mix;
 use rotamax_local::{Options, Sample};
+use rotamax_model::{Folder, Metrics};
 use rotamax_sources::{Format, ReadOptions};
 
 use crate::{
     laps::assert_interruptions_change_nothing_in,
     quality::normal,
-    rows::{Fixture, epochs},
-    same_bits::machines,
+    rows::{Fixture, class_block, epochs, exact},
+    same_bits::{machines, train_every_way},
 };
 
 const LENGTH: u64 = 20;
@@ -51,6 +52,80 @@ fn reading(columns: &str) -> ReadOptions {
     ReadOptions { format: Format::Csv, text_columns, vector_columns, ..ReadOptions::default() }
 }
 
+const TEST_ROWS: Range<u64> = 1_000_000..1_004_000;
+
+/// Training rows and test rows.
+struct Split(Fixture, Fixture);
+
+impl Split {
+    fn new(rows: u64, classes: u64) -> Self {
+        Self(table(0..rows, classes), table(TEST_ROWS, classes))
+    }
+
+    fn options(&self, columns: &str) -> Options {
+        Options {
+            read: reading(columns),
+            validation: self.1.data.to_vec(),
+            ..self.0.saving(columns)
+        }
+    }
+
+    fn measure(&self, columns: &str, config: &Config) -> Metrics {
+        let mut report = self.0.train(config, &self.options(columns)).unwrap();
+        report.epochs.pop().unwrap().validation.unwrap()
+    }
+}
+
+/// The top-1 of the rule that knows every class's mean.
+fn best_possible_top1(classes: u64) -> f64 {
+    let means =
+        Vec::from_iter((0..classes).map(|k| Vec::from_iter((0..LENGTH).map(|i| mean(k, i)))));
+    let is_right = |&row: &u64| {
+        let (class, vector) = draw(row, classes);
+        let distance =
+            |mean: &Vec<f64>| mean.iter().zip(&vector).map(|(a, b)| (a - b) * (a - b)).sum::<f64>();
+        let own = distance(&means[class as usize]);
+        means.iter().all(|mean| distance(mean) >= own)
+    };
+    TEST_ROWS.filter(is_right).count() as f64 / TEST_ROWS.count() as f64
+}
+
+#[test]
+fn a_vector_alone_comes_close_to_the_best_possible_also_if_screened_or_split() {
+    let split_laps = Config { part_rows: Some(1000), ..Config::default() };
+    for (rows, classes, config, allowed) in [
+        (20_000, 100, Config::default(), 0.03),
+        (20_000, 100, split_laps, 0.045),
+        (20_000, 100, exact(10), 0.06),
+        (120_000, 3000, Config::default(), 0.065),
+    ] {
+        let top1 = Split::new(rows, classes).measure("photo", &config).top1;
+        let best = best_possible_top1(classes);
+        assert!(top1 > best - allowed, "{top1} against {best}, with {config:?}");
+    }
+}
+
+#[test]
+fn each_kind_of_column_counts_for_what_it_says() {
+    let split = Split::new(20_000, 200);
+    // The calibration of one job varies by more than a percent.
+    let loss = |columns| {
+        let of_seed = |seed| split.measure(columns, &Config { seed, ..Config::default() }).log_loss;
+        (0..4).map(of_seed).sum::<f64>() / 4.0
+    };
+    let (title, photo) = (loss("title"), loss("photo"));
+    for (columns, most) in [
+        ("title photo", 0.5 * title.min(photo)),
+        ("title photo noise", 0.5 * title.min(photo)),
+        ("title rare", 0.85 * title),
+        ("title noise", 1.01 * title),
+        ("babble photo", 1.01 * photo),
+    ] {
+        let found = loss(columns);
+        assert!(found < most, "{columns}: {found}, against {title} and {photo} alone");
+    }
+}
+
 #[test]
 fn no_kernel_thread_interruption_or_order_of_rows_changes_the_bits_and_the_audit_passes() {
     let split_laps = Config { part_rows: Some(500), ..epochs(4) };
@@ -74,4 +149,58 @@ fn no_kernel_thread_interruption_or_order_of_rows_changes_the_bits_and_the_audit
             crate::audit::run(&fixture, "model", Sample::All, None).unwrap().normalizers_checked
         );
     }
+}
+
+#[test]
+fn a_warm_start_on_other_rows_begins_with_its_parents_answers_and_improves() {
+    for columns in ["photo", "title rare noise", "babble photo"] {
+        let split = Split::new(4000, 100);
+        let parent = split.measure(columns, &Config::default()).log_loss;
+        let (child, warm_start) = (table(4000..20_000, 100), Some(split.0.path(columns)));
+        let options =
+            Options { warm_start, out: Some(child.path("child")), ..split.options(columns) };
+        let report = child.train(&epochs(3), &options).unwrap();
+        let [first, last] =
+            [0, 3].map(|it| report.epochs[it].validation.as_ref().unwrap().log_loss);
+        assert!((first / parent - 1.0).abs() < 0.025, "{columns}: {first} against {parent}");
+        assert!(last < parent, "{columns}: {last} against {parent}");
+    }
+}
+
+/// Each of the vector's numbers twice, as numbered features that are not centred.
+fn matrix(rows: Range<u64>) -> Fixture {
+    let mut text = String::new();
+    for (class, vector) in rows.map(|row| draw(row, 100)) {
+        let cell = |i: usize| format!(" {i}:{:.3}", 0.1 * (2.0 + vector[i / 2] + vector[i / 8]));
+        writeln!(text, "{class}{}", String::from_iter((0..2 * vector.len()).map(cell))).unwrap();
+    }
+    Fixture::of(&text)
+}
+
+#[test]
+fn an_even_dense_matrix_is_trained_as_vectors_in_any_way_and_from_any_parent() {
+    let (train, test) = (matrix(0..20_000), matrix(TEST_ROWS));
+    let run = |name: &str, config: &Config, parent: Option<&str>| {
+        let (validation, warm_start) = (test.data.to_vec(), parent.map(|it| train.path(it)));
+        let options = Options { validation, warm_start, ..train.saving(name) };
+        let epochs = train.train(config, &options).unwrap().epochs;
+        let block = class_block(&Folder::open(&train.path(name)).unwrap(), 0);
+        assert_eq!(block.vector_weight().is_none(), config.exact || config.c.is_some());
+        [&epochs[0], &epochs[epochs.len() - 1]].map(|epoch| epoch.validation.unwrap())
+    };
+    let (split_laps, own_c) =
+        (Config { part_rows: Some(1000), ..epochs(10) }, Config { c: Some(9.0), ..epochs(5) });
+    let best = best_possible_top1(100);
+    for config in [Config::default(), split_laps] {
+        let [_, cold] = run("cold", &config, None);
+        assert!(cold.top1 > best - 0.04, "{} against {best}", cold.top1);
+    }
+    for (parent, child) in [(epochs(5), epochs(2)), (own_c.clone(), epochs(2)), (epochs(5), own_c)]
+    {
+        let ([_, last], [first, _]) = (run("a", &parent, None), run("b", &child, Some("a")));
+        assert!((first.log_loss / last.log_loss - 1.0).abs() < 0.002, "{first:?} after {last:?}");
+    }
+    let small = matrix(0..2000);
+    train_every_way(&small, &epochs(3));
+    assert_interruptions_change_nothing_in(&small, ReadOptions::default(), &epochs(3));
 }
