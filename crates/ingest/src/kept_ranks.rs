@@ -1,5 +1,6 @@
 //! Which feature each rank of a shard's terms has become.
 
+use rotamax_kernel::prefetch;
 use serde::{Deserialize, Serialize};
 
 /// Consecutive ranks of one shard that become consecutive features.
@@ -26,46 +27,59 @@ pub(crate) struct Feature {
     pub factor: f32,
 }
 
-/// Finds the features of one shard's ranks. Most ranks are those of rare terms, which lie in a few long
-/// [`KeptRanks`], so a directory leads straight to them.
+/// Finds the features of one shard's ranks, mostly without a search.
+///
+/// The commonest terms each have their own [`KeptRanks`], and rarer ones share ever longer ones. So the
+/// ranks are cut into *steps* that grow in the same way, as floats do.
 pub(crate) struct RankFinder {
-    /// It starts with an empty entry, so that every rank has one at or below it.
+    /// It starts and ends with an empty entry, so that every rank lies between two entries' starts.
     kept: Vec<KeptRanks>,
-    /// For each multiple of `2^shift`, the last of `kept` that starts at or below that rank.
+    /// For each step, the last of `kept` that starts at or below the step's first rank.
     directory: Vec<u32>,
-    shift: u32,
+    /// Each doubling of the rank has `2^precision` steps.
+    precision: u32,
 }
 
 impl RankFinder {
     /// `kept` must be in the order of its ranks.
-    pub fn new(mut kept: Vec<KeptRanks>) -> Self {
-        kept.reserve_exact(1);
-        kept.insert(0, KeptRanks::default());
-        let last_start = u64::from(kept[kept.len() - 1].first_rank);
-        let shift = (last_start / kept.len() as u64).max(1).ilog2();
-        let mut place = 0;
-        let entry = |step: u64| {
-            place += kept[place + 1..]
-                .iter()
-                .take_while(|it| u64::from(it.first_rank) <= step << shift)
-                .count();
-            place as u32
-        };
-        let directory = (0..(last_start >> shift) + 3).map(entry).collect();
-        Self { kept, directory, shift }
+    pub fn new(kept: Vec<KeptRanks>) -> Self {
+        let end = KeptRanks { first_rank: u32::MAX, ..KeptRanks::default() };
+        let (precision, mut directory) = ((kept.len() / 2).max(1).ilog2(), Vec::new());
+        for (place, ranks) in (0..).zip(&kept).filter(|(_, ranks)| ranks.first_rank > 0) {
+            directory.resize(step_of(ranks.first_rank - 1, precision) + 1, place);
+        }
+        directory.push(kept.len() as u32);
+        directory.shrink_to_fit();
+        Self { kept: [&[KeptRanks::default()], &kept[..], &[end]].concat(), directory, precision }
+    }
+
+    /// Prefetches the tables, if they are small beside the number of ranks that will be looked up.
+    pub fn prefetch_for(&self, ranks: usize) {
+        if self.kept.len() < ranks {
+            prefetch(self.kept.as_ptr(), self.kept.len());
+            prefetch(self.directory.as_ptr(), self.directory.len());
+        }
     }
 
     /// The feature of the term that has this rank. Its factor is zero if the term was dropped.
     #[inline(always)]
     pub fn feature(&self, rank: u32) -> Feature {
-        let step = ((rank >> self.shift) as usize).min(self.directory.len() - 2);
-        let (low, high) = (self.directory[step] as usize, self.directory[step + 1] as usize);
-        let further = self.kept[low + 1..high + 1].partition_point(|it| it.first_rank <= rank);
-        let KeptRanks { first_rank, count, first } = self.kept[low + further];
+        let step = step_of(rank, self.precision).min(self.directory.len() - 1);
+        let mut place = self.directory[step] as usize;
+        while self.kept[place + 1].first_rank <= rank {
+            place += 1;
+        }
+        let KeptRanks { first_rank, count, first } = self.kept[place];
         let offset = rank.wrapping_sub(first_rank);
         let factor = f32::from_bits(first.factor.to_bits() * u32::from(offset < count));
         Feature { number: first.number.wrapping_add(offset), group: first.group, factor }
     }
+}
+
+#[inline(always)]
+fn step_of(rank: u32, precision: u32) -> usize {
+    let dropped_bits = (rank >> precision | 1).ilog2();
+    ((dropped_bits as usize) << precision) + (rank >> dropped_bits) as usize
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ use crate::{
 use rotamax_features::{Catalogue, CatalogueHeader, Pages, data_hash};
 use rotamax_sources::{
     CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadOptions, cut_pieces,
-    is_pipe, list_parts,
+    is_pipe, is_s3_address, list_parts,
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
@@ -86,7 +86,8 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;
     let task_bytes = (total_bytes / tasks).clamp(1 << 20, 256 << 20);
-    let pieces = cut_pieces(&parts, task_bytes);
+    let mut pieces = cut_pieces(&parts, task_bytes);
+    pieces.iter_mut().for_each(|piece| piece.shares_row_groups = !is_s3_address(&piece.name));
     let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
     let open_piece = &|piece: usize, read: &ReadOptions, limit| match &copies[piece] {
         None => Parser::of_piece(&pieces[piece], Origin::Path, read, limit),

@@ -17,7 +17,7 @@ use rotamax_kernel::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chunk::{ListedTerm, Magnitude, NUMBERED, term_hash},
+    chunk::{ListedTerm, Magnitude, NUMBERED},
     copies::ListedRows,
     radix,
     sections::SectionWriter,
@@ -111,12 +111,12 @@ struct Total {
 #[derive(Default)]
 struct BucketCounter {
     /// For each term, one more than its place in `totals`.
-    places: Table<u32, 32>,
+    places: Table<u64, 20>,
     terms: usize,
     /// It is longer than there are terms, so that a total can be written before it is known to be new.
     totals: Vec<Total>,
     /// For each distinct row, the rest of its [`ListedRows::identity`], above its copies so far.
-    copies: Table<u64>,
+    copies: Table<u64, 20>,
     rows: usize,
 }
 
@@ -132,15 +132,15 @@ impl BucketCounter {
             self.totals
                 .resize(self.totals.len().max(terms + listed.len()), bytemuck::Zeroable::zeroed());
             let (places, totals) = (&mut self.places, &mut self.totals[..]);
-            listed.iter().for_each(|term| places.prefetch(term.key()));
+            listed.iter().for_each(|term| places.prefetch(term.hash()));
             reply.extend(listed.iter().map(|&term| {
-                let (slot, serial) = (places.find(term.key()), first_serial + terms as u32);
+                let (slot, serial) = (places.find(term.hash()), first_serial + terms as u32);
                 let new = u32::from(slot.is_free());
                 totals[terms] = Total { term, rows: 0, largest: term.largest(), serial };
                 terms += new as usize;
-                slot.value |= new * terms as u32;
+                slot.value |= u64::from(new * terms as u32);
                 prefetch(totals.as_ptr().wrapping_add(slot.value as usize - 1), 1);
-                (first_serial + slot.value - 1) | (new * Rank::IS_FIRST)
+                (first_serial + slot.value as u32 - 1) | (new * Rank::IS_FIRST)
             }));
             for (term, serial) in listed.iter().zip(&reply[start..]) {
                 let total =
@@ -217,16 +217,19 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
     let mut replies: Vec<Vec<u32>> = term_lists.iter().map(reply_for).collect();
     let (mut summary, mut kept) = (ShardSummary::default(), Vec::new());
 
+    // How many terms each section has before its rows.
+    let mut term_counts = Vec::new();
     // One bucket is counted at a time, so that its table stays in the cache.
     let (mut counter, mut occurrences) =
         (BucketCounter::default(), vec![0; usize::from(NUMBERED) + 1]);
     for bucket in 0..term_lists.first().map_or(0, Vec::len) {
         for (chunk, reply) in replies.iter_mut().enumerate() {
             if let Some(next) = term_lists.get(chunk + 1) {
-                prefetch(next[bucket].as_ptr(), next[bucket].len().min(4096));
+                prefetch(next[bucket].as_ptr(), next[bucket].len().min(32 << 10));
             }
             let (terms, rows) = ListedTerm::all_in(term_lists[chunk][bucket])?;
             counter.add_terms(terms, summary.distinct_terms as u32, reply);
+            term_counts.push(terms.len() as u32);
             counter.add_rows(rows, reply);
         }
         summary.distinct_terms += counter.terms as u64;
@@ -271,12 +274,12 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
         SectionWriter::new(replies.len() as u32 + 2, reply_bytes + summary.len() + indices.len());
     for (chunk, (mut reply, list)) in (0..).zip(replies.into_iter().zip(term_lists)) {
         let mut start = 0;
-        for section in list {
-            let (terms, rows) = ListedTerm::all_in(section)?;
-            for serial in &mut reply[start..start + terms.len()] {
+        for (bucket, section) in list.iter().enumerate() {
+            let terms = term_counts[bucket * term_lists.len() + chunk as usize] as usize;
+            for serial in &mut reply[start..start + terms] {
                 *serial = ranks[(*serial & !Rank::IS_FIRST) as usize] | (*serial & Rank::IS_FIRST);
             }
-            start += terms.len() + rows.len();
+            start += section.len() / size_of::<ListedTerm>();
         }
         result.section(chunk).extend_from_slice(bytemuck::cast_slice(&reply));
     }
@@ -292,7 +295,7 @@ fn frequency(total: &Total) -> (Reverse<u64>, u16) {
 /// The places of the terms in the order of their ranks, each after a number that it was sorted by. Terms
 /// are ranked by [`frequency`] and then by hash, which is a permutation of the keys, so none tie.
 fn ranked(kept: &[Total]) -> Vec<(u32, u32)> {
-    let hash = |place: u32| term_hash(kept[place as usize].term.key());
+    let hash = |place: u32| kept[place as usize].term.hash();
     let mut order = Vec::from_iter((0..kept.len() as u32).map(|it| ((hash(it) >> 40) as u32, it)));
     radix::sort_by_number(&mut order, |it| it.0);
     for tied in order.chunk_by_mut(|a, b| a.0 == b.0) {

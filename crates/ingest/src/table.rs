@@ -1,12 +1,16 @@
 //! The hash table of ingest's hot loops, which is written here so that its slots can be prefetched.
 //!
-//! It probes linearly, and its slots are nearly in the order of their keys' hashes. So growing it, and
-//! sorting it into buckets, both read and write memory in order.
+//! Its keys are hashes already, and its slots are nearly in their order. So growing it, and sorting it
+//! into buckets, both read and write memory in order. A key belongs to a *line* of four slots, and goes
+//! to the next only if that is full. So nearly every search stays in the memory that was prefetched.
 
-use rotamax_kernel::{mix, prefetch, scale_hash};
+use rotamax_kernel::{prefetch, scale_hash};
+
+const LINE: usize = 4;
 
 /// A key and its value. It is free while its value is the default one.
 #[derive(Clone, Copy, Default)]
+#[repr(C)]
 pub(crate) struct Slot<V> {
     pub key: u64,
     pub value: V,
@@ -21,8 +25,8 @@ impl<V: Default + PartialEq> Slot<V> {
 
 /// A map from keys to values. Its owner counts the keys, and calls [`reserve`](Self::reserve).
 ///
-/// A key's place follows from its [`mix`], rotated left by `ROTATION` bits. Keys that were chosen by
-/// the top bits of that hash need a rotation.
+/// A key's place follows from its top bits, once it has been rotated left by `ROTATION`. Keys that
+/// were chosen by their top bits need a rotation.
 #[derive(Default)]
 pub(crate) struct Table<V, const ROTATION: u32 = 0> {
     slots: Vec<Slot<V>>,
@@ -31,11 +35,11 @@ pub(crate) struct Table<V, const ROTATION: u32 = 0> {
 impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
     #[inline(always)]
     fn has_room_for(&self, keys: usize) -> bool {
-        8 * keys < 5 * self.slots.len()
+        2 * keys < self.slots.len()
     }
 
     fn slots_for(keys: usize) -> usize {
-        (8 * keys / 5 + 1).next_power_of_two().max(64)
+        (2 * keys + 1).next_power_of_two().max(64)
     }
 
     /// The memory that the table takes.
@@ -66,36 +70,34 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
     }
 
     #[inline(always)]
-    fn place_of(&self, key: u64) -> usize {
-        scale_hash(mix(key).rotate_left(ROTATION), self.slots.len() as u64) as usize
+    fn line_of(&self, key: u64) -> usize {
+        scale_hash(key.rotate_left(ROTATION), (self.slots.len() / LINE) as u64) as usize
     }
 
     /// Prefetches the slot that [`find`](Self::find) will probably return.
     #[inline(always)]
     pub fn prefetch(&self, key: u64) {
-        prefetch(self.slots.as_ptr().wrapping_add(self.place_of(key)), 1);
+        prefetch(self.slots.as_ptr().wrapping_add(LINE * self.line_of(key)), LINE);
     }
 
     /// The slot that has the key, or else the free one in which it belongs. That is given the key.
-    #[inline(always)]
-    pub fn find(&mut self, key: u64) -> &mut Slot<V> {
-        self.find_by(key, |_| true)
-    }
-
-    /// Like [`find`](Self::find), for a key that has further bits in its value.
+    /// `has_rest` compares the further bits of a key that has some in its value.
     #[inline(always)]
     pub fn find_by(&mut self, key: u64, has_rest: impl Fn(&V) -> bool) -> &mut Slot<V> {
-        let mut place = self.place_of(key);
-        // No processor can predict whether a key is new, so that must not be a branch of its own.
-        let differences = |slot: &Slot<V>| {
-            ((slot.key ^ key) | u64::from(!has_rest(&slot.value))).min(u64::from(!slot.is_free()))
-        };
-        while std::hint::black_box(differences(&self.slots[place])) != 0 {
-            place = (place + 1) & (self.slots.len() - 1);
+        let mut line = self.line_of(key);
+        let lines = self.slots.as_chunks_mut::<LINE>().0;
+        loop {
+            // No processor can predict which slot it is, or whether the key is new, so neither is a branch.
+            let fits = |slot: &Slot<V>| (slot.key == key) & has_rest(&slot.value) | slot.is_free();
+            let fitting =
+                lines[line].iter().rfold(0, |bits, slot| 2 * bits + u32::from(fits(slot)));
+            if fitting != 0 {
+                let slot = &mut lines[line][fitting.trailing_zeros() as usize % LINE];
+                slot.key = key;
+                return slot;
+            }
+            line = (line + 1) & (lines.len() - 1);
         }
-        let slot = &mut self.slots[place];
-        slot.key = key;
-        slot
     }
 
     /// Moves the slots that are in use to the front, in order, and returns them. Call
@@ -113,5 +115,43 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
     /// Removes all keys, and keeps the table's size.
     pub fn clear(&mut self) {
         self.slots.fill(Slot::default());
+    }
+}
+
+impl<const ROTATION: u32> Table<u64, ROTATION> {
+    /// Like [`find_by`](Self::find_by), for a key that has no further bits.
+    #[inline(always)]
+    pub fn find(&mut self, key: u64) -> &mut Slot<u64> {
+        #[cfg(target_arch = "x86_64")]
+        {
+            use std::arch::x86_64::*;
+
+            let first = LINE * self.line_of(key);
+            let line = &self.slots[first..first + LINE];
+            // Each slot gets two bits for the halves of its key being equal, and two for those of its
+            // value being zero.
+            // SAFETY: SSE2 is part of x86-64, and a slot is 16 bytes without padding.
+            let halves = unsafe {
+                let wanted = _mm_set_epi64x(0, key as i64);
+                let test = |at: usize| {
+                    _mm_cmpeq_epi32(_mm_loadu_si128((&raw const line[at]).cast()), wanted)
+                };
+                let pair = |at: usize| _mm_packs_epi32(test(at), test(at + 1));
+                _mm_movemask_epi8(_mm_packs_epi16(pair(0), pair(2)))
+            };
+            let fitting = halves & halves >> 1 & 0x5555;
+            if fitting != 0 {
+                let slot =
+                    &mut self.slots[first..first + LINE][fitting.trailing_zeros() as usize / 4];
+                slot.key = key;
+                return slot;
+            }
+        }
+        self.find_on_any_line(key)
+    }
+
+    #[inline(never)]
+    fn find_on_any_line(&mut self, key: u64) -> &mut Slot<u64> {
+        self.find_by(key, |_| true)
     }
 }

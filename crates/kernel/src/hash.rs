@@ -10,6 +10,13 @@ pub fn mix(word: u64) -> u64 {
     z ^ (z >> 31)
 }
 
+/// Undoes [`mix`].
+pub fn unmix(hash: u64) -> u64 {
+    let z = (hash ^ (hash >> 31) ^ (hash >> 62)).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    let z = (z ^ (z >> 27) ^ (z >> 54)).wrapping_mul(0x96de_1b17_3f11_9089);
+    (z ^ (z >> 30) ^ (z >> 60)).wrapping_sub(0x9e37_79b9_7f4a_7c15)
+}
+
 /// Hashes a short list of numbers, such as a seed, an epoch and a block number.
 pub fn hash_words(words: &[u64]) -> u64 {
     words.iter().fold(0, |state, &word| mix(state ^ word))

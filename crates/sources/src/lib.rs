@@ -44,8 +44,8 @@ pub use read::{
 pub use row::{
     EncodedRow, FirstLine, LabelHash, RawRow, RowId, TermPlace, Terms, TextSize,
     cell::{
-        Cell, CellTypes, composed, is_composed, is_number_label, period_text, standard_f32,
-        standard_label,
+        Cell, CellTypes, as_utf8, composed, is_composed, is_number_label, period_text,
+        standard_f32, standard_label,
     },
     label_hash,
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},

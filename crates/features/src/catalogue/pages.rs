@@ -94,9 +94,8 @@ pub fn write_name(page: &mut Vec<u8>, name: &[u8]) {
 /// Takes what [`write_name`] wrote off the front of `bytes`.
 #[inline]
 pub fn take_name<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
-    let (name, rest) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
-    *bytes = rest;
-    Ok(name)
+    let length = varint::take(bytes).and_then(|it| usize::try_from(it).ok());
+    length.and_then(|length| bytes.split_off(..length)).ok_or_else(damaged)
 }
 
 /// The name of a numbered feature: the little-endian bytes of its index, without the high zeros.

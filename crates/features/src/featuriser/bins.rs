@@ -56,22 +56,27 @@ struct Bucket {
 }
 
 impl Histogram {
-    fn add(&mut self, more: Bucket) {
+    /// Returns whether it is known to have had the lowest value of `more` before.
+    #[inline]
+    fn add(&mut self, more: Bucket) -> bool {
         let key = more.lowest.unbounded_shr(self.dropped_bits);
         let bucket = self.buckets.entry(key).or_insert(Bucket { rows: 0, ..more });
+        let is_known =
+            bucket.rows > 0 && (bucket.lowest == more.lowest) | (bucket.highest == more.lowest);
         bucket.lowest = bucket.lowest.min(more.lowest);
         bucket.highest = bucket.highest.max(more.highest);
         bucket.rows = bucket.rows.saturating_add(more.rows);
         if self.buckets.len() > SAMPLE_VALUES {
             self.merge(Self { dropped_bits: self.dropped_bits + 1, buckets: HashMap::default() });
         }
+        is_known
     }
 
     fn merge(&mut self, mut other: Self) {
         if other.dropped_bits > self.dropped_bits {
             std::mem::swap(self, &mut other);
         }
-        other.buckets.into_values().for_each(|bucket| self.add(bucket));
+        other.buckets.into_values().for_each(|bucket| _ = self.add(bucket));
     }
 
     fn rows(&self) -> f64 {
@@ -121,23 +126,30 @@ fn number_of(ordered: u32) -> f32 {
 /// bits. Unlike the histogram, it shows the rare values of a column in which nearly all rows have
 /// the same value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct DistinctSample(BTreeSet<(u64, u32)>);
+struct DistinctSample {
+    entries: BTreeSet<(u64, u32)>,
+    /// The last entry, once the sample is full. Nearly every value is refused by this alone.
+    last: Option<(u64, u32)>,
+}
 
 impl DistinctSample {
+    #[inline]
     fn offer(&mut self, entry: (u64, u32)) {
-        if self.0.len() < SAMPLE_VALUES {
-            self.0.insert(entry);
-        } else if Some(&entry) < self.0.last() && self.0.insert(entry) {
-            self.0.pop_last();
+        if self.entries.insert(entry) {
+            if self.entries.len() > SAMPLE_VALUES {
+                self.entries.pop_last();
+            }
+            self.last =
+                self.entries.last().copied().filter(|_| self.entries.len() == SAMPLE_VALUES);
         }
     }
 
     fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|entry| self.offer(entry));
+        other.entries.into_iter().for_each(|entry| self.offer(entry));
     }
 
     fn ascending_values(&self) -> Vec<f32> {
-        let mut values = Vec::from_iter(self.0.iter().map(|&(_, bits)| f32::from_bits(bits)));
+        let mut values = Vec::from_iter(self.entries.iter().map(|&(_, bits)| f32::from_bits(bits)));
         values.sort_unstable_by(f32::total_cmp);
         values
     }
@@ -162,8 +174,11 @@ impl NumberSamples {
         for &(group, number) in &terms.numbers {
             let (samples, bits) = (self.by_group.entry(group).or_default(), number.to_bits());
             let value = ordered_bits(number);
-            samples.of_rows.add(Bucket { lowest: value, highest: value, rows: 1 });
-            samples.of_distinct_values.offer((mix(bits.into()), bits));
+            let is_known = samples.of_rows.add(Bucket { lowest: value, highest: value, rows: 1 });
+            let (distinct, entry) = (&mut samples.of_distinct_values, (mix(bits.into()), bits));
+            if distinct.last.is_none_or(|last| entry < last) && !is_known {
+                distinct.offer(entry);
+            }
         }
     }
 
@@ -179,7 +194,7 @@ impl NumberSamples {
     /// The approximate memory that the samples take.
     pub fn memory_bytes(&self) -> usize {
         let entries =
-            |it: &ColumnSamples| 2 * it.of_rows.buckets.len() + it.of_distinct_values.0.len();
+            |it: &ColumnSamples| 2 * it.of_rows.buckets.len() + it.of_distinct_values.entries.len();
         ENTRY_BYTES * self.by_group.values().map(entries).sum::<usize>()
     }
 

@@ -142,6 +142,9 @@ fn sampled_terms(row: &RawRow, terms: &Terms) -> Vec<SampledTerm> {
         if kept.last().is_some_and(|last| last.group != place.group) {
             start = kept.len();
         }
+        if kept.get(start + MOST_TERMS - 1).is_some_and(|last| key > last.key) {
+            continue;
+        }
         match kept[start..].binary_search_by_key(&key, |term| term.key) {
             Ok(at) => {
                 let count = &mut kept[start + at].value_bits;

@@ -38,8 +38,8 @@ pub(crate) use self::{
 };
 use rotamax_sources::{
     Cell, CellSink, CellTypes, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn,
-    FeatureColumns, RawRow, ReadOptions, TermPlace, TextFeatures, TextSize, composed, is_composed,
-    parse_vector,
+    FeatureColumns, RawRow, ReadOptions, TermPlace, TextFeatures, TextSize, as_utf8, composed,
+    is_composed, parse_vector,
 };
 
 /// The terms of a cell that is longer than this are counted before memory is reserved for them.
@@ -418,10 +418,10 @@ impl CellSink for Featuriser {
         if let Cell::Text(bytes) = cell
             && !bytes.is_ascii()
         {
-            match simdutf8::basic::from_utf8(bytes) {
-                Err(_) => terms.inputs_not_utf8.push(input),
-                Ok(text) if self.uncomposed_text || is_composed(text) => {}
-                Ok(text) => {
+            match as_utf8(bytes) {
+                None => terms.inputs_not_utf8.push(input),
+                Some(text) if self.uncomposed_text || is_composed(text) => {}
+                Some(text) => {
                     row.term_memory.reserve(COMPOSING_GROWTH * text.len())?;
                     respelt = composed(text);
                     cell = Cell::Text(respelt.as_bytes());

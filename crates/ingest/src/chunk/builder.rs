@@ -3,6 +3,7 @@
 use bytemuck::cast_slice;
 use rotamax_algorithm::varint;
 use rotamax_base::{Error, Result};
+use rotamax_kernel::mix;
 use rotamax_sources::{RawRow, Terms, record};
 
 use super::{
@@ -17,7 +18,7 @@ use crate::{
 };
 
 /// The memory that a term takes in addition to its name, when the hash table is at its emptiest.
-const TERM_BYTES: usize = 58;
+const TERM_BYTES: usize = 68;
 /// What [`Chunk::unpacked_bytes`] counts for each row beside its record, for each occurrence, and for
 /// each term beside its name.
 const UNPACKED_ROW_BYTES: usize = 40;
@@ -40,11 +41,15 @@ pub(crate) struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    /// Prefetches the slots that adding the row will need first, so that other work can go on
+    /// Prefetches the slots of the row's next terms from `start` on, so that other work can go on
     /// meanwhile.
     #[inline]
-    pub fn prefetch(&self, keys: &[u64]) {
-        keys.iter().take(TERMS_AT_ONCE).for_each(|&key| self.dictionary.table.prefetch(key));
+    pub fn prefetch(&self, row: &RawRow, start: usize) {
+        let (table, keys) = (&self.dictionary.table, row.keys[start..].iter().take(TERMS_AT_ONCE));
+        match row.is_text() {
+            true => keys.for_each(|&key| table.prefetch(key)),
+            false => keys.for_each(|&key| table.prefetch(mix(key))),
+        }
     }
 
     /// Adds a row, and returns its number of distinct terms. `label_key` is the hash of its label, as
@@ -81,7 +86,7 @@ impl ChunkBuilder {
                 None => size_of::<u64>() * range.len(),
             };
             self.make_room_for_terms(range.len(), name_bytes, &ask)?;
-            self.prefetch(&row.keys[range.end..]);
+            self.prefetch(row, range.end);
             distinct += self.dictionary.add(row, range, self.rows.len(), &mut self.occurrences);
         }
         match &row.text {
@@ -235,12 +240,11 @@ mod tests {
     use crate::{
         chunk::{
             reader::{ChunkReader, Entry},
-            term_list::range_of,
+            term_list::bucket_of,
         },
         sections::section,
     };
     use rotamax_features::index_name;
-    use rotamax_kernel::mix;
 
     proptest! {
             #[test]
@@ -272,7 +276,7 @@ mod tests {
     let mut listed = BTreeMap::new();
                 for bucket in 0..buckets {
                     for term in ListedTerm::all_in(section(&chunk.term_list, bucket).unwrap()).unwrap().0 {
-                        prop_assert_eq!(range_of(term.key(), buckets as usize), bucket as usize);
+                        prop_assert_eq!(bucket_of(term.hash(), buckets), bucket as usize);
                         let name = names.get(local_numbers.next().unwrap()).unwrap();
                         let key_bytes = term.key().to_le_bytes();
                         prop_assert_eq!(name, index_name(&key_bytes));

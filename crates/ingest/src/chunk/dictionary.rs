@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use rotamax_algorithm::varint;
 use rotamax_features::{index_name, write_name};
+use rotamax_kernel::mix;
 use rotamax_sources::RawRow;
 
-use super::term_list::{ListedTerm, Magnitude, NUMBERED, range_of};
+use super::term_list::{ListedTerm, Magnitude, NUMBERED, bucket_of};
 use crate::{copies::ListedRows, sections::SectionWriter, table::Table};
 
 /// A term's value in the hash table has, from the lowest bits up, the number of rows that have the
@@ -43,7 +44,7 @@ impl Dictionary {
     ///
     /// It appends an *occurrence* for each term. That is twice its local number, plus 1 if the row
     /// has had the term before.
-    #[inline]
+    #[inline(never)]
     pub fn add(
         &mut self,
         row: &RawRow,
@@ -52,44 +53,37 @@ impl Dictionary {
         occurrences: &mut Vec<u32>,
     ) -> usize {
         let Self { table, about, names, last_named, .. } = self;
-        let (about, mut terms, mut name_bytes, mut distinct) = (&mut about[..], self.terms, 0, 0);
-        let mut count = |key: u64, terms: usize| {
-            const LAST_ROW: u64 = (MOST_ROWS as u64) << ROW_BITS;
-            let (slot, this_row) = (table.find(key), (row_number as u64) << ROW_BITS);
-            let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
-            let numbered = slot.value | (u64::from(is_new) * terms as u64) << (2 * ROW_BITS);
-            slot.value = (numbered & !LAST_ROW | this_row) + u64::from(!is_repeat);
-            distinct += usize::from(!is_repeat);
-            (2 * (numbered >> (2 * ROW_BITS)) as u32 + u32::from(is_repeat), usize::from(is_new))
-        };
-        let keys = row.keys[range.clone()].iter();
-        match &row.text {
-            Some(text) => {
-                occurrences.extend(keys.zip(&text.places[range]).map(|(&key, &place)| {
-                    let (occurrence, new) = count(key, terms);
-                    about[terms] = (place.group, ListedTerm::size_of_name(place.bytes));
-                    if new > usize::from(place.is_run) {
-                        add_name(names, last_named, terms, text.name(place));
-                    }
-                    (terms, name_bytes) = (terms + new, name_bytes + new * place.bytes as usize);
-                    occurrence
-                }))
+        let (about, mut terms, mut name_bytes, mut repeats) = (&mut about[..], self.terms, 0, 0);
+        let (start, keys) = (occurrences.len(), &row.keys[range.clone()]);
+        occurrences.resize(start + keys.len(), 0);
+        let each = occurrences[start..].iter_mut().zip(keys);
+        if let Some(text) = &row.text {
+            for ((occurrence, &key), place) in each.zip(&text.places[range]) {
+                let new;
+                (*occurrence, new) = count(table, key, row_number, terms);
+                about[terms] = (place.group, ListedTerm::size_of_name(place.bytes));
+                if new > usize::from(place.is_run) {
+                    add_name(names, last_named, terms, text.name(*place));
+                }
+                (terms, name_bytes) = (terms + new, name_bytes + new * place.bytes as usize);
+                repeats += *occurrence as usize % 2;
             }
-            None => occurrences.extend(keys.zip(&row.values[range]).map(|(&key, &value)| {
-                let (occurrence, new) = count(key, terms);
+        } else {
+            for ((occurrence, &key), &value) in each.zip(&row.values[range]) {
+                let (new, index);
+                ((*occurrence, new), index) =
+                    (count(table, mix(key), row_number, terms), key.to_le_bytes());
                 if new == 1 {
                     about[terms] = (NUMBERED, 0);
-                    add_name(names, last_named, terms, index_name(&key.to_le_bytes()));
-                    (terms, name_bytes) =
-                        (terms + 1, name_bytes + index_name(&key.to_le_bytes()).len());
+                    add_name(names, last_named, terms, index_name(&index));
+                    (terms, name_bytes) = (terms + 1, name_bytes + index_name(&index).len());
                 }
-                let (_, largest) = &mut about[occurrence as usize / 2];
+                let (_, largest) = &mut about[*occurrence as usize / 2];
                 *largest = Magnitude::of(value).0.max(*largest);
-                occurrence
-            })),
+            }
         }
         (self.terms, self.name_bytes) = (terms, self.name_bytes + name_bytes);
-        distinct
+        keys.len() - repeats
     }
 
     /// Returns the term list with the entries of `rows` in it, and the local number of each entry.
@@ -97,7 +91,7 @@ impl Dictionary {
     pub fn list(&mut self, rows: &[ListedRows], buckets: u32) -> (Vec<u8>, Vec<u32>) {
         let used = self.table.take_used();
         let mut lengths = vec![0; buckets as usize];
-        used.iter().for_each(|slot| lengths[range_of(slot.key, buckets as usize)] += 1);
+        used.iter().for_each(|slot| lengths[bucket_of(slot.key, buckets)] += 1);
         rows.iter().for_each(|entry| lengths[entry.bucket(buckets)] += 1);
 
         let (count, entry_bytes) = (self.terms + rows.len(), size_of::<ListedTerm>());
@@ -115,7 +109,7 @@ impl Dictionary {
         for slot in used {
             let (term, rows) = (slot.value >> (2 * ROW_BITS), slot.value & MOST_ROWS as u64);
             let (group, size) = self.about[term as usize];
-            let free = &mut next_free[range_of(slot.key, buckets as usize)];
+            let free = &mut next_free[bucket_of(slot.key, buckets)];
             entries[*free] = ListedTerm::new(slot.key, group, rows as u32, size);
             local_numbers[*free] = term as u32;
             *free += 1;
@@ -141,6 +135,19 @@ impl Dictionary {
     pub fn memory_bytes(&self) -> usize {
         self.table.memory_bytes() + 4 * self.about.capacity() + self.names.capacity()
     }
+}
+
+/// Counts one occurrence of the term with this hash, and gives it `next_number` if it is new. Returns the
+/// occurrence, and 1 if the term is new.
+#[inline(always)]
+fn count(table: &mut Table<u64>, hash: u64, row_number: usize, next_number: usize) -> (u32, usize) {
+    const LAST_ROW: u64 = (MOST_ROWS as u64) << ROW_BITS;
+    let (slot, this_row) = (table.find(hash), (row_number as u64) << ROW_BITS);
+    let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
+    let numbered =
+        std::hint::select_unpredictable(is_new, (next_number as u64) << (2 * ROW_BITS), slot.value);
+    slot.value = (numbered & !LAST_ROW | this_row) + u64::from(!is_repeat);
+    (2 * (numbered >> (2 * ROW_BITS)) as u32 + u32::from(is_repeat), usize::from(is_new))
 }
 
 #[inline(never)]

@@ -24,6 +24,6 @@ mod term_list;
 pub(crate) use self::{
     builder::{ChunkBuilder, TERMS_AT_ONCE},
     reader::{ChunkNames, ChunkReader, Entry, Occurrences},
-    term_list::{ListedTerm, Magnitude, NUMBERED, term_hash},
+    term_list::{ListedTerm, Magnitude, NUMBERED},
 };
 pub use self::{reader::Chunk, term_list::bucket_count};

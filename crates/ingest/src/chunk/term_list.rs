@@ -5,7 +5,7 @@
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rotamax_base::Result;
 use rotamax_features::index_name;
-use rotamax_kernel::{mix, scale_hash};
+use rotamax_kernel::{scale_hash, unmix};
 use rotamax_sources::record;
 use serde::{Deserialize, Serialize};
 
@@ -30,15 +30,9 @@ pub fn bucket_count(input_bytes: u64) -> u32 {
     (input_bytes / (256 << 10)).clamp(8, 4096) as u32
 }
 
-/// Terms that are equally common are numbered in the order of this hash. A higher hash never has a
-/// lower bucket, so that order does not depend on how the buckets are shared out.
-pub(crate) fn term_hash(key: u64) -> u64 {
-    mix(key)
-}
-
-/// Divides the hashes into `ranges` equal ranges, and returns the one that the key's hash is in.
-pub(super) fn range_of(key: u64, ranges: usize) -> usize {
-    scale_hash(term_hash(key), ranges as u64) as usize
+/// The bucket of the term that has this [hash](ListedTerm::hash).
+pub(super) fn bucket_of(hash: u64, buckets: u32) -> usize {
+    scale_hash(hash, buckets.into()) as usize
 }
 
 /// The size of a value, rounded down to a power of two, as the exponent of an `f32`.
@@ -62,7 +56,7 @@ impl Magnitude {
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C, packed)]
 pub(crate) struct ListedTerm {
-    key: u64,
+    hash: u64,
     /// The term's group, above the number of rows that have it in the low [`ROW_COUNT_BITS`] bits.
     group_and_rows: u32,
     /// For a numbered feature, whose name follows from its key, this is the [`Magnitude`] of its
@@ -73,8 +67,8 @@ pub(crate) struct ListedTerm {
 
 impl ListedTerm {
     #[inline]
-    pub(super) fn new(key: u64, group: u16, rows: u32, size: u8) -> Self {
-        Self { key, group_and_rows: u32::from(group) << ROW_COUNT_BITS | rows, size }
+    pub(super) fn new(hash: u64, group: u16, rows: u32, size: u8) -> Self {
+        Self { hash, group_and_rows: u32::from(group) << ROW_COUNT_BITS | rows, size }
     }
 
     /// The `size` of a term whose name has this length.
@@ -109,8 +103,15 @@ impl ListedTerm {
         Ok((cast_slice(terms), rows))
     }
 
+    /// The key of a term of text, or the [`rotamax_kernel::mix`] of a numbered feature's. Terms that are
+    /// equally common are numbered in this order. A higher hash never has a lower bucket, so the order
+    /// does not depend on how the buckets are shared out.
+    pub fn hash(self) -> u64 {
+        self.hash
+    }
+
     pub fn key(self) -> u64 {
-        self.key
+        if self.group() == NUMBERED { unmix(self.hash) } else { self.hash }
     }
 
     /// The group of features that it belongs to, or [`NUMBERED`].

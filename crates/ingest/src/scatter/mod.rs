@@ -88,8 +88,13 @@ impl Scatterer {
     /// Turns a chunk into a run. `ranks` has the chunk's section of each shard's result, in order.
     pub fn scatter(&self, chunk: &[u8], ranks: &[&[u8]]) -> Result<Run> {
         let (chunk, shape) = (ChunkReader::new(chunk)?, self.numbering.stats().shape);
-        let mut replies = Replies::read(&chunk, ranks, &self.shards, &self.numbering)?;
-        let StoredRows { bytes, mut places, samples } = pulp::Arch::new().dispatch(
+        // The processor's widest vectors are used, which changes no result.
+        let simd = pulp::Arch::new();
+        let mut replies = simd.dispatch(
+            #[inline(always)]
+            || Replies::read(&chunk, ranks, &self.shards, &self.numbering),
+        )?;
+        let StoredRows { bytes, mut places, samples } = simd.dispatch(
             #[inline(always)]
             || self.store_rows(&chunk, &mut replies),
         )?;

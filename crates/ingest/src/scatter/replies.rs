@@ -39,6 +39,7 @@ pub(super) struct Replies<'a> {
 impl<'a> Replies<'a> {
     /// Numbers the chunk's terms and the copies of its rows, given its `ranks` from each shard. It
     /// supplies all names but those of the terms of texts.
+    #[inline(always)]
     pub fn read(
         chunk: &ChunkReader<'a>,
         ranks: &[&[u8]],
@@ -64,6 +65,7 @@ impl<'a> Replies<'a> {
             .flat_map(|it| (0..it.len() as u16).filter(|&group| it.is_text(group)))
             .count();
         for (shard, section) in shards.iter().zip(ranks) {
+            shard.prefetch_for(Rank::all_in(section).len());
             for (rank, entry) in Rank::all_in(section).zip(&mut entries) {
                 let term = match entry {
                     Entry::Term(term) => term,

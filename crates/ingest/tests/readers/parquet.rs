@@ -4,15 +4,18 @@ use std::{fs, process::Command, sync::Arc};
 
 use proptest::prelude::*;
 use rotamax_features::RowReader;
-use rotamax_ingest::Parser;
+use rotamax_ingest::{Parser, RowsHash};
 use rotamax_sources::{Piece, ReadOptions, cut_pieces, list_parts};
 use serde_json::json;
 
 use crate::{AtMost, Folder, SKIP_ADVICE, fuzz, gzip, load, load_with, tables::options, upload};
 
 pub fn files() -> Folder {
+    files_of(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/write_parquet.py"))
+}
+
+fn files_of(script: &str) -> Folder {
     let folder = Folder::new();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/write_parquet.py");
     let status = Command::new("python3").arg(script).arg(folder.path()).status().unwrap();
     assert!(status.success(), "python3 needs pyarrow; `make test` installs it");
     folder
@@ -54,6 +57,25 @@ fn row_groups_are_shared_among_pieces() {
         |piece| Parser::open(piece, &ReadOptions::default()).unwrap().next_chunk(usize::MAX, 8);
     let rows: Vec<_> = pieces.iter().filter_map(|piece| Some(rows(piece).unwrap()?.rows)).collect();
     assert_eq!(rows, [700, 700, 700, 700, 200]);
+}
+
+#[test]
+fn the_pieces_that_share_a_large_row_group_read_each_row_once() {
+    let folder = files_of(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/write_large_groups.py"));
+    let read = options(json!({"text_column": "title", "vector_column": "photo"}));
+    for part in list_parts(&[folder.path()]).unwrap() {
+        let [whole, shared] = [1, 23].map(|count| {
+            let (mut busy_pieces, mut hash) = (0, RowsHash::default());
+            for piece in cut_pieces(std::slice::from_ref(&part), part.bytes.div_ceil(count)) {
+                let mut parser =
+                    Parser::open(&Piece { shares_row_groups: true, ..piece }, &read).unwrap();
+                busy_pieces += parser.next_chunk(usize::MAX, 8).unwrap().iter().count();
+                hash = hash.and(parser.rows_hash());
+            }
+            (busy_pieces, hash)
+        });
+        assert_eq!(shared, (5 + 2, whole.1));
+    }
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Reads fastText's format, whose lines are `__label__name text`.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::Finder;
 use rotamax_base::{Error, Result};
 
 use super::{
@@ -11,6 +14,7 @@ use super::{
 use crate::{CellSink, Format, NewSink, Piece, RawRow, ReadOptions, row::cell::Cell};
 
 pub(super) const LABEL_PREFIX: &[u8] = b"__label__";
+static PREFIX_FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(LABEL_PREFIX));
 
 /// The decoder of fastText's format.
 pub(super) struct Fasttext<'a> {
@@ -95,6 +99,16 @@ pub(super) fn take_labels<'a>(
     let mut found = None;
     text.clear();
     text.reserve_exact(line.len() + 1);
+    // Most lines have one label, at their start, and their words need not be taken apart.
+    if let Some(rest) = line.strip_prefix(LABEL_PREFIX)
+        && let Some(end) = rest.iter().position(u8::is_ascii_whitespace)
+        && PREFIX_FINDER.find(&rest[end..]).is_none()
+    {
+        text.extend_from_slice(&rest[end + 1..]);
+        text.iter_mut()
+            .for_each(|byte| *byte = if byte.is_ascii_whitespace() { b' ' } else { *byte });
+        return Ok(&rest[..end]);
+    }
     for word in line.split(u8::is_ascii_whitespace) {
         match word.strip_prefix(LABEL_PREFIX) {
             Some(_) if found.is_some() && !first_label => return Err(several_labels()),

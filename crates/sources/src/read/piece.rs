@@ -30,6 +30,10 @@ pub struct Piece {
     /// What this process has read of the piece's file, which must stay as it was.
     #[serde(skip)]
     pub reads: ReadLog,
+    /// Whether it has a share of the rows of each Parquet row group that its range overlaps, in place of
+    /// whole groups. All the pieces of a file must agree, and must be read from that file itself.
+    #[serde(skip)]
+    pub shares_row_groups: bool,
 }
 
 impl Piece {
@@ -44,6 +48,7 @@ impl Piece {
             version: None,
             lines_before: None,
             reads: ReadLog::default(),
+            shares_row_groups: false,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use half::f16;
 use parquet::{
     basic::{ConvertedType, LogicalType, Type},
     column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader},
@@ -192,6 +193,12 @@ impl Column {
             AnyBatch::Double(batch) => {
                 vector.extend(batch.values[places].iter().map(|&it| it as f32))
             }
+            AnyBatch::Fixed(batch) if matches!(self.meaning, Meaning::Float16) => {
+                let bytes = batch.values[places].iter().map(|value| value.data().try_into());
+                vector.extend(
+                    bytes.map(|it| it.map_or(f32::NAN, |it| f16::from_le_bytes(it).to_f32_const())),
+                );
+            }
             _ => vector.extend(places.map(number)),
         }
         Ok(())
@@ -206,10 +213,10 @@ impl Column {
         self.rows_read += 1;
         let start = self.levels.start;
         let rest = self.repeated.get(start + 1..).unwrap_or_default();
-        self.levels.start += 1 + rest.iter().take_while(|&&level| level > 0).count();
+        self.levels.start += 1 + further_levels(rest);
         let present = self.about.max_def_level();
         let values = match self.defined.get(start..self.levels.start) {
-            Some(levels) if levels.iter().any(|&level| level < present) => {
+            Some(levels) if lowest(levels) < present => {
                 let element = self.about.repeated_ancestor_def_level();
                 match *levels {
                     [level] if level + 1 == element => 0,
@@ -227,9 +234,23 @@ impl Column {
         Ok(Some(self.next_value - values..self.next_value))
     }
 
-    /// The next row's value.
+    /// The next row's value, in a column that has no lists.
+    #[inline(always)]
     pub fn next_scalar(&mut self) -> Result<Cell<'_>, ReadError> {
-        Ok(self.next_row()?.and_then(|mut values| values.next()).unwrap_or(Cell::Missing))
+        if self.levels.is_empty() {
+            self.refill()?;
+        }
+        let is_null =
+            self.defined.get(self.levels.start).is_some_and(|&it| it < self.about.max_def_level());
+        (self.rows_read, self.levels.start) = (self.rows_read + 1, self.levels.start + 1);
+        self.next_value += usize::from(!is_null);
+        // The columns' pages do not fit in the cache together, and a dictionary is read at random.
+        if let AnyBatch::Text(batch) = &self.batch
+            && let Some(later) = batch.values.get(self.next_value + 1)
+        {
+            rotamax_kernel::prefetch(later.data().as_ptr(), (later.len() + 63).min(512));
+        }
+        Ok(if is_null { Cell::Missing } else { self.value(self.next_value - 1) })
     }
 
     /// The next row's value as an id. Unlike the standard spelling, it keeps every digit, so that two
@@ -262,6 +283,23 @@ impl Column {
             _ => None,
         };
         Ok(exact.map_or(id, |text| RowId::Text(text.into())))
+    }
+
+    /// Passes over the first rows of a column that has just been opened.
+    pub fn start_at(mut self, row: u64) -> Result<Self> {
+        let rows = row as usize;
+        let skipped = match &mut self.batch {
+            AnyBatch::Boolean(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Int32(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Int64(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Int96(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Float(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Double(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Text(batch) => batch.reader.skip_records(rows),
+            AnyBatch::Fixed(batch) => batch.reader.skip_records(rows),
+        };
+        self.rows_read = skipped.map_err(failure)? as u64;
+        Ok(self)
     }
 
     /// Passes over rows, good or bad, until this many of the group have been read.
@@ -306,7 +344,7 @@ impl Column {
     }
 
     /// The value at this index in the current batch.
-    #[inline]
+    #[inline(always)]
     fn value(&self, at: usize) -> Cell<'_> {
         match &self.batch {
             AnyBatch::Fixed(batch) => self.meaning.cell_of_bytes(batch.values[at].data()),
@@ -324,6 +362,19 @@ impl Column {
             AnyBatch::Text(batch) => self.meaning.cell_of_bytes(batch.values[at].data()),
         }
     }
+}
+
+/// How many of these repetition levels go on with the row before them.
+#[inline]
+fn further_levels(levels: &[i16]) -> usize {
+    let whole = 16 * levels.as_chunks::<16>().0.iter().take_while(|&it| lowest(it) > 0).count();
+    whole + levels[whole..].iter().take_while(|&&level| level > 0).count()
+}
+
+/// This fold does not stop early, so that it compiles to vector code.
+#[inline(always)]
+fn lowest(levels: &[i16]) -> i16 {
+    levels.iter().fold(i16::MAX, |lowest, &level| lowest.min(level))
 }
 
 /// Spells a timestamp in nanoseconds, unless its standard spelling is exact.

@@ -138,7 +138,11 @@ impl Batches {
                 // Some writers leave out the padding of the last group.
                 let packed = runs.take((count * width).min(runs.0.len() as u64))?;
                 (levels * width <= 8 * packed.len() as u64).then_some(())?;
-                (0..levels).for_each(|at| self.add_run(unpacked(packed, width, at), 1));
+                let level = |at: u64| match width {
+                    1 => u32::from(packed[at as usize / 8] >> (at % 8) & 1),
+                    _ => unpacked(packed, width, at),
+                };
+                (0..levels).for_each(|at| self.add_run(level(at), 1));
             } else {
                 self.add_run(unpacked(runs.take(width.div_ceil(8))?, 16, 0), levels);
             }

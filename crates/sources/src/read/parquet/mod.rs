@@ -47,6 +47,11 @@ const TAIL_BYTES: u64 = 8;
 /// A parsed footer takes up to about this many times its stored size.
 const FOOTER_GROWTH: u64 = 8;
 
+/// A row group is shared among pieces in no fewer rows than this, since each reads its dictionaries.
+const LEAST_SHARE_ROWS: u64 = 8 << 10;
+/// The pages of lists need not say how many rows they have, so a share unpacks all those before it.
+const MOST_SHARES_OF_LISTS: u64 = 8;
+
 /// The decoder of one piece of a Parquet file.
 struct Parquet {
     source: Source,
@@ -61,11 +66,13 @@ struct Parquet {
     least_dense_width: u64,
     /// See [`Lists::shortest_dense_row`].
     shortest_dense_row: Option<u64>,
-    /// The row groups of the piece that have not been opened yet.
+    /// The row groups from the next one that the piece needs, to the end of the file.
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
     /// The number of the last row that was read, counted from 1 through the whole file.
     row: u64,
+    /// The number of the piece's last row.
+    last_row: u64,
     /// The number of rows before the open row group.
     group_start: u64,
     /// The number of rows before the next row group.
@@ -95,7 +102,19 @@ pub(super) fn decoder(
         let chosen =
             Columns::choose(schema, &Partition::of(&piece.name, options), options, purpose)?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
-        let groups = groups_in(metadata.row_groups(), start..end);
+        let groups = metadata.row_groups();
+        let has_lists = chosen.inputs.last().is_none_or(|input| matches!(input, Input::Vector(_)));
+        let most_shares = match (piece.shares_row_groups, has_lists) {
+            (false, _) => 1,
+            (true, true) => MOST_SHARES_OF_LISTS,
+            (true, false) => u64::MAX,
+        };
+        let [first_row, last_row] = [start, end].map(|at| rows_before(groups, at, most_shares));
+        let ends = groups.iter().scan(0, |end, group| {
+            *end += rows(group);
+            Some(*end)
+        });
+        let groups = ends.take_while(|&end| end <= first_row).count()..groups.len();
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
         let meanings = Meanings {
             duration_units: arrow_schema::duration_units(metadata.file_metadata()),
@@ -119,7 +138,8 @@ pub(super) fn decoder(
             vector: Vec::new(),
             groups,
             columns: None,
-            row,
+            row: first_row,
+            last_row,
             group_start: row,
             group_end: row,
         }) as _)
@@ -166,6 +186,19 @@ fn groups_in(groups: &[RowGroupMetaData], range: Range<u64>) -> Range<usize> {
     first_from(range.start)..first_from(range.end)
 }
 
+/// How many rows belong to the pieces before this byte. The group that the byte falls in is cut into
+/// up to `most_shares` equal shares of its rows, which are divided as its bytes are.
+fn rows_before(groups: &[RowGroupMetaData], byte: u64, most_shares: u64) -> u64 {
+    let earlier = &groups[groups_in(groups, 0..byte)];
+    let later_rows = earlier.last().and_then(|last| {
+        let span = span(last).filter(|span| span.contains(&byte))?;
+        let shares = u128::from((rows(last) / LEAST_SHARE_ROWS).clamp(1, most_shares));
+        let later_shares = shares * u128::from(span.end - byte) / u128::from(span.end - span.start);
+        Some(u128::from(rows(last)) * later_shares / shares)
+    });
+    earlier.iter().map(rows).sum::<u64>() - later_rows.unwrap_or(0) as u64
+}
+
 fn span(group: &RowGroupMetaData) -> Option<Range<u64>> {
     let range_of = |column: &ColumnChunkMetaData| {
         let start = unpacking::dictionary_offset(column).unwrap_or(column.data_page_offset());
@@ -186,13 +219,19 @@ fn rows(group: &RowGroupMetaData) -> u64 {
 impl Decoder for Parquet {
     fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool, ReadError> {
         guarded(|| {
-            while self.row == self.group_end {
+            if self.row >= self.last_row {
+                return Ok(false);
+            }
+            while self.row >= self.group_end {
                 let Some(index) = self.groups.next() else { return Ok(false) };
 
                 let group = self.file.metadata().row_group(index);
-                self.group_start = self.row;
+                self.group_start = self.group_end;
                 self.group_end += rows(group);
-                let open = |index| Column::open(group, index, &self.source, &self.meanings);
+                let open = |index| {
+                    Column::open(group, index, &self.source, &self.meanings)?
+                        .start_at(self.row - self.group_start)
+                };
                 self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;
@@ -250,7 +289,12 @@ impl Decoder for Parquet {
         };
         guarded(|| {
             let (mut outline, mut text) = (Outline::default(), String::new());
+            let mut row = self.group_end;
             for group in &self.file.metadata().row_groups()[self.groups.clone()] {
+                if row >= self.last_row {
+                    break;
+                }
+                row += rows(group);
                 outline::add_group(&mut outline, group, &self.chosen, &self.source)?;
                 let mut labels = match label {
                     ColumnIn::File(index) => {
@@ -272,6 +316,7 @@ impl Decoder for Parquet {
 }
 
 impl ColumnIn<Column> {
+    #[inline(always)]
     fn next_scalar(&mut self) -> Result<Cell<'_>, ReadError> {
         match self {
             Self::File(column) => column.next_scalar(),

@@ -32,7 +32,7 @@ use crate::{
 
 /// This many ranges of an S3 object are cached, which is one for each column that is usually read
 /// at once.
-const WINDOWS: usize = 4;
+const WINDOWS: usize = 8;
 /// An S3 request fetches this much more than the page that it is for, which covers the next header
 /// or many small pages.
 const AHEAD_BYTES: u64 = 256 << 10;

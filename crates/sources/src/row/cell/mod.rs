@@ -22,9 +22,9 @@ pub(crate) use self::{period::Frequency, time::MICROSECONDS_IN_A_DAY};
 pub use self::{
     period::period_text,
     types::CellTypes,
-    unicode::{composed, is_composed},
+    unicode::{as_utf8, composed, is_composed},
 };
-use crate::support::message::excerpt;
+use crate::support::{bytes::any_byte, message::excerpt};
 
 /// How spreadsheets, pandas and R write a missing number. Case does not matter.
 const MISSING_NUMBERS: [&str; 7] = ["", "na", "n/a", "nan", "null", "none", "\\n"];
@@ -296,12 +296,11 @@ pub(crate) fn check_label_length(bytes: usize) -> Result<()> {
 /// they cannot hold control characters.
 fn label_text(bytes: &[u8]) -> Result<&str> {
     check_label_length(bytes.len())?;
-    // This fold does not stop early, so that it compiles to vector code.
-    let has_control = bytes.iter().fold(false, |so_far, byte| so_far | byte.is_ascii_control());
+    let has_control = any_byte(bytes, |byte| byte.is_ascii_control());
     let control = has_control.then(|| bytes.iter().find(|it| it.is_ascii_control())).flatten();
-    let problem = match (str::from_utf8(bytes), control) {
-        (Ok(text), None) => return Ok(text),
-        (Err(_), _) => "is not UTF-8 text; save the file as UTF-8",
+    let problem = match (as_utf8(bytes), control) {
+        (Some(text), None) => return Ok(text),
+        (None, _) => "is not UTF-8 text; save the file as UTF-8",
         (_, Some(b'\t')) => "has a tab in it; replace the tab with a space",
         (_, Some(b'\n' | b'\r')) => "has a line break in it; replace the break with a space",
         (_, Some(_)) => "has a control character in it; remove the character",

@@ -5,7 +5,24 @@ use std::borrow::Cow;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 
+use crate::support::bytes::any_byte;
+
 const NFC: ComposingNormalizerBorrowed = ComposingNormalizerBorrowed::new_nfc();
+
+/// Returns the bytes as text, if they are UTF-8.
+#[inline]
+pub fn as_utf8(bytes: &[u8]) -> Option<&str> {
+    // Unless it is called in this way, the library leaves a short text to the standard one, which is
+    // several times as slow on any letters but ASCII.
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has AVX2.
+        unsafe { simdutf8::basic::imp::x86::avx2::validate_utf8(bytes) }.ok()?;
+        // SAFETY: the bytes have just been checked.
+        return Some(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    simdutf8::basic::from_utf8(bytes).ok()
+}
 
 /// Returns the composed spelling of a text.
 #[inline]
@@ -31,11 +48,10 @@ pub fn is_composed(text: &str) -> bool {
 }
 
 /// Whether every character is below the accents at U+0300, or is one of the usual Cyrillic letters up
-/// to U+047F. Composing changes no such text. The fold does not stop early, so that it compiles to
-/// vector code.
+/// to U+047F. Composing changes no such text.
 #[inline]
 fn has_only_plain_letters(text: &str) -> bool {
-    text.bytes().fold(true, |all, byte| all & ((byte < 0xcc) | (byte & !1 == 0xd0)))
+    !any_byte(text.as_bytes(), |byte| (byte >= 0xcc) & (byte & !1 != 0xd0))
 }
 
 #[cfg(test)]
