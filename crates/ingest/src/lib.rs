@@ -35,6 +35,7 @@ mod kept_ranks;
 mod label_checks;
 mod labels;
 mod numbering;
+mod packed_ranks;
 mod parser;
 mod pipeline;
 mod radix;

@@ -38,6 +38,7 @@ pub struct Numbering {
     pub(crate) stats: DataStats,
     pub(crate) groups: Option<FeatureGroups>,
     /// For each shard, its ranks that are kept, in ascending order.
+    #[serde(with = "crate::packed_ranks")]
     shards: Vec<Vec<KeptRanks>>,
 }
 
@@ -50,6 +51,12 @@ impl Numbering {
     /// The stored form.
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a numbering is plain data")
+    }
+
+    /// About the size that the stored form would have if it were not packed, given the size that it has.
+    pub fn unpacked_bytes(&self, stored_bytes: usize) -> u64 {
+        let entries: usize = self.shards.iter().map(Vec::len).sum();
+        stored_bytes as u64 + crate::packed_ranks::SAVED_BYTES * entries as u64
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote.

@@ -95,12 +95,17 @@ impl NodePlan {
     }
 }
 
-/// A machine that lets nodes read every path, and measures neither its traffic nor its memory.
+/// A machine that measures neither its traffic nor its memory. Its nodes can read every path, but for
+/// those in a folder called `only-on-host-N` if it is not that host.
 struct Unmetered(NodePlan);
 
 impl Machine for Unmetered {
     fn readable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
-        rotamax_sources::any_file(path)
+        let host = path.split('/').find_map(|folder| folder.strip_prefix("only-on-host-"));
+        match host.is_none_or(|host| host.parse() == Ok(self.0.host)) {
+            true => rotamax_sources::any_file(path),
+            false => Err(rotamax_base::Error::not_found("this machine has no such folder")),
+        }
     }
 
     fn may_keep_scratch_in_memory(&self) -> bool {

@@ -245,6 +245,8 @@ pub struct NumberedData {
     pub row_stats: Object,
     /// The stored [`rotamax_ingest::Numbering`], which turns a term's rank into its feature.
     pub numbering: Object,
+    /// See [`rotamax_ingest::Numbering::unpacked_bytes`].
+    pub numbering_bytes: u64,
     /// The size of the data.
     pub shape: Shape,
     /// How many columns are rescaled. Each adds a few bytes to every class block.
@@ -317,6 +319,8 @@ pub struct Scatter {
     pub shards: Sources,
     /// The numbering of the features. See [`NumberedData::numbering`].
     pub numbering: Located,
+    /// See [`NumberedData::numbering_bytes`].
+    pub numbering_bytes: u64,
     /// Where to save the runs.
     pub to: Destination,
 }

@@ -206,6 +206,14 @@ impl Counting {
         replicas: u8,
     ) {
         desired.add(self.shards.iter().flat_map(Slot::output), DesiredReplicas::KEPT);
+        // Ranks are small, and to count them again every piece might have to be parsed again.
+        let is_leaving = |ranks: &&Object| {
+            cluster.replicas.of(&ranks.digest).iter().all(|it| cluster.replicas.is_leaving(it))
+        };
+        desired.add(
+            self.shards.iter().flat_map(Slot::output).filter(is_leaving),
+            DesiredReplicas::urgently(1),
+        );
         [&self.term_lists, &self.ranks].into_iter().for_each(|it| it.add_desired(desired));
         let has_disk_to_spare = cluster.members.has_disk_to_spare();
         let is_numbered = matches!(self.result(), Some(NumberingResult::Done(..)));

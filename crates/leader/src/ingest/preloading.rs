@@ -15,7 +15,10 @@ use rotamax_wire::{
     record::{DataRecord, ParentRecord},
 };
 
-use super::scheduling::{MEMORY_PER_STORED_BYTE, Scheduling};
+use super::{
+    scheduling::{MEMORY_PER_STORED_BYTE, Scheduling},
+    steps::log_start,
+};
 use crate::{
     cluster::Cluster,
     repair::{DesiredObjects, DesiredReplicas},
@@ -102,6 +105,7 @@ impl Preloading {
             let example_blocks = self.waiting.remove(&node).expect("they have just been seen");
             let step = Preload { schedule: cluster.locate(schedule), example_blocks, threads };
             let task = Ingest { step: Box::new(step.into()), memory_bytes, name: None };
+            log_start::<Preload>(&node);
             self.running.insert(node.clone(), cluster.start(&node, task, memory_bytes));
         }
     }

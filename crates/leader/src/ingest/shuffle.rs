@@ -93,7 +93,7 @@ impl Shuffle {
             usual_bytes.max(most_block_bytes).max(most_page_bytes + page_table_bytes(data));
         let to_assemble = |section_bytes| assembling_bytes(data.row_stats.bytes, section_bytes);
         ShuffleSizes {
-            scattering_bytes: Scatterer::memory_bytes(data.numbering.bytes, chunk_bytes),
+            scattering_bytes: Scatterer::memory_bytes(data.numbering_bytes, chunk_bytes),
             assembling_bytes: to_assemble(usual_bytes),
             most_assembling_bytes: to_assemble(most_bytes),
             ordering_bytes: ClassOrdering::least_memory_bytes(data),
@@ -250,6 +250,7 @@ impl Shuffle {
                     first_chunk: starts[piece],
                     shards: counting.ranks().sources(cx.cluster, &on.node, starts[piece]),
                     numbering: cx.cluster.locate(data.numbering),
+                    numbering_bytes: data.numbering_bytes,
                     to: cx.steps.scratch(cx.cluster, &on.node),
                 };
                 let name = StepName::of::<Scatter>(digest, piece, pieces);
@@ -298,7 +299,7 @@ fn largest_chunk_bytes(parsed: &Parsed) -> u64 {
 /// Picks a node that has a piece's chunks and the numbering, unless that node is suspected or too small.
 fn pick_scatterer(cx: &mut Context, parsed: &Parsed, data: &NumberedData) -> Option<Picked> {
     let Context { cluster, steps, .. } = cx;
-    let memory_bytes = Scatterer::memory_bytes(data.numbering.bytes, largest_chunk_bytes(parsed));
+    let memory_bytes = Scatterer::memory_bytes(data.numbering_bytes, largest_chunk_bytes(parsed));
     let suits = |node: &&NodeName| {
         let member = &cluster.members[*node];
         !cluster.members.is_quarantined(member)

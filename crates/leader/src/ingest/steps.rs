@@ -219,6 +219,13 @@ fn is_spared(cluster: &Cluster, member: &Member) -> bool {
         || cluster.slow_peers.contains(member.name())
 }
 
+/// The fault tests aim at this line. `docs/records.md` describes it.
+pub(super) fn log_start<S: Variant>(node: &NodeName) {
+    if let Some(job) = JobScope::current().job() {
+        tracing::debug!(target: "decisions", "job {job}: starting step {} on {node}", S::NAME);
+    }
+}
+
 impl StepScheduler {
     pub fn new(is_admitted: bool) -> Self {
         Self {
@@ -483,10 +490,7 @@ impl StepScheduler {
         let node_bytes = task_budget_bytes(cluster.members[&on.node].spec.memory_bytes);
         let memory_bytes = self.grant_bytes(cluster, on.memory_bytes).min(node_bytes);
         cluster.next_turn();
-        if let Some(job) = JobScope::current().job() {
-            // The fault tests aim at this line. `docs/records.md` describes it.
-            tracing::debug!(target: "decisions", "job {job}: starting step {} on {}", S::NAME, on.node);
-        }
+        log_start::<S>(&on.node);
         let step: IngestStep = step.into();
         use IngestStep::{Assemble, CountTerms, MergeSummaries, ProfileClasses, Regroup};
         slot.can_move = !cluster.slow_peers.contains(&on.node)

@@ -1,7 +1,10 @@
 //! What ingest costs when leaders and nodes go, when a link is slow, and on a large cluster.
 
+use std::path::Path;
+
 use rotamax_planner::IngestScale;
 use rotamax_sim::{Values, count_of, network};
+use rotamax_wire::Source;
 
 use crate::*;
 
@@ -65,6 +68,43 @@ fn ingest_ends_although_the_leader_dies_more_often_than_it_lasts() {
         }
         assert_finishes(&cluster, job).await;
     });
+}
+
+#[test]
+fn a_machine_that_leaves_with_the_only_files_hands_on_what_it_has_parsed() {
+    on_many_seeds(|| async {
+        let cluster = Cluster::start(nodes(5, Duration::from_millis(300))).await;
+        let (plan, owner) =
+            (long_job(Values::Pairs).prepare(), cluster.others(&[cluster.leader().await])[0]);
+        let shared = cluster.share(&plan).paths()[0].clone();
+        let own = format!("{shared}/only-on-host-{owner}");
+        std::fs::create_dir(&own).unwrap();
+        for file in std::fs::read_dir(&shared).unwrap().flatten().filter(|it| it.path().is_file()) {
+            std::fs::rename(file.path(), Path::new(&own).join(file.file_name())).unwrap();
+        }
+        let source = Source::Local { paths: vec![own], parts: PARTS };
+        let job = cluster.submit_with(&plan, Some(source), None).await.unwrap();
+        as_soon_as("every piece is parsed", async || steps("CountTerms") > 0).await;
+        assert_eq!(cluster.give_notice(owner, seconds(60)).await, Some(Ok(())));
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_large_jobs_example_blocks_are_indexed_before_all_are_assembled() {
+    let preloads = (0..10).map(|seed| {
+        let regression_test = async {
+            let mut nodes = nodes(4, Duration::from_millis(20));
+            nodes.iter_mut().for_each(|node| node.scale = IngestScale::MINIATURE);
+            nodes[3].longest_work = Duration::from_millis(300);
+            let (cluster, job) = start_job(nodes, long_job(Values::Pairs)).await;
+            assert_finishes(&cluster, job).await;
+        };
+        let run = simulate(seed, regression_test);
+        run.assert_clean();
+        run.counts.contains_key("ingest: steps Preload begun")
+    });
+    assert!(preloads.filter(|&has_preloaded| has_preloaded).count() >= 2);
 }
 
 /// Going through that link, the node's share of the data would take over 20 s.

@@ -18,11 +18,14 @@ mod sources;
 mod tests;
 mod validate;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, Weak},
+};
 
 use rotamax_algorithm::Schedule;
-use rotamax_base::{Buffer, Variant};
-use rotamax_ingest::{Summary, SummarySketch};
+use rotamax_base::{Buffer, Digest, Variant};
+use rotamax_ingest::{Scatterer, Summary, SummarySketch};
 use rotamax_runtime::Runtime;
 use rotamax_sources::ReadingThread;
 use rotamax_wire::{
@@ -54,6 +57,8 @@ pub(crate) struct Ingester {
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     notes: IngestNotes,
+    /// The hash of a numbering, and its scatterer for as long as a step is using that.
+    latest_scatterer: tokio::sync::Mutex<(Digest, Weak<Scatterer>)>,
     source_threads: SourceThreads,
 }
 
@@ -67,6 +72,7 @@ impl Ingester {
             store: store.clone(),
             peers: peers.clone(),
             notes: IngestNotes::default(),
+            latest_scatterer: Default::default(),
             source_threads: SourceThreads::new(shared),
         }
     }

@@ -104,17 +104,13 @@ async fn save_numbered(
         let unlimited =
             has_limits.then(|| header.clone().keeping_limits(false).prediction_digest());
         let digests = (header.digest(), header.prediction_digest(), unlimited);
-        (
-            [header.to_bytes(), stats, row_stats, numbering.to_bytes()],
-            digests,
-            Sampler::new(header.stats()),
-        )
+        let stored = numbering.to_bytes();
+        let sizes = (numbering.unpacked_bytes(stored.len()), Sampler::new(header.stats()));
+        ([header.to_bytes(), stats, row_stats, stored], digests, sizes)
     };
-    let (
-        [header, stats, row_stats, numbering],
-        (digest, prediction_digest, unlimited_digest),
-        sampler,
-    ) = cx.compute(encode).await;
+    let ([header, stats, row_stats, numbering], digests, sizes) = cx.compute(encode).await;
+    let ((digest, prediction_digest, unlimited_digest), (numbering_bytes, sampler)) =
+        (digests, sizes);
     let (header, stats, row_stats, numbering) = futures::try_join!(
         cx.save(header, to),
         cx.save(stats, to),
@@ -136,6 +132,7 @@ async fn save_numbered(
         stats,
         row_stats,
         numbering,
+        numbering_bytes,
         shape,
         scaled_columns,
         order,

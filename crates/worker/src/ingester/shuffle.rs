@@ -27,13 +27,27 @@ async fn read_stats(
     Ok((Arc::new(decoded), 2 * stats.object.bytes))
 }
 
+/// Returns the scatterer for this numbering. Making one takes long, so steps that overlap share it.
+async fn share_scatterer(
+    cx: &StepContext<'_>,
+    numbering: &Located,
+) -> Result<Arc<Scatterer>, Failure> {
+    let mut latest = cx.ingester.latest_scatterer.lock().await;
+    if let Some(scatterer) = latest.1.upgrade().filter(|_| latest.0 == numbering.object.digest) {
+        return Ok(scatterer);
+    }
+    let bytes = cx.fetch(numbering).await?;
+    let scatterer =
+        Arc::new(cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new)).await?);
+    *latest = (numbering.object.digest, Arc::downgrade(&scatterer));
+    Ok(scatterer)
+}
+
 /// Sorts the rows of each chunk by the example block that they go to, and saves one run for each
 /// chunk.
 pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<Object>, Failure> {
-    cx.reserve(Scatterer::memory_bytes(step.numbering.object.bytes, step.chunk_bytes))?;
-    let bytes = cx.fetch(&step.numbering).await?;
-    let scatterer =
-        Arc::new(cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new)).await?);
+    cx.reserve(Scatterer::memory_bytes(step.numbering_bytes, step.chunk_bytes))?;
+    let scatterer = share_scatterer(cx, &step.numbering).await?;
     let mut runs = Vec::new();
     for chunks in step.chunks.chunks(CHUNKS_ASKED_TOGETHER) {
         let first = step.first_chunk + runs.len() as u32;
