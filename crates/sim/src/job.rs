@@ -369,11 +369,11 @@ impl JobPlan {
     }
 }
 
-/// Parses one file as a single chunk.
-fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Chunk, Summary)> {
+/// Parses one file into as few chunks as can hold its rows.
+fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Vec<Chunk>, Summary)> {
     let mut parser = Parser::from_reader(&Piece::whole(name, text.len() as u64), text, options)?;
-    let chunk = parser.next_chunk(usize::MAX, bucket_count(0))?;
-    Ok((chunk.unwrap_or_default(), parser.finish()))
+    let chunks = std::iter::from_fn(|| parser.next_chunk(usize::MAX, bucket_count(0)).transpose());
+    Ok((chunks.collect::<Result<_>>()?, parser.finish()))
 }
 
 /// A data set, and the size of its catalogue's header.
@@ -390,35 +390,43 @@ struct Ingested {
     page_bytes: u64,
 }
 
-/// Runs the steps of ingest in their simplest form: all the rows are one chunk, and all the terms
+/// Runs the steps of ingest in their simplest form: the chunks are as large as can be, and all the terms
 /// are one shard.
 fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
-    let (chunk, summary) = parse(name, text, options)?;
+    let (chunks, summary) = parse(name, text, options)?;
     if let FeatureChoice::ReadAgain(chosen) = summary.choose_features(options) {
         return ingest(name, text, &chosen);
     }
-    let buckets = (0..bucket_count(0)).map(|bucket| section(&chunk.term_list, bucket));
-    let shard = count_terms(&[buckets.collect::<Result<_>>()?], options)?;
+    let lists = chunks
+        .iter()
+        .map(|it| (0..bucket_count(0)).map(|bucket| section(&it.term_list, bucket)).collect());
+    let (shard, count) =
+        (count_terms(&lists.collect::<Result<Vec<_>>>()?, options)?, chunks.len() as u32);
     let Numbered { header, numbering, page_bytes, .. } =
-        Counts::new(summary, [section(&shard, 1)?], options)?
+        Counts::new(summary, [section(&shard, count)?], options)?
             .number_features()?
-            .finish_with(|_| section(&shard, 2))?;
+            .finish_with(|_| section(&shard, count + 1))?;
     let (stats, header_bytes) = (header.stats(), header.to_bytes().len() as u64);
-    let run = Scatterer::new(numbering).scatter(&chunk.bytes, &[section(&shard, 0)?])?.bytes;
+    let scatterer = Scatterer::new(numbering);
+    let runs =
+        (0..).zip(&chunks).map(|(at, it)| scatterer.scatter(&it.bytes, &[section(&shard, at)?]));
+    let runs = runs.collect::<Result<Vec<_>>>()?;
+    let sections =
+        |number| runs.iter().map(|run| section(&run.bytes, number)).collect::<Result<Vec<_>>>();
 
     let (blocks, first_sample) =
         (stats.shape.example_blocks, Run::first_sample_section(stats.shape));
-    let example_blocks = (0..blocks).map(|block| assemble(stats, [section(&run, block)?]));
+    let example_blocks = (0..blocks).map(|block| assemble(stats, sections(block)?));
     let mut catalogue = header.to_bytes();
     let mut catalogue_parts = vec![Object::of(&catalogue)];
     for page in 0..first_sample - blocks {
-        let page = assemble_page(stats.shape, page, [section(&run, blocks + page)?])?;
+        let page = assemble_page(stats.shape, page, sections(blocks + page)?)?;
         catalogue_parts.push(Object::of(&page));
         catalogue.extend(page);
     }
     let sampler = Sampler::new(stats);
     let profiles =
-        (0..sampler.ranges()).map(|it| sampler.profiles(it, [section(&run, first_sample + it)?]));
+        (0..sampler.ranges()).map(|it| sampler.profiles(it, sections(first_sample + it)?));
     Ok(Ingested {
         catalogue: Catalogue::from_bytes(&catalogue)?,
         catalogue_parts,
@@ -433,19 +441,19 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
 /// Returns what admission will measure of the pieces, when each file is parsed as one chunk.
 fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measured> {
     let parsed = |(name, text): &(String, Vec<u8>)| {
-        let (Chunk { rows, bytes, term_list, unpacked_bytes }, summary) =
-            parse(name, text, options)?;
-        let chunk = StoredChunk {
-            rows: Object::of(&bytes),
-            term_list: Object::of(&term_list),
-            unpacked_bytes,
+        let (chunks, summary) = parse(name, text, options)?;
+        let stored = |chunk: &Chunk| StoredChunk {
+            rows: Object::of(&chunk.bytes),
+            term_list: Object::of(&chunk.term_list),
+            unpacked_bytes: chunk.unpacked_bytes,
         };
         let summary = StoredSummary {
             parts: vec![Object::of(&summary.to_bytes())],
             memory_bytes: 0,
             sketch: Default::default(),
         };
-        let chunks = Vec::from_iter((rows > 0).then_some(chunk));
+        let rows = chunks.iter().map(|chunk| chunk.rows).sum();
+        let chunks = chunks.iter().map(stored).collect();
         let rows_hash = Default::default();
         Ok(Parsed { chunks, rows, rows_hash, summary, was_touched: false, limits: None })
     };

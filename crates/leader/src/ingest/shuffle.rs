@@ -20,7 +20,7 @@ use super::{
     exchange::{Exchange, Unit},
     order::ClassOrdering,
     parsing::{Parsing, Product},
-    reach::is_hard_to_reach,
+    reach::{has_at_hand, is_hard_to_reach},
     steps::{Picked, Slot},
 };
 use crate::{
@@ -310,6 +310,9 @@ fn pick_scatterer(cx: &mut Context, parsed: &Parsed, data: &NumberedData) -> Opt
     let mut storage_nodes = Vec::from_iter(
         cluster.replicas.storage_nodes(&parsed.chunks[0].rows).filter(suits).cloned(),
     );
+    if has_at_hand(cluster, [&parsed.chunks[0].rows]) {
+        storage_nodes.retain(|node| !cluster.slow_peers.contains(node));
+    }
     if storage_nodes.is_empty() {
         steps.pick_any(cluster, memory_bytes)
     } else {
