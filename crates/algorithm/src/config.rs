@@ -39,6 +39,14 @@ pub fn program_with_recipe(recipe: u32) -> &'static str {
 /// No job is given more epochs than this, unless its options ask for them.
 const MOST_DEFAULT_EPOCHS: u32 = 10;
 
+/// The default epochs of data with at least so many rows. `journal/epochs.md` has the measurements.
+/// Three is the fewest in which a calibration can be fitted.
+const EPOCHS_FROM_ROWS: [(u64, u32); 5] =
+    [(24_000_000, 3), (8_000_000, 4), (1_500_000, 5), (750_000, 6), (400_000, 8)];
+
+/// For its epochs, data with `n` times this many classes counts as having an `n`th of its rows.
+const CLASSES_THAT_SHARE_ROWS: u32 = 1 << 17;
+
 /// How much each class counts in the loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -113,8 +121,19 @@ impl Default for Config {
 
 impl Config {
     /// The `epochs` that were given, or else the default for data of this shape.
-    pub fn epochs_for(&self, _shape: Shape) -> u32 {
-        self.epochs.unwrap_or(MOST_DEFAULT_EPOCHS)
+    pub fn epochs_for(&self, shape: Shape) -> u32 {
+        self.epochs.unwrap_or_else(|| self.default_epochs(shape))
+    }
+
+    /// The more rows there are, the more updates each weight gets in one pass. The exact recipe is to
+    /// reach its optimum, however little that adds to the accuracy.
+    fn default_epochs(&self, shape: Shape) -> u32 {
+        if self.exact {
+            return MOST_DEFAULT_EPOCHS;
+        }
+        let rows = shape.rows / u64::from(shape.classes.div_ceil(CLASSES_THAT_SHARE_ROWS).max(1));
+        let cold = EPOCHS_FROM_ROWS.iter().find(|&&(least_rows, _)| rows >= least_rows);
+        cold.map_or(MOST_DEFAULT_EPOCHS, |&(_, epochs)| epochs)
     }
 
     /// These options, with [`Self::epochs_for`] written into them. They give the same model.

@@ -40,6 +40,9 @@ const PARTS_OF_ALL_ROWS: u64 = 100;
 
 /// Parts with few rows lose accuracy, and parts with very many take too long.
 const ROWS_IN_A_PART: std::ops::RangeInclusive<u64> = 25_000..=500_000;
+/// Each part opens, stores and combines all of its block's weights, and sparse data has many. This many
+/// rows take about a tenth of a second.
+const LEAST_ROWS_IN_A_SPARSE_PART: u64 = 80_000;
 const MAX_PARTS: u64 = 64;
 
 /// The [`Blend`] is fitted on about this many of the held-out rows, but on at most one row in this
@@ -395,6 +398,7 @@ fn pieces_of_a_parents_block(width: u32) -> u32 {
 fn rows_in_a_part(config: &Config, shape: Shape) -> u64 {
     let usual =
         (shape.rows / PARTS_OF_ALL_ROWS).clamp(*ROWS_IN_A_PART.start(), *ROWS_IN_A_PART.end());
+    let usual = if is_dense(shape) { usual } else { usual.max(LEAST_ROWS_IN_A_SPARSE_PART) };
     config.part_rows.unwrap_or(usual).max(1)
 }
 

@@ -19,6 +19,7 @@
 
 mod block_members;
 mod block_stream;
+mod brevity;
 mod changes;
 mod class_block;
 mod columns;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Config, DataStats, Layout, ParentBlock, Shape,
+    brevity::USUAL_EPOCHS,
     columns::{LEAST_TYPICAL_VALUE, UnitOptions, Units},
     layout::is_dense,
 };
@@ -23,9 +24,6 @@ const EXACT_STEP: f64 = 4.0;
 
 /// The default `C` of the default recipe.
 const DEFAULT_C: f64 = 60.0;
-
-/// The number of epochs that the default recipe was tuned for.
-const USUAL_EPOCHS: f64 = 10.0;
 
 /// With fewer features than this, the margin is smaller, by up to a half.
 const FEATURES_FOR_FULL_MARGIN: f64 = 30_000.0;
@@ -320,17 +318,21 @@ impl Recipe {
             least_probability: (0.5 / layout.class_blocks() as f32).min(0.01),
             memory: 1.0 - 1.0 / tiles,
             least_threshold: 0.4,
-            hint_cost_share: 0.5,
-            threshold_step: 1.0 + (1.0 / tiles).max(0.02),
+            hint_cost_share: 0.3,
+            threshold_step: 1.0 + (2.0 / tiles).clamp(0.02, 0.1),
         });
+        self.update.sample_other_rows_below *= 2.0;
+        self.update.sample_own_rows_below *= 2.0;
+        // A short job has little time to learn again what this penalty takes.
+        let length = f64::from(config.epochs_for(layout.shape)) / USUAL_EPOCHS;
+        self.common_feature_penalty *= length.min(1.0);
         self.normalizer_memory = 0.3 * many_blocks as f32;
         // Looking a feature up in every tile does not pay if nearly no example block has it.
         let least_rows = (layout.shape.example_blocks / 32).max(1);
         let common = self.frequency_steps.get(least_rows.ilog2() as usize).copied();
         self.hinted_features = common.unwrap_or(u32::MAX).min(layout.most_hinted_features());
         // A longer job takes smaller steps, so it has finer weights and keeps smaller ones.
-        let scale =
-            (USUAL_EPOCHS / f64::from(config.epochs_for(layout.shape))).min(1.0) / norm.sqrt();
+        let scale = 1.0 / (length.max(1.0) * norm.sqrt());
         self.unit = (UNIT * scale).min(largest_change / 8.0);
         self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
         self.update.least_first_change =
@@ -523,9 +525,16 @@ fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent:
     let least = if layout.screened { 2.0 } else { 3.0 };
     let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
     // Large classes have had enough updates after a few epochs, so a short job raises their step
-    // less.
-    let most_speedup = (2000.0 / rows_per_class).sqrt().clamp(1.0, most_speedup);
-    (usual * (USUAL_EPOCHS / epochs).min(most_speedup)).min(16.0)
+    // less. That does not hold for the weights of features that are in only a few rows.
+    let mut need = 2000.0 / rows_per_class;
+    let mut speedup = USUAL_EPOCHS / epochs;
+    if layout.screened {
+        need =
+            need.max(200.0 * f64::from(stats.shape.features) / stats.shape.nonzeros.max(1) as f64);
+        // Most rows are of large classes, whose steps `Brevity::step_factor` lowers.
+        speedup = speedup.max(1.3 * speedup - 0.3);
+    }
+    (usual * speedup.min(need.sqrt().clamp(1.0, most_speedup))).min(16.0)
 }
 
 #[cfg(test)]

@@ -15,6 +15,9 @@ use crate::recipe::Recipe;
 /// The fixed-point representation of a factor of 1.
 const ONE: f64 = (1 << 15) as f64;
 
+/// Most features are rare, and would pay too little to be worth the time.
+const LARGEST_FACTOR: i32 = (0.99 * ONE) as i32;
+
 /// Shrinks one class block's rows, which must come in feature order.
 pub(crate) struct Shrinkage {
     /// For each range of features of about equal frequency, where it ends and its factor. The range
@@ -42,19 +45,14 @@ impl Shrinkage {
         while self.ranges.pop_if(|&mut (end, _)| end <= feature).is_some() {}
         let Some(&(_, factor)) = self.ranges.last() else { return *row };
         let factor = ONE as i32 - ((ONE - f64::from(factor)) * share) as i32;
-        let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i16;
-        // Products of 16-bit numbers compile to vector code on any processor.
-        let Ok(factor) = i16::try_from(factor) else { return *row };
-        scaled(row, factor, dither)
+        if factor > LARGEST_FACTOR {
+            return *row;
+        }
+        let dither = (mix(self.key ^ u64::from(feature)) >> 49) as i32;
+        let mut shrunken = *row;
+        for weight in &mut shrunken.0 {
+            *weight = ((i32::from(*weight) * factor + dither) >> 15) as i16;
+        }
+        shrunken
     }
-}
-
-/// Once this is inlined, the compiler no longer sees that the factor has 16 bits.
-#[inline(never)]
-fn scaled(row: &WeightRow, factor: i16, dither: i16) -> WeightRow {
-    let mut shrunken = *row;
-    for weight in &mut shrunken.0 {
-        *weight = ((i32::from(*weight) * i32::from(factor) + i32::from(dither)) >> 15) as i16;
-    }
-    shrunken
 }

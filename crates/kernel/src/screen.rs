@@ -57,6 +57,9 @@ const LARGE_RELATIVE_VALUE: f32 = 1.25;
 /// this many.
 const LARGEST_CERTAIN_BOOST: f32 = 32.0;
 
+/// With more terms than this in a tile, it is faster to find each run's highest hint afterwards.
+const MOST_TRACKED_TERMS: u64 = 2 * RUNS as u64;
+
 /// Lists are found, and their rows prefetched, this many at a time.
 const LISTS_AT_ONCE: usize = 128;
 /// The keys of a run of rows are prefetched this many runs ahead.
@@ -65,11 +68,10 @@ const KEYS_AHEAD: usize = 48;
 /// The settings of screening, which are the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScreenRule {
-    /// At a step size of zero, a bucket whose root mean square mass is at least this is always
-    /// scored.
+    /// A bucket is always scored if its root mean square mass is at least this, plus the rise below.
     pub certain_mass: f32,
-    /// `certain_mass` rises by this times the step size. Large steps are noisy anyway, so the first
-    /// epochs can score fewer rows than the last.
+    /// `certain_mass` rises by this times the step size, and at least doubles. Large steps are noisy
+    /// anyway, and the smallest change too little to be worth many rows.
     pub certain_mass_per_step: f32,
     /// No row is scored with a lower probability than this.
     pub least_probability: f32,
@@ -149,7 +151,8 @@ impl ScreenState {
             count += 1;
         }
         let (mut probabilities, mut end) = ([0; BUCKETS], BUCKETS);
-        let certain_mass = rule.certain_mass + rule.certain_mass_per_step * step;
+        let certain_mass =
+            rule.certain_mass + (rule.certain_mass_per_step * step).max(rule.certain_mass);
         for &(first, rows, squares) in pools[..count].iter().rev() {
             let probability = ((squares / rows).sqrt() / certain_mass).max(rule.least_probability);
             probabilities[first..end].fill(((probability * CERTAIN) as i16).max(1));
@@ -203,7 +206,8 @@ struct Hints {
 
 impl Hints {
     /// Adds the terms of the features in these `slots`, given each slot's feature and its peak. A peak of
-    /// 1 and a typical value give `typical_term`. Returns how many terms were over the `threshold`.
+    /// 1 and a typical value give `typical_term`. Only terms over the `threshold` count.
+    /// Returns the tile's number of `terms` so far.
     #[inline(always)]
     fn add_lists(
         &mut self,
@@ -212,6 +216,7 @@ impl Hints {
         (features, peaks): (&[u32], &[i16]),
         typical_term: f32,
         threshold: f32,
+        mut terms: u64,
     ) -> u64 {
         let (mut lists, mut count) = ([(List::default(), 0); LISTS_AT_ONCE], 0);
         for slot in slots.iter().map(|&slot| usize::from(slot)) {
@@ -226,10 +231,13 @@ impl Hints {
         for &(list, _) in &lists[..count] {
             index.prefetch_rows(list);
         }
-        let mut terms = 0;
         for &(list, steps) in &lists[..count] {
-            self.add(&index.lists[list.start as usize..], list.rows as usize, steps);
             terms += u64::from(list.rows);
+            let (rows, count) = (&index.lists[list.start as usize..], list.rows as usize);
+            match terms <= MOST_TRACKED_TERMS {
+                true => self.add::<true>(rows, count, steps),
+                false => self.add::<false>(rows, count, steps),
+            }
         }
         terms
     }
@@ -237,12 +245,14 @@ impl Hints {
     /// Adds `steps` to the first `count` of `rows`. Most lists are short, and take no branch that
     /// depends on their length, because the rest of their chunk gets zero added.
     #[inline(always)]
-    fn add(&mut self, rows: &[u16], count: usize, steps: u16) {
+    fn add<const TRACKS_HIGHEST: bool>(&mut self, rows: &[u16], count: usize, steps: u16) {
         let mut add = |row: u16, steps| {
             let hint = self.by_row[usize::from(row)].wrapping_add(steps);
             self.by_row[usize::from(row)] = hint;
-            let highest = &mut self.highest_by_run[usize::from(row) / LANES];
-            *highest = hint.max(*highest);
+            if TRACKS_HIGHEST {
+                let highest = &mut self.highest_by_run[usize::from(row) / LANES];
+                *highest = hint.max(*highest);
+            }
         };
         let whole = count.saturating_sub(1) / LIST_CHUNK * LIST_CHUNK;
         for chunk in rows[..whole].as_chunks::<LIST_CHUNK>().0 {
@@ -250,6 +260,16 @@ impl Hints {
         }
         for (i, &row) in rows[whole..][..LIST_CHUNK].iter().enumerate() {
             add(row, select_unpredictable(whole + i < count, steps, 0));
+        }
+    }
+
+    /// Works out `highest_by_run` for an example block of this many rows.
+    #[inline(always)]
+    fn find_highest(&mut self, rows: usize) {
+        let runs = &self.by_row.as_chunks::<LANES>().0[..rows.div_ceil(LANES)];
+        for (highest, run) in self.highest_by_run.iter_mut().zip(runs) {
+            // Without this barrier, the compiler gathers from 32 runs at once, which is far slower.
+            *highest = std::hint::black_box(run).iter().fold(0, |highest, &hint| hint.max(highest));
         }
     }
 
@@ -346,10 +366,19 @@ impl Screen {
                 }
                 for slots in slots[..found].chunks(LISTS_AT_ONCE) {
                     let by_slot = (features, peaks.as_flattened());
-                    work.list_entries +=
-                        self.hints.add_lists(index, slots, by_slot, typical_term, state.threshold);
+                    work.list_entries = self.hints.add_lists(
+                        index,
+                        slots,
+                        by_slot,
+                        typical_term,
+                        state.threshold,
+                        work.list_entries,
+                    );
                 }
             }
+        }
+        if work.list_entries > MOST_TRACKED_TERMS {
+            self.hints.find_highest(rows.len());
         }
     }
 

@@ -108,6 +108,8 @@ pub struct BlockClasses {
     /// For each lane, the least probability with which a row of that class adds a new feature to
     /// the block.
     pub admission: [f32; LANES],
+    /// For each lane, a factor on the step of the class's weights.
+    pub step_factors: [f32; LANES],
 }
 
 /// What an epoch does with the rows that are held out to fit the [`crate::Calibration`].
@@ -142,6 +144,9 @@ pub struct Tile<'a> {
     pub rule: &'a UpdateRule,
     /// The step size. With a step of zero, the tile only measures mass.
     pub step: f32,
+    /// A wrong class's gradient falls as its score is pushed down, so a large step overshoots. A push
+    /// of `d` is therefore divided by one plus this times `d`.
+    pub push_damping: f32,
     /// What is done with the rows that are marked as held out.
     pub held_out_rows: HeldOutRows,
     /// Whether the tile measures each row's drift too. No row may then be held out.
@@ -448,6 +453,10 @@ impl Tile<'_> {
             let log_mass = true_score - margin - log_total;
             true_class = Some(TrueClass::new(target.lane(), log_mass, log_rest - log_total));
         }
+        if self.push_damping > 0.0 {
+            let reach = (self.step * head.squared_norm()).min(self.rule.step_cap);
+            boost /= 1.0 + self.push_damping * reach * masses.largest() * boost;
+        }
         let loss = RowLoss::new(masses.mul(S::splat(boost)), true_class);
         let (mut gradient, largest) = loss.gradient();
         let rule = self.rule;
@@ -480,6 +489,7 @@ impl Tile<'_> {
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
+        let gradient = gradient.mul(S::from_array(&self.classes.step_factors));
         let shared = share_with_neighbours(gradient, self.classes.count, rule.neighbour_share);
         let factor = -step * head.value_unit();
         let key = mix(!self.key.wrapping_add(row as u64));

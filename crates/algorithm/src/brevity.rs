@@ -1,0 +1,40 @@
+//! What a screened job of few epochs does to stand its large step. `journal/epochs.md` has the gain
+//! of each rule.
+
+use rotamax_kernel::{exp, ln};
+
+use crate::Shape;
+
+/// The number of epochs that the default recipe was tuned for.
+pub(crate) const USUAL_EPOCHS: f64 = 10.0;
+
+/// How short a job is. It rises from 0 at [`USUAL_EPOCHS`] to 1 at half as many.
+#[derive(Clone, Copy)]
+pub(crate) struct Brevity(f64);
+
+impl Brevity {
+    pub const NONE: Self = Self(0.0);
+
+    pub fn of(epochs: u32) -> Self {
+        Self((USUAL_EPOCHS / f64::from(epochs) - 1.0).clamp(0.0, 1.0))
+    }
+
+    /// The factor on the step of a class with this many rows. A small class gets few updates, and a
+    /// large one suffers from their noise.
+    pub fn step_factor(self, class_rows: f32, shape: Shape) -> f32 {
+        let mean_rows = shape.rows as f64 / f64::from(shape.classes);
+        let log_factor = (0.2 * ln(mean_rows / f64::from(class_rows))).clamp(ln(0.8), ln(2.5));
+        exp(self.0 * log_factor) as f32
+    }
+
+    /// See [`rotamax_kernel::Tile::push_damping`].
+    pub fn push_damping(self) -> f32 {
+        0.3 * self.0 as f32
+    }
+
+    /// Corrects a `fitted` temperature. The held-out rows were scored under the noise of a larger
+    /// step, which the last epoch has since removed.
+    pub fn final_temperature(self, fitted: f32) -> f32 {
+        fitted * exp(-0.2 * self.0 * ln(fitted.max(1.0).into())) as f32
+    }
+}
