@@ -16,6 +16,9 @@ pub struct ParentBlock {
     /// The block's [`crate::ClassBlock::calibration`], which is the same for all of a model's
     /// blocks.
     pub calibration: Calibration,
+    /// The estimated share of the new data that the parent has not seen. It too is the same for all
+    /// blocks.
+    pub novelty: f32,
 }
 
 /// The classes of one class block.

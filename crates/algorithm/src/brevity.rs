@@ -23,13 +23,13 @@ impl Brevity {
     /// large one suffers from their noise.
     pub fn step_factor(self, class_rows: f32, shape: Shape) -> f32 {
         let mean_rows = shape.rows as f64 / f64::from(shape.classes);
-        let log_factor = (0.2 * ln(mean_rows / f64::from(class_rows))).clamp(ln(0.8), ln(2.5));
+        let log_factor = (0.2 * ln(mean_rows / f64::from(class_rows))).clamp(ln(0.85), ln(2.5));
         exp(self.0 * log_factor) as f32
     }
 
-    /// See [`rotamax_kernel::Tile::push_damping`].
-    pub fn push_damping(self) -> f32 {
-        0.3 * self.0 as f32
+    /// The share of its full strength with which each rule applies.
+    pub fn share(self) -> f32 {
+        self.0 as f32
     }
 
     /// Corrects a `fitted` temperature. The held-out rows were scored under the noise of a larger

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Config, DataStats, Layout, ParentBlock, Shape,
-    brevity::USUAL_EPOCHS,
+    brevity::{Brevity, USUAL_EPOCHS},
     columns::{LEAST_TYPICAL_VALUE, UnitOptions, Units},
     layout::is_dense,
 };
@@ -24,6 +24,14 @@ const EXACT_STEP: f64 = 4.0;
 
 /// The default `C` of the default recipe.
 const DEFAULT_C: f64 = 60.0;
+
+/// A short job's step is at most this many times the usual one.
+const MOST_SPEEDUP: f64 = 4.0;
+const LARGEST_STEP: f64 = 16.0;
+
+/// A warm start's new classes take this many times a cold start's step, because they must overtake
+/// classes that hardly give way.
+const NEW_CLASS_SPEEDUP: f64 = 2.0;
 
 /// With fewer features than this, the margin is smaller, by up to a half.
 const FEATURES_FOR_FULL_MARGIN: f64 = 30_000.0;
@@ -56,6 +64,9 @@ const CURVATURE_OF_A_ROW: f64 = 0.025;
 
 /// The threshold `τ`. An update that is smaller than this is made only with some probability.
 const SAMPLE_BELOW: f32 = 0.03;
+
+/// The least [`ScreenRule::certain_mass`].
+const CERTAIN_MASS: f32 = 0.1;
 
 /// The penalty shrinks the weights by at most e to this power in a lap. A larger step would only
 /// forget more of the data.
@@ -147,10 +158,9 @@ impl Recipe {
         let norm = norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE);
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
-        let step_from = |has_parent| {
-            config.step.unwrap_or_else(|| default_step(config, stats, layout, has_parent))
-        };
-        let step = step_from(config.parent.is_some());
+        let step_for =
+            |novelty| config.step.unwrap_or_else(|| default_step(config, stats, layout, novelty));
+        let step = step_for(parent.map(|block| block.novelty));
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
         let options = UnitOptions {
@@ -174,10 +184,10 @@ impl Recipe {
         let mut recipe = Self {
             c,
             first_step,
-            new_class_step_factor: if config.exact {
+            new_class_step_factor: if config.exact || config.step.is_some() || parent.is_none() {
                 1.0
             } else {
-                (step_from(false) / step) as f32
+                ((NEW_CLASS_SPEEDUP * step_for(None)).min(1.5 * LARGEST_STEP) / step) as f32
             },
             damping: if config.exact {
                 weights.damping(shape, norm, c, first_step * f64::from(config.epochs_for(shape)))
@@ -239,6 +249,18 @@ impl Recipe {
             ..rule
         });
         (self.step_in_tiles(step) as f32 * factor, update, screen)
+    }
+
+    /// See [`rotamax_kernel::Tile::unseen_row_factor`]. Such a row gets half of a new class's step.
+    pub fn unseen_row_factor(&self) -> f32 {
+        if self.screen.is_some() { 0.5 * self.new_class_step_factor } else { 1.0 }
+    }
+
+    /// See [`rotamax_kernel::Tile::push_damping`]. A job that screens harder has noisier pushes.
+    pub fn push_damping(&self, brevity: Brevity) -> f32 {
+        let extra_screening =
+            self.screen.map_or(0.0, |rule| rule.certain_mass / CERTAIN_MASS - 1.0);
+        brevity.share() * (0.2 + 0.4 * extra_screening * extra_screening)
     }
 
     /// The factor on [`UpdateRule::step_cap`] when this share of the job is `left`.
@@ -309,7 +331,7 @@ impl Recipe {
         let many_blocks = (ln(f64::from(layout.class_blocks()) / 128.0) / ln(4.0)).clamp(0.0, 1.0);
         let large_classes = (ln(rows_per_class(layout.shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0);
         let extra_screening = (many_blocks * large_classes) as f32;
-        let certain_mass = 0.1 * (1.0 + extra_screening);
+        let certain_mass = CERTAIN_MASS * (1.0 + extra_screening);
         self.update.neighbour_share *= 1.0 + 0.5 * extra_screening;
         self.screen = Some(ScreenRule {
             certain_mass,
@@ -318,7 +340,7 @@ impl Recipe {
             least_probability: (0.5 / layout.class_blocks() as f32).min(0.01),
             memory: 1.0 - 1.0 / tiles,
             least_threshold: 0.4,
-            hint_cost_share: 0.3,
+            hint_cost_share: 0.35,
             threshold_step: 1.0 + (2.0 / tiles).clamp(0.02, 0.1),
         });
         self.update.sample_other_rows_below *= 2.0;
@@ -326,7 +348,8 @@ impl Recipe {
         // A short job has little time to learn again what this penalty takes.
         let length = f64::from(config.epochs_for(layout.shape)) / USUAL_EPOCHS;
         self.common_feature_penalty *= length.min(1.0);
-        self.normalizer_memory = 0.3 * many_blocks as f32;
+        // Its model also changes too much in an epoch for the old normalizers to be worth keeping.
+        self.normalizer_memory = (0.3 * many_blocks * (length * length).min(1.0)) as f32;
         // Looking a feature up in every tile does not pay if nearly no example block has it.
         let least_rows = (layout.shape.example_blocks / 32).max(1);
         let common = self.frequency_steps.get(least_rows.ilog2() as usize).copied();
@@ -512,15 +535,14 @@ fn long_row_fall(
     [first, last.max(first)]
 }
 
-/// Chooses the first step size. A job that sees each class only a few times takes larger steps. So
-/// does a short job, unless it has a parent to start from.
-fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent: bool) -> f64 {
+/// Chooses the first step size. A job that sees each class only a few times takes larger steps, and so
+/// does a short job. A warm start gives its [`ParentBlock::novelty`].
+fn default_step(config: &Config, stats: &DataStats, layout: &Layout, novelty: Option<f32>) -> f64 {
     let (rows_per_class, epochs) =
         (rows_per_class(layout.shape), f64::from(config.epochs_for(layout.shape)));
-    let most_speedup = if has_parent { 1.0 } else { 4.0 };
     if config.exact {
-        return EXACT_STEP
-            * (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, most_speedup);
+        let speedup = (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, MOST_SPEEDUP);
+        return EXACT_STEP * if novelty.is_some() { 1.0 } else { speedup };
     }
     let least = if layout.screened { 2.0 } else { 3.0 };
     let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
@@ -534,7 +556,18 @@ fn default_step(config: &Config, stats: &DataStats, layout: &Layout, has_parent:
         // Most rows are of large classes, whose steps `Brevity::step_factor` lowers.
         speedup = speedup.max(1.3 * speedup - 0.3);
     }
-    (usual * speedup.min(need.sqrt().clamp(1.0, most_speedup))).min(16.0)
+    let cold = (usual * speedup.min(need.sqrt().clamp(1.0, MOST_SPEEDUP))).min(LARGEST_STEP);
+    novelty.map_or(cold, |novelty| cold.min(usual * share_of_step(novelty, epochs)))
+}
+
+/// The share of the usual step that a warm start of this many `epochs` gives its inherited classes.
+///
+/// Most of the answers that a warm start changes are changed by the noise of its step. So the step
+/// follows the share of new rows, unless the job is long enough to train the model anew.
+/// `journal/warm-starts.md` has the measurements.
+pub(crate) fn share_of_step(novelty: f32, epochs: f64) -> f64 {
+    let length = epochs / USUAL_EPOCHS;
+    (3.0 * f64::from(novelty)).max(length * length.sqrt())
 }
 
 #[cfg(test)]
@@ -562,7 +595,7 @@ mod tests {
             frequency_steps: Vec::new(),
         };
         let config = Config::default();
-        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape), false);
+        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape), None);
         (step, ClassRule::new(&config, &stats, class_rows).margin)
     }
 

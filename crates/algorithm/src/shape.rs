@@ -20,7 +20,7 @@ pub const MAX_EXAMPLE_BLOCKS: u64 = 1 << 24;
 
 /// Data of middling size has this many blocks, which can be shared evenly among 2, 3, 4, 6, 8, 12
 /// or 16 nodes.
-const USUAL_BLOCKS: u64 = 96;
+const USUAL_BLOCKS: u64 = 48;
 
 /// Smaller data has fewer blocks, of about this size, because each tile has a fixed cost.
 const SMALL_BLOCK_ROWS: u64 = 8192;

@@ -46,7 +46,8 @@ pub struct JobArgs {
     #[arg(long, value_name = "N")]
     block_width: Option<u32>,
     /// Split a class block's lap into one part for each N rows of its own classes, so that more cores
-    /// can work on it [default: a hundredth of all rows, from 25,000 to 500,000]
+    /// can work on it [default: a hundredth of all rows, from 80,000 (25,000 for dense data) to
+    /// 500,000]
     #[arg(long, value_name = "N")]
     part_rows: Option<u64>,
 }

@@ -129,6 +129,23 @@ impl Terms {
         }
     }
 
+    /// The share of a row's `‖x‖²` that comes from terms which add nothing to this lane's score.
+    #[inline(always)]
+    pub fn share_without_weight(
+        &self,
+        rows: &[WeightRow],
+        terms: Range<usize>,
+        lane: usize,
+    ) -> f32 {
+        let (mut without, mut all) = (0, 1);
+        for (&slot, &value) in self.slots[terms.clone()].iter().zip(&self.values[terms]) {
+            let (weight, value) = (i64::from(rows[slot as usize].0[lane]), i64::from(value));
+            without += value * value * i64::from(weight * value <= 0);
+            all += value * value;
+        }
+        without as f32 / all as f32
+    }
+
     /// Returns `W·x` for the row that has these terms, in the units of the weights and of the row's
     /// values. It also prefetches the weights of later terms.
     #[inline(always)]

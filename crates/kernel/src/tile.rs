@@ -23,7 +23,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Drift, Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, Summing,
+    Drift, Examples, Kernel, LANES, Mass, Normalizers, ScreenRule, ScreenState, Summing, Target,
     WeightTable, Work,
     elementary::fast_ln,
     examples::Rows,
@@ -50,6 +50,9 @@ const PREFETCHED_ROWS: usize = 32;
 /// 2^−8, which is small compared with the noise of the draws. Most masses then become zero, so
 /// their rows' sums need not be touched.
 pub(crate) const SCREENED_COARSE_BITS: u32 = 9;
+
+/// A row that has been learnt may lack weights for this share of its `‖x‖²`, because other rows undo some.
+const LEAST_UNSEEN_SHARE: f32 = 0.3;
 
 /// Masses in this range are far from where the kernel's `exp` saturates.
 const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
@@ -147,6 +150,9 @@ pub struct Tile<'a> {
     /// A wrong class's gradient falls as its score is pushed down, so a large step overshoots. A push
     /// of `d` is therefore divided by one plus this times `d`.
     pub push_damping: f32,
+    /// In a warm start, the most that the step is raised by for a row that the parent has evidently
+    /// not learnt. It is 1 otherwise.
+    pub unseen_row_factor: f32,
     /// What is done with the rows that are marked as held out.
     pub held_out_rows: HeldOutRows,
     /// Whether the tile measures each row's drift too. No row may then be held out.
@@ -475,6 +481,24 @@ impl Tile<'_> {
         }
     }
 
+    /// Returns the factor on a row's step that [`Self::unseen_row_factor`] gives.
+    ///
+    /// A row with a large gradient leaves weights on all its features. If its class lacks many of them,
+    /// the row is new. That holds less in a large class, which does not admit every feature.
+    #[inline(always)]
+    fn factor_if_unseen<S: Simd>(&self, target: Target, terms: Range<usize>, gradient: S) -> f32 {
+        let lane = target.lane();
+        let most = self.unseen_row_factor * self.classes.admission[lane].min(1.0);
+        if most <= 1.0
+            || target.class_block() != self.classes.index
+            || gradient.to_array()[lane] > -0.5
+        {
+            return 1.0;
+        }
+        let share = self.scratch.batch.share_without_weight(self.weights.rows(), terms, lane);
+        if share > LEAST_UNSEEN_SHARE { (most * share * share).max(1.0) } else { 1.0 }
+    }
+
     /// Moves the weights and the intercepts against `step` times the gradient.
     #[inline(always)]
     fn update<S: Simd>(
@@ -489,6 +513,7 @@ impl Tile<'_> {
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
+        let step = step * self.factor_if_unseen(head.target, terms.clone(), gradient);
         let gradient = gradient.mul(S::from_array(&self.classes.step_factors));
         let shared = share_with_neighbours(gradient, self.classes.count, rule.neighbour_share);
         let factor = -step * head.value_unit();

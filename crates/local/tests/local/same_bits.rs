@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["5ba81587d3b0", "a0d32e25e884", "b1f198fb8b44", "d2e18b2bd715", "f8d144b2caea"]
+        ["afab2cd82caf", "007596b888e3", "b1f198fb8b44", "9300d8e9215c", "f8d144b2caea"]
     );
 }
 
@@ -197,14 +197,15 @@ fn weights_that_outgrow_their_unit_keep_their_bits() {
 fn a_job_that_streams_everything_writes_the_references_files() {
     // 19 MB of example blocks, 5 MB of normalizers and sums of mass, and split laps.
     let fixture = Fixture::of(&synth_text(320_000, 20_000, 300));
+    let config = Config { part_rows: Some(25_000), ..epochs(2) };
     let machine = Machine { memory_bytes: Some(48 << 20), ..Machine::default() };
-    fixture.train(&epochs(2), &Options { machine, ..fixture.saving("capped") }).unwrap();
-    fixture.train(&epochs(2), &Options { reference: true, ..fixture.saving("reference") }).unwrap();
+    fixture.train(&config, &Options { machine, ..fixture.saving("capped") }).unwrap();
+    fixture.train(&config, &Options { reference: true, ..fixture.saving("reference") }).unwrap();
     assert_eq!(contents(&fixture.path("capped")), contents(&fixture.path("reference")));
 
     let machine = Machine { memory_bytes: Some(LEAST_MEMORY_BYTES), ..machine };
     let refusal =
-        fixture.train(&epochs(2), &Options { machine, ..fixture.saving("small") }).unwrap_err();
+        fixture.train(&config, &Options { machine, ..fixture.saving("small") }).unwrap_err();
     assert_eq!(refusal.kind, ErrorKind::NoCapacity);
     assert_eq!(fixture.entries(), ["capped", "reference", "rows.svm"]);
 }

@@ -3,6 +3,7 @@
 
 mod changes;
 mod column_range;
+mod novelty;
 mod vectors;
 
 use rotamax_algorithm::{
@@ -29,6 +30,7 @@ pub struct Inheritance {
     child_features: Vec<u32>,
     columns: ColumnChanges,
     vectors: VectorChanges,
+    novelty: f32,
 }
 
 impl Inheritance {
@@ -46,7 +48,8 @@ impl Inheritance {
         }
         let columns = ColumnChanges::new(child, parent);
         let vectors = VectorChanges::new(child.stats(), parent.stats());
-        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors })
+        let novelty = novelty::novelty(child.stats(), parent.stats(), &child_classes);
+        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors, novelty })
     }
 
     /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -63,7 +66,7 @@ impl Inheritance {
         calibration: Calibration,
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
-        ParentBlock { classes: classes.collect(), bytes, calibration }
+        ParentBlock { classes: classes.collect(), bytes, calibration, novelty: self.novelty }
     }
 
     /// Whether [`Self::columns`] may find any, for a child with these `stats`.
