@@ -6,11 +6,13 @@
 
 DIR is where benches/datasets wrote. A learner is a name, a binary and options for `train`. Without
 `--learner`, this build's defaults are compared with its `--exact`. The learners take turns on each
-data set, so that a busy machine slows them alike.
+data set, so that a busy machine slows them alike. A NAME that ends in `.tsv` means the data set's
+raw text. A folder that `synth --listings` wrote may be named too.
 """
 
 import argparse
 import json
+import resource
 import shlex
 import subprocess
 import sys
@@ -20,6 +22,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROTAMAX = Path(__file__).resolve().parents[2] / "target/release/rotamax"
+LISTINGS_COLUMNS = (
+    "--label-column category --text-column title --category-column brand --number-column price"
+)
 
 
 @dataclass(frozen=True)
@@ -52,19 +57,38 @@ def model_bytes(model: Path) -> int:
     return sum(path.stat().st_size for path in kept)
 
 
+def files_of(data: Path) -> tuple[list[object], Path]:
+    """The arguments that name a data set's training rows, and its test file."""
+    folder = data.with_suffix("")
+    if (folder / "test.csv").exists():
+        return [folder / "train", *LISTINGS_COLUMNS.split()], folder / "test.csv"
+    if (folder / "train").is_dir():
+        return [folder / "train"], folder / "test.tsv"
+    suffix = data.suffix or ".svm"
+    return [folder / f"train{suffix}"], folder / f"test{suffix}"
+
+
+def processor_seconds() -> float:
+    """The user and system time of all the commands that have ended."""
+    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+
+
 def measure(learner: Learner, data: Path, threads: int) -> list[str]:
     """Trains and evaluates once, and returns the cells of the table's row."""
     with tempfile.TemporaryDirectory() as scratch:
         model = Path(scratch, "model")
         limit = ("--threads", threads)
-        started = time.monotonic()
-        learner.run("train", data / "train.svm", "--out", model, *limit, *learner.options)
-        seconds = time.monotonic() - started
-        quality = learner.run("evaluate", model, data / "test.svm", *limit)
+        rows, test = files_of(data)
+        started, used = time.monotonic(), processor_seconds()
+        report = learner.run("train", *rows, "--out", model, *limit, *learner.options)
+        seconds, used = time.monotonic() - started, processor_seconds() - used
+        quality = learner.run("evaluate", model, test, *limit)
         return [
             data.name,
             learner.name,
+            str(report["committed_epoch"]),
             f"{seconds:.2f}",
+            f"{used:.2f}",
             f"{100 * quality['top1']:.2f}",
             f"{100 * quality['macro_recall']:.2f}",
             f"{quality['log_loss']:.3f}",
@@ -80,19 +104,23 @@ def main() -> None:
         "--learner", type=Learner.parse, action="append", metavar="NAME=BINARY [OPTIONS]"
     )
     parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--repeats", type=int, default=1)
     arguments = parser.parse_args()
     learners = arguments.learner or [
         Learner("default", str(ROTAMAX)),
         Learner("exact", str(ROTAMAX), ("--exact",)),
     ]
     made = sorted(path.parent.name for path in arguments.root.glob("*/train.svm"))
-    if not made:
+    if not made and not arguments.names:
         parser.error(f"{arguments.root} has no data sets: run benches/datasets first")
 
-    print("| Data | Learner | Seconds | Top-1 | Macro recall | Log-loss | Model, MB |")
-    print("|---|---|---|---|---|---|---|")
+    print(
+        "| Data | Learner | Epochs | Seconds | Processor seconds "
+        "| Top-1 | Macro recall | Log-loss | Model, MB |"
+    )
+    print("|---" * 9 + "|")
     for name in arguments.names or made:
-        for learner in learners:
+        for learner in learners * arguments.repeats:
             cells = measure(learner, arguments.root / name, arguments.threads)
             print(f"| {' | '.join(cells)} |", flush=True)
 

@@ -8,12 +8,11 @@ share of the rows, and a tenth as large a share of the classes. With --slide, as
 """
 
 import argparse
-import resource
 import tempfile
 import zlib
 from pathlib import Path
 
-from compare import ROTAMAX, Learner
+from compare import ROTAMAX, Learner, processor_seconds
 
 
 def draw(text: bytes) -> float:
@@ -32,9 +31,9 @@ def rows_of_week(lines: list[bytes], week: int, arguments: argparse.Namespace) -
 
 def train(program: Learner, *arguments: object) -> float:
     """Trains a model, and returns the processor seconds that it took."""
-    before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    before = processor_seconds()
     program.run("train", *arguments, *program.options)
-    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
+    return processor_seconds() - before
 
 
 def run_chain(data: Path, scratch: Path, arguments: argparse.Namespace) -> None:
@@ -50,7 +49,8 @@ def run_chain(data: Path, scratch: Path, arguments: argparse.Namespace) -> None:
             model = scratch / f"{start}-{week}"
             options = ("--warm-start", parent) if start == "warm" else ()
             seconds = train(program, rows, "--out", model, *options)
-            test = program.run("compare", parent, model, data / "test.tsv", *program.options)["test"]
+            report = program.run("compare", parent, model, data / "test.tsv", *program.options)
+            test = report["test"]
             top1, recall, loss = (
                 test[key]["new"]["value"] for key in ("top1", "macro_recall", "log_loss")
             )
