@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
@@ -14,7 +15,7 @@ from numpy.typing import ArrayLike
 from . import _data, _display, _inputs, _native, _table, errors
 from ._addresses import local_path
 from ._data import StrPath
-from ._model import Model
+from ._model import Comparison, Model, _warn
 from ._progress import progress_bar
 
 _POLL_SECONDS = 0.2
@@ -28,7 +29,15 @@ class Job:
     name: str | None
     user: str
     state: Literal[
-        "queued", "loading", "training", "stalled", "done", "failed", "cancelled", "damaged"
+        "queued",
+        "loading",
+        "training",
+        "scoring",
+        "stalled",
+        "done",
+        "failed",
+        "cancelled",
+        "damaged",
     ]
     kept: bool
     waiting_for: str | None
@@ -290,6 +299,85 @@ class Client:
         self.model(job, epoch).save(folder, normalizers=normalizers)
         return Model.load(folder)
 
+    def predict(
+        self,
+        job: Job | int | str,
+        data: _data.Paths,
+        out: StrPath,
+        *,
+        id_columns: str | Sequence[str] = (),
+        top: int = 1,
+        given_label: bool = False,
+        min_probability: float | None = None,
+        label_separator: str | None = None,
+        local_parts: int | None = None,
+        priority: Literal["low", "normal", "high"] = "normal",
+        format: str = "auto",
+        max_bad_rows: int | None = None,
+        progress: bool = True,
+    ) -> dict[str, Any]:
+        """Has the nodes read `data`, and write a job's answers to the new folder `out`.
+
+        This is `rotamax predict --shared`, or `--local-parts`, and returns what that prints.
+        """
+        ids = [id_columns] if isinstance(id_columns, str) else list(id_columns)
+        work = {
+            "columns": {"ids": ids, "top": top, "given_label": given_label},
+            "min_probability": min_probability,
+            "label_separator": label_separator,
+        }
+        (folder,) = _inputs.paths_for_nodes([os.fspath(out)])
+        method = {"model": self._find(job, None), "work": {"predict": work}, "out": folder}
+        rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, None)
+        return _with_warnings(self._score({"predict": method}, rows, progress))
+
+    def evaluate(
+        self,
+        job: Job | int | str,
+        data: _data.Paths,
+        *,
+        per_class: bool = False,
+        label_separator: str | None = None,
+        label_map: _data.LabelMap | None = None,
+        local_parts: int | None = None,
+        priority: Literal["low", "normal", "high"] = "normal",
+        format: str = "auto",
+        max_bad_rows: int | None = None,
+        progress: bool = True,
+    ) -> dict[str, Any]:
+        """Like `Model.evaluate`, but the nodes read and score `data`."""
+        model = self._find(job, None)
+        method = {"model": model, "per_class": per_class, "label_separator": label_separator}
+        rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
+        return _with_warnings(self._score({"evaluate": method}, rows, progress))
+
+    def compare(
+        self,
+        old: Job | int | str,
+        new: Job | int | str,
+        data: _data.Paths,
+        *,
+        tolerance: float | None = None,
+        max_churn: float | None = None,
+        label_map: _data.LabelMap | None = None,
+        local_parts: int | None = None,
+        priority: Literal["low", "normal", "high"] = "normal",
+        format: str = "auto",
+        max_bad_rows: int | None = None,
+        progress: bool = True,
+    ) -> Comparison:
+        """Like `Model.compare`, but the nodes read and score `data`."""
+        models = [self._find(old, None), self._find(new, None)]
+        method = {"models": models, "tolerance": tolerance, "max_churn": max_churn}
+        rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
+        found, text, html, warnings = self._score({"compare": method}, rows, progress)
+        _warn(warnings, stacklevel=2)
+        return Comparison(found, text, html)
+
+    def _score(self, method: dict[str, Any], rows: dict[str, Any], progress: bool) -> Any:
+        with progress_bar(progress) as show:
+            return json.loads(self._native.score(_data.to_json(rows | {"method": method}), show))
+
     def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None]:
         if not isinstance(job, str):
             return _id(job), epoch
@@ -352,6 +440,29 @@ class Client:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Client, (self.path,)
+
+
+def _rows_on_nodes(
+    data: _data.Paths,
+    local_parts: int | None,
+    priority: str,
+    format: str,
+    max_bad_rows: int | None,
+    label_map: _data.LabelMap | None,
+) -> dict[str, Any]:
+    return {
+        "paths": _inputs.paths_for_nodes(_data.paths(data)),
+        "local_parts": local_parts,
+        "priority": priority,
+        "format": format,
+        "max_bad_rows": max_bad_rows,
+        "label_map": _data.label_pairs(label_map),
+    }
+
+
+def _with_warnings(report: dict[str, Any]) -> dict[str, Any]:
+    _warn((column["warning"] for column in report["unseen"]), stacklevel=3)
+    return report
 
 
 def _reference(job: Job | int | str | None) -> str | None:

@@ -61,7 +61,7 @@ class Prepared:
         """Returns absolute paths, since a cluster's nodes do not share this working folder."""
         if isinstance(self.rows, Matrix) or self.table_file:
             raise BadInputError("only files can be shared, not a matrix or a table in memory")
-        return [path if is_data_address(path) else _for_nodes(path) for path in self.rows]
+        return paths_for_nodes(self.rows)
 
     def warn(self, report: Mapping[str, Any]) -> None:
         """Shows a job's warnings about the data, and one more for the rows that it skipped."""
@@ -71,6 +71,10 @@ class Prepared:
             messages.append("\n".join([f"bad rows were skipped: {report['bad_rows']}", *rows]))
         for message in messages:
             warnings.warn(_in_rows(message, self.table_file), UserWarning, stacklevel=3)
+
+
+def paths_for_nodes(paths: list[str]) -> list[str]:
+    return [path if is_data_address(path) else _for_nodes(path) for path in paths]
 
 
 def _for_nodes(path: str) -> str:

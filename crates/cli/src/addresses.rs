@@ -6,11 +6,12 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_S3: [&str; 11] = [
+const MAY_BE_IN_S3: [&str; 12] = [
     "data",
     "old_data",
     "validation",
     "data_root",
+    "output_root",
     "model",
     "old",
     "new",

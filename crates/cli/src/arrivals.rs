@@ -37,7 +37,7 @@ impl Arrivals {
     pub fn start(
         paths: Vec<PathBuf>,
         reading: QueryOptions,
-        id_column: Option<String>,
+        id_columns: Vec<String>,
         catalogue: Catalogue,
         bytes: usize,
         top: u32,
@@ -48,7 +48,7 @@ impl Arrivals {
             let read = || {
                 let mut reader = RowReader::open(&paths, &catalogue)?
                     .with_options(reading)
-                    .with_id_column(id_column);
+                    .with_id_columns(id_columns);
                 while let Some(row) = reader.next_row()? {
                     let row = BatchRow::new(reader.raw_row(), row);
                     let pending = shared.pending.lock().unwrap();

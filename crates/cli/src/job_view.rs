@@ -54,8 +54,10 @@ pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
         let news = seen.map_or_else(Error::to_string, headline);
         if let Ok(job) = seen {
             let laps = |epochs: u32| u64::from(epochs) * u64::from(job.class_blocks);
-            bar.set_length(laps(job.planned_epochs).max(1));
-            bar.set_position(laps(job.committed_epoch) + u64::from(job.laps_done));
+            let (parts_done, parts) =
+                job.scoring.as_ref().map_or((0, 0), |it| (it.parts_done, it.parts));
+            bar.set_length((laps(job.planned_epochs) + u64::from(parts)).max(1));
+            bar.set_position(laps(job.committed_epoch) + u64::from(job.laps_done + parts_done));
         }
         if news != said && !io::stderr().is_terminal() {
             let _ = writeln!(io::stderr(), "job {job}: {news}");
@@ -73,6 +75,9 @@ fn headline(job: &JobView) -> String {
             ", epoch {} of {}, running loss {:.4}",
             last.epoch, job.planned_epochs, last.loss
         );
+    }
+    if let Some(scoring) = job.scoring.as_ref().filter(|it| it.parts > 0) {
+        text += &format!(", {} of {} parts", scoring.parts_done, scoring.parts);
     }
     if let Some(reason) = &job.waiting_for {
         text += &format!(", waiting for {reason}");
@@ -140,6 +145,14 @@ impl fmt::Display for Status<'_> {
             writeln!(f, "options      {options}")?;
         }
         writeln!(f, "sources      {}", job.sources.join(", "))?;
+        if let Some(scoring) = &job.scoring {
+            let models =
+                Vec::from_iter(scoring.models.iter().map(|it| format!("{}@{}", it.job, it.epoch)));
+            let out = scoring.out.as_ref().map(|out| format!(", to {out}")).unwrap_or_default();
+            writeln!(f, "{:<12} {}{out}", scoring.command, models.join(" and "))?;
+            let (rows, done, parts) = (scoring.scored.rows, scoring.parts_done, scoring.parts);
+            return writeln!(f, "scored       {rows} rows, in {done} of {parts} parts");
+        }
         if let Some(shape) = job.shape {
             let (rows, features, classes) = (shape.rows, shape.features, shape.classes);
             writeln!(f, "data         {rows} rows, {features} features, {classes} classes")?;

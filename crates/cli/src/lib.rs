@@ -12,6 +12,7 @@ mod job_view;
 mod log;
 mod machine_args;
 mod models;
+mod on_nodes;
 mod output;
 mod read_args;
 mod security_args;

@@ -127,7 +127,7 @@ impl Deref for Blocking {
 
 /// A cluster's model, for `predict`, `evaluate` and `compare`.
 pub struct ClusterModel {
-    model: Model,
+    pub(crate) model: Model,
     cluster: Blocking,
 }
 

@@ -22,6 +22,7 @@ mod new_job;
 mod normalizers;
 mod query;
 mod read_pin;
+mod scoring;
 mod submit;
 mod upload;
 
@@ -34,3 +35,4 @@ pub use model_name::ModelName;
 pub use names::{SharedName, Use};
 pub use new_job::{Data, NewJob};
 pub use rotamax_wire::Until;
+pub use scoring::{Follow, NewScoring};

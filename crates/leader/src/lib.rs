@@ -244,13 +244,16 @@ impl Leader {
 
     /// Takes in one event. The actions that it causes are returned by [`advance`](Self::advance).
     pub fn handle(&mut self, now: Duration, event: Event) {
-        use ClientRequest::{CancelJob, CompareFiles, DeleteJob, SubmitJob};
+        use ClientRequest::{CancelJob, CompareFiles, DeleteJob, SubmitJob, SubmitScoring};
         self.cluster.set_time(now);
         self.dirty |= match &event {
             Event::Reported(_, Report::Heartbeat(_) | Report::Clock(_)) => false,
             Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
             Event::Requested(.., request) => {
-                matches!(request, SubmitJob(_) | CancelJob(_) | DeleteJob(_) | CompareFiles(_))
+                matches!(
+                    request,
+                    SubmitJob(_) | SubmitScoring(_) | CancelJob(_) | DeleteJob(_) | CompareFiles(_)
+                )
             }
             _ => true,
         };

@@ -88,6 +88,7 @@ impl StoredJob {
         let submission = self.require(JobKey::Submission)?;
         let mut job = JobRecords::new(submission, self.require(JobKey::Progress)?);
         job.data = self.get(JobKey::Data)?;
+        job.scoring = self.get(JobKey::Scoring)?;
         job.files = self.get(JobKey::Files)?;
         job.schedule = self.get(JobKey::Schedule)?;
         job.parent = self.get(JobKey::Parent)?;
@@ -116,6 +117,7 @@ impl StoredJob {
         let keeps_inputs = shape.is_some() || (!cancelled && failure.is_none());
         for (needed, is_needed) in [
             (JobKey::Schedule, epoch > 0),
+            (JobKey::Scoring, job.progress.scoring.is_some()),
             (JobKey::Data, job.schedule.is_some() || (has_borrowed_data && keeps_inputs)),
             (JobKey::Parent, job.submission.config.parent.is_some() && keeps_inputs),
         ] {

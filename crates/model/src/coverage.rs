@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The precisions for which a threshold is reported.
 const USUAL_PRECISIONS: [f64; 3] = [0.9, 0.95, 0.99];
@@ -24,7 +24,7 @@ pub struct Coverage {
 
 /// Counts right and wrong answers by their probability. Probabilities are rounded down to four
 /// decimal places, or six from 0.99 up, so its size does not grow with the rows.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CoverageCurve {
     /// For each probability in millionths, the number of rows and how many of them are right.
     counts: BTreeMap<u32, (u64, u64)>,
@@ -38,6 +38,14 @@ impl CoverageCurve {
         let (rows, right) = self.counts.entry(millionths / step * step).or_default();
         *rows += 1;
         *right += u64::from(is_right);
+    }
+
+    /// Adds the counts of other rows.
+    pub fn merge(&mut self, other: &Self) {
+        for (&probability, more) in &other.counts {
+            let (rows, right) = self.counts.entry(probability).or_default();
+            (*rows, *right) = (*rows + more.0, *right + more.1);
+        }
     }
 
     /// Returns, for each threshold from the highest down, the threshold, the rows that it answers,

@@ -3,12 +3,13 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_features::UnseenValues;
-use rotamax_sources::Format;
+use rotamax_features::{Catalogue, UnseenValues};
+use rotamax_sources::{Format, LabelMap, ValueCounts};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Answers, Batches, Coverage, CoverageCurve, LevelAccuracy, Scorer, taxonomy::Taxonomy,
+    Answer, Answers, Batches, Coverage, CoverageCurve, LevelAccuracy, Provenance, Scorer,
+    exact_sum::ExactSum, taxonomy::Taxonomy,
 };
 
 /// How many classes an answer must rank to be evaluated.
@@ -106,7 +107,101 @@ pub struct ReportOptions<'a> {
 }
 
 /// For each true label, how many of its rows were given each label.
-type ConfusionMatrix<'a> = BTreeMap<String, BTreeMap<&'a str, u64>>;
+type ConfusionMatrix<'a> = BTreeMap<&'a String, BTreeMap<&'a str, u64>>;
+
+/// How many rows were given each class.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GivenClasses(pub BTreeMap<u32, u64>);
+
+impl GivenClasses {
+    pub fn add(&mut self, answer: &Answer) {
+        *self.0.entry(answer.partial.best()[0].class).or_default() += 1;
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(class, rows)| *self.0.entry(class).or_default() += rows);
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// Returns the same counts by the labels that the classes have after `map`.
+    pub fn by_label<'a>(
+        &self,
+        catalogue: &'a Catalogue,
+        map: &'a LabelMap,
+    ) -> BTreeMap<&'a str, u64> {
+        let mut by_label = BTreeMap::new();
+        for (&class, rows) in &self.0 {
+            *by_label.entry(map.apply(&catalogue.labels()[class as usize])).or_default() += rows;
+        }
+        by_label
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        if self.0.is_empty() { 0 } else { 160 + 32 * self.0.len() as u64 }
+    }
+}
+
+/// All that a [`Report`] needs to know about some rows. It adds up to the same in any order.
+#[derive(Serialize, Deserialize)]
+pub struct Measures {
+    evaluation: Evaluation,
+    curve: CoverageCurve,
+}
+
+impl Measures {
+    pub(crate) fn new(counts_confusions: bool) -> Self {
+        Self {
+            evaluation: Evaluation { counts_confusions, ..Default::default() },
+            curve: Default::default(),
+        }
+    }
+
+    pub(crate) fn add(&mut self, answer: Answer) {
+        self.curve.add(answer.best_probability(), answer.is_in_top(1));
+        self.evaluation.add(answer);
+    }
+
+    pub(crate) fn merge(&mut self, Self { evaluation: other, curve }: Self) {
+        let own = &mut self.evaluation;
+        self.curve.merge(&curve);
+        own.rows += other.rows;
+        own.known_rows += other.known_rows;
+        own.in_top5 += other.in_top5;
+        own.loss.merge(&other.loss);
+        for (label, Recall { rows, right, given }) in other.by_label {
+            let recall = own.by_label.entry(label).or_default();
+            (recall.rows, recall.right) = (recall.rows + rows, recall.right + right);
+            recall.given.merge(given);
+        }
+    }
+
+    /// See [`Evaluation::finish`].
+    pub fn metrics(&self, penalty: f64) -> Result<Metrics> {
+        self.evaluation.finish(penalty)
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        let labels = self.evaluation.by_label.iter();
+        labels.map(|(label, it)| 144 + label.len() as u64 + it.given.memory_bytes()).sum()
+    }
+}
+
+impl ReportOptions<'_> {
+    /// Whether the report needs to know which wrong answers each label gets.
+    pub fn needs_confusions(&self) -> bool {
+        self.per_class || self.label_separator.is_some()
+    }
+
+    /// Returns the taxonomy of a model's labels after `map`, if there is a separator.
+    pub fn taxonomy(&self, catalogue: &Catalogue, map: &LabelMap) -> Result<Option<Taxonomy>> {
+        let labels =
+            || Vec::from_iter(catalogue.labels().iter().map(|it| map.apply(it).to_owned()));
+        self.label_separator.map(|it| Taxonomy::new(it, &labels())).transpose()
+    }
+}
 
 /// Measures a model on files of labelled rows. [`Report::measure`] gives more figures.
 pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -> Result<Metrics> {
@@ -117,46 +212,66 @@ pub fn evaluate(model: &dyn Scorer, data: &[impl AsRef<Path>], format: Format) -
 impl Report {
     /// Scores `rows`, which must all have labels.
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
-        let renamed = model.catalogue().labels().iter().map(|it| rows.label_map().apply(it));
-        let labels = &Vec::from_iter(renamed.map(str::to_owned));
-        let taxonomy = options.label_separator.map(|it| Taxonomy::new(it, labels)).transpose()?;
+        let (catalogue, map) = (model.catalogue(), rows.label_map().clone());
+        options.taxonomy(catalogue, &map)?;
         let mut answers = Answers::new(model, rows.labelled(), EVALUATED_TOP);
-        let (mut evaluation, mut curve) = (Evaluation::default(), CoverageCurve::default());
-        let mut confusions = ConfusionMatrix::new();
+        let mut measures = Measures::new(options.needs_confusions());
         while let Some(answer) = answers.next_answer()? {
-            curve.add(answer.best_probability(), answer.is_in_top(1));
-            if options.per_class || taxonomy.is_some() {
-                let given = confusions.entry(answer.label.clone()).or_default();
-                *given.entry(&labels[answer.partial.best()[0].class as usize]).or_default() += 1;
-            }
-            evaluation.add(answer);
+            measures.add(answer);
         }
+        let penalty = model.penalty() * model.squared_norm()? / 2.0;
+        let metrics = Metrics { bad_rows: answers.bad_rows(), ..measures.metrics(penalty)? };
+        Self::of(
+            (model.provenance(), catalogue),
+            (&measures, metrics, answers.values()),
+            &map,
+            options,
+        )
+    }
+
+    /// Describes a model by what has been counted. Its catalogue needs no pages.
+    pub fn of(
+        (provenance, catalogue): (&Provenance, &Catalogue),
+        (measures, metrics, values): (&Measures, Metrics, &ValueCounts),
+        map: &LabelMap,
+        options: ReportOptions,
+    ) -> Result<Self> {
+        let labels = measures.evaluation.by_label.iter();
+        let confusions = ConfusionMatrix::from_iter(
+            labels.map(|(label, it)| (label, it.given.by_label(catalogue, map))),
+        );
         let cells = confusions.iter().flat_map(|(truth, given)| {
-            given.iter().map(move |(&label, &rows)| (&**truth, label, rows))
+            given.iter().map(move |(&label, &rows)| (truth.as_str(), label, rows))
         });
-        let metrics = evaluation.finish(model.penalty() * model.squared_norm()? / 2.0)?;
         Ok(Self {
-            fingerprint: model.provenance().fingerprint,
-            epoch: model.provenance().epoch,
-            metrics: Metrics { bad_rows: answers.bad_rows(), ..metrics },
-            coverage: curve.at_usual_precisions(),
-            unseen: answers.unseen_values(),
-            levels: taxonomy.map(|it| it.accuracy_by_level(cells)).unwrap_or_default(),
-            classes: if options.per_class { class_metrics(model, &confusions) } else { Vec::new() },
+            fingerprint: provenance.fingerprint,
+            epoch: provenance.epoch,
+            metrics,
+            coverage: measures.curve.at_usual_precisions(),
+            unseen: catalogue.unseen_values(values),
+            levels: options
+                .taxonomy(catalogue, map)?
+                .map(|it| it.accuracy_by_level(cells))
+                .unwrap_or_default(),
+            classes: if options.per_class {
+                class_metrics(catalogue, &confusions)
+            } else {
+                Vec::new()
+            },
         })
     }
 }
 
 /// Returns the figures of each label in the data. Those with most mistakes come first.
-fn class_metrics(model: &dyn Scorer, confusions: &ConfusionMatrix) -> Vec<ClassMetrics> {
+fn class_metrics(catalogue: &Catalogue, confusions: &ConfusionMatrix) -> Vec<ClassMetrics> {
     let mut predicted = BTreeMap::<&str, u64>::new();
     for (&label, rows) in confusions.values().flatten() {
         *predicted.entry(label).or_default() += rows;
     }
-    let describe = |(label, answers): (&String, &BTreeMap<&str, u64>)| {
+    let describe = |(&label, answers): (&&String, &BTreeMap<&str, u64>)| {
         // A model of an earlier release may spell the label in another way.
-        let class = model.catalogue().class_of(label);
-        let own = class.map_or(label, |it| &model.catalogue().labels()[it as usize]).as_str();
+        let class = catalogue.class_of(label);
+        let own = class.map_or(label, |it| &catalogue.labels()[it as usize]).as_str();
         let (label, mut answers) = (label.clone(), answers.clone());
         let rows = answers.values().sum::<u64>();
         let right = answers.remove(own).unwrap_or(0);
@@ -180,34 +295,39 @@ fn class_metrics(model: &dyn Scorer, confusions: &ConfusionMatrix) -> Vec<ClassM
     classes.into_iter().map(|(_, class)| class).collect()
 }
 
-/// Adds up answers into [`Metrics`]. Give it the answers in the order of their rows, which fixes
-/// the bits of the sums.
-#[derive(Debug, Default)]
+/// Adds up answers into [`Metrics`]. Their order changes no bit.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Evaluation {
+    /// Whether it fills in [`Recall::given`].
+    counts_confusions: bool,
     rows: u64,
     known_rows: u64,
     in_top5: u64,
-    loss: f64,
+    loss: ExactSum,
     by_label: BTreeMap<String, Recall>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Recall {
     rows: u64,
     right: u64,
+    given: GivenClasses,
 }
 
 impl Evaluation {
     /// Counts one row's answer.
-    pub fn add(&mut self, answer: Answer) {
+    pub fn add(&mut self, mut answer: Answer) {
         self.rows += 1;
         self.in_top5 += u64::from(answer.is_in_top(5));
         if let Some(loss) = answer.loss() {
             self.known_rows += 1;
-            self.loss += loss;
+            self.loss.add(loss);
         }
         let is_right = answer.is_in_top(1);
-        let recall = self.by_label.entry(answer.label).or_default();
+        let recall = self.by_label.entry(std::mem::take(&mut answer.label)).or_default();
+        if self.counts_confusions {
+            recall.given.add(&answer);
+        }
         recall.rows += 1;
         recall.right += u64::from(is_right);
     }
@@ -225,7 +345,7 @@ impl Evaluation {
         }
         let recalls = self.by_label.values().map(|label| label.right as f64 / label.rows as f64);
         let right: u64 = self.by_label.values().map(|label| label.right).sum();
-        let log_loss = self.loss / self.known_rows as f64;
+        let log_loss = self.loss.value() / self.known_rows as f64;
         Ok(Metrics {
             rows: self.rows,
             unknown_label_rows: self.rows - self.known_rows,

@@ -10,15 +10,19 @@
 
 #![warn(missing_docs)]
 
+mod answering;
+mod answers;
 mod block_weights;
 mod compact;
 pub mod compare;
 mod coverage;
 mod evaluate;
+mod exact_sum;
 mod explain;
 mod folder;
 mod inherit;
 mod local;
+mod part;
 mod predict;
 mod renaming;
 mod resident;
@@ -28,12 +32,15 @@ mod taxonomy;
 mod threads;
 mod validation;
 
+pub use answering::{Answer, Answers};
+pub use answers::{AnswerColumns, AnswerFolder, AnswerTable, Draft, IdType, WriteAccess};
 pub use block_weights::{BlockSpool, BlockWeights, Blocks, Weight};
 pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};
 pub use coverage::Coverage;
 use coverage::CoverageCurve;
 pub use evaluate::{
-    ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Metrics, Report, ReportOptions, evaluate,
+    ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Measures, Metrics, Report, ReportOptions,
+    evaluate,
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
@@ -43,14 +50,16 @@ pub use folder::{
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
-pub use predict::{Abstention, Prediction, predict};
+pub use part::{
+    LoadedModel, PartScoring, PartSummary, PredictionReport, ScoredRows, ScoringWork, Tally, Wanted,
+};
+pub use predict::{Abstention, Prediction, Predictions, predict};
 pub use scorer::{
-    Answer, Answers, Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes,
-    score_all_classes,
+    Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes, score_all_classes,
 };
 pub use scoring::{
-    BlockSummary, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection, TableBuilder,
-    TableSize, Weights, streamed_squared_norm,
+    BlockSummary, MAX_TABLE_BLOCKS, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection,
+    TableBuilder, TableSize, Weights, streamed_squared_norm,
 };
 pub use taxonomy::{LevelAccuracy, Taxonomy};
 pub use validation::{LabelledRows, ScoringPass};

@@ -4,7 +4,9 @@
 use rotamax_base::{Error, Result};
 
 use crate::{
-    Query, Scorer, row_bytes, score_all_classes,
+    Partial, Query, Scored, Scorer,
+    answering::Round,
+    row_bytes, score_all_classes,
     taxonomy::{Search, Taxonomy},
     threads::map_in_pool,
 };
@@ -59,56 +61,138 @@ pub fn predict<'a>(
     top: u32,
     abstention: Abstention,
 ) -> Result<Vec<Vec<Prediction<'a>>>> {
-    let partials = score_all_classes(model, queries, top)?;
-    let (labels, least) = (model.catalogue().labels(), abstention.min_probability);
-    let mut rows = map_in_pool(&partials, ROWS_PER_TASK, |partial| {
-        let mut row = Vec::from_iter(partial.best().iter().map(|&best| Prediction {
-            label: Some(&labels[best.class as usize]),
-            class: Some(best.class),
-            probability: partial.probability(best),
-        }));
-        if row[0].probability < least {
-            row = vec![Prediction { label: None, class: None, ..row[0] }];
-        }
-        row
-    });
-    if let Some(taxonomy) = abstention.taxonomy {
-        give_ancestors(model, queries, taxonomy, least, &mut rows)?;
-    }
-    Ok(rows)
+    Predictions::of(model, queries, top, abstention).map(|it| it.best)
 }
 
-/// Gives each row that has no label the deepest ancestor with at least the probability `least`.
-/// It asks the model only for rows' best classes, so it works wherever the weights are.
-fn give_ancestors<'a>(
-    model: &'a dyn Scorer,
-    queries: &[Query],
-    taxonomy: &Taxonomy,
+/// The answers to some rows.
+pub struct Predictions<'a> {
+    /// What [`predict`] gives for each row.
+    pub best: Vec<Vec<Prediction<'a>>>,
+    partials: Vec<Partial>,
+}
+
+impl<'a> Predictions<'a> {
+    /// Does the work of [`predict`].
+    pub fn of(
+        model: &'a dyn Scorer,
+        queries: &[Query],
+        top: u32,
+        abstention: Abstention,
+    ) -> Result<Self> {
+        let (mut predicting, labels) =
+            (Predicting::new(top, abstention, model.batch_bytes()), model.catalogue().labels());
+        while let Some(round) = predicting.next_round(queries) {
+            let partials = score_all_classes(model, round.queries(queries), round.top)?;
+            predicting.end_round(partials, labels, abstention.taxonomy);
+        }
+        Ok(predicting.finish(labels))
+    }
+
+    /// Leaves these rows, which could not be read, without any prediction.
+    #[must_use]
+    pub fn without(mut self, bad_rows: &[usize]) -> Self {
+        bad_rows.iter().for_each(|&row| self.best[row].clear());
+        self
+    }
+
+    /// Returns the probability of a row's own label, if it has one that the model knows.
+    pub fn given_probability(&self, row: usize) -> Option<f64> {
+        let score = self.partials[row].true_score()?;
+        Some(self.partials[row].probability(Scored { class: 0, score }))
+    }
+}
+
+/// The rounds that predict one batch. After the first, each row that is under the minimum probability
+/// is asked for more and more of its best classes, until they show its deepest likely ancestor.
+pub(crate) struct Predicting {
     least: f64,
-    rows: &mut [Vec<Prediction<'a>>],
-) -> Result<()> {
-    let labels = model.catalogue().labels();
-    let mut undecided = Vec::from_iter((0..rows.len()).filter(|&row| rows[row][0].label.is_none()));
-    let mut top = FIRST_SEARCH_CLASSES;
-    while !undecided.is_empty() {
-        top = top.min(labels.len() as u32);
-        let rows_at_once = model.batch_bytes().div_ceil(2 * row_bytes(0, top));
-        for batch in std::mem::take(&mut undecided).chunks(rows_at_once) {
-            let queries = Vec::from_iter(batch.iter().map(|&row| queries[row].clone()));
-            let found = map_in_pool(&score_all_classes(model, &queries, top)?, 1, |partial| {
-                taxonomy.deepest_ancestor(labels, partial.probabilities(), least)
-            });
-            for (&row, search) in batch.iter().zip(found) {
-                match search {
-                    Search::Found(label, probability) => {
-                        rows[row][0] = Prediction { label: Some(label), class: None, probability };
-                    }
-                    Search::NoneIsLikelyEnough => {}
-                    Search::NeedsMoreClasses => undecided.push(row),
-                }
+    batch_bytes: usize,
+    /// The answers of the first round.
+    partials: Option<Vec<Partial>>,
+    /// How many classes the next round asks for, the rows that are still to be asked for that many, and
+    /// those of the round that is under way.
+    top: u32,
+    unasked: Vec<usize>,
+    asked: Vec<usize>,
+    /// The rows that need more classes than that.
+    undecided: Vec<usize>,
+    /// Each row that has an ancestor, a class under that, the length of its label, and its probability.
+    ancestors: Vec<(usize, (usize, usize), f64)>,
+}
+
+impl Predicting {
+    pub fn new(top: u32, abstention: Abstention, batch_bytes: usize) -> Self {
+        let (partials, unasked, asked, undecided, ancestors) = Default::default();
+        Self {
+            least: abstention.min_probability,
+            batch_bytes,
+            partials,
+            top,
+            unasked,
+            asked,
+            undecided,
+            ancestors,
+        }
+    }
+
+    pub fn next_round(&mut self, queries: &[Query]) -> Option<Round> {
+        if self.partials.is_none() {
+            return Some(Round { others: None, top: self.top });
+        }
+        let rows_at_once = self.batch_bytes.div_ceil(2 * row_bytes(0, self.top)).max(1);
+        self.asked = self.unasked.split_off(self.unasked.len().saturating_sub(rows_at_once));
+        let others = Vec::from_iter(self.asked.iter().map(|&row| queries[row].clone()));
+        (!others.is_empty()).then_some(Round { others: Some(others), top: self.top })
+    }
+
+    pub fn end_round(
+        &mut self,
+        partials: Vec<Partial>,
+        labels: &[String],
+        taxonomy: Option<&Taxonomy>,
+    ) {
+        let Some(taxonomy) = taxonomy else { return self.partials = Some(partials) };
+        if self.partials.is_none() {
+            let is_unsure =
+                |&row: &usize| partials[row].probability(partials[row].best()[0]) < self.least;
+            self.unasked = (0..partials.len()).filter(is_unsure).collect();
+            (self.partials, self.top) =
+                (Some(partials), FIRST_SEARCH_CLASSES.min(labels.len() as u32));
+            return;
+        }
+        let found = map_in_pool(&partials, 1, |it| {
+            taxonomy.deepest_ancestor(it.probabilities(), self.least)
+        });
+        for (&row, search) in self.asked.iter().zip(found) {
+            match search {
+                Search::Found(label, probability) => self.ancestors.push((row, label, probability)),
+                Search::NoneIsLikelyEnough => {}
+                Search::NeedsMoreClasses => self.undecided.push(row),
             }
         }
-        top = top.saturating_mul(SEARCH_GROWTH);
+        if self.unasked.is_empty() {
+            self.unasked = std::mem::take(&mut self.undecided);
+            self.top = self.top.saturating_mul(SEARCH_GROWTH).min(labels.len() as u32);
+        }
     }
-    Ok(())
+
+    pub fn finish(self, labels: &[String]) -> Predictions<'_> {
+        let partials = self.partials.expect("the first round has ended");
+        let mut best = map_in_pool(&partials, ROWS_PER_TASK, |partial| {
+            let mut row = Vec::from_iter(partial.best().iter().map(|&best| Prediction {
+                label: Some(&labels[best.class as usize]),
+                class: Some(best.class),
+                probability: partial.probability(best),
+            }));
+            if row[0].probability < self.least {
+                row = vec![Prediction { label: None, class: None, ..row[0] }];
+            }
+            row
+        });
+        for (row, (class, bytes), probability) in self.ancestors {
+            best[row][0] =
+                Prediction { label: Some(&labels[class][..bytes]), class: None, probability };
+        }
+        Predictions { best, partials }
+    }
 }

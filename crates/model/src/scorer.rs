@@ -4,14 +4,11 @@
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_features::{Catalogue, QueryOptions, RowReader, UnseenValues};
+use rotamax_features::{Catalogue, Findings, PagedEncoder, QueryOptions, RowReader};
 use rotamax_sources::{EncodedRow, LabelMap, RawRow, RowId, ValueCounts};
 use serde::Serialize;
 
-use crate::{
-    Blocks, Partial, Provenance, Query, Scored,
-    renaming::{RenamedClasses, joint_loss},
-};
+use crate::{Blocks, Partial, Provenance, Query, Scored};
 
 /// The memory for a batch of rows, unless a model must read its weights again for each.
 pub(crate) const USUAL_BATCH_BYTES: usize = 8 << 20;
@@ -53,12 +50,17 @@ pub trait Scorer {
 
 /// Calls [`Scorer::score`], and checks that every query has an answer which covers every class.
 pub fn score_all_classes(model: &dyn Scorer, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
-    let (partials, classes) = (model.score(queries, top)?, model.catalogue().shape().classes);
-    let is_whole = |partial: &Partial| partial.classes_seen() == classes;
-    if partials.len() != queries.len() || !partials.iter().all(is_whole) {
-        return Err(Error::damaged("an answer does not cover each class exactly once"));
+    let mut partials = model.score(queries, top)?;
+    partials.resize(queries.len(), Partial::new(top));
+    check_whole(&partials, model.catalogue()).map(|()| partials)
+}
+
+/// Fails unless each of these answers covers every class.
+pub(crate) fn check_whole(partials: &[Partial], catalogue: &Catalogue) -> Result<()> {
+    match partials.iter().all(|partial| partial.classes_seen() == catalogue.shape().classes) {
+        true => Ok(()),
+        false => Err(Error::damaged("an answer does not cover each class exactly once")),
     }
-    Ok(partials)
 }
 
 /// Returns whether a path of data is stdin or another stream, which can be read only once.
@@ -86,8 +88,8 @@ pub struct Batch {
     /// Each row's label as the file has it, whether or not the model knows it. It is empty for a
     /// row that has none.
     pub labels: Vec<String>,
-    /// Each row's value in the id column, if one was asked for.
-    pub ids: Vec<RowId>,
+    /// Each row's values in the id columns.
+    pub ids: Vec<Vec<RowId>>,
     /// Each row's features, in the model's numbers.
     pub queries: Vec<Query>,
     /// The indexes of the rows that could not be read. Their queries are empty.
@@ -96,12 +98,15 @@ pub struct Batch {
     pub bad_rows_before: Vec<u64>,
     /// How much of each column the model knows, counted over the rows that could be read.
     pub counts: ValueCounts,
+    /// The highest key of any feature, whether or not the model knows it.
+    pub last_key: Option<u64>,
 }
 
 /// One row of a [`Batch`].
 pub struct BatchRow {
     label: String,
-    id: RowId,
+    ids: Vec<RowId>,
+    last_key: Option<u64>,
     query: Query,
     is_bad: bool,
     bad_rows_before: u64,
@@ -114,7 +119,8 @@ impl BatchRow {
         Self {
             counts: std::mem::take(&mut encoded.counts),
             label: raw.label.clone(),
-            id: raw.id.clone(),
+            ids: raw.ids.clone(),
+            last_key: raw.keys.iter().copied().max(),
             query: encoded.into(),
             is_bad: raw.is_bad,
             bad_rows_before: raw.bad_rows_before,
@@ -124,7 +130,7 @@ impl BatchRow {
     /// Returns about how much memory the row takes, together with an answer of `top` classes.
     pub fn bytes(&self, top: u32) -> usize {
         self.label.len()
-            + self.id.to_bytes().len()
+            + self.ids.iter().map(|id| 2 * size_of::<RowId>() + id.to_bytes().len()).sum::<usize>()
             + self.counts.memory_bytes()
             + row_bytes(self.query.nonzeros.len(), top)
     }
@@ -139,8 +145,24 @@ impl Batch {
         }
         self.bad_rows_before.push(row.bad_rows_before);
         self.labels.push(row.label);
-        self.ids.push(row.id);
+        self.ids.push(row.ids);
+        self.last_key = self.last_key.max(row.last_key);
         self.queries.push(row.query);
+    }
+}
+
+impl From<PagedEncoder<BatchRow>> for Batch {
+    /// Takes the rows of an encoder that has been given every page.
+    fn from(encoder: PagedEncoder<BatchRow>) -> Self {
+        let mut batch = Self::default();
+        for (row, mut encoded) in encoder.into_rows() {
+            batch.push(BatchRow {
+                counts: std::mem::take(&mut encoded.counts),
+                query: encoded.into(),
+                ..row
+            });
+        }
+        batch
     }
 }
 
@@ -186,6 +208,25 @@ impl<'a> Batches<'a> {
         self.reader.bad_rows()
     }
 
+    /// See [`RowReader::into_findings`].
+    pub(crate) fn into_findings(self) -> Findings {
+        self.reader.into_findings()
+    }
+
+    /// Like [`Self::next_batch`], for a reader whose catalogue has no pages.
+    pub(crate) fn fill(
+        &mut self,
+        encoder: &mut PagedEncoder<BatchRow>,
+        bytes: usize,
+        top: u32,
+    ) -> Result<()> {
+        encoder.fill(&mut self.reader, bytes, |raw| {
+            let row = BatchRow::new(raw, EncodedRow::default());
+            let bytes = row.bytes(top);
+            (row, bytes)
+        })
+    }
+
     /// Reads the next rows, which take about `bytes` together with answers of `top` classes.
     /// Returns `None` at the end of the data.
     pub fn next_batch(&mut self, bytes: usize, top: u32) -> Result<Option<Batch>> {
@@ -203,138 +244,6 @@ impl<'a> Batches<'a> {
 /// Returns about how much memory a query and its answer take, including the allocator's overhead.
 pub fn row_bytes(nonzeros: usize, top: u32) -> usize {
     256 + nonzeros * size_of::<(u32, f32)>() + 2 * top as usize * size_of::<Scored>()
-}
-
-/// A model's answer to one row.
-#[derive(Debug)]
-pub struct Answer {
-    /// The row's true label.
-    pub label: String,
-    /// The label's class, if the model has it.
-    pub class: Option<u32>,
-    /// Whether the model knows any of the row's features.
-    pub has_features: bool,
-    /// The scores, which cover every class.
-    pub partial: Partial,
-    /// The other classes that a label map has merged into the label, each with its loss.
-    merged: Vec<(u32, f64)>,
-}
-
-impl Answer {
-    /// Makes the answer to a row with this label and class.
-    pub fn new(label: String, class: Option<u32>, has_features: bool, partial: Partial) -> Self {
-        Self { label, class, has_features, partial, merged: Vec::new() }
-    }
-
-    /// Returns `−ln p` of the row's label, if the model has it.
-    pub fn loss(&self) -> Option<f64> {
-        joint_loss(self.partial.loss().into_iter().chain(self.merged.iter().map(|it| it.1)))
-    }
-
-    /// Returns whether this class has the row's label.
-    pub fn is_right(&self, class: u32) -> bool {
-        self.class == Some(class) || self.merged.iter().any(|it| it.0 == class)
-    }
-
-    /// Returns the probability of the best class.
-    pub fn best_probability(&self) -> f64 {
-        self.partial.probability(self.partial.best()[0])
-    }
-
-    /// Returns whether the row's true class is among the `top` best.
-    pub fn is_in_top(&self, top: usize) -> bool {
-        self.partial.best().iter().take(top).any(|best| self.is_right(best.class))
-    }
-}
-
-/// Reads rows and gives the model's answer to each in turn. Only one batch is in memory at a time.
-pub struct Answers<'a> {
-    model: &'a dyn Scorer,
-    batches: Batches<'a>,
-    renamed: RenamedClasses,
-    top: u32,
-    ready: Box<dyn Iterator<Item = (u64, Answer)> + 'a>,
-    scored_rows: u64,
-    counts: ValueCounts,
-}
-
-impl<'a> Answers<'a> {
-    /// Prepares to score `batches`, keeping the `top` best classes of each row.
-    pub fn new(model: &'a dyn Scorer, batches: Batches<'a>, top: u32) -> Self {
-        let top = top.min(model.catalogue().shape().classes);
-        Self {
-            model,
-            renamed: RenamedClasses::new(model.catalogue(), batches.label_map()),
-            batches,
-            top,
-            ready: Box::new(std::iter::empty()),
-            scored_rows: 0,
-            counts: ValueCounts::default(),
-        }
-    }
-
-    /// Returns how much of each column the model has never seen, in the rows so far.
-    pub fn unseen_values(&self) -> Vec<UnseenValues> {
-        self.model.catalogue().unseen_values(&self.counts)
-    }
-
-    /// Returns how many rows so far could not be read.
-    pub fn bad_rows(&self) -> u64 {
-        self.batches.bad_rows()
-    }
-
-    /// Returns the next row's answer, or `None` at the end of the data.
-    pub fn next_answer(&mut self) -> Result<Option<Answer>> {
-        Ok(self.next_numbered()?.map(|(_, answer)| answer))
-    }
-
-    /// Returns how many rows have been read so far, including the bad ones that were left out.
-    pub(crate) fn rows(&self) -> u64 {
-        self.scored_rows + self.bad_rows()
-    }
-
-    /// Returns the next row's answer, with its number among those that [`Self::rows`] counts.
-    pub(crate) fn next_numbered(&mut self) -> Result<Option<(u64, Answer)>> {
-        if let Some(answer) = self.ready.next() {
-            return Ok(Some(answer));
-        }
-        // Frees the last batch before the next is read.
-        self.ready = Box::new(std::iter::empty());
-        let Some(mut batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
-            return Ok(None);
-        };
-        self.counts.add(&batch.counts);
-        let numbers = (self.scored_rows..).zip(std::mem::take(&mut batch.bad_rows_before));
-        self.scored_rows += batch.queries.len() as u64;
-        let numbers = numbers.map(|(good, bad)| good + bad);
-        self.ready = Box::new(numbers.zip(self.answer(batch)?));
-        Ok(self.ready.next())
-    }
-
-    fn answer(&self, Batch { labels, mut queries, .. }: Batch) -> Result<Vec<Answer>> {
-        let classes = Vec::from_iter(labels.iter().map(|label| self.renamed.of(label)));
-        for (query, classes) in queries.iter_mut().zip(&classes) {
-            query.class = classes.first().copied().or(query.class);
-        }
-        let partials = score_all_classes(self.model, &queries, self.top)?;
-        let rows = labels.into_iter().zip(&queries).zip(partials);
-        let mut answers = Vec::from_iter(rows.map(|((label, query), partial)| {
-            let has_features = !self.model.catalogue().is_blank(&query.nonzeros);
-            Answer::new(label, query.class, has_features, partial)
-        }));
-        // A query gives the loss of one class, so a row is scored again for each merged class.
-        for nth in 1..classes.iter().map(|it| it.len()).max().unwrap_or(0) {
-            let rows = Vec::from_iter((0..queries.len()).filter(|&row| nth < classes[row].len()));
-            let again =
-                |&row: &usize| Query { class: Some(classes[row][nth]), ..queries[row].clone() };
-            let partials =
-                score_all_classes(self.model, &Vec::from_iter(rows.iter().map(again)), 1)?;
-            for (row, partial) in rows.into_iter().zip(partials) {
-                answers[row].merged.extend(partial.loss().map(|loss| (classes[row][nth], loss)));
-            }
-        }
-        Ok(answers)
-    }
 }
 
 /// What distinguishes a compact file from its source model, and from other files made from it.

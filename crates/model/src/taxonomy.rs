@@ -33,9 +33,9 @@ struct Ancestor {
 
 /// What some of a row's classes say about its deepest likely ancestor.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Search<'a> {
-    /// The ancestor and its probability.
-    Found(&'a str, f64),
+pub(crate) enum Search {
+    /// A class under the ancestor, the length of the ancestor's label, and its probability.
+    Found((usize, usize), f64),
     NoneIsLikelyEnough,
     NeedsMoreClasses,
 }
@@ -96,12 +96,11 @@ impl Taxonomy {
 
     /// Finds the deepest ancestor whose probability is at least `least`, or the likeliest of
     /// several. `best` has the classes and probabilities of a row's best classes, in order.
-    pub(crate) fn deepest_ancestor<'a>(
+    pub(crate) fn deepest_ancestor(
         &self,
-        labels: &'a [String],
         best: impl Iterator<Item = (u32, f64)>,
         least: f64,
-    ) -> Search<'a> {
+    ) -> Search {
         // For each ancestor, the sum over those of its classes that are in `best`, and their number.
         let mut known = vec![(0.0, 0); self.ancestors.len()];
         let (mut rest, mut last) = (1.0, 1.0);
@@ -131,8 +130,7 @@ impl Taxonomy {
         if sum < least || most - sum > TOLERANCE || may_lose {
             return Search::NeedsMoreClasses;
         }
-        let (class, bytes) = first.label;
-        Search::Found(&labels[class][..bytes], sum.min(1.0))
+        Search::Found(first.label, sum.min(1.0))
     }
 
     /// Returns the accuracy at each level, given how many rows had each true label and best label.
@@ -176,19 +174,24 @@ mod tests {
         let labels = LABELS.map(String::from);
         let taxonomy = Taxonomy::new("/", &labels).unwrap();
         let best = (0..classes).zip(PROBABILITIES);
-        assert_eq!(taxonomy.deepest_ancestor(&labels, best, least), expected);
+        assert_eq!(taxonomy.deepest_ancestor(best, least), expected);
+    }
+
+    fn found(ancestor: &str, probability: f64) -> Search {
+        let class = LABELS.iter().position(|it| it.starts_with(ancestor)).unwrap();
+        Search::Found((class, ancestor.len()), probability)
     }
 
     #[test]
     fn the_deepest_likely_ancestor_need_not_be_above_the_best_class() {
-        assert_finds(5, 0.5, Search::Found("home/cups", 0.5));
-        assert_finds(5, 0.6, Search::Found("home", 0.625));
+        assert_finds(5, 0.5, found("home/cups", 0.5));
+        assert_finds(5, 0.6, found("home", 0.625));
         assert_finds(5, 0.65, Search::NoneIsLikelyEnough);
     }
 
     #[test]
     fn more_classes_are_needed_only_if_they_could_change_the_answer() {
-        assert_finds(3, 0.5, Search::Found("home/cups", 0.5));
+        assert_finds(3, 0.5, found("home/cups", 0.5));
         assert_finds(3, 0.6, Search::NeedsMoreClasses);
         assert_finds(3, 0.7, Search::NoneIsLikelyEnough);
     }

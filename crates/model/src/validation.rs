@@ -1,6 +1,6 @@
 //! Held-out rows that are kept in memory, and scored on a model as its class blocks pass by.
 
-use std::{borrow::Cow, sync::Arc};
+use std::borrow::Cow;
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Digest, Error, Hasher, Result};
@@ -8,9 +8,8 @@ use rotamax_features::{Catalogue, RowReader};
 use rotamax_sources::EncodedRow;
 
 use crate::{
-    Answer, BlockSummary, EVALUATED_TOP, Evaluation, Metrics, Partial, Query, ScoreTable, Scorer,
-    TableSize, row_bytes,
-    threads::{map_in_pool, score_tables},
+    Answer, EVALUATED_TOP, Evaluation, Metrics, Partial, Query, Scorer, TableBuilder, TableSize,
+    resident::features_of, row_bytes, scoring::FeatureSet, threads::score_tables,
 };
 
 /// Rows are read this many bytes at a time, because they take more memory until they are kept.
@@ -91,7 +90,7 @@ impl LabelledRows {
     }
 
     /// Adds `partials`, which are the complete answers to the rows from number `first` on.
-    fn add_answers(&self, first: usize, partials: Vec<Partial>, evaluation: &mut Evaluation) {
+    pub fn add_answers(&self, first: usize, partials: Vec<Partial>, evaluation: &mut Evaluation) {
         for (row, partial) in (first..).zip(partials) {
             let (label, class) = (self.labels[row].clone(), self.queries[row].class);
             let has_features = !self.queries[row].nonzeros.is_empty();
@@ -113,58 +112,57 @@ fn clamped<'a>(queries: &'a [Query], catalogue: &Catalogue) -> Cow<'a, [Query]> 
     queries.iter().map(clamp).collect()
 }
 
-impl FromIterator<(String, EncodedRow)> for LabelledRows {
-    fn from_iter<I: IntoIterator<Item = (String, EncodedRow)>>(rows: I) -> Self {
-        let (labels, queries) = rows.into_iter().map(|(label, row)| (label, row.into())).unzip();
-        Self { labels, queries, bad_rows: 0 }
-    }
-}
-
-/// Scores rows on a model that is never in memory whole. Give it every class block in order, a few at a
-/// time, and then call [`finish`](Self::finish). It uses the current rayon pool, if there is one.
+/// Scores rows on a model that is never in memory whole. Give it every class block, and then call
+/// [`finish`](Self::finish), always with the same queries. It uses the current rayon pool, if there is one.
 pub struct ScoringPass {
-    rows: Arc<LabelledRows>,
+    /// The queries' features, in a model that has `features`. No other weights are kept.
+    wanted: FeatureSet,
+    features: u32,
+    builder: TableBuilder,
     partials: Vec<Partial>,
     shared_table_bytes: u64,
-    squared_norm: f64,
 }
 
 impl ScoringPass {
-    /// Begins a pass. Blocks share a [`ScoreTable`], which is faster, as long as that takes at most
-    /// `shared_table_bytes` more memory than an empty one.
-    pub fn new(rows: Arc<LabelledRows>, shared_table_bytes: u64) -> Self {
-        let partials = vec![Partial::new(EVALUATED_TOP); rows.queries.len()];
-        Self { rows, partials, shared_table_bytes, squared_norm: 0.0 }
+    /// Begins a pass. Blocks share a [`ScoreTable`](crate::ScoreTable), which is faster, as long as that
+    /// takes at most `shared_table_bytes` more memory than an empty one.
+    pub fn new(queries: &[Query], features: u32, top: u32, shared_table_bytes: u64) -> Self {
+        let (wanted, partials) =
+            (features_of(queries, features), vec![Partial::new(top); queries.len()]);
+        Self { wanted, features, builder: TableBuilder::default(), partials, shared_table_bytes }
     }
 
-    /// Scores the next blocks. Before each table is made, `reserve` is told the memory that it takes.
+    /// Takes the next block. `reserve` is first told the most memory that the pass may then take.
     pub fn add(
         &mut self,
-        blocks: &[Arc<ClassBlock>],
+        queries: &[Query],
+        block: &ClassBlock,
         reserve: impl Fn(u64) -> Result<()>,
     ) -> Result<()> {
-        let mut sizes = Vec::new();
-        for (block, summary) in
-            blocks.iter().zip(map_in_pool(blocks, 1, |it| BlockSummary::of(&**it)))
-        {
-            let BlockSummary { rows, nonzeros, squared_norm } = summary?;
-            self.squared_norm += squared_norm;
-            sizes.push(TableSize::of_block(block.classes().len() as u64, rows.into(), nonzeros));
-        }
-        let features = blocks.first().map_or(0, |block| block.features());
+        let (classes, features) = (block.classes().len() as u64, self.features);
+        let rows = u64::from(block.features_used().min(self.wanted.len()));
+        let alone = TableSize::of_block(classes, rows, rows * classes);
         let bytes = |size: TableSize| size.table_bytes(features) + size.building_bytes();
-        let most_bytes = bytes(TableSize::default()) + self.shared_table_bytes;
-        for (run, size) in TableSize::group(sizes, |size| bytes(size) <= most_bytes) {
-            reserve(bytes(size))?;
-            let table = ScoreTable::new(blocks[run].iter().map(|block| &**block))?;
-            score_tables(&[table], &self.rows.queries, &mut self.partials);
+        let joined = self.builder.size().plus(alone);
+        if !joined.is_fast()
+            || bytes(joined) > bytes(TableSize::default()) + self.shared_table_bytes
+        {
+            self.score(queries)?;
+        }
+        reserve(bytes(self.builder.size().plus(alone)))?;
+        self.builder.add_block(block, |feature| self.wanted.rank(feature).is_some())
+    }
+
+    fn score(&mut self, queries: &[Query]) -> Result<()> {
+        if self.builder.size() != TableSize::default() {
+            let table = std::mem::take(&mut self.builder).finish(self.features)?;
+            score_tables(&[table], queries, &mut self.partials);
         }
         Ok(())
     }
 
-    /// Adds each row's answer to `evaluation`, and returns the model's [`Scorer::squared_norm`].
-    pub fn finish(self, evaluation: &mut Evaluation) -> f64 {
-        self.rows.add_answers(0, self.partials, evaluation);
-        self.squared_norm
+    /// Returns each query's answer.
+    pub fn finish(mut self, queries: &[Query]) -> Result<Vec<Partial>> {
+        self.score(queries).map(|()| self.partials)
     }
 }

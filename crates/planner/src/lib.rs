@@ -15,6 +15,7 @@ mod metadata;
 mod needs;
 mod placement;
 mod problem;
+mod scoring;
 mod steps;
 
 pub use admission::{Taken, Verdict, admit, admit_to_disks};
@@ -37,4 +38,5 @@ pub use metadata::{
 pub use needs::Needs;
 pub use placement::Placement;
 pub use problem::{Candidate, Problem, Throughput};
+pub use scoring::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, ScoringNeeds};
 pub use steps::{PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};

@@ -23,6 +23,7 @@ use crate::{
     fork::ProcessLocal,
     from_json,
     model::{Home, Model},
+    scoring::ScoringCall,
     task::{Task, carry_on},
     to_json,
     train::parse_options,
@@ -175,6 +176,20 @@ impl Cluster {
         })
     }
 
+    /// Runs a scoring job, which Ctrl-C cancels. `call` is the JSON of a [`ScoringCall`].
+    fn score(&self, py: Python, call: &str, on_progress: Option<Py<PyAny>>) -> PyResult<String> {
+        Task::run(py, 1, on_progress.as_ref(), |task| {
+            let follow = |job| {
+                self.follow(task, job, Until::Ended).inspect_err(|_| {
+                    if carry_on().is_err() {
+                        self.give_up(|cluster| cluster.run(cluster.cancel(job)).map(drop));
+                    }
+                })
+            };
+            from_json::<ScoringCall>(call)?.run(self.0.get()?, &follow)
+        })
+    }
+
     fn wait(&self, py: Python, job: JobId, on_progress: Option<Py<PyAny>>) -> PyResult<String> {
         Task::run(py, 1, on_progress.as_ref(), |task| {
             Ok(to_json(&self.follow(task, job, Until::Ended)?))
@@ -265,6 +280,9 @@ impl Cluster {
                 let laps = f64::from(view.laps_done) / f64::from(view.class_blocks.max(1));
                 share = (f64::from(view.committed_epoch) + laps)
                     / f64::from(view.planned_epochs.max(1));
+                if let Some(scoring) = &view.scoring {
+                    share = f64::from(scoring.parts_done) / f64::from(scoring.parts.max(1));
+                }
                 task.report(stage(view), share);
             }
             Err(_) => task.report("the cluster does not answer", share),
@@ -275,13 +293,18 @@ impl Cluster {
     /// Deletes a job whose caller was interrupted before it learnt the job's number, since nobody
     /// would ever collect it.
     fn abandon(&self, job: JobId) {
+        self.give_up(|cluster| cluster.run(cluster.delete(job)));
+    }
+
+    /// Makes a last request after Ctrl-C, without waiting long for it.
+    fn give_up(&self, request: impl FnOnce(&Blocking) -> Result<()>) {
         let deadline = Instant::now() + CANCEL_LIMIT;
         let Ok(cluster) = self.0.get() else { return };
         let cluster = cluster.clone().interrupted_by(move || match Instant::now() < deadline {
             true => Ok(()),
             false => Err(Error::cancelled("it took too long")),
         });
-        let _ = cluster.run(cluster.delete(job));
+        let _ = request(&cluster);
     }
 }
 

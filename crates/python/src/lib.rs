@@ -9,6 +9,7 @@ mod cluster;
 mod data;
 mod fork;
 mod model;
+mod scoring;
 mod task;
 mod train;
 

@@ -29,6 +29,7 @@ const MOST_LINKS: u32 = 40;
 
 pub struct ThisMachine {
     pub roots: DataRoots,
+    pub output_roots: DataRoots,
     pub link: Arc<Link>,
     /// How a process that the node starts reaches the node.
     pub connection: ConnectionFile,
@@ -37,6 +38,10 @@ pub struct ThisMachine {
 impl Machine for ThisMachine {
     fn readable(&self, path: &str) -> Result<CheckedPath> {
         self.roots.check(path)
+    }
+
+    fn writable(&self, path: &str) -> Result<CheckedPath> {
+        self.output_roots.check(path)
     }
 
     fn may_files_hang(&self) -> bool {
@@ -64,22 +69,38 @@ impl Machine for ThisMachine {
     }
 }
 
-/// The folders and `s3://` prefixes under which a client can make a node read.
+/// The folders and `s3://` prefixes under which a client can make a node read, or write.
 pub struct DataRoots {
     folders: Vec<PathBuf>,
     prefixes: Vec<String>,
+    /// What a refusal says.
+    advice: &'static str,
 }
 
 impl DataRoots {
     pub fn new(roots: &[String]) -> Result<Self> {
+        let advice = "not under this node's data roots; add a --data-root, or upload the files";
+        Self::of_option(roots, "--data-root", advice)
+    }
+
+    pub fn for_output(roots: &[String]) -> Result<Self> {
+        Self::of_option(
+            roots,
+            "--output-root",
+            "not under this node's output roots; add an --output-root",
+        )
+    }
+
+    fn of_option(roots: &[String], option: &str, advice: &'static str) -> Result<Self> {
         let (prefixes, folders): (Vec<_>, Vec<_>) = roots.iter().partition(|r| r.starts_with(S3));
         let resolve = |folder: &String| {
             let resolved = Path::new(folder).canonicalize();
-            resolved.map_err(|error| Error::bad_input(error).at(format!("--data-root {folder}")))
+            resolved.map_err(|error| Error::bad_input(error).at(format!("{option} {folder}")))
         };
         Ok(Self {
             folders: folders.into_iter().map(resolve).collect::<Result<_>>()?,
             prefixes: prefixes.into_iter().map(|prefix| as_folder(prefix)).collect(),
+            advice,
         })
     }
 
@@ -90,7 +111,7 @@ impl DataRoots {
     /// the file is held open from here on, and the result leads to that file and not to its name.
     fn check(&self, name: &str) -> Result<CheckedPath> {
         let refusal = || {
-            let advice = "not under this node's data roots; add a --data-root, or upload the files";
+            let advice = self.advice;
             let more =
                 if climbs(Path::new(name)) { ", or write the path without `..`" } else { "" };
             Err(Error::bad_input(format!("{advice}{more}")).at(name))

@@ -45,6 +45,8 @@ pub struct Settings {
     pub credentials: Option<Credentials>,
     /// The folders and `s3://` prefixes that clients may ask it to read.
     pub data_roots: Vec<String>,
+    /// Those under which they may have it write the answers of scoring jobs.
+    pub output_roots: Vec<String>,
     /// Whether the data roots are closed to users who are not admins.
     pub only_admins_read_files: bool,
     /// How many threads it uses for arithmetic.
@@ -138,6 +140,7 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
         records_disk: Arc::new(Folder::open(&settings.folder.join("records"))?),
         etcd: Arc::new(etcd),
         machine: Arc::new(ThisMachine {
+            output_roots: DataRoots::for_output(&settings.output_roots)?,
             roots: DataRoots::new(&settings.data_roots)?,
             link,
             connection: ConnectionFile {

@@ -108,6 +108,11 @@ impl Machine for Unmetered {
         }
     }
 
+    fn writable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
+        std::fs::metadata(path).map_err(rotamax_base::Error::bad_input)?;
+        rotamax_sources::any_file(path)
+    }
+
     fn may_keep_scratch_in_memory(&self) -> bool {
         self.0.keeps_scratch_in_memory
     }

@@ -23,6 +23,7 @@ use crate::{
 
 /// A kind of large fault. [`FAULTS`] describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`inject` shows what each does")]
 pub enum Fault {
     Crash,
     PowerLoss,

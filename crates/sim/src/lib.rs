@@ -28,6 +28,7 @@ mod wait;
 mod world;
 
 pub use cluster::{Cluster, NodePlan};
+pub use faults::Fault;
 pub use files::Files;
 pub use job::{JobPlan, TinyJob, Values};
 pub use promises::{JobRecords, give_up, note_damaged, records};

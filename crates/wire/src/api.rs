@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminChange, AuditEvent, CompareFiles, Comparison, Destination, DrainNodes, DrainState,
-    GetJobByKey, IngestPhase, JobId, KeyedJob, Located, NodeMetrics, NodeName, NodeSpec,
-    NormalizerShard, OptionValue, Policy, Priority, SliceView, Submission, Term, UserView,
-    Validation, Workload,
+    GetJobByKey, GetTally, IngestPhase, JobId, KeyedJob, Located, NodeMetrics, NodeName, NodeSpec,
+    NormalizerShard, OptionValue, Policy, Priority, ScoringView, SliceView, Submission,
+    SubmitScoring, Term, UserView, Validation, Workload,
 };
 
 /// The longest that the leader holds back the answer to [`WaitForJob`].
@@ -78,6 +78,8 @@ request_enum! {
         GetHistory -> JobView,
         CompareFiles -> Comparison,
         DrainNodes -> bool,
+        SubmitScoring -> Submitted,
+        GetTally -> Located,
     }
 }
 
@@ -367,14 +369,17 @@ pub enum JobState {
     /// One of its records cannot be read, so it has been set aside, and it is not known to have
     /// ended. [`JobView::error`] names the record.
     Damaged,
+    /// It is a scoring job, and its rows are being scored.
+    Scoring,
 }
 
 impl JobState {
     /// Every state, in the order of a job's life.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Queued,
         Self::Loading,
         Self::Training,
+        Self::Scoring,
         Self::Stalled,
         Self::Done,
         Self::Failed,
@@ -463,6 +468,8 @@ pub struct JobView {
     pub awaits_archive: bool,
     /// Why the last attempt to archive its model has failed, until one succeeds.
     pub archive_error: Option<Error>,
+    /// What it scores and how far it has got, if it is a scoring job. Such a job has no epochs.
+    pub scoring: Option<Box<ScoringView>>,
 }
 
 /// What is recorded about one committed epoch.

@@ -32,6 +32,9 @@ const MAX_TEXT_CHARS: usize = 4096;
 const MAX_ARCHIVE_CHARS: usize = 500;
 /// The most bytes of an error message that are kept with a job.
 const MAX_ERROR_BYTES: usize = 1000;
+/// The most labels for each row, and the most id columns, that a scoring job writes.
+const MAX_TOP_IN_A_JOB: u32 = 1000;
+const MAX_ID_COLUMNS: usize = 64;
 const MAX_BAD_ROW_FIELD_BYTES: usize = 300;
 /// The most bytes in a submission's record. The leader keeps every job's submission in memory.
 const MAX_SUBMISSION_BYTES: usize = 1 << 20;
@@ -108,6 +111,7 @@ impl ClientRequest {
                 check_size(*bytes)
             }
             Self::SubmitJob(SubmitJob { submission, .. }) => submission.check(),
+            Self::SubmitScoring(it) => it.check(),
             Self::GetJobByKey(GetJobByKey { user, .. }) => {
                 check_name("the user's name", user, MAX_USER_NAME_CHARS)
             }
@@ -180,6 +184,32 @@ impl Submission {
     /// The size of its record in etcd.
     pub fn stored_bytes(&self) -> usize {
         serde_json::to_vec(self).map_or(usize::MAX, |json| json.len())
+    }
+}
+
+impl crate::SubmitScoring {
+    fn check(&self) -> Result<()> {
+        use rotamax_model::{Abstention, ScoringWork};
+        let (submission, request) = (&self.job.submission, &self.request);
+        submission.check()?;
+        check_all_texts("request", &serde_json::to_value(request).map_err(Error::bad_input)?)?;
+        let is_sound = match (&request.work, request.models.len(), &request.out) {
+            (ScoringWork::Predict { columns, min_probability, .. }, 1, Some(_)) => {
+                within("--top", columns.top, 1..=MAX_TOP_IN_A_JOB)?;
+                within("the number of id columns", columns.ids.len(), 0..=MAX_ID_COLUMNS)?;
+                Abstention::new(*min_probability, None).and(columns.check()).map(|()| true)?
+            }
+            (ScoringWork::Evaluate { .. }, 1, None) | (ScoringWork::Compare, 2, None) => true,
+            _ => false,
+        };
+        let only_scores =
+            submission.uploads().next().is_none() && submission.config == Default::default();
+        match is_sound && only_scores && !submission.source.paths().is_empty() {
+            true => Ok(()),
+            false => Err(Error::bad_input(
+                "a scoring job needs its models and the paths of its rows, and nothing for training",
+            )),
+        }
     }
 }
 

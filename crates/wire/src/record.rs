@@ -62,6 +62,8 @@ pub enum JobKey {
     /// For a job that took another job's data, the [`Source`](crate::Source) from which the nodes
     /// read that data, if they did.
     Files,
+    /// For a scoring job, its [`ScoringRecord`](crate::ScoringRecord).
+    Scoring,
 }
 
 /// What belongs to the cluster as a whole.
@@ -352,6 +354,9 @@ pub struct Progress {
     /// Where its finished model has been archived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_address: Option<String>,
+    /// How far a scoring job has got. No other job has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scoring: Option<crate::ScoringProgress>,
 }
 
 impl Progress {
@@ -461,6 +466,7 @@ impl fmt::Display for Key {
             JobKey::Submission => write!(f, "submission"),
             JobKey::Progress => write!(f, "progress"),
             JobKey::Data => write!(f, "data"),
+            JobKey::Scoring => write!(f, "scoring"),
             JobKey::Files => write!(f, "files"),
             JobKey::Parent => write!(f, "parent"),
             JobKey::Epoch(epoch) => write!(f, "epochs/{epoch}"),
@@ -498,6 +504,7 @@ fn parse_key(text: &str) -> Option<Key> {
         ["jobs", _, "submission"] => JobKey::Submission,
         ["jobs", _, "progress"] => JobKey::Progress,
         ["jobs", _, "data"] => JobKey::Data,
+        ["jobs", _, "scoring"] => JobKey::Scoring,
         ["jobs", _, "files"] => JobKey::Files,
         ["jobs", _, "parent"] => JobKey::Parent,
         ["jobs", _, "epochs", epoch] => JobKey::Epoch(epoch.parse().ok()?),

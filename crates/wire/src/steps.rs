@@ -12,7 +12,10 @@ use rotamax_model::Metrics;
 use rotamax_sources::{Part, Piece, ReadOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, Inherit, Located, MakeSchedule, Object, Peer, Validate};
+use crate::{
+    Destination, HoldModels, Inherit, Located, MakeSchedule, MergeTallies, Object, Peer, ScorePart,
+    ScoredPart, StoredTally, TendAnswers, Validate,
+};
 
 request_enum! {
     /// Any step of ingest.
@@ -33,6 +36,10 @@ request_enum! {
         Preload -> (),
         Inherit -> Vec<Object>,
         Validate -> Metrics,
+        HoldModels -> (),
+        ScorePart -> ScoredPart,
+        MergeTallies -> StoredTally,
+        TendAnswers -> (),
     }
 }
 
@@ -430,6 +437,8 @@ impl IngestStep {
         match self {
             Self::ListParts(it) => it.users_path(),
             Self::Parse(it) => it.users_path(),
+            Self::ScorePart(it) => it.pieces.first().map(|piece| &*piece.name),
+            Self::TendAnswers(it) => Some(&it.place.name),
             _ => None,
         }
     }

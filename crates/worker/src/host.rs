@@ -34,6 +34,12 @@ pub trait Machine: Send + Sync + 'static {
     /// node's [`rotamax_sources::FileAccess`].
     fn readable(&self, path: &str) -> Result<CheckedPath>;
 
+    /// Like [`Self::readable`], for an existing folder or an address in which this node is to write a
+    /// scoring job's answers.
+    fn writable(&self, path: &str) -> Result<CheckedPath> {
+        Err(Error::bad_input("this node may write nowhere").at(path))
+    }
+
     /// Whether the users' files are real ones, which may hang. Each step then reads them on a
     /// [`rotamax_sources::ReadingThread`]. A simulated machine has no real threads.
     fn may_files_hang(&self) -> bool {

@@ -237,7 +237,9 @@ impl Intake {
         let kind = ask.client_request.name();
         let places = match &mut ask.client_request {
             // These are limited by the memory that they take themselves.
-            ClientRequest::SubmitJob(_) | ClientRequest::CheckSize(_) => return Turn::default(),
+            ClientRequest::SubmitJob(_)
+            | ClientRequest::SubmitScoring(_)
+            | ClientRequest::CheckSize(_) => return Turn::default(),
             ClientRequest::WaitForJob(wait) => {
                 if let Some(place) = all.held.try_take_one(user) {
                     return Turn { place: Some(place), ..Turn::default() };

@@ -22,7 +22,7 @@ pub fn change(text: &str) -> Result<AdminChange> {
         return Ok(AdminChange::SetArchive(None));
     }
     address::check_supported(text)?;
-    let archive = super::submit::for_nodes(Path::new(text))?;
+    let archive = crate::on_nodes::for_nodes(Path::new(text))?;
     check_archive(&archive).map(|()| AdminChange::SetArchive(Some(archive)))
 }
 

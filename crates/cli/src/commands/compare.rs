@@ -6,7 +6,7 @@ use rotamax_base::{Error, Result};
 use rotamax_model::compare::{CompareOptions, Comparison, Limits, compare};
 use rotamax_sources::{Format, read_label_map};
 
-use crate::{Global, models::ScoreArgs, output};
+use crate::{Global, models::ScoreArgs, on_nodes::NodeArgs, output};
 
 /// The exit status when `--fail-if-worse` or `--max-churn` rejects the new model.
 const WORSE_STATUS: u8 = 5;
@@ -53,6 +53,8 @@ pub struct Args {
     label_map: Option<PathBuf>,
     #[command(flatten)]
     scoring: ScoreArgs,
+    #[command(flatten)]
+    nodes: NodeArgs,
 }
 
 /// Returns the exit status.
@@ -69,17 +71,27 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         label_map: args.label_map.as_deref().map(read_label_map).transpose()?,
         limits: Limits::new(args.tolerance, args.max_churn)?,
     };
-    let comparison = args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
-        if let Some(path) = &args.html {
-            global.check_output(
-                path,
-                &[&args.data[..], &args.old_data, args.label_map.as_slice()].concat(),
-                &[old, new],
-            )?;
-            output::check_store(path)?;
-        }
-        compare((&args.old, old), (&args.new, new), &args.data, options)
-    })?;
+    let check_page = |models: &[&dyn rotamax_model::Scorer]| {
+        let inputs = [&args.data[..], &args.old_data, args.label_map.as_slice()].concat();
+        args.html.iter().try_for_each(|path| {
+            global.check_output(path, &inputs, models).and_then(|()| output::check_store(path))
+        })
+    };
+    let comparison =
+        match args.nodes.prepare(&args.data, options.reading, options.label_map.clone(), global)? {
+            Some(on) => {
+                check_page(&[])?;
+                let models = [
+                    (&*args.old, on.model(&args.old, global)?),
+                    (&*args.new, on.model(&args.new, global)?),
+                ];
+                on.cluster.compare_on_nodes(models, &on.job, &options, &|job| on.follow(job))?
+            }
+            None => args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
+                check_page(&[old, new])?;
+                compare((&args.old, old), (&args.new, new), &args.data, options)
+            })?,
+        };
     if let Some(path) = &args.html {
         output::replace_file(path, |mut file| {
             let page = comparison.to_html();

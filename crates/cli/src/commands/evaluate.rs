@@ -9,7 +9,7 @@ use rotamax_model::{
 };
 use rotamax_sources::read_label_map;
 
-use crate::{Global, models::ScoreArgs, output};
+use crate::{Global, models::ScoreArgs, on_nodes::NodeArgs, output};
 
 /// The width of the table of classes if stdout is not a terminal, as with `| less`.
 const PIPE_WIDTH: usize = 100;
@@ -43,6 +43,8 @@ pub struct Args {
     label_map: Option<PathBuf>,
     #[command(flatten)]
     scoring: ScoreArgs,
+    #[command(flatten)]
+    nodes: NodeArgs,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
@@ -51,10 +53,19 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         label_separator: args.label_separator.as_deref(),
     };
     let label_map = args.label_map.as_deref().map(read_label_map).transpose()?;
-    let report = args.scoring.with_models([&args.model], global, |[model]| {
-        let rows = Batches::open(&args.data, args.scoring.reading(), model.catalogue())?;
-        Report::measure(model, rows.with_label_map(label_map), options)
-    })?;
+    let report =
+        match args.nodes.prepare(&args.data, args.scoring.reading(), label_map.clone(), global)? {
+            Some(on) => on.cluster.evaluate_on_nodes(
+                on.model(&args.model, global)?,
+                &on.job,
+                options,
+                &|job| on.follow(job),
+            )?,
+            None => args.scoring.with_models([&args.model], global, |[model]| {
+                let rows = Batches::open(&args.data, args.scoring.reading(), model.catalogue())?;
+                Report::measure(model, rows.with_label_map(label_map), options)
+            })?,
+        };
     global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())?;
     output::warn(report.unseen.iter().flat_map(|column| &column.warning));
     Ok(())

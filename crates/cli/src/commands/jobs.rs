@@ -107,7 +107,10 @@ fn cells(job: &JobView) -> [String; COLUMNS.len()] {
         job.state.name(),
         or_dash(job.submitted_at.map(utc_time)),
         or_dash(time_taken(job)),
-        format!("{}/{}", job.committed_epoch, job.planned_epochs),
+        job.scoring.as_ref().map_or_else(
+            || format!("{}/{}", job.committed_epoch, job.planned_epochs),
+            |it| it.command.clone(),
+        ),
         or_dash(job.epochs.last().map(|epoch| format!("{:.4}", epoch.loss))),
         or_dash(held_out.map(|metrics| format!("{:.2}%", 100.0 * metrics.top1))),
         or_dash(held_out.map(|metrics| format!("{:.4}", metrics.log_loss))),

@@ -44,6 +44,9 @@ pub struct Args {
     /// A folder or s3:// prefix that clients may ask this node to read. May be repeated
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
+    /// A folder or s3:// prefix under which they may have it write answers. May be repeated
+    #[arg(long, value_name = "PATH")]
+    output_root: Vec<String>,
     /// Who may have this node read under its data roots
     // `admins` keeps other users from reading the node's files back as labels. It is off because a
     // data root is usually named for everyone. Turn it on if the roots hold private files, as
@@ -158,6 +161,7 @@ impl Args {
             etcd_tls: self.own_etcd.tls(credentials.as_ref())?,
             credentials,
             data_roots: self.data_root,
+            output_roots: self.output_root,
             only_admins_read_files: self.data_readers == "admins",
             threads: self.threads.map_or(cores, u32::from),
             memory_bytes: self.memory.0,

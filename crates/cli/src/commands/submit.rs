@@ -6,7 +6,7 @@ use std::{
 };
 
 use indicatif::ProgressBar;
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, Use, outcome};
 use rotamax_model::Folder;
 use rotamax_wire::{JobId, KeyedJob, Priority, Source};
@@ -16,6 +16,7 @@ use crate::{
     bounds_args::BoundsArgs,
     job_args::JobArgs,
     job_view::{follow, progress_bar},
+    on_nodes::for_nodes,
     read_args::ReadArgs,
 };
 
@@ -178,30 +179,6 @@ pub fn find_parent(
         Some(name) => (None, Some(Arc::new(Folder::open(Path::new(name))?))),
         None => (None, None),
     })
-}
-
-/// Makes a path absolute, because the nodes do not share this process's working folder.
-pub fn for_nodes(path: &Path) -> Result<String> {
-    let is_address = rotamax_base::address::is_address(path);
-    let path =
-        if is_address { path.to_owned() } else { without_climbs(&std::path::absolute(path)?) };
-    let not_text = || Error::bad_input("the name is not UTF-8").at(path.display());
-    path.to_str().map(str::to_owned).ok_or_else(not_text)
-}
-
-/// Removes each `folder/..`, because a node lets no path climb out of a folder outside its roots.
-/// After a link, or a name that only the nodes have, `..` is left for them to follow.
-fn without_climbs(path: &Path) -> PathBuf {
-    let mut plain = PathBuf::new();
-    for name in path {
-        let is_in_folder = || plain.symlink_metadata().is_ok_and(|it| it.is_dir());
-        if name == ".." && !plain.ends_with("..") && is_in_folder() {
-            plain.pop();
-        } else {
-            plain.push(name);
-        }
-    }
-    plain
 }
 
 /// Returns a progress bar for the bytes that are streamed in. It is hidden if there are none.

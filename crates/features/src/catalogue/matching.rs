@@ -280,13 +280,18 @@ impl Catalogue {
         if self.is_text() || other.is_text() {
             return Ok(None);
         }
-        if self.has_index_names() && other.has_index_names() {
-            let names = (0..).zip(other.index_names());
-            let pairs = names.filter_map(|(index, name)| Some((index, self.index_named(name)?)));
-            return Ok(Some(Renumbering(pairs.collect())));
+        if let Some(renumbering) = self.renumbering_by_names(other) {
+            return Ok(Some(renumbering));
         }
         let matches = other.keys.iter().map(|&key| self.feature_of(key).unwrap_or(NO_MATCH));
         check_numbering(&self.header, &other.header, &Vec::from_iter(matches)).map(|()| None)
+    }
+
+    pub(crate) fn renumbering_by_names(&self, other: &Self) -> Option<Renumbering> {
+        let names = (0..).zip(other.index_names());
+        let pairs = names.filter_map(|(index, name)| Some((index, self.index_named(name)?)));
+        let have_names = [self, other].iter().all(|it| it.has_index_names() && !it.is_text());
+        have_names.then(|| Renumbering(pairs.collect()))
     }
 }
 

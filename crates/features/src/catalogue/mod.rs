@@ -108,7 +108,7 @@ impl Catalogue {
     }
 
     /// Makes a catalogue that can read rows and find their classes, but knows none of the features.
-    fn without_pages(header: CatalogueHeader) -> Self {
+    pub fn without_pages(header: CatalogueHeader) -> Self {
         let (pages, landmarks, keys, run_ends, feature_by_key, index_by_name) = Default::default();
         let (class_by_label, featuriser) =
             (header.class_by_label(), Featuriser::new(&header.options));

@@ -1,21 +1,17 @@
 //! Gives rows a model's feature numbers with only one page of its catalogue in memory at a time.
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use rotamax_base::Result;
 
 use super::{
-    Catalogue, CatalogueHeader,
+    Catalogue,
     inherited_names::TableFit,
     pages::{PageReader, index_named},
 };
-use crate::Featuriser;
 use crate::{RowReader, featuriser::NumberedRow};
-use rotamax_sources::{
-    EncodedRow, Evidence, Format, Holding, LineCounts, MemoryLimit, Origin, Piece, PieceReader,
-    Purpose, RawRow, ReadOptions, StoredBytes, Vectors,
-};
+use rotamax_sources::{EncodedRow, RawRow, Vectors};
 
 /// The memory for each non-zero of a batch: its key and its value.
 const NONZERO_BYTES: usize = 12;
@@ -29,27 +25,25 @@ const LEAST_READ_BYTES: usize = 2 << 10;
 /// Stands for the feature of a key that is on none of the pages so far.
 const NOT_FOUND: u32 = u32::MAX;
 
-/// Encodes a batch of rows as [`Catalogue::encode`] would, except that it counts no unseen values.
-/// Its memory grows with the batch, and not with the number of the model's terms.
+/// Encodes a batch of rows as [`Catalogue::encode`] would, and keeps a `T` with each. Its memory grows
+/// with the batch, and not with the number of the model's terms.
 ///
-/// For each batch, call [`fill`](Self::fill), give it every page in order, and then call
-/// [`take_rows`](Self::take_rows).
-pub struct PagedEncoder {
+/// Call [`fill`](Self::fill), give it every page in order, and then call [`into_rows`](Self::into_rows).
+pub struct PagedEncoder<T> {
     /// The model's catalogue without its pages.
     catalogue: Arc<Catalogue>,
-    batch: Batch,
+    rows: Vec<WaitingRow<T>>,
+    search: Search,
     /// What the rows assume of the model. It is checked at the last page, which shows the model's width.
     fit: Option<TableFit>,
-    /// What the pieces so far have shown of their dialect.
-    evidence: Evidence,
 }
 
-/// The rows that are waiting for their features, and how far the pages have been searched for them.
+/// What is kept with a row, its class and raw values, its keys and its vectors.
+type WaitingRow<T> = (T, EncodedRow, Box<[u64]>, Option<Box<Vectors>>);
+
+/// How far the pages have been searched for the rows' keys.
 #[derive(Default)]
-struct Batch {
-    /// For each row, its label, its class and raw values, its keys and its vectors.
-    rows: Vec<(String, EncodedRow, Vec<u64>, Vectors)>,
-    row_bytes: usize,
+struct Search {
     /// For each key of the rows, its feature and the number of that feature's run.
     features: HashMap<u64, (u32, u32)>,
     pages: PageReader,
@@ -58,117 +52,58 @@ struct Batch {
     width: u64,
 }
 
-/// A memory limit whose owner has reserved the memory for the longest line already.
-struct LinesReserved(Arc<dyn MemoryLimit>);
-
-impl MemoryLimit for LinesReserved {
-    fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()> {
-        match holding {
-            Holding::Line | Holding::Fields => Ok(()),
-            _ => self.0.grow_to(holding, bytes),
-        }
-    }
-}
-
-impl PagedEncoder {
-    /// Makes an encoder for the catalogue that has this header.
-    pub fn new(header: CatalogueHeader) -> Self {
-        let catalogue = Catalogue::without_pages(header);
-        Self {
-            catalogue: Arc::new(catalogue),
-            batch: Batch::default(),
-            fit: None,
-            evidence: Evidence::default(),
-        }
+impl<T: Send> PagedEncoder<T> {
+    /// Makes an encoder for a catalogue [without pages](Catalogue::without_pages).
+    pub fn new(catalogue: Arc<Catalogue>) -> Self {
+        Self { catalogue, rows: Vec::new(), search: Search::default(), fit: None }
     }
 
-    /// Opens a piece that a client has uploaded, for [`fill`](Self::fill) to read. The reader never
-    /// touches the piece's path, and refuses a line of more than `longest_line` bytes. The caller
-    /// must have reserved [`crate::ReadingNeeds::line_memory_bytes`].
-    pub fn open(
-        &mut self,
-        piece: &Piece,
-        upload: Arc<dyn StoredBytes>,
-        format: Format,
-        memory_limit: Arc<dyn MemoryLimit>,
-        longest_line: usize,
-    ) -> Result<RowReader<'static>> {
-        let options = ReadOptions { format, ..self.catalogue.options().clone() };
-        let purpose = Purpose::Query { text: self.catalogue.is_text(), held_out: false };
-        let mut reader = PieceReader::open(
-            piece,
-            Origin::Stored(upload),
-            &options,
-            purpose,
-            &|label| self.catalogue.class_of(label).is_some(),
-            Featuriser::sink,
-            Some(Arc::new(LinesReserved(memory_limit))),
-        )?;
-        reader.set_longest_line(longest_line);
-        if let Some(columns) = reader.take_index_names() {
-            match TableFit::of(&columns) {
-                Some(fit) => self.fit = Some(fit),
-                None => self.catalogue.header().check_positions(&columns)?,
-            }
-        }
-        Ok(RowReader::of_piece(reader, options, self.catalogue.clone()))
-    }
-
-    /// Adds rows to the batch until it takes `bytes` of memory, counting `answer_bytes` more for
-    /// each row. Returns false if the reader's rows end before that.
+    /// Reads rows until they take `bytes` of memory, or end. The reader has the same catalogue. `keep`
+    /// gives what is kept with a row, and the memory that the row will take once it is encoded.
     pub fn fill(
         &mut self,
         reader: &mut RowReader,
         bytes: usize,
-        answer_bytes: usize,
-    ) -> Result<bool> {
-        let batch = &mut self.batch;
-        let size = |label: &str, keys: &[u64], vectors: &Vectors| {
-            answer_bytes + label.len() + NONZERO_BYTES * (keys.len() + vectors.numbers().len())
+        keep: impl Fn(&RawRow) -> (T, usize) + Sync,
+    ) -> Result<()> {
+        let wait = |raw: &RawRow, EncodedRow { class, counts, .. }| {
+            let (kept, kept_bytes) = keep(raw);
+            let row =
+                EncodedRow { class, counts, values: raw.values.clone(), features: Vec::new() };
+            let vectors =
+                (!raw.vectors.numbers().is_empty()).then(|| Box::new(raw.vectors.clone()));
+            let (nonzeros, counts_bytes) =
+                (raw.keys.len() + raw.vectors.numbers().len(), row.counts.memory_bytes());
+            let waiting = (kept, row, Box::<[u64]>::from(&raw.keys[..]), vectors);
+            let bytes =
+                kept_bytes + size_of_val(&waiting) + counts_bytes + NONZERO_BYTES * nonzeros;
+            ((waiting, bytes), bytes)
         };
-        let keep = |raw: &RawRow, row: EncodedRow| {
-            let row = EncodedRow {
-                class: row.class,
-                values: raw.values.clone(),
-
-                ..EncodedRow::default()
-            };
-            (
-                (raw.label.clone(), row, raw.keys.clone(), raw.vectors.clone()),
-                size(&raw.label, &raw.keys, &raw.vectors),
-            )
-        };
-        while let room @ 1.. =
-            bytes.saturating_sub(batch.row_bytes + KEY_BYTES * batch.features.len())
-        {
-            let first = batch.rows.len();
-            batch.rows.extend(reader.next_rows(LEAST_READ_BYTES.max(room / READ_SHARE), keep)?);
-            if batch.rows.len() == first {
-                self.evidence.merge(reader.take_evidence());
-                return Ok(false);
+        let (features, mut row_bytes) = (&mut self.search.features, 0);
+        while let room @ 1.. = bytes.max(1).saturating_sub(row_bytes + KEY_BYTES * features.len()) {
+            let before = self.rows.len();
+            for (row, bytes) in reader.next_rows(LEAST_READ_BYTES.max(room / READ_SHARE), wait)? {
+                row_bytes += bytes;
+                features.extend(row.2.iter().map(|&key| (key, (NOT_FOUND, 0))));
+                self.rows.push(row);
             }
-            for (label, _, keys, vectors) in &batch.rows[first..] {
-                batch.row_bytes += size(label, keys, vectors);
-                batch.features.extend(keys.iter().map(|&key| (key, (NOT_FOUND, 0))));
+            if self.rows.len() == before {
+                break;
             }
         }
-        Ok(true)
-    }
-
-    /// Fails if a row may have been read in the wrong dialect. Call it after the last piece.
-    pub fn check_dialect(&self) -> Result<()> {
-        self.evidence.check(self.catalogue.options(), &LineCounts::default())
+        self.fit = reader.fit;
+        Ok(())
     }
 
     /// Whether the batch has no rows.
     pub fn is_empty(&self) -> bool {
-        self.batch.rows.is_empty()
+        self.rows.is_empty()
     }
 
     /// Looks for the batch's keys on the next page.
     pub fn add_page(&mut self, page: &[u8]) -> Result<()> {
-        let (header, Batch { features, pages, next_feature, width, .. }) =
-            (self.catalogue.header(), &mut self.batch);
+        let (header, Search { features, pages, next_feature, width }) =
+            (self.catalogue.header(), &mut self.search);
         pages.read(header, page, |run, offset, name| {
             if let Some(found) = features.get_mut(&header.key_of(run, offset, name)) {
                 *found = (*next_feature, run as u32);
@@ -182,19 +117,23 @@ impl PagedEncoder {
         self.fit.filter(|_| is_last).map_or(Ok(()), |fit| fit.check(header, *width))
     }
 
-    /// Returns each row of the batch with its label. The next batch starts empty.
-    pub fn take_rows(&mut self) -> impl Iterator<Item = (String, EncodedRow)> {
-        let Batch { rows, features, .. } = mem::take(&mut self.batch);
-        let (catalogue, runs) = (&self.catalogue, &self.catalogue.header().contents.runs);
-        rows.into_iter().map(move |(label, row, keys, vectors)| {
+    /// Returns each row, with what was kept with it.
+    pub fn into_rows(self) -> impl Iterator<Item = (T, EncodedRow)> {
+        let Self { catalogue, rows, search: Search { features, .. }, .. } = self;
+        rows.into_iter().map(move |(kept, mut row, keys, vectors)| {
             let find = |key| {
                 let (feature, run) = features[&key];
-                (feature != NOT_FOUND).then(|| (feature, &runs[run as usize]))
+                (feature != NOT_FOUND)
+                    .then(|| (feature, &catalogue.header().contents.runs[run as usize]))
             };
+            for (&key, &value) in keys.iter().zip(&row.values) {
+                find(key)
+                    .inspect(|(_, run)| catalogue.count_as_seen(&mut row.counts, run.group, value));
+            }
             let NumberedRow { mut features, mut values, .. } =
                 catalogue.number(&keys, &row.values, find);
-            catalogue.add_vectors(&vectors, &mut features, &mut values);
-            (label, EncodedRow { features, values, ..row })
+            vectors.inspect(|vectors| catalogue.add_vectors(vectors, &mut features, &mut values));
+            (kept, EncodedRow { features, values, ..row })
         })
     }
 }

@@ -68,6 +68,16 @@ impl Catalogue {
         ValueCounts { rows: 1, by_column }
     }
 
+    /// Corrects a row's counts for a value of this group, whose key was unknown without the pages.
+    pub(super) fn count_as_seen(&self, counts: &mut ValueCounts, group: u16, value: f32) {
+        let inputs = self.featuriser.inputs();
+        let column = self
+            .groups()
+            .map_or(0, |_| inputs.partition_point(|it| it.groups.end <= usize::from(group)));
+        let is_outside = self.groups().is_some_and(|it| it.is_outside_bins(group, value));
+        counts.by_column[column].unseen -= u64::from(!is_outside);
+    }
+
     /// Compares these counts with the training data, for each column that the model reads.
     pub fn unseen_values(&self, counts: &ValueCounts) -> Vec<UnseenValues> {
         let inputs = self.featuriser.inputs().iter().map(|it| (&*it.name, it.groups.clone()));

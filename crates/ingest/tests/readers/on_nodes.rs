@@ -2,9 +2,9 @@
 
 use std::{fs, io::Read, os::unix::fs::symlink, path::Path, sync::Arc, time::Duration};
 
-use rotamax_features::{CatalogueHeader, PagedEncoder, RowReader};
+use rotamax_features::{Catalogue, CatalogueHeader, RowReader};
 use rotamax_ingest::{Dataset, Parser, Summary};
-use rotamax_sources::{Format, Piece, ReadOptions, any_file, cut_pieces, list_parts};
+use rotamax_sources::{Origin, Piece, ReadOptions, any_file, cut_pieces, list_parts};
 use serde_json::json;
 
 use crate::{
@@ -67,11 +67,12 @@ fn check_held_out(model: &Dataset, name: &str, text: &str) {
     let expected = rows_of(RowReader::open(&[&path], model.catalogue()).unwrap());
     assert_eq!(expected.len(), 3, "{text}");
     let header = CatalogueHeader::from_bytes(&model.catalogue().to_parts()[0]).unwrap();
-    let mut encoder = PagedEncoder::new(header);
+    let catalogue = Arc::new(Catalogue::without_pages(header));
     let mut read = |piece: &Piece| {
         let (mut sent, limit) = (Vec::new(), Arc::new(AtMost(u64::MAX)));
         piece.open().unwrap().read_to_end(&mut sent).unwrap();
-        rows_of(encoder.open(piece, Arc::new(sent), Format::Auto, limit, 1 << 20).unwrap())
+        let open = Box::new(move |_: &Piece| Ok(Origin::Stored(Arc::new(sent.clone()))));
+        rows_of(RowReader::of_pieces(vec![piece.clone()], open, catalogue.clone()).within(limit))
     };
     let part = list_parts(&[&path]).unwrap().remove(0).read_by_any_model();
     for piece_bytes in 1..=part.bytes {

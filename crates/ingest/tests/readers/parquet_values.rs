@@ -79,9 +79,9 @@ fn uuids_fixed_bytes_and_decimals_of_any_length_mean_what_their_text_does() {
     let data = load_with(&path, &read).unwrap();
     assert_eq!(data.hash(), load_with(folder.write("a.csv", text), &read).unwrap().hash());
     let rows = RowReader::open(&[&path], data.catalogue()).unwrap();
-    let mut rows = rows.with_id_column(Some("id".into()));
+    let mut rows = rows.with_id_columns(vec!["id".into()]);
     rows.next_row().unwrap();
-    assert_eq!(rows.raw_row().id.to_text().unwrap(), ids[0]);
+    assert_eq!(rows.raw_row().ids[0].to_text().unwrap(), ids[0]);
 }
 
 #[test]

@@ -54,17 +54,28 @@ impl Listing {
             Source::Uploaded(pieces) => Some(
                 pieces.iter().map(|(it, upload)| (it.clone(), Origin::Upload(*upload))).collect(),
             ),
-            Source::Shared(paths) => {
-                self.list_shared(cx, paths)?.map(|parts| cut(cx, cutting, parts))
+            Source::Shared(_) | Source::Local { .. } => {
+                self.list_files(cx, is_admitted)?.map(|it| cut(cx, cutting, it))
             }
-            Source::Local { paths, parts } => self
-                .list_local(cx, paths, *parts as usize, is_admitted)?
-                .map(|it| cut(cx, cutting, it)),
             Source::SameAs(_) => unreachable!("such a job has its data from the start"),
         };
         match pieces.as_deref() {
             Some([]) => Err(Error::bad_input("the data has no rows")),
             _ => Ok(pieces.map(|pieces| join_small(cutting, pieces))),
+        }
+    }
+
+    /// Returns the whole files of a job whose nodes read them, once they are known.
+    pub fn list_files(
+        &mut self,
+        cx: &mut Context,
+        is_admitted: bool,
+    ) -> Result<Option<Vec<(Part, Origin)>>> {
+        match &cx.submission.source {
+            Source::Local { paths, parts } => {
+                self.list_local(cx, paths, *parts as usize, is_admitted)
+            }
+            source => self.list_shared(cx, source.paths()),
         }
     }
 

@@ -38,6 +38,7 @@ mod plan;
 mod preloading;
 mod reach;
 mod scheduling;
+mod scoring;
 mod shuffle;
 mod sizing;
 mod steps;
@@ -55,8 +56,14 @@ use rotamax_wire::{
 };
 
 pub(super) use self::{
-    inherit::Inheriting, pipeline::changed_files, preloading::Preloading, scheduling::Scheduling,
-    sizing::LargestSize, steps::BlockedStep, validate::Validating,
+    inherit::Inheriting,
+    pipeline::changed_files,
+    preloading::Preloading,
+    scheduling::Scheduling,
+    scoring::{Scoring, ScoringJob},
+    sizing::LargestSize,
+    steps::BlockedStep,
+    validate::Validating,
 };
 use self::{
     listing::Listing, parsing::Parsing, pipeline::Pipeline, shuffle::Shuffle, sizing::Sizing,

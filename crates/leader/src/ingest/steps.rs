@@ -212,7 +212,7 @@ struct LeastBusy {
 }
 
 /// Whether this node gets a step only if no other node can run it.
-fn is_spared(cluster: &Cluster, member: &Member) -> bool {
+pub(super) fn is_spared(cluster: &Cluster, member: &Member) -> bool {
     cluster.members.is_quarantined(member)
         || cluster.members.is_full_time_leader(member.name())
         || is_hard_to_reach(cluster, member)
@@ -313,7 +313,7 @@ impl StepScheduler {
 
     /// The memory that a step gets if it asks for `memory_bytes`. It is never more than the largest
     /// node has, or the step would wait for ever. A step that runs out reports how much it needs.
-    fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
+    pub fn grant_bytes(&self, cluster: &Cluster, memory_bytes: u64) -> u64 {
         memory_bytes.max(self.least_memory_bytes).min(cluster.members.largest_task_bytes())
     }
 

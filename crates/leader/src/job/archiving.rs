@@ -39,6 +39,7 @@ impl Job {
         let address = self.progress.archive_address.as_deref().unwrap_or_default();
         self.archiving.root.as_ref().is_some_and(|root| !address.starts_with(root))
             && !self.is_damaged()
+            && !self.is_scoring()
             && self.state() == JobState::Done
     }
 

@@ -108,7 +108,7 @@ impl Job {
     /// How it uses disk that was not reserved for it, if it does. Such a job may be failed to make
     /// space for others. An admitted job that has kept within its reservation never is.
     pub fn unreserved_use(&self) -> Option<String> {
-        if !self.is_active() {
+        if !self.is_active() || self.is_scoring() {
             return None;
         }
         let Some(shape) = self.progress.shape else {
@@ -175,7 +175,10 @@ impl Job {
 
     /// The disk that all copies of its parent model take, leaving out the objects in `counted`.
     pub fn parent_bytes(&self, counted: &mut Counted) -> u64 {
-        self.uncounted_bytes(self.parent.iter().flat_map(ParentRecord::objects), counted)
+        self.uncounted_bytes(
+            self.parent.iter().flat_map(ParentRecord::objects).chain(self.scoring_objects()),
+            counted,
+        )
     }
 
     fn uncounted_bytes<'a>(

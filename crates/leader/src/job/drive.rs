@@ -34,7 +34,7 @@ impl Job {
             Some(data) if !self.is_active() && self.awaits_validation() => {
                 Phase::Validating(Validating::new(steps(data.shape), admitted_bytes))
             }
-            _ if !self.is_active() => Phase::Ended,
+            _ if !self.is_active() || self.is_scoring() => Phase::Ended,
             _ if self.is_queued() || self.is_preempted() => Phase::Waiting,
             None => Phase::Ingesting(Ingest::new()),
             // It has another job's data set, or has stored its own on trial, and has not started.
@@ -81,6 +81,7 @@ impl Job {
     pub fn stop(&mut self, cluster: &mut Cluster) {
         self.release_nodes(cluster);
         self.work.rebuilding = Rebuilding::default();
+        self.scoring.iter_mut().for_each(|it| it.driver = Default::default());
         self.committed_epochs.inherited.clear();
         match self.work.phase {
             Phase::Deferred { .. } if self.is_active() => {}
@@ -100,6 +101,9 @@ impl Job {
 
     /// Takes in what the nodes have finished, and commits an epoch if that completes one.
     pub fn collect(&mut self, cluster: &mut Cluster) {
+        if self.is_scoring() {
+            return self.advance_scoring(cluster);
+        }
         self.resume();
         self.advance_comparisons(cluster);
         if self.is_preempted() {
@@ -382,6 +386,7 @@ impl Job {
     pub fn has_steps(&self) -> bool {
         let is_inheriting = self.work.laps().is_some_and(|laps| laps.inheriting.is_some());
         self.work.ingest().is_some()
+            || (self.is_scoring() && self.is_active())
             || self.work.scheduling().is_some()
             || (is_inheriting && self.committed_epochs.inherited.is_empty())
             || matches!(self.work.phase, Phase::Validating(_))
@@ -392,6 +397,7 @@ impl Job {
     pub fn take_blocked_step(&mut self) -> Option<BlockedStep> {
         let blocked = [
             self.work.ingest().and_then(Ingest::take_blocked),
+            self.scoring.as_ref().and_then(|it| it.driver.take_blocked()),
             self.work.scheduling().and_then(Scheduling::take_blocked),
             self.work.laps().and_then(|laps| laps.inheriting.as_ref()?.take_blocked()),
             match &self.work.phase {
@@ -459,6 +465,9 @@ impl Job {
         self.comparisons.add_desired(cluster, desired, replicas);
         desired.add(self.inputs(), DesiredReplicas::saved(replicas));
         desired.add(self.borrowed_objects(), DesiredReplicas::urgently(replicas));
+        if let Some(scoring) = &self.scoring {
+            return scoring.driver.add_desired(desired, replicas);
+        }
         if self.is_halted() || self.is_preempted() {
             self.loss = Loss::None;
             self.committed_epochs.review(cluster, desired, Rebuild::Never);

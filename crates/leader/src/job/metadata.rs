@@ -33,7 +33,8 @@ impl Job {
         let text_bytes = text_bytes + self.model_columns_bytes();
         let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
         let header = usize::from(progress.model_header.is_some());
-        let objects = self.uploads().count() + parent.sum::<usize>() + header;
+        let objects =
+            self.uploads().chain(self.scoring_objects()).count() + parent.sum::<usize>() + header;
         self.submission_metadata
             + Metadata::of_records(PROGRESS_BYTES + text_bytes, JOB_BYTES + text_bytes / 2)
             + Metadata::of_objects(objects as u64, self.submission.replicas)

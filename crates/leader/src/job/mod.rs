@@ -6,7 +6,8 @@
 //! and `loss` says how their absence affects the job meanwhile. `damage` sets aside a job whose records
 //! cannot be read. `readers` keeps old epochs for clients that are paused. `comparison` tells whether
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
-//! `archiving` says where its model belongs in the archive, and whether it is there.
+//! `archiving` says where its model belongs in the archive, and whether it is there. `scoring` has all
+//! that is different about a job that scores rows.
 
 mod archiving;
 mod comparison;
@@ -20,6 +21,7 @@ mod phase;
 mod readers;
 mod recovery;
 mod rescue;
+mod scoring;
 mod view;
 
 use std::{cell::OnceCell, sync::Arc, time::Duration};
@@ -28,7 +30,8 @@ use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Digest, Error, ErrorKind, RELEASE, Result};
 use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
-    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, ShuffleSizes, Source, Submission, Validation,
+    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, ScoringRecord, ShuffleSizes, Source,
+    Submission, Validation,
     limits::printable,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress, Revision},
 };
@@ -41,6 +44,7 @@ use self::{
     phase::{Phase, Work},
     readers::Readers,
     rescue::Rescue,
+    scoring::ScoringState,
     view::StallState,
 };
 pub(crate) use self::{
@@ -68,6 +72,7 @@ pub(crate) struct JobRecords {
     pub parent: Option<ParentRecord>,
     pub schedule: Option<Object>,
     pub epochs: Vec<Committed>,
+    pub scoring: Option<ScoringRecord>,
 }
 
 impl JobRecords {
@@ -81,6 +86,7 @@ impl JobRecords {
             parent: None,
             schedule: None,
             epochs: Vec::new(),
+            scoring: None,
         }
     }
 }
@@ -119,6 +125,8 @@ pub(crate) struct Job {
     comparisons: Comparisons,
     archiving: Archiving,
     work: Work,
+    /// Present if it is a scoring job, which has no data, no epochs and no other work.
+    scoring: Option<Box<ScoringState>>,
     loss: Loss,
     rescue: Rescue,
     /// The attempts to read lost data again, and to compute lost parts of the model again.
@@ -145,7 +153,8 @@ impl Job {
     /// A job that this leader has read back from etcd.
     pub fn restored(id: JobId, records: JobRecords, cluster: &Cluster) -> Self {
         let pinned_until = cluster.now + cluster.timeouts.stretch(READ_PIN_TIME);
-        let JobRecords { submission, progress, data, files, parent, schedule, epochs } = records;
+        let JobRecords { submission, progress, data, files, parent, schedule, epochs, scoring } =
+            records;
         let readers = Readers::restored(&progress.readers, cluster.now);
         let listed = epochs.iter().filter(|committed| committed.is_listed());
         let committed_epochs = CommittedEpochs {
@@ -175,6 +184,7 @@ impl Job {
             comparisons: Comparisons::default(),
             archiving: Archiving::default(),
             work: Work::default(),
+            scoring: scoring.map(ScoringState::new),
             loss: Loss::None,
             rescue: Rescue::default(),
             reading_attempts: Attempts::default(),
@@ -204,6 +214,7 @@ impl Job {
         writes.extend(self.data.as_ref().map(|data| put(self.key(JobKey::Data), data)));
         writes.extend(self.files.as_ref().map(|files| put(self.key(JobKey::Files), files)));
         writes.extend(self.parent.as_ref().map(|parent| put(self.key(JobKey::Parent), parent)));
+        writes.extend(self.scoring.as_ref().map(|it| put(self.key(JobKey::Scoring), &it.record)));
         writes
     }
 
@@ -251,6 +262,9 @@ impl Job {
     /// How many epochs it will have committed when it is done. Until it is admitted, this may be
     /// only an upper bound.
     pub fn planned_epochs(&self) -> u32 {
+        if self.is_scoring() {
+            return 0;
+        }
         self.submission.config.last_epoch_with(self.epochs())
     }
 
@@ -264,11 +278,12 @@ impl Job {
         Config { epochs: self.epochs(), ..self.submission.config.clone() }
     }
 
-    /// Whether it has epochs still to train, and has neither failed nor been cancelled.
+    /// Whether it has epochs still to train or rows to answer, and has neither failed nor been cancelled.
     pub fn is_active(&self) -> bool {
         !self.progress.cancelled
             && self.progress.failure.is_none()
-            && self.progress.committed_epoch < self.planned_epochs()
+            && (self.progress.committed_epoch < self.planned_epochs()
+                || self.progress.scoring.as_ref().is_some_and(|it| !it.is_settled))
     }
 
     /// Whether nothing is run for it any more, not even to rebuild what it has lost.
@@ -279,6 +294,7 @@ impl Job {
     /// Whether admission has promised that it fits. It may still be queued behind other jobs.
     pub fn is_admitted(&self) -> bool {
         self.progress.shape.is_some()
+            || self.progress.scoring.as_ref().is_some_and(|it| it.plan.is_some())
     }
 
     /// Whether admission has put off its verdict until the running jobs have finished.
@@ -288,7 +304,9 @@ impl Job {
 
     /// Whether admission has judged it, and has told it to wait.
     pub fn is_queued(&self) -> bool {
-        self.is_deferred() || (self.is_admitted() && !self.progress.started)
+        self.is_deferred()
+            || (self.progress.shape.is_some() && !self.progress.started)
+            || self.awaits_turn_to_score()
     }
 
     /// Whether it has held-out rows that are still to be scored.
@@ -483,6 +501,7 @@ impl Job {
         (self.scheduled_objects().chain(self.uploads()))
             .chain(self.data.iter().flat_map(|data| data.objects()))
             .chain(self.parent.iter().flat_map(ParentRecord::objects))
+            .chain(self.scoring_objects())
     }
 
     /// The objects that its records say must stay on the disks, each with its number of copies.
@@ -625,7 +644,7 @@ impl Job {
     /// Ends the job, and keeps its committed epochs. A job that is done only gives up a validation that
     /// is held up by its inputs or by a lack of memory. Returns false if nothing has changed.
     pub fn cancel(&mut self, cluster: &mut Cluster) -> bool {
-        let was_active = self.is_active();
+        let was_active = self.is_active() && !self.is_publishing();
         if was_active {
             self.progress.cancelled = true;
             self.save_progress(cluster);
@@ -700,6 +719,7 @@ impl Job {
             JobKey::Parent,
             JobKey::Schedule,
         ];
+        keys.extend(self.is_scoring().then_some(JobKey::Scoring));
         for committed in &self.committed_epochs.epochs {
             let epoch = committed.view.epoch;
             keys.extend([JobKey::Epoch(epoch), JobKey::Normalizers(epoch)]);

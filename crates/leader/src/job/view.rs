@@ -45,6 +45,7 @@ impl Job {
             _ if self.stall_state == StallState::Stalled && self.reason_for_waiting().is_some() => {
                 JobState::Stalled
             }
+            _ if self.is_scoring() => self.scoring_state(),
             _ if has_begun => JobState::Training,
             _ if self.is_queued() => JobState::Queued,
             Progress { shape: None, .. } => JobState::Loading,
@@ -87,6 +88,7 @@ impl Job {
                 }
                 loss if loss.is_beyond_help() && !self.is_active() => None,
                 _ => (self.waiting_for_memory())
+                    .or_else(|| self.scoring_waits_for())
                     .or(self.waiting_for.as_deref().map(printable))
                     .or_else(|| match &self.work.phase {
                         Phase::Validating(validating) => validating.waiting_for(),
@@ -170,7 +172,8 @@ impl Job {
             priority: self.submission.priority,
             kept: self.progress.kept,
             admitted: self.is_admitted(),
-            measured: self.is_admitted().then_some(self.progress.measured),
+            measured: self.progress.shape.map(|_| self.progress.measured),
+            scoring: self.scoring_view(),
             waiting_for: self.reason_for_waiting().or_else(|| self.awaited_archive()),
             archive_address: self.progress.archive_address.clone(),
             awaits_archive: self.awaits_archive(),
@@ -286,6 +289,7 @@ impl Job {
     fn uncommitted(&self, epoch: u32) -> Error {
         let id = self.id;
         Error::not_found(match self.committed_epochs.last_epoch() {
+            0 if self.is_scoring() => format!("job {id} scores rows, and has no model of its own"),
             0 => format!("job {id} has not committed an epoch yet"),
             last => format!("job {id} has committed epochs 1 to {last}, not epoch {epoch}"),
         })

@@ -12,6 +12,7 @@ mod admission;
 mod capacity;
 mod limits;
 mod loans;
+mod scoring;
 mod shares;
 mod shortage;
 #[cfg(test)]
@@ -536,7 +537,7 @@ impl JobQueue {
                 shortage.set_reason(capacity::why_full(&self.jobs, cluster, shortage.job()));
             }
         }
-        for job in self.jobs.values_mut() {
+        for job in self.jobs.values_mut().filter(|job| !job.is_scoring()) {
             let wait: Option<DiskWait> = shortage.as_ref().and_then(|it| it.wait_of(job.id()));
             job.set_disk_wait(cluster, wait);
         }
@@ -590,6 +591,7 @@ impl JobQueue {
         self.for_each(|job| job.finish(cluster));
         let shares = self.shares(cluster);
         self.share_nodes(cluster, &shares);
+        self.dispatch_scoring(cluster);
         self.lend_nodes(cluster, &shares);
         self.for_each(|job| job.dispatch(cluster));
     }

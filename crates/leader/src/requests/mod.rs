@@ -14,7 +14,7 @@ use rotamax_base::{ByteSize, Caller, Digest, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
     DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, NodeName,
-    Policy, Submission, SubmitJob, Submitted, UserView,
+    Policy, ScoringRequest, Submission, SubmitJob, Submitted, UserView,
     limits::printable,
     record::{AbsentNode, ClusterRecord, JobKey, Key},
     upload_key,
@@ -84,6 +84,8 @@ impl RequestHandler<'_> {
             R::PlaceUpload(_)
                 | R::CheckSize(_)
                 | R::SubmitJob(_)
+                | R::SubmitScoring(_)
+                | R::GetTally(_)
                 | R::GetModel(_)
                 | R::GetNormalizers(_)
                 | R::ForgetNode(ForgetNode { force: false, .. })
@@ -122,7 +124,11 @@ impl RequestHandler<'_> {
                     self.jobs.check_size(cluster, &submission, sampled, upload_bytes)
                 })
             }),
-            R::SubmitJob(it) => it.answer(|it| self.submit(user, it)),
+            R::SubmitJob(it) => it.answer(|it| self.submit(user, it, None)),
+            R::SubmitScoring(it) => it.answer(|it| self.submit(user, it.job, Some(*it.request))),
+            R::GetTally(it) => it.answer(|it| {
+                self.jobs.get(it.job).ok_or_else(|| no_such_job(it.job))?.locate_tally(self.cluster)
+            }),
             R::GetNextJob(it) => it.answer(|_| Ok(self.record.next_job)),
             R::GetJob(it) => it.answer(|it| self.job_view(it.job)),
             R::GetHistory(it) => it.answer(|it| {
@@ -213,7 +219,12 @@ impl RequestHandler<'_> {
     }
 
     /// Creates a job. If the request has arrived before, returns the job that it created then.
-    fn submit(&mut self, user: &str, request: SubmitJob) -> Result<Submitted> {
+    fn submit(
+        &mut self,
+        user: &str,
+        request: SubmitJob,
+        scoring: Option<ScoringRequest>,
+    ) -> Result<Submitted> {
         let Submission { user: owner, key, nonce, .. } = &*request.submission;
         let is_own = |it: &Submission| (&it.user, it.key, it.nonce) == (owner, *key, *nonce);
         if let Some(job) = self.jobs.iter().find(|job| is_own(job.submission())) {
@@ -227,7 +238,10 @@ impl RequestHandler<'_> {
             return Ok(Submitted::KeyTaken);
         }
         let submission = *request.submission;
-        let check = |cluster: &Cluster| submission::check(cluster, self.jobs, submission);
+        let check = |cluster: &Cluster| match scoring {
+            Some(request) => submission::check_scoring(cluster, self.jobs, submission, request),
+            None => submission::check(cluster, self.jobs, submission),
+        };
         let mut records = match self.cluster.without_spare_metadata(check)? {
             Checked::Ready(records) => *records,
             Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),

@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
     CancelJob, CheckSize, ClientRequest, DeleteJob, KeepJob, Priority, Source, Submission,
-    SubmitJob,
+    SubmitJob, SubmitScoring,
 };
 
 use crate::{membership::Membership, queue::JobQueue};
@@ -25,6 +25,9 @@ pub(super) fn check(
             other.map(|owner| format!("change job {id}, which belongs to {owner}"))
         }
         ClientRequest::SubmitJob(SubmitJob { submission, .. })
+        | ClientRequest::SubmitScoring(SubmitScoring {
+            job: SubmitJob { submission, .. }, ..
+        })
         | ClientRequest::CheckSize(CheckSize { submission, .. }) => {
             forbidden_in(submission, user, members)
         }
@@ -47,6 +50,7 @@ pub(super) fn check(
         | ClientRequest::GetNextJob(_)
         | ClientRequest::WaitForJob(_)
         | ClientRequest::ListJobs(_)
+        | ClientRequest::GetTally(_)
         | ClientRequest::GetModel(_)
         | ClientRequest::NoteReader(_)
         | ClientRequest::GetNormalizers(_)

@@ -3,7 +3,7 @@
 use rotamax_base::{Digest, Error, Result};
 use rotamax_sources::NumberedTable;
 use rotamax_wire::{
-    JobId, Object, Source, Submission,
+    JobId, ModelId, Object, ScoringRecord, ScoringRequest, Source, Submission,
     record::{ParentRecord, Progress},
 };
 
@@ -83,6 +83,28 @@ pub(super) fn check(
         parent,
         ..JobRecords::new(submission, progress)
     })))
+}
+
+/// Does the same for a scoring job, which from now on keeps the objects of its models.
+pub(super) fn check_scoring(
+    cluster: &Cluster,
+    jobs: &JobQueue,
+    submission: Submission,
+    request: ScoringRequest,
+) -> Result<Checked> {
+    jobs.check_number_of_jobs(&submission)?;
+    let objects_of = |&ModelId { job, fingerprint, .. }: &ModelId| {
+        jobs.get(job).ok_or_else(|| no_such_job(job))?.model_as_parent(cluster, fingerprint)
+    };
+    let models = request.models.iter().map(objects_of).collect::<Result<_>>()?;
+    let progress = Progress {
+        turn: jobs.next_turn(&submission.user),
+        submitted_at: Some(cluster.unix_seconds()),
+        scoring: Some(Default::default()),
+        ..Progress::default()
+    };
+    let scoring = Some(ScoringRecord { request, models });
+    Ok(Checked::Ready(Box::new(JobRecords { scoring, ..JobRecords::new(submission, progress) })))
 }
 
 /// Returns the job that `--data-of` names, if the submission can use that job's stored data.

@@ -164,7 +164,8 @@ impl Tasks {
         let session = members[node].session.expect("the node is up");
         // The releases are sent first, so that the node has freed their memory when it gets this task.
         self.release_retired(members, actions);
-        let is_ingest = matches!(task, Task::Ingest(_));
+        // Models that are held take memory as a slice does, and no thread.
+        let is_ingest = matches!(&task, Task::Ingest(it) if !matches!(*it.step, rotamax_wire::IngestStep::HoldModels(_)));
         let load = self.loads.entry(session).or_default();
         actions.extend(load.postponed.drain(..).map(|(token, _)| release(session, token)));
         load.memory_bytes += memory_bytes;

@@ -9,10 +9,10 @@ use rotamax_base::Result;
 use super::{format::read_entry, stored::Stored};
 use crate::{
     ScoreTable,
-    scoring::{Columns, FeatureSet, MAX_BLOCKS, SortedBuilder},
+    scoring::{Columns, FeatureSet, MAX_TABLE_BLOCKS, SortedBuilder},
 };
 
-const TABLE_CLASSES: usize = MAX_BLOCKS * LANES;
+const TABLE_CLASSES: usize = MAX_TABLE_BLOCKS * LANES;
 /// A thread converts about this many bytes of lists at a time.
 const PIECE_BYTES: usize = 4 << 20;
 
@@ -99,8 +99,12 @@ impl Layout {
         let (unit, feature) = (self.units[feature], feature as u32);
         let mut add_row = |block: usize, multiples: &[i16; LANES]| {
             let (row, first) =
-                (FeatureWeights { feature, multiples, unit }, block % MAX_BLOCKS * LANES);
-            builders[block / MAX_BLOCKS].add_row(first, row, feature >= self.first_vector_feature);
+                (FeatureWeights { feature, multiples, unit }, block % MAX_TABLE_BLOCKS * LANES);
+            builders[block / MAX_TABLE_BLOCKS].add_row(
+                first,
+                row,
+                feature >= self.first_vector_feature,
+            );
         };
         if list.len() == self.classes.len() {
             for (block, weights) in list.chunks(LANES).enumerate() {

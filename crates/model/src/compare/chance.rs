@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Answer;
 
 /// A model beats chance if it does so by this many standard deviations.
@@ -10,20 +12,36 @@ const DEVIATIONS: f64 = 4.0;
 
 /// Compares the probability that a model gives to the rows' own labels with what it would give if
 /// the labels were shuffled among the rows. Only each row's best few classes count.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ChanceTest {
     rows: f64,
-    of_own_labels: f64,
+    of_own_labels: Shares,
     by_class: BTreeMap<u32, ClassSums>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct ClassSums {
     /// The rows that have this class.
     rows: f64,
     /// The sum over all rows of the probability of this class, and of its square.
-    probability: f64,
-    squares: f64,
+    probability: Shares,
+    squares: Shares,
+}
+
+/// A sum of numbers from 0 to 1, in fixed point so that their order changes no bit.
+#[derive(Default, Serialize, Deserialize)]
+struct Shares(u128);
+
+impl Shares {
+    const ONE: f64 = (1_u64 << 48) as f64;
+
+    fn add(&mut self, share: f64) {
+        self.0 += u128::from((share * Self::ONE) as u64);
+    }
+
+    fn value(&self) -> f64 {
+        self.0 as f64 / Self::ONE
+    }
 }
 
 impl ChanceTest {
@@ -34,21 +52,38 @@ impl ChanceTest {
         for &best in answer.partial.best() {
             let probability = answer.partial.probability(best);
             let sums = self.by_class.entry(best.class).or_default();
-            sums.probability += probability;
-            sums.squares += probability * probability;
-            self.of_own_labels += if best.class == class { probability } else { 0.0 };
+            sums.probability.add(probability);
+            sums.squares.add(probability * probability);
+            self.of_own_labels.add(if best.class == class { probability } else { 0.0 });
         }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.rows += other.rows;
+        self.of_own_labels.0 += other.of_own_labels.0;
+        for (&class, more) in &other.by_class {
+            let sums = self.by_class.entry(class).or_default();
+            sums.rows += more.rows;
+            sums.probability.0 += more.probability.0;
+            sums.squares.0 += more.squares.0;
+        }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        2 * (self.by_class.len() * size_of::<ClassSums>()) as u64
     }
 
     pub fn beats_chance(&self) -> bool {
         let (mut expected, mut variance) = (0.0, 0.0);
         for ClassSums { rows, probability, squares } in self.by_class.values() {
-            let share = rows / self.rows;
+            let (share, probability, squares) =
+                (rows / self.rows, probability.value(), squares.value());
             expected += share * probability;
             variance += share * (1.0 - share) * (squares - probability * probability / self.rows);
         }
         // The second term is for rounding errors, where every row gets the same answer.
-        self.of_own_labels - expected > DEVIATIONS * variance.max(0.0).sqrt() + 1e-9 * self.rows
+        self.of_own_labels.value() - expected
+            > DEVIATIONS * variance.max(0.0).sqrt() + 1e-9 * self.rows
     }
 
     /// How many rows have one of the model's labels other than the commonest. With few of those,

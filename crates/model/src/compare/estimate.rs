@@ -1,6 +1,8 @@
 //! 95% confidence intervals, for test rows that are an independent sample.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+
+use crate::exact_sum::ExactSum;
 
 /// The normal distribution's quantile for a two-sided 95% interval.
 const Z: f64 = 1.959_963_984_540_054;
@@ -99,24 +101,31 @@ impl Paired {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Mean {
     count: u64,
-    sum: f64,
-    sum_of_squares: f64,
+    sum: ExactSum,
+    sum_of_squares: ExactSum,
 }
 
 impl Mean {
     fn add(&mut self, value: f64) {
         self.count += 1;
-        self.sum += value;
-        self.sum_of_squares += value * value;
+        self.sum.add(value);
+        self.sum_of_squares.add(value * value);
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.count += other.count;
+        self.sum.merge(&other.sum);
+        self.sum_of_squares.merge(&other.sum_of_squares);
     }
 
     fn estimate(&self) -> Estimate {
         let n = self.count as f64;
-        let value = self.sum / n;
-        let variance = (self.sum_of_squares - self.sum * value).max(0.0) / (n - 1.0);
+        let value = self.sum.value() / n;
+        let variance =
+            (self.sum_of_squares.value() - self.sum.value() * value).max(0.0) / (n - 1.0);
         // The spread cannot be estimated from one value.
         let reach = if self.count > 1 { Z * (variance / n).sqrt() } else { f64::INFINITY };
         Estimate { value, low: value - reach, high: value + reach }
@@ -124,7 +133,7 @@ impl Mean {
 }
 
 /// Collects the two models' values of one metric, a row at a time.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pairs {
     old: Mean,
     new: Mean,
@@ -139,20 +148,27 @@ impl Pairs {
         self.change.add(new - old);
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        self.old.merge(&other.old);
+        self.new.merge(&other.new);
+        self.change.merge(&other.change);
+    }
+
     pub fn count(&self) -> u64 {
         self.change.count
     }
 
     /// Returns the means of values that range from 0 to `most`.
     pub fn means(&self, most: f64) -> Paired {
-        let [old, new] = [self.old, self.new].map(|mean| mean.estimate().within(0.0, most));
+        let [old, new] = [&self.old, &self.new].map(|mean| mean.estimate().within(0.0, most));
         let change = self.change.estimate().within(-most, most);
         Paired { old, new, change, seen_change: change }
     }
 
     /// Returns the means of values that are either 0 or 1.
     pub fn shares(&self) -> Paired {
-        let [old, new] = [self.old, self.new].map(|m| Estimate::share(m.sum as u64, m.count));
+        let [old, new] =
+            [&self.old, &self.new].map(|m| Estimate::share(m.sum.value() as u64, m.count));
         Paired { old, new, ..self.means(1.0) }
     }
 }

@@ -2,11 +2,13 @@
 
 mod chance;
 mod collapse;
+mod counts;
 mod estimate;
 mod gate;
 mod html;
 mod identity;
 mod lost_features;
+mod pairing;
 mod report;
 mod test_set;
 
@@ -14,10 +16,12 @@ use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
 use rotamax_features::QueryOptions;
-use rotamax_sources::LabelMap;
+use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
+pub(crate) use self::pairing::Pairing;
 pub use self::{
+    counts::Counts,
     estimate::{Estimate, Paired},
     gate::{DEFAULT_TOLERANCE, Limits},
     identity::{Difference, Identity, Input, Side},
@@ -75,4 +79,20 @@ pub fn compare(
     let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, map, limits);
     let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })
+}
+
+/// Like [`compare`], for rows that a cluster has counted. `values` says how much of them each model knew.
+pub fn of_counts(
+    old: (&str, &dyn Scorer),
+    new: (&str, &dyn Scorer),
+    (counts, values): (Counts, [&ValueCounts; 2]),
+    options: &CompareOptions,
+) -> Result<Comparison> {
+    let own = new.1.catalogue().options();
+    let label_map = options.label_map.as_ref().unwrap_or(&own.label_map);
+    let most_bad_rows = options.reading.max_bad_rows.or(own.max_bad_rows).unwrap_or(0);
+    let models =
+        test_set::Models { catalogues: [old.1.catalogue(), new.1.catalogue()], label_map, values };
+    let test = Some(counts.finish(&models, most_bad_rows, options.limits, true)?);
+    Ok(Comparison { identity: Identity::of(old, new, label_map), test })
 }

@@ -3,18 +3,20 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_features::{QueryOptions, RowReader, UnseenValues};
-use rotamax_sources::LabelMap;
+use rotamax_features::{Catalogue, QueryOptions, RowReader, UnseenValues};
+use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
 use super::{
+    Pairing,
     chance::ChanceTest,
     collapse::{Fate, lost_classes},
-    estimate::{Estimate, Outcomes, Paired, Pairs},
+    counts::{Counts, LabelCounts},
+    estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
 };
-use crate::{Answer, Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
+use crate::{Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
 /// If most test rows say nothing about the models, at least this many must.
 const ENOUGH_ROWS: u64 = 200;
@@ -130,129 +132,40 @@ impl TestSet {
                 it.with_options(options).with_label_map(Some(label_map.clone())).labelled()
             })
         };
-        let shared_rows = || rows(old, data)?.without_warnings().numbered_for(new.catalogue());
-        let (old_rows, why_hidden) = match old_data {
-            [] => {
-                (shared_rows()?, why_old_is_hidden(old.catalogue(), new.catalogue(), shared_rows)?)
-            }
-            _ => (rows(old, old_data)?.without_warnings(), None),
+        let catalogues = [old.catalogue(), new.catalogue()];
+        let old_rows = match old_data {
+            [] => rows(old, data)?.numbered_for(new.catalogue())?,
+            _ => rows(old, old_data)?,
         };
-        let mut old_answers = Answers::new(old, Batches::new(old_rows), EVALUATED_TOP);
-        let mut new_answers = Answers::new(new, Batches::new(rows(new, data)?), EVALUATED_TOP);
-        let (mut old_next, mut new_next) =
-            (old_answers.next_numbered()?, new_answers.next_numbered()?);
-        let (mut counts, mut paired) = (Counts::default(), 0);
-        let disagree = || {
-            Error::bad_input(match old_data {
-                [] => "the two models read different rows from the data",
-                _ => {
-                    "the old model's own data must have the same rows and labels, in the same order"
+        let mut answers = [(old, old_rows.without_warnings()), (new, rows(new, data)?)]
+            .map(|(model, rows)| Answers::new(model, Batches::new(rows), EVALUATED_TOP));
+        let mut pairing = Pairing::new(!old_data.is_empty());
+        while let Some(model) = pairing.wanted() {
+            let next = answers[model].next_batch(|batch| {
+                if model == 0 {
+                    pairing.note_old_features(batch, catalogues[0]);
                 }
-            })
-        };
-        // The models may read different columns. A row that either cannot read is left out for both.
-        loop {
-            match (&old_next, &new_next) {
-                (Some((row, a)), Some((same_row, b))) if row == same_row => {
-                    if !old.catalogue().is_same_label(&a.label, new.catalogue(), &b.label) {
-                        return Err(disagree());
-                    }
-                    counts.add([(old, a), (new, b)], label_map);
-                    paired += 1;
-                    old_next = old_answers.next_numbered()?;
-                    new_next = new_answers.next_numbered()?;
-                }
-                (Some((row, _)), Some((later_row, _))) if row < later_row => {
-                    old_next = old_answers.next_numbered()?
-                }
-                (_, Some(_)) => new_next = new_answers.next_numbered()?,
-                (Some(_), None) => old_next = old_answers.next_numbered()?,
-                (None, None) => break,
+            })?;
+            match next.is_empty() {
+                true => pairing.end(model),
+                false => pairing.add(model, next, catalogues, label_map)?,
             }
         }
-        if old_answers.rows() != new_answers.rows() {
-            return Err(disagree());
-        }
-        let bad_rows = new_answers.rows() - paired;
-        if bad_rows > most_bad_rows {
-            return Err(Error::bad_input(format!(
-                "one model or the other cannot read {bad_rows} of the rows, and at most \
-                 {most_bad_rows} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
-            )));
-        }
-        let [old_unseen, new_unseen] = [&old_answers, &new_answers].map(Answers::unseen_values);
-        counts.finish(bad_rows, OldAndNew { old: old_unseen, new: new_unseen }, limits, why_hidden)
+        let counts = pairing.finish(answers.each_ref().map(Answers::rows))?;
+        let models =
+            Models { catalogues, label_map, values: answers.each_ref().map(Answers::values) };
+        counts.finish(&models, most_bad_rows, limits, old_data.is_empty())
     }
 }
 
-#[derive(Default)]
-struct Counts<'a> {
-    top1: Pairs,
-    top5: Pairs,
-    loss: Pairs,
-    changed: u64,
-    /// The rows whose label neither model has, and the first such label.
-    unknown_rows: u64,
-    unknown_label: Option<String>,
-    /// The other rows in which neither model knows any feature.
-    blank_rows: u64,
-    curves: [CoverageCurve; 2],
-    chance: [ChanceTest; 2],
-    by_label: BTreeMap<String, LabelCounts<'a>>,
-    /// For each class of the old model, how many of its wrong answers the new one has put right.
-    freed_rows: BTreeMap<u32, u64>,
+/// The old model and the new one, and how much of the rows each knew.
+pub(super) struct Models<'a> {
+    pub catalogues: [&'a Catalogue; 2],
+    pub label_map: &'a LabelMap,
+    pub values: [&'a ValueCounts; 2],
 }
 
-#[derive(Default)]
-struct LabelCounts<'a> {
-    rows: u64,
-    both_right: u64,
-    old_class: Option<u32>,
-    is_in_new_model: bool,
-    /// For the rows that only the new model gets right, how often the old one gave each label.
-    fixed: BTreeMap<&'a str, u64>,
-    /// For the rows that only the old model gets right, how often the new one gives each label.
-    broken: BTreeMap<&'a str, u64>,
-}
-
-impl<'a> Counts<'a> {
-    fn add(&mut self, answers: [(&'a dyn Scorer, &Answer); 2], label_map: &'a LabelMap) {
-        let [old_label, new_label] = answers.map(|(model, answer)| {
-            label_map.apply(&model.catalogue().labels()[answer.partial.best()[0].class as usize])
-        });
-        for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
-            curve.add(answer.best_probability(), answer.is_in_top(1));
-        }
-        let [(_, old), (_, new)] = answers;
-        self.chance[0].add(old);
-        self.chance[1].add(new);
-        self.top1.add(old.is_in_top(1), new.is_in_top(1));
-        self.top5.add(old.is_in_top(5), new.is_in_top(5));
-        match (old.loss(), new.loss()) {
-            (Some(old), Some(new)) => self.loss.add(old, new),
-            (None, None) => {
-                self.unknown_rows += 1;
-                self.unknown_label.get_or_insert_with(|| old.label.clone());
-            }
-            _ => {}
-        }
-        let has_label = old.class.or(new.class).is_some();
-        self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
-        self.changed += u64::from(old_label != new_label);
-        let label = self.by_label.entry(new.label.clone()).or_default();
-        label.rows += 1;
-        (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
-        match (old.is_in_top(1), new.is_in_top(1)) {
-            (true, true) => label.both_right += 1,
-            (false, true) => {
-                *label.fixed.entry(old_label).or_default() += 1;
-                *self.freed_rows.entry(old.partial.best()[0].class).or_default() += 1;
-            }
-            (true, false) => *label.broken.entry(new_label).or_default() += 1,
-            (false, false) => {}
-        }
-    }
-
+impl Counts {
     /// Fails if most rows could not tell any two models apart. The few that are left would find no
     /// change, and a gate would take that for a pass.
     fn check_evidence(&self, bad_rows: u64) -> Result<()> {
@@ -312,23 +225,36 @@ impl<'a> Counts<'a> {
         })
     }
 
-    /// `why_hidden` says why the rows cannot show how the old model does, if they cannot.
-    fn finish(
+    /// Judges the counts. If the models `share_data`, it may lack features of the old one.
+    pub(super) fn finish(
         self,
-        bad_rows: u64,
-        unseen: OldAndNew<Vec<UnseenValues>>,
+        models: &Models,
+        most_bad_rows: u64,
         limits: Limits,
-        why_hidden: Option<String>,
+        share_data: bool,
     ) -> Result<TestSet> {
+        let ((_, bad_rows), [old, new]) = (self.rows_and_bad_rows(), models.catalogues);
+        if bad_rows > most_bad_rows {
+            return Err(Error::bad_input(format!(
+                "one model or the other cannot read {bad_rows} of the rows, and at most \
+                 {most_bad_rows} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
+            )));
+        }
+        let why_hidden =
+            share_data.then(|| why_old_is_hidden(old, new, &self.old_features)).flatten();
+        let unseen = OldAndNew {
+            old: old.unseen_values(models.values[0]),
+            new: new.unseen_values(models.values[1]),
+        };
         let (rows, evidence) = (self.top1.count(), self.check_evidence(bad_rows));
         if rows == 0 {
             return evidence.and(Err(Error::bad_input("the data has no rows")));
         }
         let evidence = evidence.and_then(|()| self.check_understood(&unseen));
         let classes: Vec<_> =
-            self.by_label.iter().map(|(name, label)| label.change(name)).collect();
+            self.by_label.iter().map(|(name, label)| label.change(name, models)).collect();
         let outcomes = Vec::from_iter(self.by_label.values().map(LabelCounts::outcomes));
-        let fates = Vec::from_iter(self.by_label.values().map(|it| it.fate(&self.freed_rows)));
+        let fates = Vec::from_iter(self.by_label.values().map(|it| it.fate(&self.freed_rows.0)));
         let judged = classes.iter().zip(lost_classes(&fates, limits.margin(true)));
         let collapsed = Vec::from_iter(judged.filter(|it| it.1).map(|it| it.0.clone()));
         let ranked = |classes: &[ClassChange], sign: i64| {
@@ -346,8 +272,8 @@ impl<'a> Counts<'a> {
             macro_recall: Paired::mean_of_shares(&outcomes),
             log_loss: (self.loss.count() > 0).then(|| self.loss.means(f64::INFINITY)),
             changed: Estimate::share(self.changed, rows),
-            fixed_rows: self.by_label.values().flat_map(|label| label.fixed.values()).sum(),
-            broken_rows: self.by_label.values().flat_map(|label| label.broken.values()).sum(),
+            fixed_rows: self.by_label.values().map(|label| label.fixed.rows()).sum(),
+            broken_rows: self.by_label.values().map(|label| label.broken.rows()).sum(),
             gained: ranked(&classes, 1),
             lost: ranked(&classes, -1),
             collapsed: ranked(&collapsed, -1),
@@ -378,9 +304,9 @@ impl<'a> Counts<'a> {
     }
 }
 
-impl LabelCounts<'_> {
+impl LabelCounts {
     fn outcomes(&self) -> Outcomes {
-        let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.values().sum());
+        let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.rows());
         Outcomes { rows: self.rows, both_right: self.both_right, fixed, broken }
     }
 
@@ -390,9 +316,10 @@ impl LabelCounts<'_> {
         Fate { outcomes: self.outcomes(), is_gone: !self.is_in_new_model, freed_rows }
     }
 
-    fn change(&self, label: &str) -> ClassChange {
+    fn change(&self, label: &str, models: &Models) -> ClassChange {
         let Outcomes { fixed, broken, .. } = self.outcomes();
-        let mistakes = if fixed > broken { &self.fixed } else { &self.broken };
+        let (mistakes, model) = if fixed > broken { (&self.fixed, 0) } else { (&self.broken, 1) };
+        let mistakes = mistakes.by_label(models.catalogues[model], models.label_map);
         let commonest = mistakes.iter().min_by_key(|&(_, count)| Reverse(count));
         ClassChange {
             label: label.to_owned(),

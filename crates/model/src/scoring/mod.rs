@@ -19,14 +19,13 @@ mod weights;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    builder::SortedBuilder, feature_set::FeatureSet, size::MAX_BLOCKS, table::Columns,
-    weights::MAX_WIDTH,
+    builder::SortedBuilder, feature_set::FeatureSet, table::Columns, weights::MAX_WIDTH,
 };
 pub use self::{
     builder::TableBuilder,
     partial::{Partial, Scored},
     selection::{ReadAt, Selection, streamed_squared_norm},
-    size::TableSize,
+    size::{MAX_TABLE_BLOCKS, TableSize},
     table::ScoreTable,
     weights::{BlockSummary, Row, Weights},
 };

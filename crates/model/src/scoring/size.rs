@@ -10,7 +10,7 @@ use super::{
 };
 
 /// The scores of this many blocks stay in the processor's fastest cache.
-pub(crate) const MAX_BLOCKS: usize = 256;
+pub const MAX_TABLE_BLOCKS: usize = 256;
 
 /// Larger blocks gain little from sharing a table, and take long to sort into one.
 const MAX_LIST_BYTES: u64 = 512 << 20;
@@ -76,11 +76,11 @@ impl TableSize {
     }
 
     /// Whether several blocks of this total size are better in one table than in two.
-    pub(super) fn is_fast(self) -> bool {
-        self.blocks <= MAX_BLOCKS as u64 && self.list_bytes <= MAX_LIST_BYTES
+    pub(crate) fn is_fast(self) -> bool {
+        self.blocks <= MAX_TABLE_BLOCKS as u64 && self.list_bytes <= MAX_LIST_BYTES
     }
 
-    pub(super) fn plus(self, other: Self) -> Self {
+    pub(crate) fn plus(self, other: Self) -> Self {
         Self {
             blocks: self.blocks + other.blocks,
             entries: self.entries + other.entries,

@@ -49,6 +49,10 @@ pub struct Settings {
     /// The paths that nodes may read for any user. If there are none, nodes read any path, but only
     /// for admins.
     pub data_roots: Vec<String>,
+    /// The paths under which nodes may write answers. With no roots of either kind, they write anywhere,
+    /// but only for admins.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub output_roots: Vec<String>,
     /// The options that every node gets.
     pub every_node: NodeOptions,
     /// The nodes, in the order in which they were added.
@@ -228,12 +232,19 @@ impl LocalCluster {
         options.extend(node.options.clone());
         let memory = options.get("memory").and_then(|size| size.parse::<ByteSize>().ok());
         let mut roots = self.settings.data_roots.clone();
+        let mut output_roots = self.settings.output_roots.clone();
         if roots.is_empty() {
             roots = vec!["/".into(), "s3://".into()];
+            if output_roots.is_empty() {
+                output_roots = roots.clone();
+            }
             options.insert("data-readers".into(), "admins".into());
         }
         let roots = roots.into_iter().map(|root| ("data-root".into(), root));
-        let options = options.into_iter().chain(roots);
+        let options = options
+            .into_iter()
+            .chain(roots)
+            .chain(output_roots.into_iter().map(|root| ("output-root".into(), root)));
         let daemon = self.daemon("node", "nodes", node.name.clone(), options);
         Daemon { memory_bytes: memory.map(|size| size.0), ..daemon }
     }

@@ -84,7 +84,9 @@ struct Step {
 impl Step {
     fn apply(&self, checker: &mut Checker, changes: &Changes) {
         let id = self.id;
-        if let Some(submission) = written(changes, JobKey::Submission) {
+        // A scoring job commits no model, and its own tests check its answers.
+        let is_scoring = changes.iter().any(|(key, _)| *key == JobKey::Scoring);
+        if let Some(submission) = written(changes, JobKey::Submission).filter(|_| !is_scoring) {
             self.submit(checker, submission);
         }
         let given_up = checker.given_up.contains(&id);

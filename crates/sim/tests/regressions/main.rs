@@ -25,6 +25,7 @@ mod recovery;
 mod reports;
 mod requests;
 mod rotation;
+mod scoring;
 mod slice_replicas;
 mod slow_links;
 mod small_disks;

@@ -142,9 +142,9 @@ pub struct ReadOptions {
     /// way. The catalogue's header stores it.
     #[serde(skip)]
     pub uncomposed_text: bool,
-    /// The column of a table that identifies each row to be predicted. A model never keeps it.
+    /// The columns of a table that identify each row to be predicted. A model never keeps them.
     #[serde(skip)]
-    pub id_column: Option<String>,
+    pub id_columns: Vec<String>,
 }
 
 /// Columns that are called by numbers are read as names or as indices, whichever a parent needs. So a
@@ -375,7 +375,9 @@ impl ReadOptions {
 
     /// Whether the user, or a model of a table, has named any column.
     pub(crate) fn names_a_table(&self) -> bool {
-        self.has_feature_columns() || self.given_column_flag().is_some() || self.id_column.is_some()
+        self.has_feature_columns()
+            || self.given_column_flag().is_some()
+            || !self.id_columns.is_empty()
     }
 
     /// Refuses the options that have no meaning for data in this format.
@@ -533,8 +535,11 @@ impl ReadOptions {
     /// The names of all the columns that may be looked for in a table. One may come twice.
     pub fn wanted_columns(&self) -> impl Iterator<Item = &str> {
         let text = (!self.has_feature_columns()).then_some(DEFAULT_TEXT_COLUMN);
-        let others = [Some(self.label_name()), text, self.id_column.as_deref()];
-        self.named_columns().map(|(_, name)| name).chain(others.into_iter().flatten())
+        let others = [Some(self.label_name()), text];
+        self.named_columns()
+            .map(|(_, name)| name)
+            .chain(others.into_iter().flatten())
+            .chain(self.id_columns.iter().map(String::as_str))
     }
 
     /// Whether a text column is known to have runs of characters among its features.

@@ -149,7 +149,7 @@ impl Facts<'_> {
             _ if format == Format::Csv && !has_first_line => {
                 "the file is not in the format that the options ask for; check --format"
             }
-            _ if self.options.id_column.is_some() && !has_columns => return Err(no_id_column()),
+            _ if !self.options.id_columns.is_empty() && !has_columns => return Err(no_id_column()),
             Purpose::Query { text: false, .. } if has_columns => {
                 "the model was trained on numbered features, so it cannot read a table"
             }
@@ -161,7 +161,7 @@ impl Facts<'_> {
     /// takes plain lines, which may start with a label and a tab.
     fn starts_with_header(&self, line: &[u8]) -> Result<bool> {
         let (options, columns) = (self.options, FeatureColumns::of(self.options));
-        if !self.may_be_plain_lines() || options.id_column.is_some() {
+        if !self.may_be_plain_lines() || !options.id_columns.is_empty() {
             return Ok(true);
         }
         let (text_name, is_stated) = (&columns.all()[0].name, options.format != Format::Auto);

@@ -92,9 +92,9 @@ impl Objects {
                 no_such_column(name, flag, object.keys(), self.purpose).at("in this JSON object")
             })
         };
-        let Roles { label, weight, id, inputs } = &self.roles;
-        if let Some(name) = id {
-            row.id = RowId::of(require(name, "--id-column")?.cell());
+        let Roles { label, weight, ids, inputs } = &self.roles;
+        for name in ids {
+            row.ids.push(RowId::of(require(name, "--id-column")?.cell()));
         }
         let label = match (label, self.purpose) {
             (Some(name), Purpose::Training) => Some(require(name, "--label-column")?),

@@ -9,7 +9,7 @@ use crate::{ColumnKind, FeatureColumns, ReadOptions};
 pub(super) struct Roles<T> {
     pub label: Option<T>,
     pub weight: Option<T>,
-    pub id: Option<T>,
+    pub ids: Vec<T>,
     /// Each of the [`FeatureColumns`].
     pub inputs: Vec<(T, ColumnKind)>,
 }
@@ -34,11 +34,11 @@ impl<T> Roles<T> {
                 Purpose::Query { .. } => find(options.label_name())?,
             },
             weight: weight.map(|name| require(name, "--weight-column")).transpose()?,
-            id: options
-                .id_column
-                .as_deref()
+            ids: options
+                .id_columns
+                .iter()
                 .map(|name| require(name, "--id-column"))
-                .transpose()?,
+                .collect::<Result<_>>()?,
             inputs: inputs.collect::<Result<_>>()?,
         })
     }

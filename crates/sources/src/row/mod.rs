@@ -52,8 +52,8 @@ pub struct RawRow {
     pub is_bad: bool,
     /// How many bad rows a `RowReader` had met when it gave this one.
     pub bad_rows_before: u64,
-    /// The row's value in [`crate::ReadOptions::id_column`].
-    pub id: RowId,
+    /// The row's values in [`crate::ReadOptions::id_columns`].
+    pub ids: Vec<RowId>,
     /// If this is `Some`, a reader leaves the row's texts here without cutting them into terms, so
     /// that another thread can do that. Each text comes with its index among the featuriser's
     /// inputs.
@@ -141,21 +141,29 @@ impl Terms {
 /// be joined to the table.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum RowId {
-    /// The cell is null, or no id column was named.
+    /// The cell is null, in a column that is not known to have integers.
     #[default]
     Missing,
-    /// A value of a Parquet column of integers.
-    Integer(i128),
+    /// An integer, or a null in a column of integers.
+    Signed(Option<i64>),
+    /// The same in a column of integers without a sign, or an integer that is too large for one.
+    Unsigned(Option<u64>),
     /// Any other value, exactly as the file has it.
     Text(Vec<u8>),
 }
 
 impl RowId {
+    /// Whether the cell is null.
+    pub fn is_missing(&self) -> bool {
+        matches!(self, Self::Missing | Self::Signed(None) | Self::Unsigned(None))
+    }
+
     /// The id as a CSV file would have it.
     pub fn to_bytes(&self) -> Cow<'_, [u8]> {
         match self {
-            Self::Missing => Cow::Borrowed(&[]),
-            Self::Integer(number) => number.to_string().into_bytes().into(),
+            Self::Missing | Self::Signed(None) | Self::Unsigned(None) => Cow::Borrowed(&[]),
+            Self::Signed(Some(number)) => number.to_string().into_bytes().into(),
+            Self::Unsigned(Some(number)) => number.to_string().into_bytes().into(),
             Self::Text(text) => text.into(),
         }
     }
@@ -173,7 +181,11 @@ impl RowId {
     pub(crate) fn of(cell: Cell) -> Self {
         match cell {
             Cell::Missing => Self::Missing,
-            Cell::Integer(number) => Self::Integer(number),
+            Cell::Integer(number) => match (number.try_into(), number.try_into()) {
+                (Ok(signed), _) => Self::Signed(Some(signed)),
+                (_, Ok(unsigned)) => Self::Unsigned(Some(unsigned)),
+                _ => Self::Text(number.to_string().into()),
+            },
             Cell::Text(text) => Self::Text(text.to_vec()),
             Cell::StoredPeriod(frequency, ordinal) => Self::of(frequency.cell(ordinal)),
             other => Self::Text(other.to_string().into()),
@@ -239,7 +251,7 @@ impl RawRow {
         self.label.clear();
         self.weight = 1.0;
         (self.first_line, self.is_bad) = (None, false);
-        self.id = RowId::Missing;
+        self.ids.clear();
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();
         self.values.clear();
@@ -266,9 +278,9 @@ impl RawRow {
 
     /// Marks the row as bad, and drops everything that was read of it except its id.
     pub fn make_bad(&mut self, is_text: bool) {
-        let id = std::mem::take(&mut self.id);
+        let ids = std::mem::take(&mut self.ids);
         self.clear();
-        (self.id, self.is_bad, self.text) = (id, true, is_text.then(Terms::default));
+        (self.ids, self.is_bad, self.text) = (ids, true, is_text.then(Terms::default));
     }
 
     /// Checks a row from any source. Numbered features are also sorted, and their zeros are

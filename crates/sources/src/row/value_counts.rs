@@ -1,7 +1,7 @@
 //! Counts the values in some rows, and those of them that a model has never seen.
 
 /// How many values some rows have in each of a model's columns, and how many of those are unseen.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct ValueCounts {
     /// The number of rows.
     pub rows: u64,
@@ -10,7 +10,7 @@ pub struct ValueCounts {
 }
 
 /// The counts of one column. See [`ValueCounts`].
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct ColumnCounts {
     /// How many values the rows have.
     pub values: u64,

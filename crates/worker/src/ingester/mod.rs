@@ -1,4 +1,4 @@
-//! Runs the steps that prepare a job for training, and the step that validates its model.
+//! Runs the steps that prepare a job for training, and those that validate a model or score rows with it.
 //!
 //! The computations are pure functions in `rotamax-ingest`, `rotamax-algorithm` and `rotamax-model`.
 //! The steps here read their inputs, take memory for them, and save their outputs. In a job's
@@ -11,6 +11,7 @@ mod numbering;
 mod parse;
 mod preload;
 mod schedule;
+mod scoring;
 mod shuffle;
 mod source_threads;
 mod sources;
@@ -60,6 +61,8 @@ pub(crate) struct Ingester {
     /// The hash of a numbering, and its scatterer for as long as a step is using that.
     latest_scatterer: tokio::sync::Mutex<(Digest, Weak<Scatterer>)>,
     source_threads: SourceThreads,
+    threads: u32,
+    held_models: scoring::HeldModels,
 }
 
 impl Ingester {
@@ -74,6 +77,8 @@ impl Ingester {
             notes: IngestNotes::default(),
             latest_scatterer: Default::default(),
             source_threads: SourceThreads::new(shared),
+            threads: shared.spec.threads,
+            held_models: Default::default(),
         }
     }
 
@@ -109,7 +114,8 @@ impl Ingester {
             self.source_threads.await_turn(path, &stalls).await?;
         }
         let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
-        let is_parsing_files = matches!(step, IngestStep::Parse(_)) && step.users_path().is_some();
+        let is_parsing_files = matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_))
+            && step.users_path().is_some();
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
         let cx = &StepContext { ingester: self, token, permit, stalls, reading };
         match &step {
@@ -130,6 +136,10 @@ impl Ingester {
             IngestStep::ReadSchedule(it) => output_of(it, schedule::describe(cx, it)).await,
             IngestStep::Preload(it) => output_of(it, preload::preload(cx, it)).await,
             IngestStep::Inherit(it) => output_of(it, inherit::inherit(cx, it)).await,
+            IngestStep::HoldModels(it) => output_of(it, scoring::hold(cx, it)).await,
+            IngestStep::ScorePart(it) => output_of(it, scoring::score(cx, it)).await,
+            IngestStep::MergeTallies(it) => output_of(it, scoring::merge(cx, it)).await,
+            IngestStep::TendAnswers(it) => output_of(it, scoring::tend(cx, it)).await,
             IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,
         }
     }

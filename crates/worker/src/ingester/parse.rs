@@ -57,7 +57,7 @@ struct Parsing {
 }
 
 /// Marks a missing file as the user's mistake, so that the leader does not try the step again.
-fn unreadable(error: Error) -> Error {
+pub(super) fn unreadable(error: Error) -> Error {
     if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
 }
 

@@ -1,21 +1,25 @@
-//! Scores a model on held-out rows. It holds one batch of rows in memory at a time, together with
-//! either one page of the catalogue or a few class blocks.
+//! Scores a model on held-out rows that were uploaded, as a scoring job does where no node holds its model.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_features::{CatalogueHeader, PagedEncoder};
-use rotamax_model::{EVALUATED_TOP, Evaluation, LabelledRows, Metrics, ScoringPass, row_bytes};
+use rotamax_features::{Catalogue, RowReader};
+use rotamax_model::{BlockSummary, Metrics, PartScoring, PartSummary, ScoringWork, Tally};
 use rotamax_planner::{VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};
-use rotamax_sources::StoredBytes;
-use rotamax_wire::{Failure, Located, Validate};
+use rotamax_sources::{Holding, MemoryLimit, Origin, ReadOptions, StoredBytes};
+use rotamax_wire::{Failure, Located, ModelObjects, Validate};
 
-use super::StepContext;
+use super::{
+    StepContext,
+    scoring::{fetch_header, groups, run, total_bytes},
+};
 use crate::memory::Need;
 
 /// A schedule takes up to this many times its stored size while it is being read.
 const READING_FACTOR: u64 = 8;
+/// Small pieces are fetched together, up to this share of a batch's memory.
+const PIECES_SHARE: u64 = 16;
 
 /// An uploaded piece that has been fetched into memory.
 struct Fetched(Buffer);
@@ -32,6 +36,18 @@ impl StoredBytes for Fetched {
     }
 }
 
+/// A memory limit whose owner has reserved the memory for the longest line already.
+struct LinesReserved(Arc<dyn MemoryLimit>);
+
+impl MemoryLimit for LinesReserved {
+    fn grow_to(&self, holding: Holding, bytes: u64) -> Result<()> {
+        match holding {
+            Holding::Line | Holding::Fields => Ok(()),
+            _ => self.0.grow_to(holding, bytes),
+        }
+    }
+}
+
 /// Returns the model's metrics, which have the same bits as those of `rotamax evaluate`.
 pub(super) async fn validate(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, Failure> {
     let scored = score_pieces(cx, step).await;
@@ -44,98 +60,62 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, 
     let (penalty, has_limits) = (schedule.penalty(), schedule.has_limits());
     drop(schedule);
     cx.reserve(step.fixed_bytes + step.batch_bytes)?;
-    let bytes = cx.fetch(&step.catalogue[0]).await?;
-    let start = move || {
-        let header = CatalogueHeader::from_bytes(&bytes);
-        header.map(|header| PagedEncoder::new(header.keeping_limits(has_limits)))
-    };
-    let mut encoder = cx.compute(start).await?;
+    let model = [ModelObjects {
+        catalogue: step.catalogue.clone(),
+        blocks: step.blocks.clone(),
+        has_limits,
+    }];
+    let header = fetch_header(cx, &model[0]).await?;
+    let catalogue = cx.compute(|| Arc::new(Catalogue::without_pages(header))).await;
 
-    let (mut evaluation, mut squared_norm, mut bad_rows) = (Evaluation::default(), None, 0);
-    let (batch_bytes, longest_line) =
-        (step.batch_bytes as usize, step.reading.longest_line_bytes());
-    for (piece, upload) in &step.pieces {
+    let (mut pieces, uploads): (VecDeque<_>, Vec<_>) = step.pieces.iter().cloned().unzip();
+    let (mut summary, mut total) = (PartSummary::default(), None::<Tally>);
+    for group in groups(&uploads, step.batch_bytes / PIECES_SHARE) {
         cx.permit.forget_reader();
-        cx.permit.set(Need::Piece, upload.object.bytes)?;
-        let bytes = cx.fetch(upload).await?;
-        let (piece, format, memory_limit) = (piece.clone(), step.format, cx.permit.clone());
-        let open = move || {
-            let upload = Arc::new(Fetched(bytes));
-            (encoder.open(&piece, upload, format, memory_limit, longest_line), encoder)
+        let largest_bytes = group.iter().map(|it| it.object.bytes).max().unwrap_or(0);
+        cx.permit.set(Need::Piece, largest_bytes)?;
+        let mut fetched = cx.fetch_many(group).await?.into_iter();
+        let open = move |_: &_| {
+            Ok(Origin::Stored(Arc::new(Fetched(fetched.next().expect("each piece has one")))))
         };
-        let reader;
-        (reader, encoder) = cx.compute(open).await;
-        let mut reader = reader?.after_bad_rows(bad_rows).labelled();
-        loop {
-            let read = move || {
-                let answer_bytes = row_bytes(0, EVALUATED_TOP);
-                (encoder.fill(&mut reader, batch_bytes, answer_bytes), encoder, reader)
-            };
-            let is_full;
-            (is_full, encoder, reader) = cx.compute(read).await;
-            if !is_full? {
-                break;
-            }
-            let rows;
-            (rows, encoder) = encode_batch(cx, step, encoder).await?;
-            squared_norm = Some(score_batch(cx, step, rows, &mut evaluation).await?);
+        let reader = RowReader::of_pieces(
+            pieces.drain(..group.len()).collect(),
+            Box::new(open),
+            catalogue.clone(),
+        )
+        .with_options(step.format)
+        .with_longest_line(step.reading.longest_line_bytes())
+        .within(Arc::new(LinesReserved(cx.permit.clone())));
+        let memory =
+            (step.batch_bytes + largest_bytes - total_bytes(group), VALIDATION_TABLE_BYTES);
+        let work = ScoringWork::Evaluate { counts_confusions: false };
+        let scoring =
+            PartScoring::new(&work, vec![(reader, catalogue.clone(), None)], None, memory)?;
+        let (found, tally) = run(cx, scoring, &model, None).await?;
+        summary.merge(found)?;
+        match (&mut total, tally) {
+            (Some(total), Some(tally)) => total.merge(tally)?,
+            (total, tally) => *total = tally,
         }
-        bad_rows = reader.bad_rows();
     }
-    encoder.check_dialect()?;
-    if !encoder.is_empty() {
-        let (rows, _) = encode_batch(cx, step, encoder).await?;
-        squared_norm = Some(score_batch(cx, step, rows, &mut evaluation).await?);
-    }
-    let penalty = penalty * squared_norm.unwrap_or(0.0) / 2.0;
-    Ok(Metrics { bad_rows, ..evaluation.finish(penalty)? })
-}
-
-/// Gives the encoder every page of the catalogue, and then takes its encoded rows.
-async fn encode_batch(
-    cx: &StepContext<'_>,
-    step: &Validate,
-    mut encoder: PagedEncoder,
-) -> Result<(LabelledRows, PagedEncoder), Failure> {
-    for page in &step.catalogue[1..] {
-        let page = cx.fetch(page).await?;
-        encoder = cx.compute(move || encoder.add_page(&page).map(|()| encoder)).await?;
-    }
-    Ok(cx.compute(move || (encoder.take_rows().collect(), encoder)).await)
-}
-
-/// Adds the rows' answers to `evaluation`, and returns the model's squared norm.
-async fn score_batch(
-    cx: &StepContext<'_>,
-    step: &Validate,
-    rows: LabelledRows,
-    evaluation: &mut Evaluation,
-) -> Result<f64, Failure> {
-    let mut pass = ScoringPass::new(Arc::new(rows), VALIDATION_TABLE_BYTES);
-    for group in groups(&step.blocks) {
-        let stored_bytes = group.iter().map(|block| block.object.bytes).sum();
-        cx.permit.set(Need::Work, stored_bytes)?;
-        let mut blocks = Vec::new();
-        for block in group {
-            blocks.push(Arc::new(ClassBlock::from_buffer(cx.fetch(block).await?)?));
-        }
-        let permit = cx.permit.clone();
-        let reserve = move |table_bytes| permit.set(Need::Work, stored_bytes + table_bytes);
-        pass = cx.compute(move || pass.add(&blocks, reserve).map(|()| pass)).await?;
-    }
-    Ok(pass.finish(evaluation))
-}
-
-/// Cuts the blocks into runs of at most [`VALIDATION_GROUP_BYTES`], or of one block.
-fn groups(blocks: &[Located]) -> Vec<&[Located]> {
-    let mut used = 0;
-    let fits = |before: &Located, next: &Located| {
-        used += before.object.bytes;
-        let fits = used + next.object.bytes <= VALIDATION_GROUP_BYTES;
-        if !fits {
-            used = 0;
-        }
-        fits
+    let options = ReadOptions { format: step.format, ..catalogue.options().clone() };
+    summary.findings.iter().try_for_each(|it| it.judge(&options).map(drop))?;
+    let Some(Tally::Evaluation(measures)) = total else {
+        return Err(Error::bad_input("the data has no rows").into());
     };
-    blocks.chunk_by(fits).collect()
+    let penalty = penalty * squared_norm(cx, &step.blocks).await? / 2.0;
+    Ok(Metrics { bad_rows: summary.counts.bad_rows, ..measures.metrics(penalty)? })
+}
+
+async fn squared_norm(cx: &StepContext<'_>, blocks: &[Located]) -> Result<f64, Failure> {
+    let mut sum = 0.0;
+    for group in groups(blocks, VALIDATION_GROUP_BYTES) {
+        cx.permit.set(Need::Work, total_bytes(group))?;
+        let fetched = cx.fetch_many(group).await?;
+        let add = |sum, bytes| {
+            BlockSummary::of(&ClassBlock::from_buffer(bytes)?).map(|it| sum + it.squared_norm)
+        };
+        sum = cx.compute(move || fetched.into_iter().try_fold(sum, add)).await?;
+    }
+    Ok(sum)
 }

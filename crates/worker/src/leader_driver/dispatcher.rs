@@ -237,7 +237,7 @@ impl Dispatcher {
 
 /// Whether a request may change the records. A guarded one that names no revision only asks for it.
 fn is_change(request: &ClientRequest) -> bool {
-    use ClientRequest::{CancelJob, DeleteJob, Guarded, SubmitJob};
-    matches!(request, SubmitJob(_) | CancelJob(_) | DeleteJob(_))
+    use ClientRequest::{CancelJob, DeleteJob, Guarded, SubmitJob, SubmitScoring};
+    matches!(request, SubmitJob(_) | SubmitScoring(_) | CancelJob(_) | DeleteJob(_))
         || matches!(request, Guarded(guarded) if guarded.revision.is_some())
 }

@@ -46,6 +46,10 @@ pub struct Args {
     /// admins may name paths, and they may name any that you can read]
     #[arg(long, value_name = "PATH")]
     data_root: Vec<String>,
+    /// A folder or s3:// prefix under which nodes may write answers. It may be repeated [default: none
+    /// with --data-root, and otherwise any that you can write]
+    #[arg(long, value_name = "PATH")]
+    output_root: Vec<String>,
     /// Also write every finished model to this folder or s3:// address, as `policy --archive` does
     #[arg(long, value_name = "ADDRESS|none", value_parser = archive::change)]
     archive: Option<AdminChange>,
@@ -95,7 +99,7 @@ impl Args {
     fn apply(self, cluster: &mut LocalCluster) -> Result<()> {
         let share =
             rotamax_server::usable_bytes(&cluster.folder)? / cluster.settings.nodes.len() as u64;
-        let Settings { every_node, data_roots, .. } = &mut cluster.settings;
+        let Settings { every_node, data_roots, output_roots, .. } = &mut cluster.settings;
         every_node.entry("threads".into()).or_insert("1".into());
         every_node.entry("disk".into()).or_insert(share.to_string());
         let given = [
@@ -108,6 +112,9 @@ impl Args {
             .extend(given.into_iter().filter_map(|(name, value)| Some((name.into(), value?))));
         if !self.data_root.is_empty() {
             *data_roots = self.data_root.into_iter().map(absolute).collect::<Result<_>>()?;
+        }
+        if !self.output_root.is_empty() {
+            *output_roots = self.output_root.into_iter().map(absolute).collect::<Result<_>>()?;
         }
         self.set.iter().try_for_each(|setting| set(&mut cluster.settings, setting))
     }

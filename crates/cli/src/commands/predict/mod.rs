@@ -1,18 +1,24 @@
-//! `rotamax predict`: reads rows, has the model answer them, and passes the answers to a [`Sink`].
+//! `rotamax predict`: has a model answer rows, here or on a cluster's nodes.
 
-mod file;
 mod printer;
 
 use std::path::{Path, PathBuf};
 
-use rotamax_base::Result;
-use rotamax_features::{RowReader, UnseenValues};
-use rotamax_model::{Abstention, Batch, Batches, Prediction, Scorer, Taxonomy, is_pipe, predict};
-use rotamax_sources::ValueCounts;
-use serde_json::json;
+use rotamax_base::{Error, Result};
+use rotamax_features::RowReader;
+use rotamax_model::{
+    Abstention, AnswerColumns, AnswerTable, Batch, Batches, PredictionReport, Predictions,
+    ScoredRows, Scorer, ScoringWork, Taxonomy, is_pipe,
+};
 
 use self::printer::{Printer, Style};
-use crate::{Global, arrivals::Arrivals, models::ScoreArgs, output};
+use crate::{
+    Global,
+    arrivals::Arrivals,
+    models::ScoreArgs,
+    on_nodes::{NodeArgs, for_nodes},
+    output,
+};
 
 /// Give each row's likeliest labels
 ///
@@ -30,13 +36,18 @@ pub struct Args {
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     top: Option<u32>,
     /// Write a table with the columns `label` and `probability`, instead of printing. Its name must
-    /// end in .csv or .parquet
+    /// end in .csv or .parquet. With --shared or --local-parts it is a new folder, for Parquet parts
     #[arg(long, value_name = "FILE", conflicts_with = "explain")]
     out: Option<PathBuf>,
     /// Copy this column of the data beside each answer, so that the answers can be joined to the
-    /// data
+    /// data. It may be repeated
     #[arg(long, value_name = "NAME")]
-    id_column: Option<String>,
+    id_column: Vec<String>,
+    /// Also write each row's own label and its probability, as `given_label` and `given_probability`
+    // A low probability shows which labels are likely to be wrong. It is off because most rows that are
+    // predicted have no label. Its gain was not measured, and no journal entry covers it.
+    #[arg(long, requires = "out")]
+    given_label: bool,
     /// Give no label to a row whose best label is less likely than this. `evaluate` suggests values
     #[arg(long, value_name = "P")]
     min_probability: Option<f64>,
@@ -54,28 +65,30 @@ pub struct Args {
     explain: bool,
     #[command(flatten)]
     scoring: ScoreArgs,
-}
-
-/// A destination for answers: stdout, a CSV file or a Parquet file.
-trait Sink<'a> {
-    /// Takes the predictions for each row of a batch. A row that could not be read has none.
-    fn write(&mut self, batch: &Batch, answers: &[Vec<Prediction<'a>>]) -> Result<()>;
-    /// Ends the output after the last batch. `unseen` says how much of all the rows the model had
-    /// never seen.
-    fn finish(self: Box<Self>, unseen: &[UnseenValues]) -> Result<()>;
-}
-
-/// How many rows got each kind of answer, and how many of their values the model knew.
-#[derive(Default)]
-struct Counts {
-    rows: u64,
-    with_class: u64,
-    with_ancestor: u64,
-    bad_rows: u64,
-    values: ValueCounts,
+    #[command(flatten)]
+    nodes: NodeArgs,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
+    let columns = |classes| AnswerColumns {
+        ids: args.id_column.clone(),
+        top: args.top(classes),
+        given_label: args.given_label,
+    };
+    if let Some(on) = args.nodes.prepare(&args.data, args.scoring.reading(), None, global)? {
+        let no_folder =
+            || Error::bad_input("the nodes write their answers to a folder; name it with --out");
+        let (out, model) =
+            (args.out.as_ref().ok_or_else(no_folder)?, on.model(&args.model, global)?);
+        let (min_probability, label_separator) =
+            (args.min_probability, args.label_separator.clone());
+        let work =
+            ScoringWork::Predict { columns: columns(u32::MAX), min_probability, label_separator };
+        let written =
+            on.cluster
+                .predict_on_nodes(model, &on.job, work, for_nodes(out)?, &|job| on.follow(job))?;
+        return report(&written, out, global);
+    }
     args.scoring.with_models([&args.model], global, |[model]| {
         let Some(out) = &args.out else {
             let style = match (global.json, args.reads_pipe()) {
@@ -83,24 +96,34 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
                 (true, false) => Style::Json,
                 (true, true) => Style::JsonOfWholeLines,
             };
-            let printer = Printer::new(model, style, args.id_column.is_some(), args.explain);
-            return args.answer_rows(model, Box::new(printer)).map(drop);
+            let mut printer = Printer::new(model, style, args.id_column.len(), args.explain);
+            let printed =
+                args.answer_rows(model, |batch, answers| printer.write(batch, &answers.best))?;
+            printer.finish(&printed.unseen)?;
+            output::warn(printed.unseen.iter().flat_map(|column| &column.warning));
+            return Ok(());
         };
         global.check_output(out, &args.data, &[model])?;
-        let counts = output::replace_file(out, |file| {
-            args.answer_rows(
-                model,
-                file::sink(out, file, args.id_column.as_deref(), args.top(model))?,
-            )
+        let written = output::replace_file(out, |file| {
+            let (columns, provenance) =
+                (columns(model.catalogue().shape().classes), model.provenance());
+            let mut table = AnswerTable::new(
+                out,
+                file.try_clone()?,
+                columns,
+                (provenance.fingerprint, provenance.epoch),
+            )?;
+            let written = args.answer_rows(model, |batch, answers| table.write(batch, answers))?;
+            table.finish().map(|_| written)
         })?;
-        counts.report(model, out, global)
+        report(&written, out, global)
     })
 }
 
 impl Args {
-    fn top(&self, model: &dyn Scorer) -> u32 {
+    fn top(&self, classes: u32) -> u32 {
         let usual = if self.out.is_some() || self.min_probability.is_some() { 1 } else { 5 };
-        self.top.unwrap_or(usual).min(model.catalogue().shape().classes)
+        self.top.unwrap_or(usual).min(classes)
     }
 
     fn reads_pipe(&self) -> bool {
@@ -111,21 +134,25 @@ impl Args {
     fn answer_rows<'a>(
         &self,
         model: &'a dyn Scorer,
-        mut sink: Box<dyn Sink<'a> + '_>,
-    ) -> Result<Counts> {
-        let (catalogue, reading, top) =
-            (model.catalogue(), self.scoring.reading(), self.top(model));
+        mut write: impl FnMut(&Batch, &Predictions<'a>) -> Result<()>,
+    ) -> Result<PredictionReport> {
+        let (catalogue, reading, top) = (
+            model.catalogue(),
+            self.scoring.reading(),
+            self.top(model.catalogue().shape().classes),
+        );
         let separator = self.label_separator.as_deref();
         let taxonomy = separator.map(|it| Taxonomy::new(it, catalogue.labels())).transpose()?;
         let abstention = Abstention::new(self.min_probability, taxonomy.as_ref())?;
-        let mut counts = Counts::default();
+        let mut counts = ScoredRows { values: vec![Default::default()], ..Default::default() };
         let mut answer = |batch: Batch| {
-            let mut answers = predict(model, &batch.queries, top, abstention)?;
-            batch.bad_rows.iter().for_each(|&row| answers[row].clear());
-            counts.values.add(&batch.counts);
+            let answers =
+                Predictions::of(model, &batch.queries, top, abstention)?.without(&batch.bad_rows);
+            counts.values[0].add(&batch.counts);
+            counts.rows += batch.queries.len() as u64;
             counts.bad_rows += batch.bad_rows.len() as u64;
-            answers.iter().for_each(|row| counts.add(row.first()));
-            sink.write(&batch, &answers)
+            counts.count_kinds(&answers);
+            write(&batch, &answers)
         };
         if self.reads_pipe() && model.compaction().is_some() {
             // Rows may be a long time coming, and the file may be overwritten meanwhile.
@@ -142,7 +169,7 @@ impl Args {
             }
         } else {
             let rows = RowReader::open(&self.data, catalogue)?.with_options(reading);
-            let mut rows = Batches::new(rows.with_id_column(id_column));
+            let mut rows = Batches::new(rows.with_id_columns(id_column));
             let mut next = rows.next_batch(bytes, top);
             while let Some(batch) = std::mem::replace(&mut next, Ok(None))? {
                 rayon::in_place_scope(|scope| {
@@ -154,48 +181,25 @@ impl Args {
         if counts.bad_rows > 0 {
             tracing::warn!("bad rows that got an empty answer: {}", counts.bad_rows);
         }
-        let unseen = catalogue.unseen_values(&counts.values);
-        sink.finish(&unseen)?;
-        output::warn(unseen.iter().flat_map(|column| &column.warning));
-        Ok(counts)
+        Ok(PredictionReport::new(model.provenance(), catalogue, &counts))
     }
 }
 
-impl Counts {
-    fn add(&mut self, best: Option<&Prediction>) {
-        self.rows += 1;
-        match best {
-            Some(Prediction { class: Some(_), .. }) => self.with_class += 1,
-            Some(Prediction { label: Some(_), .. }) => self.with_ancestor += 1,
-            _ => {}
-        }
-    }
-
-    /// Says what was written to the file `out`.
-    fn report(&self, model: &dyn Scorer, out: &Path, global: &Global) -> Result<()> {
-        let Self { rows, with_class, with_ancestor, bad_rows, values } = self;
-        let unseen = model.catalogue().unseen_values(values);
-        let without_label = rows - with_class - with_ancestor;
-        let report = json!({
-            "fingerprint": model.provenance().fingerprint,
-            "epoch": model.provenance().epoch,
-            "rows": rows,
-            "bad_rows": bad_rows,
-            "rows_with_ancestor": with_ancestor,
-            "rows_without_label": without_label,
-            "unseen": unseen,
-        });
-        let ancestors = match with_ancestor {
-            0 => String::new(),
-            _ => format!(", {with_ancestor} with an ancestor"),
-        };
-        global.report(&report, |_| {
-            format!(
-                "wrote {rows} rows to {}: {with_class} with a class{ancestors} and {without_label} \
-                 without a label\n\n{}",
-                out.display(),
-                output::unseen_table(&unseen)
-            )
-        })
-    }
+/// Says what was written to `out`.
+fn report(written: &PredictionReport, out: &Path, global: &Global) -> Result<()> {
+    let PredictionReport { rows, rows_with_ancestor, rows_without_label, unseen, .. } = written;
+    output::warn(unseen.iter().flat_map(|column| &column.warning));
+    let with_class = rows - rows_with_ancestor - rows_without_label;
+    let ancestors = match rows_with_ancestor {
+        0 => String::new(),
+        _ => format!(", {rows_with_ancestor} with an ancestor"),
+    };
+    global.report(written, |_| {
+        format!(
+            "wrote {rows} rows to {}: {with_class} with a class{ancestors} and {rows_without_label} \
+             without a label\n\n{}",
+            out.display(),
+            output::unseen_table(unseen)
+        )
+    })
 }

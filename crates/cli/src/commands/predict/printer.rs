@@ -6,10 +6,10 @@ use rayon::prelude::*;
 use rotamax_base::Result;
 use rotamax_features::UnseenValues;
 use rotamax_model::{Batch, Contribution, Prediction, Query, Scorer, explain};
+use rotamax_sources::RowId;
 use serde::Serialize;
 use serde_json::json;
 
-use super::Sink;
 use crate::output;
 
 /// How many features `--explain` gives for a label.
@@ -35,7 +35,7 @@ pub enum Style {
 pub struct Printer<'a> {
     model: &'a dyn Scorer,
     style: Style,
-    has_ids: bool,
+    id_columns: usize,
     explain: bool,
     rows: usize,
 }
@@ -45,6 +45,9 @@ pub struct Printer<'a> {
 struct Printed<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     id: Option<&'a str>,
+    /// All the ids, if there are several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ids: Option<&'a [String]>,
     label: Option<&'a str>,
     probability: f32,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -54,8 +57,8 @@ struct Printed<'a> {
 impl<'a> Printer<'a> {
     /// Makes a printer. It prints nothing until the first batch, so a command that fails early
     /// leaves no output.
-    pub fn new(model: &'a dyn Scorer, style: Style, has_ids: bool, explain: bool) -> Self {
-        Self { model, style, has_ids, explain, rows: 0 }
+    pub fn new(model: &'a dyn Scorer, style: Style, id_columns: usize, explain: bool) -> Self {
+        Self { model, style, id_columns, explain, rows: 0 }
     }
 
     /// Returns the text that comes before the first row, or nothing if that has been printed.
@@ -86,19 +89,22 @@ impl<'a> Printer<'a> {
         let mut all = explain(self.model, &Vec::from_iter(pairs), EXPLAINED_FEATURES)?.into_iter();
         Ok(answers.iter().map(|row| all.by_ref().take(classes(row).len()).collect()).collect())
     }
-}
 
-impl<'a> Sink<'a> for Printer<'_> {
-    fn write(&mut self, batch: &Batch, answers: &[Vec<Prediction<'a>>]) -> Result<()> {
+    /// Prints the predictions for each row of a batch. A row that could not be read has none.
+    pub fn write(&mut self, batch: &Batch, answers: &[Vec<Prediction>]) -> Result<()> {
         let top = answers.iter().map(Vec::len).max().unwrap_or(1).max(1);
         let at_once = if self.explain { EXPLAINED_AT_ONCE } else { PRINTED_AT_ONCE }.div_ceil(top);
         for (first, answers) in (0..).step_by(at_once).zip(answers.chunks(at_once)) {
             let explanations = self.explanations(&batch.queries[first..], answers)?;
-            let Self { style, has_ids, rows: rows_before, .. } = *self;
+            let Self { style, id_columns, rows: rows_before, .. } = *self;
             let add_row = |mut text: Vec<u8>, (row, answer): (usize, &Vec<Prediction>)| {
-                let id = has_ids.then(|| batch.ids[first + row].to_text()).transpose()?;
+                let id = |place: usize| {
+                    batch.ids[first + row].get(place).map_or(Ok(String::new()), RowId::to_text)
+                };
+                let ids = (0..id_columns).map(id).collect::<Result<Vec<_>>>()?;
                 let printed = answer.iter().enumerate().map(|(rank, it)| Printed {
-                    id: id.as_deref(),
+                    id: ids.first().map(String::as_str),
+                    ids: (ids.len() > 1).then_some(&ids),
                     label: it.label,
                     probability: it.probability as f32,
                     explanation: explanations
@@ -107,7 +113,7 @@ impl<'a> Sink<'a> for Printer<'_> {
                         .map(Vec::as_slice),
                 });
                 let printed = Vec::from_iter(printed);
-                write_row(&mut text, style, rows_before + row == 0, id.as_deref(), &printed)?;
+                write_row(&mut text, style, rows_before + row == 0, &ids, &printed)?;
                 Ok(text)
             };
             let rows = answers.par_iter().enumerate().with_min_len(64);
@@ -118,7 +124,8 @@ impl<'a> Sink<'a> for Printer<'_> {
         Ok(())
     }
 
-    fn finish(self: Box<Self>, unseen: &[UnseenValues]) -> Result<()> {
+    /// Ends the output. `unseen` says how much of all the rows the model had never seen.
+    pub fn finish(self, unseen: &[UnseenValues]) -> Result<()> {
         if self.style == Style::Lines {
             // Each line of stdout must be an answer.
             let shares = Vec::from_iter(unseen.iter().map(|it| format!("{} {it}", it.column)));
@@ -135,11 +142,11 @@ fn write_row(
     text: &mut Vec<u8>,
     style: Style,
     is_first: bool,
-    id: Option<&str>,
+    ids: &[String],
     row: &[Printed],
 ) -> Result<()> {
     let (separator, ending) = match style {
-        Style::Lines => return write_lines(text, id, row),
+        Style::Lines => return write_lines(text, ids, row),
         Style::Json => (",\n", ""),
         Style::JsonOfWholeLines => (",", "\n"),
     };
@@ -149,8 +156,8 @@ fn write_row(
     Ok(())
 }
 
-fn write_lines(text: &mut Vec<u8>, id: Option<&str>, row: &[Printed]) -> Result<()> {
-    if let Some(id) = id {
+fn write_lines(text: &mut Vec<u8>, ids: &[String], row: &[Printed]) -> Result<()> {
+    for id in ids {
         // A quoted id may hold a tab or a line break, which would shift the fields or the lines.
         write!(text, "{}\t", id.replace(['\t', '\n', '\r'], " "))?;
     }

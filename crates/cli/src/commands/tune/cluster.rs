@@ -20,9 +20,10 @@ use crate::{
     Global,
     commands::{
         export::export,
-        submit::{find_parent, for_nodes, upload_bar},
+        submit::{find_parent, upload_bar},
     },
     job_view::follow,
+    on_nodes::for_nodes,
 };
 
 const USUAL_TRIALS_AT_ONCE: usize = 4;

@@ -1,5 +1,6 @@
 //! Reads rows for a trained model, in the numbers of its catalogue.
 
+mod findings;
 mod label_check;
 mod parallel;
 
@@ -7,8 +8,9 @@ use std::{ops::Deref, path::Path, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
+pub use self::findings::Findings;
 use self::label_check::{HeaderDoubt, check_label};
-use super::matching::Renumbering;
+use super::{inherited_names::TableFit, matching::Renumbering};
 use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
@@ -32,6 +34,9 @@ impl From<Format> for QueryOptions {
     }
 }
 
+/// A function that gives a reader the bytes of a piece.
+pub type OpenPiece = Box<dyn FnMut(&Piece) -> Result<Origin<'static>> + Send>;
+
 /// Reads rows for a model to score. It reads the paths in the order given, and each folder's files
 /// by name.
 ///
@@ -41,6 +46,13 @@ impl From<Format> for QueryOptions {
 pub struct RowReader<'a> {
     catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>,
     options: ReadOptions,
+    /// Gives the bytes of each piece, unless this reader opens the files of all the data itself.
+    open: Option<OpenPiece>,
+    longest_line: Option<usize>,
+    /// What the rows of an uploaded table assume of the model.
+    pub(super) fit: Option<TableFit>,
+    /// How many lines the pieces that have ended had.
+    lines: LineCounts,
     waiting: std::vec::IntoIter<Piece>,
     current: Option<PieceReader<'static>>,
     row: RawRow,
@@ -51,8 +63,6 @@ pub struct RowReader<'a> {
     /// What the files that have ended have shown of their dialect.
     evidence: Evidence,
     header_doubt: HeaderDoubt,
-    /// Whether there is no other data, so that the evidence is judged at the end.
-    has_all_rows: bool,
     format_warning: Option<String>,
     warns: bool,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
@@ -83,30 +93,33 @@ impl<'a> RowReader<'a> {
             bad_rows: BadRowLog::default(),
             evidence: Evidence::default(),
             header_doubt: HeaderDoubt::default(),
-            has_all_rows: true,
+            open: None,
+            longest_line: None,
+            fit: None,
+            lines: LineCounts::default(),
             format_warning: None,
             warns: true,
             memory_limit: None,
         }
     }
 
-    /// Reads the one piece that `reader` has open, with `options`.
-    pub(super) fn of_piece(
-        reader: PieceReader<'static>,
-        options: ReadOptions,
-        catalogue: Arc<Catalogue>,
-    ) -> Self {
-        Self {
-            options,
-            current: Some(reader),
-            has_all_rows: false,
-            ..Self::without_rows(Arc::new(catalogue))
-        }
+    /// Reads only some pieces of the data, each of which `open` is given in its turn. The reader never
+    /// touches their paths, and logs nothing. Its caller must judge the [findings](Self::into_findings).
+    pub fn of_pieces(pieces: Vec<Piece>, open: OpenPiece, catalogue: Arc<Catalogue>) -> Self {
+        let reader = Self::without_rows(Arc::new(catalogue)).without_warnings();
+        Self { waiting: pieces.into_iter(), open: Some(open), ..reader }
     }
 
-    /// Takes the evidence of the one piece that has been read to its end.
-    pub(super) fn take_evidence(&mut self) -> Evidence {
-        std::mem::take(&mut self.evidence)
+    /// Returns what the pieces have shown, once they have been read to their end.
+    pub fn into_findings(self) -> Findings {
+        let Self { bad_rows, evidence, lines, format_warning: warning, .. } = self;
+        Findings { bad_rows, evidence, lines, warning }
+    }
+
+    /// Makes it refuse a line of more than `bytes` bytes.
+    #[must_use]
+    pub fn with_longest_line(self, bytes: usize) -> Self {
+        Self { longest_line: Some(bytes), ..self }
     }
 
     /// Sets the files' format, and the limit on bad rows.
@@ -130,12 +143,6 @@ impl<'a> RowReader<'a> {
         &self.options.label_map
     }
 
-    /// Starts the count of bad rows at `count`, which other readers of the same data have met.
-    #[must_use]
-    pub fn after_bad_rows(self, count: u64) -> Self {
-        Self { bad_rows: BadRowLog::after(count), ..self }
-    }
-
     /// Makes the reader of each file ask this limit for its memory.
     #[must_use]
     pub fn within(self, memory_limit: Arc<dyn MemoryLimit>) -> Self {
@@ -148,10 +155,10 @@ impl<'a> RowReader<'a> {
         Self { warns: false, ..self }
     }
 
-    /// Reads each row's [`RawRow::id`] from this column, if there is one.
+    /// Reads each row's [`RawRow::ids`] from these columns.
     #[must_use]
-    pub fn with_id_column(mut self, name: Option<String>) -> Self {
-        self.options.id_column = name;
+    pub fn with_id_columns(mut self, names: Vec<String>) -> Self {
+        self.options.id_columns = names;
         self
     }
 
@@ -174,6 +181,12 @@ impl<'a> RowReader<'a> {
         Ok(self)
     }
 
+    /// Does only the part of [`Self::numbered_for`] that needs no pages of either catalogue.
+    #[must_use]
+    pub fn with_names_of(self, other: &Catalogue) -> Self {
+        Self { renumbering: self.catalogue.renumbering_by_names(other), ..self }
+    }
+
     /// The next row, in the catalogue's numbers.
     pub fn next_row(&mut self) -> Result<Option<EncodedRow>> {
         self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
@@ -190,25 +203,14 @@ impl<'a> RowReader<'a> {
                 }
                 Ok(false) => {
                     self.header_doubt.end_file()?;
-                    self.current.iter_mut().for_each(|it| self.evidence.merge(it.take_evidence()));
+                    if let Some(mut ended) = self.current.take() {
+                        self.evidence.merge(ended.take_evidence());
+                        ended.end_of_piece().into_iter().for_each(|end| self.lines.add(end));
+                    }
                     let Some(piece) = self.waiting.next() else {
                         return self.check_evidence().map(|()| false);
                     };
-                    let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
-                    let purpose = Purpose::Query { text, held_out };
-                    let mut reader = PieceReader::open(
-                        &piece,
-                        Origin::Path,
-                        &self.options,
-                        purpose,
-                        &|label| is_known(label, &self.catalogue, &self.options),
-                        Featuriser::sink,
-                        self.memory_limit.clone(),
-                    )?;
-                    if !self.needs_labels {
-                        reader.keep_blank_lines();
-                    }
-                    self.current = Some(reader);
+                    self.current = Some(self.open_piece(&piece)?);
                 }
                 Err(error) => {
                     self.tolerate(error)?;
@@ -219,6 +221,31 @@ impl<'a> RowReader<'a> {
                 }
             }
         }
+    }
+
+    fn open_piece(&mut self, piece: &Piece) -> Result<PieceReader<'static>> {
+        let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
+        let purpose = Purpose::Query { text, held_out };
+        let mut reader = PieceReader::open(
+            piece,
+            self.open.as_mut().map_or(Ok(Origin::Path), |open| open(piece))?,
+            &self.options,
+            purpose,
+            &|label| is_known(label, &self.catalogue, &self.options),
+            Featuriser::sink,
+            self.memory_limit.clone(),
+        )?;
+        if !self.needs_labels {
+            reader.keep_blank_lines();
+        }
+        self.longest_line.inspect(|&bytes| reader.set_longest_line(bytes));
+        if let Some(columns) = reader.take_index_names().filter(|_| self.open.is_some()) {
+            match TableFit::of(&columns) {
+                Some(fit) => self.fit = Some(fit),
+                None => self.catalogue.header().check_positions(&columns)?,
+            }
+        }
+        Ok(reader)
     }
 
     /// Reads a row from the current file. Returns false at the end of that file.
@@ -265,7 +292,7 @@ impl<'a> RowReader<'a> {
 
     /// Fails at the end of the data if a row may have been read in the wrong dialect.
     fn check_evidence(&mut self) -> Result<()> {
-        if self.has_all_rows {
+        if self.open.is_none() {
             let lines = LineCounts::default();
             self.evidence.check(&self.options, &lines)?;
             warn_once(&mut self.format_warning, self.evidence.warning(&lines), self.warns);

@@ -27,7 +27,7 @@ use crate::{
 pub(super) struct Columns<T> {
     pub label: Option<ColumnIn<T>>,
     pub weight: Option<ColumnIn<T>>,
-    pub id: Option<ColumnIn<T>>,
+    pub ids: Vec<ColumnIn<T>>,
     /// The featuriser's inputs, in its order.
     pub inputs: Vec<Input<T>>,
     pub indices: Option<T>,
@@ -156,9 +156,8 @@ impl Columns<usize> {
             None if has_lists => WEIGHT.find(schema, "weight")?.map(ColumnIn::File),
             None => None,
         };
-        let id = options.id_column.as_ref();
-        let id = id.map(|name| scalar(&Role::scalar("--id-column"), name));
-        Ok(Self { label, weight, id: id.transpose()?, inputs, indices, values })
+        let ids = options.id_columns.iter().map(|name| scalar(&Role::scalar("--id-column"), name));
+        Ok(Self { label, weight, ids: ids.collect::<Result<_>>()?, inputs, indices, values })
     }
 
     pub fn open<T>(&self, open: impl Fn(usize) -> Result<T>) -> Result<Columns<T>> {
@@ -174,7 +173,7 @@ impl Columns<usize> {
             inputs: self.inputs.iter().map(input).collect::<Result<_>>()?,
             label: self.label.as_ref().map(scalar).transpose()?,
             weight: self.weight.as_ref().map(scalar).transpose()?,
-            id: self.id.as_ref().map(scalar).transpose()?,
+            ids: self.ids.iter().map(scalar).collect::<Result<_>>()?,
             indices: self.indices.map(&open).transpose()?,
             values: self.values.map(&open).transpose()?,
         })
@@ -184,9 +183,9 @@ impl Columns<usize> {
 impl<T> Columns<T> {
     /// The columns that are in the file.
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        let Self { label, weight, id, inputs, indices, values } = self;
+        let Self { label, weight, ids, inputs, indices, values } = self;
         let (mut scalars, mut vectors) =
-            (Vec::from_iter([label, weight, id].into_iter().flatten()), Vec::new());
+            (Vec::from_iter([label, weight].into_iter().flatten().chain(ids)), Vec::new());
         for input in inputs {
             match input {
                 Input::Scalar(column) => scalars.push(column),

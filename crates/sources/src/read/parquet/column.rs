@@ -257,8 +257,15 @@ impl Column {
     /// ids never become one.
     pub fn next_id(&mut self) -> Result<RowId, ReadError> {
         let id = RowId::of(self.next_scalar()?);
-        if id == RowId::Missing {
-            return Ok(id);
+        let has_integers = matches!(self.batch, AnyBatch::Int32(_) | AnyBatch::Int64(_));
+        match (&id, self.meaning) {
+            (RowId::Missing, Meaning::Plain) if has_integers => return Ok(RowId::Signed(None)),
+            (RowId::Missing, Meaning::Unsigned) => return Ok(RowId::Unsigned(None)),
+            (RowId::Signed(number), Meaning::Unsigned) => {
+                return Ok(RowId::Unsigned(number.map(i64::cast_unsigned)));
+            }
+            (RowId::Missing, _) => return Ok(id),
+            _ => {}
         }
         let at = self.next_value - 1;
         let exact = match (&self.batch, self.meaning) {

@@ -236,11 +236,11 @@ impl Decoder for Parquet {
             }
             self.row += 1;
             let columns = self.columns.as_mut().expect("a group is open");
-            if let Some(column) = &mut columns.id {
-                row.id = match column {
+            for column in &mut columns.ids {
+                row.ids.push(match column {
                     ColumnIn::File(column) => column.next_id()?,
                     ColumnIn::Folder(value) => RowId::of(value.cell()),
-                };
+                });
             }
             let decoded = decode(columns, &mut *self.sink, &mut self.vector, row);
             if let Err(ReadError::BadRow(_)) = decoded {

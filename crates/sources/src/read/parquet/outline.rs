@@ -30,9 +30,13 @@ pub(super) fn add_group(
     source: &Source,
 ) -> Result<()> {
     let (mut nonzeros, mut decoder_bytes) = (0, 0_u64);
-    let scalars =
-        [&chosen.label, &chosen.weight, &chosen.id].map(|it| it.as_ref()?.in_file().copied());
-    for index in scalars.into_iter().chain([chosen.indices, chosen.values]) {
+    let scalars = chosen
+        .label
+        .iter()
+        .chain(&chosen.weight)
+        .chain(&chosen.ids)
+        .map(|it| it.in_file().copied());
+    for index in scalars.chain([chosen.indices, chosen.values]) {
         let Some(chunk) = index.map(|index| group.column(index)) else { continue };
         let (row_levels, bytes) = measure(chunk, group.num_rows(), source).map_err(failure)?;
         outline.row_nonzeros = outline.row_nonzeros.max(row_levels);

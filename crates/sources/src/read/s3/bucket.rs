@@ -224,6 +224,33 @@ impl Key {
         }
     }
 
+    /// Removes many objects, several at a time.
+    pub fn remove_all(keys: Vec<Self>) -> Result<()> {
+        use futures::{StreamExt, TryStreamExt, stream};
+        let Some(first) = keys.first() else { return Ok(()) };
+        let remove = |key: &Self| {
+            let (bucket, path) = (key.bucket.clone(), key.path.clone());
+            async move {
+                match bucket.delete(&path).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    other => other,
+                }
+            }
+        };
+        let removals = stream::iter(Vec::from_iter(keys.iter().map(remove)));
+        wait_for(removals.buffer_unordered(32).try_collect()).map_err(|it| first.explain(it))
+    }
+
+    /// Has the store copy the object to another key of its bucket. Returns false if it is missing.
+    pub fn copy_to(&self, other: &Self) -> Result<bool> {
+        let (bucket, from, to) = (self.bucket.clone(), self.path.clone(), other.path.clone());
+        match wait_for(async move { bucket.copy(&from, &to).await }) {
+            Ok(()) => Ok(true),
+            Err(_) if self.file().is_ok_and(|it| it.is_none()) => Ok(false),
+            Err(failure) => Err(other.explain(failure)),
+        }
+    }
+
     /// Fails if an output could not be written here, or would hide a folder.
     pub fn check_output(&self) -> Result<()> {
         self.check_writable()?;

@@ -90,13 +90,13 @@ impl<'a> Table<'a> {
     fn decode(&mut self, row: &mut RawRow) -> Result<()> {
         let (record, Layout { header, roles, decimal_mark, .. }) =
             (self.records.record(), &self.layout);
-        match &roles.id {
-            Some(ColumnIn::File(field)) if *field < record.len() => {
-                row.id = RowId::of(Cell::Text(record.field(*field)))
+        row.ids.extend(roles.ids.iter().map(|column| match column {
+            ColumnIn::File(field) if *field < record.len() => {
+                RowId::of(Cell::Text(record.field(*field)))
             }
-            Some(ColumnIn::Folder(value)) => row.id = RowId::of(value.cell()),
-            _ => {}
-        }
+            ColumnIn::File(_) => RowId::Missing,
+            ColumnIn::Folder(value) => RowId::of(value.cell()),
+        }));
         self.records.check_field_count()?;
         if record.len() > 1 && record.fields().map(<[u8]>::trim_ascii).eq(header.names()) {
             return Err(repeated_header());

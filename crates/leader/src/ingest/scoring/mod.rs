@@ -1,0 +1,259 @@
+//! Drives a scoring job, in which the nodes read rows, score them, and write or count the answers.
+//!
+//! ```text
+//! list the files -> PLAN -> prepare the folder -> score the parts -> publish them -> RESULT -> finish
+//!                                                                 -> or merge their tallies -> RESULT
+//! ```
+//!
+//! The capitals are the two changes to the job's [`ScoringProgress`], and nothing follows either until
+//! etcd has it. A new leader starts at the last of them. It gives every part out again, and a node that
+//! finds a part's answers staged replies at once. `rotamax_model::AnswerFolder` says why a step that
+//! runs twice, or late, does no harm.
+
+mod folder;
+mod parts;
+mod plan;
+mod tallies;
+
+use rotamax_base::{Error, Result};
+use rotamax_model::ScoredRows;
+use rotamax_planner::ScoringNeeds;
+use rotamax_sources::BadRows;
+use rotamax_wire::{AnswerPlace, FolderAction, ScoringProgress, ScoringRecord, Source, Submission};
+
+use self::{folder::Errands, parts::Parts, tallies::Tallies};
+use super::{
+    Context,
+    listing::Listing,
+    steps::{BlockedStep, StepScheduler},
+};
+use crate::{cluster::Cluster, repair::DesiredObjects};
+
+/// One step makes this many parts visible.
+const PARTS_PUBLISHED_AT_ONCE: usize = 64;
+
+/// What a scoring job was submitted with.
+#[derive(Clone, Copy)]
+pub(crate) struct ScoringJob<'a> {
+    pub submission: &'a Submission,
+    pub record: &'a ScoringRecord,
+    /// See [`AnswerPlace::tag`].
+    pub tag: u64,
+}
+
+impl ScoringJob<'_> {
+    fn place(&self) -> Option<AnswerPlace> {
+        self.record.request.out.clone().map(|name| AnswerPlace { name, tag: self.tag })
+    }
+}
+
+/// The work that one leader does for one scoring job. Dropping it stops all that work.
+pub(crate) struct Scoring {
+    steps: StepScheduler,
+    listing: Listing,
+    parts: Option<Parts>,
+    tallies: Tallies,
+    /// The steps on the folder of answers, of each of three kinds, once they are due.
+    preparing: Option<Errands>,
+    publishing: Option<Errands>,
+    settling: Option<Errands>,
+    waiting_for: Option<String>,
+}
+
+impl Default for Scoring {
+    fn default() -> Self {
+        let (listing, parts, tallies, preparing, publishing, settling, waiting_for) =
+            Default::default();
+        Self {
+            steps: StepScheduler::new(false),
+            listing,
+            parts,
+            tallies,
+            preparing,
+            publishing,
+            settling,
+            waiting_for,
+        }
+    }
+}
+
+impl Scoring {
+    /// Takes in what the nodes have finished, and starts every step but the parts. It makes at most one
+    /// change to `progress`. With the result, it returns the bad rows and any warning about the files.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        job: ScoringJob,
+        progress: &mut ScoringProgress,
+    ) -> Result<Option<(BadRows, Option<String>)>> {
+        self.waiting_for = None;
+        if progress.result.is_some() {
+            let sites = || match &progress.machines[..] {
+                [] => vec![None],
+                machines => machines.iter().map(|nodes| Some(nodes[..].into())).collect(),
+            };
+            let finishing = self
+                .settling
+                .get_or_insert_with(|| Errands::everywhere(sites(), &FolderAction::Finish));
+            progress.is_settled =
+                finishing.advance(cluster, &mut self.steps, job, &mut self.waiting_for)?;
+            return Ok(None);
+        }
+        if self.parts.is_none() {
+            let was_planned = progress.plan.is_some();
+            self.parts = self.plan(cluster, job, progress)?;
+            if !was_planned {
+                return Ok(None);
+            }
+        }
+        let Some(parts) = &mut self.parts else { return Ok(None) };
+        let preparing = self.preparing.get_or_insert_with(|| {
+            Errands::everywhere(
+                parts.sites(),
+                &FolderAction::Prepare(job.submission.source.paths().to_vec()),
+            )
+        });
+        if !preparing.advance(cluster, &mut self.steps, job, &mut self.waiting_for)? {
+            return Ok(None);
+        }
+        parts.collect(cluster, &mut self.steps, &mut self.tallies)?;
+        self.tallies
+            .collect(cluster, &mut self.steps)?
+            .into_iter()
+            .for_each(|part| parts.repeat(part));
+        if let Some(error) = self.steps.take_lack_of_disk() {
+            return Err(error);
+        }
+        let tally =
+            self.tallies.merge(cluster, &self.steps, parts.are_done(), job.submission.replicas);
+        if !parts.are_done() {
+            return Ok(None);
+        }
+        let judged = parts.summary().findings.iter().map(|it| it.judge(&job.submission.options));
+        let findings = judged.collect::<Result<Vec<_>>>()?.pop().unwrap_or_default();
+        if let Some(place) = job.place() {
+            let publishing =
+                self.publishing.get_or_insert_with(|| {
+                    let success = success_text(job, &place, parts);
+                    let runs = parts.written().flat_map(|(site, parts)| {
+                        parts.chunks(PARTS_PUBLISHED_AT_ONCE).map(move |it| (site, it))
+                    });
+                    runs.map(|(site, parts)| {
+                        (site.clone(), FolderAction::Publish(parts.to_vec(), success.clone()))
+                    })
+                    .chain(parts.written().filter(|it| it.1.is_empty()).map(|it| {
+                        (it.0.clone(), FolderAction::Publish(Vec::new(), success.clone()))
+                    }))
+                    .collect()
+                });
+            if !publishing.advance(cluster, &mut self.steps, job, &mut self.waiting_for)? {
+                return Ok(None);
+            }
+            progress.machines = parts.sites().into_iter().flatten().map(|it| it.to_vec()).collect();
+        } else if tally.is_none() {
+            return Ok(None);
+        }
+        progress.result = Some(parts.summary().counts.clone());
+        (progress.tally, progress.is_settled) = (tally, tally.is_some());
+        Ok(Some(findings))
+    }
+
+    /// Lists the files and cuts them into parts, as an earlier leader has if there was one.
+    fn plan(
+        &mut self,
+        cluster: &mut Cluster,
+        job: ScoringJob,
+        progress: &mut ScoringProgress,
+    ) -> Result<Option<Parts>> {
+        let needs = ScoringNeeds::new(job.record);
+        if progress.plan.is_none() {
+            plan::check_memory(cluster, &needs)?;
+        }
+        let (submission, steps) = (job.submission, &mut self.steps);
+        let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        let files = self.listing.list_files(&mut cx, progress.plan.is_some())?;
+        self.waiting_for = cx.waiting_for;
+        let Some(files) = files else { return Ok(None) };
+        let part_bytes = progress
+            .plan
+            .map_or_else(|| plan::part_bytes(cluster, &needs, &files), |it| it.part_bytes);
+        let (plan, parts) = plan::cut(files, part_bytes);
+        if *progress.plan.get_or_insert(plan) != plan {
+            return Err(Error::bad_input(
+                "the files have changed since the job began; run it again",
+            ));
+        }
+        Ok(Some(Parts::new(parts, needs)))
+    }
+
+    /// Starts as many parts as the nodes have room for.
+    pub fn dispatch(&mut self, cluster: &mut Cluster, job: ScoringJob) -> Result<()> {
+        if let Some(parts) =
+            self.parts.as_mut().filter(|_| self.preparing.as_ref().is_some_and(Errands::are_done))
+        {
+            self.waiting_for =
+                parts.dispatch(cluster, &self.steps, job)?.or(self.waiting_for.take());
+        }
+        Ok(())
+    }
+
+    /// Removes what a job that has failed, or was cancelled, has written. Returns whether that is done. It
+    /// does not wait for a machine that is down.
+    pub fn abandon(&mut self, cluster: &mut Cluster, job: ScoringJob) -> bool {
+        let sites = || match job.submission.source {
+            Source::Local { .. } => {
+                cluster.members.up().map(|it| Some([it.name().clone()].into())).collect()
+            }
+            _ => vec![None],
+        };
+        let errands = self
+            .settling
+            .get_or_insert_with(|| Errands::everywhere(sites(), &FolderAction::Abandon));
+        errands.advance(cluster, &mut self.steps, job, &mut None).unwrap_or(true)
+    }
+
+    /// Whether it has begun to make the answers visible.
+    pub fn is_publishing(&self) -> bool {
+        self.publishing.is_some()
+    }
+
+    /// How many parts the nodes are working on.
+    pub fn running_parts(&self) -> usize {
+        self.parts.as_ref().map_or(0, Parts::running)
+    }
+
+    /// How many parts are done, and what they have found.
+    pub fn done(&self) -> (u32, ScoredRows) {
+        self.parts
+            .as_ref()
+            .map_or_else(Default::default, |it| (it.done(), it.summary().counts.clone()))
+    }
+
+    /// What holds it up, in words that follow "waiting for".
+    pub fn waiting_for(&self) -> Option<String> {
+        self.waiting_for.clone().or_else(|| self.steps.last_fault())
+    }
+
+    /// See [`StepScheduler::take_blocked`]. A job that has parts running can do without more nodes.
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.steps.take_blocked().filter(|_| self.running_parts() == 0)
+    }
+
+    /// Adds the tallies that are still needed.
+    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
+        self.tallies.add_desired(desired, replicas);
+    }
+}
+
+/// What `_SUCCESS` says.
+fn success_text(job: ScoringJob, place: &AnswerPlace, parts: &Parts) -> String {
+    let model = job.record.request.models[0];
+    let text = serde_json::json!({
+        "fingerprint": model.fingerprint,
+        "epoch": model.epoch,
+        "rows": parts.summary().counts.rows,
+        "parts": parts.written().map(|it| it.1.len()).sum::<usize>(),
+        "names": format!("part-*{}", rotamax_model::AnswerFolder::part_suffix(place.tag)),
+    });
+    format!("{text:#}\n")
+}

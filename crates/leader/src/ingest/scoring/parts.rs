@@ -1,0 +1,296 @@
+//! Gives a scoring job's parts to the nodes, and has those that can hold its models do so.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_model::{PartScoring, PartSummary};
+use rotamax_planner::ScoringNeeds;
+use rotamax_wire::{
+    HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, record::ParentRecord,
+};
+
+use super::{
+    ScoringJob,
+    plan::{Part, Site, members_of},
+    tallies::Tallies,
+};
+use crate::{
+    cluster::Cluster,
+    ingest::steps::{Slot, StepScheduler, is_spared},
+    tasks::TaskHandle,
+};
+
+/// A node that has failed this often to hold the models is not asked again.
+const MOST_FAILED_HOLDS: u32 = 3;
+
+/// What one node does for the job.
+#[derive(Default)]
+struct Worker {
+    /// The step that holds the models, and when the node last had a part.
+    hold: Option<(TaskHandle<Ingest>, Duration)>,
+    failed_holds: u32,
+    running: BTreeMap<u32, Slot<ScorePart>>,
+}
+
+/// The parts whose files are at one site.
+#[derive(Default)]
+struct SiteParts {
+    waiting: BTreeSet<u32>,
+    /// Those that are done, and had rows.
+    written: Vec<u32>,
+}
+
+/// The parts of one job. Each is waiting, running on one node, or done.
+pub(super) struct Parts {
+    parts: Vec<Part>,
+    needs: ScoringNeeds,
+    /// The most memory that a node has wanted for the models, or `u64::MAX` if they are not worth holding.
+    least_holding_bytes: u64,
+    sites: BTreeMap<Site, SiteParts>,
+    workers: BTreeMap<NodeName, Worker>,
+    /// The parts that have been done at least once, and the sum of their summaries.
+    summarised: BTreeSet<u32>,
+    summary: PartSummary,
+}
+
+impl Parts {
+    pub fn new(parts: Vec<Part>, needs: ScoringNeeds) -> Self {
+        let mut sites = BTreeMap::<_, SiteParts>::new();
+        for (number, part) in (0..).zip(&parts) {
+            sites.entry(part.site.clone()).or_default().waiting.insert(number);
+        }
+        let is_worth_holding = needs.is_worth_holding(parts.iter().map(|it| it.bytes).sum());
+        let (workers, summarised, summary) = Default::default();
+        Self {
+            parts,
+            needs,
+            least_holding_bytes: if is_worth_holding { 0 } else { u64::MAX },
+            sites,
+            workers,
+            summarised,
+            summary,
+        }
+    }
+
+    pub fn sites(&self) -> Vec<Site> {
+        self.sites.keys().cloned().collect()
+    }
+
+    /// Each site, with those of its parts that have a file of answers.
+    pub fn written(&self) -> impl Iterator<Item = (&Site, &[u32])> {
+        self.sites.iter().map(|(site, parts)| (site, &parts.written[..]))
+    }
+
+    pub fn summary(&self) -> &PartSummary {
+        &self.summary
+    }
+
+    pub fn running(&self) -> usize {
+        self.workers.values().map(|it| it.running.len()).sum()
+    }
+
+    pub fn done(&self) -> u32 {
+        self.summarised.len() as u32
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.running() == 0 && self.sites.values().all(|it| it.waiting.is_empty())
+    }
+
+    /// Has a part that was done scored again.
+    pub fn repeat(&mut self, part: u32) {
+        self.site_of(part).waiting.insert(part);
+    }
+
+    fn site_of(&mut self, part: u32) -> &mut SiteParts {
+        self.sites.get_mut(&self.parts[part as usize].site).expect("every part's site is listed")
+    }
+
+    /// Takes in the steps that have ended. An error means that no retry can help.
+    pub fn collect(
+        &mut self,
+        cluster: &mut Cluster,
+        steps: &mut StepScheduler,
+        tallies: &mut Tallies,
+    ) -> Result<()> {
+        let (mut ended, any_waits) =
+            (Vec::new(), self.sites.values().any(|it| !it.waiting.is_empty()));
+        for (node, worker) in &mut self.workers {
+            let mut lacks_memory = false;
+            for slot in worker.running.values_mut() {
+                lacks_memory |= slot.has_run_out_of_memory(cluster);
+                steps.collect(cluster, slot)?;
+            }
+            let fault = worker.hold.as_ref().and_then(|(task, _)| cluster.tasks.poll(task).err());
+            if let Some(fault) = &fault {
+                tracing::warn!("{node} could not hold a model: {}", fault.failure.error);
+                cluster.members.blame(node, &fault.failure);
+                let wanted_bytes = fault.failure.memory_bytes.unwrap_or(0);
+                self.least_holding_bytes =
+                    self.least_holding_bytes.max(wanted_bytes + wanted_bytes / 2);
+                worker.failed_holds +=
+                    u32::from(fault.failure.peer.is_none() && cluster.members.is_up(node));
+                worker.hold = None;
+            }
+            // If the models leave a part too little memory, the node falls idle, and then does without them.
+            worker.failed_holds += u32::from(lacks_memory) * MOST_FAILED_HOLDS;
+            if let Some((_, used_at)) = worker.hold.as_mut().filter(|_| !worker.running.is_empty())
+            {
+                *used_at = cluster.now;
+            }
+            ended.extend(
+                worker.running.extract_if(.., |_, slot| fault.is_some() || slot.task().is_none()),
+            );
+            let patience =
+                if any_waits { 2 * cluster.timeouts.failure_timeout } else { Duration::ZERO };
+            worker.hold.take_if(|(_, used_at)| {
+                worker.running.is_empty() && cluster.now >= *used_at + patience
+            });
+        }
+        for (part, mut slot) in ended {
+            let Some(scored) = slot.take_output() else {
+                self.repeat(part);
+                continue;
+            };
+            scored.tally.inspect(|&tally| tallies.add(part, tally));
+            if self.summarised.insert(part) {
+                self.site_of(part).written.extend((scored.summary.counts.rows > 0).then_some(part));
+                self.summary.merge(*scored.summary)?;
+            }
+        }
+        cluster.release_retired();
+        Ok(())
+    }
+
+    /// Starts as many parts as the nodes have room for. Returns what the others are waiting for, if
+    /// that is more than their turn.
+    pub fn dispatch(
+        &mut self,
+        cluster: &mut Cluster,
+        steps: &StepScheduler,
+        job: ScoringJob,
+    ) -> Result<Option<String>> {
+        let sites = Vec::from_iter(
+            self.sites.iter().filter(|it| !it.1.waiting.is_empty()).map(|it| it.0.clone()),
+        );
+        if !sites.is_empty() && cluster.replicas.shortages().len() > 0 {
+            let mut objects =
+                job.record.models.iter().flat_map(|it| it.catalogue.iter().chain(&it.blocks));
+            match objects.find(|it| !cluster.replicas.has(it)) {
+                Some(_) if self.workers.values().any(|it| it.hold.is_some()) => {}
+                Some(lost)
+                    if cluster.is_gone_for_good(lost) && cluster.replicas.is_lost_for(lost, 40) =>
+                {
+                    return Err(Error::not_found("every copy of a part of the model is gone"));
+                }
+                Some(_) => {
+                    return Ok(Some("a node that has the missing parts of the model".to_owned()));
+                }
+                None => {}
+            }
+        }
+        let mut waiting_for = None;
+        for site in sites {
+            let mut members = members_of(cluster, &site);
+            if let (Some(nodes), []) = (&site, &members[..]) {
+                waiting_for =
+                    Some(format!("{}, which is down and has some of the files", nodes[0]));
+            }
+            if members.iter().any(|it| !is_spared(cluster, it)) {
+                members.retain(|it| !is_spared(cluster, it));
+            }
+            // Each node is filled before the next, so that a small job is left to few.
+            let holds =
+                |node: &NodeName| self.workers.get(node).is_some_and(|it| it.hold.is_some());
+            members.sort_by_cached_key(|it| {
+                (!holds(it.name()), std::cmp::Reverse(cluster.tasks.free_memory_bytes(it)))
+            });
+            let (nodes, mut any_holds) =
+                (Vec::from_iter(members.iter().map(|it| it.name().clone())), false);
+            for node in &nodes {
+                while self.start_part(cluster, steps, job, (&site, node), !any_holds) {}
+                any_holds |= self.workers.get(node).is_some_and(|it| it.hold.is_some());
+            }
+        }
+        Ok(waiting_for)
+    }
+
+    /// Starts a site's next part on a node, if that has room. It fetches the models for each batch only if
+    /// it `may_stream`, because that takes many times longer with parts that were cut for holding them.
+    fn start_part(
+        &mut self,
+        cluster: &mut Cluster,
+        steps: &StepScheduler,
+        job: ScoringJob,
+        (site, node): (&Site, &NodeName),
+        may_stream: bool,
+    ) -> bool {
+        let (member, worker) =
+            (&cluster.members[node], self.workers.entry(node.clone()).or_default());
+        let waiting = &mut self.sites.get_mut(site).expect("it is listed").waiting;
+        let has_thread = worker.running.len() < member.spec.threads as usize;
+        let Some(&part) = waiting.first().filter(|_| has_thread) else { return false };
+        let holding_bytes =
+            self.needs.holding_bytes(member.spec.threads).max(self.least_holding_bytes);
+        let will_hold = worker.hold.is_none()
+            && worker.failed_holds < MOST_FAILED_HOLDS
+            && cluster.tasks.free_memory_bytes(member).saturating_sub(holding_bytes)
+                >= steps.grant_bytes(cluster, self.needs.held_part_bytes());
+        let (memory_bytes, working_bytes) = match will_hold || worker.hold.is_some() {
+            true => (self.needs.held_part_bytes(), PartScoring::LOADED_BYTES),
+            false if may_stream => {
+                // A quarter is left for what its reader and its tally turn out to need.
+                let room_bytes = cluster.tasks.ingest_memory_bytes(member) / 4 * 3
+                    / u64::from(member.spec.threads);
+                self.needs.streamed_part_bytes(
+                    self.parts[part as usize].bytes,
+                    room_bytes >> (worker.failed_holds / MOST_FAILED_HOLDS).min(8),
+                )
+            }
+            false => return false,
+        };
+        let Some(on) = steps.pick(cluster, [node], memory_bytes) else { return false };
+        if will_hold {
+            let step = Box::new(HoldModels { models: locate(cluster, &job.record.models) }.into());
+            worker.hold = Some((
+                cluster.start(
+                    node,
+                    Ingest { step, name: None, memory_bytes: holding_bytes },
+                    holding_bytes,
+                ),
+                cluster.now,
+            ));
+        }
+        let options = &job.submission.options;
+        let step = ScorePart {
+            part,
+            pieces: self.parts[part as usize].pieces.clone(),
+            format: options.format,
+            max_bad_rows: options.bad_row_limit(),
+            label_map: options.label_map.clone(),
+            request: job.record.request.clone(),
+            models: match &worker.hold {
+                Some((task, _)) => PartModels::Held(task.token),
+                None => PartModels::Streamed(locate(cluster, &job.record.models)),
+            },
+            working_bytes,
+            answers: job.place(),
+            to: steps.scratch(cluster, node),
+        };
+        waiting.remove(&part);
+        steps.start(cluster, worker.running.entry(part).or_default(), on, step);
+        true
+    }
+}
+
+fn locate(cluster: &mut Cluster, models: &[ParentRecord]) -> Vec<ModelObjects> {
+    let locate = |it: &ParentRecord| ModelObjects {
+        catalogue: cluster.locate_all(&it.catalogue),
+        blocks: cluster.locate_all(&it.blocks),
+        has_limits: !it.ignores_limits,
+    };
+    models.iter().map(locate).collect()
+}

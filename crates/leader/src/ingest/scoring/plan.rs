@@ -1,0 +1,90 @@
+//! Admits a scoring job, and cuts its files into parts.
+
+use std::sync::Arc;
+
+use rotamax_base::{ByteSize, Error, Hasher, Result};
+use rotamax_planner::{ScoringNeeds, task_budget_bytes};
+use rotamax_sources::{Piece, cut_pieces};
+use rotamax_wire::{NodeName, ScoringPlan};
+
+use crate::{cluster::Cluster, ingest::input::Origin, membership::Member};
+
+/// Small files are joined, but leave at least this many parts, and a part has at most that many files.
+const FEWEST_JOINED_PARTS: usize = 8;
+const MOST_JOINED_FILES: usize = 1024;
+
+/// The nodes of the one machine that has some files, or `None` if every node can read them.
+pub(super) type Site = Option<Arc<[NodeName]>>;
+
+/// A file that a node has listed.
+pub(super) type File = (rotamax_sources::Part, Origin);
+
+/// The nodes of a site that are up.
+pub(super) fn members_of<'a>(cluster: &'a Cluster, site: &Site) -> Vec<&'a Member> {
+    let Some(nodes) = site else { return cluster.members.up().collect() };
+    nodes
+        .iter()
+        .filter(|node| cluster.members.is_up(node))
+        .map(|node| &cluster.members[node])
+        .collect()
+}
+
+/// Consecutive rows that one step scores.
+pub(super) struct Part {
+    pub pieces: Vec<Piece>,
+    pub bytes: u64,
+    pub site: Site,
+}
+
+/// Refuses a job if no member could score even one part of it.
+pub(super) fn check_memory(cluster: &Cluster, needs: &ScoringNeeds) -> Result<()> {
+    let [needed, largest] =
+        [needs.least_bytes(), cluster.members.largest_known_task_bytes()].map(ByteSize);
+    if needed.0 <= largest.0 {
+        return Ok(());
+    }
+    Err(Error::no_capacity(format!(
+        "the job cannot fit: scoring needs {needed} of memory on one node, and the largest has {largest} \
+         for tasks. Give a node more --memory"
+    )))
+}
+
+/// Chooses the size of the parts for the nodes that are up.
+pub(super) fn part_bytes(cluster: &Cluster, needs: &ScoringNeeds, files: &[File]) -> u64 {
+    let can_hold = |it: &Member| {
+        task_budget_bytes(it.memory_bytes)
+            >= needs.holding_bytes(it.spec.threads) + needs.held_part_bytes()
+    };
+    let threads = cluster.members.up().map(|it| u64::from(it.spec.threads)).sum();
+    needs.file_bytes_of_a_part(
+        files.iter().map(|it| it.0.bytes).sum(),
+        threads,
+        cluster.members.up().any(can_hold),
+    )
+}
+
+/// Cuts and joins the files into parts of about `part_bytes`, in the order of their rows.
+pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>) {
+    let most_files = files.len().div_ceil(FEWEST_JOINED_PARTS).min(MOST_JOINED_FILES);
+    let (mut parts, mut hasher) = (Vec::<Part>::new(), Hasher::default());
+    for (file, origin) in files {
+        let site = if let Origin::Machine(nodes) = origin { Some(nodes) } else { None };
+        // A file that is only a little larger is not cut once more.
+        for piece in cut_pieces(&[file.read_by_any_model()], part_bytes + part_bytes / 8) {
+            let has_room = |last: &Part| {
+                last.site == site
+                    && last.pieces.len() < most_files
+                    && last.bytes + piece.bytes <= part_bytes
+            };
+            if !parts.last().is_some_and(has_room) {
+                parts.push(Part { pieces: Vec::new(), bytes: 0, site: site.clone() });
+            }
+            hasher.update(piece.name.as_bytes()).update(&parts.len().to_le_bytes());
+            piece.version.inspect(|version| _ = hasher.update(version.stamp().as_flattened()));
+            let part = parts.last_mut().expect("there is one with room");
+            part.bytes += piece.bytes;
+            part.pieces.push(piece);
+        }
+    }
+    (ScoringPlan { files: hasher.finish(), part_bytes, parts: parts.len() as u32 }, parts)
+}

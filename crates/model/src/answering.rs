@@ -1,0 +1,211 @@
+//! A model's answers to rows that have labels.
+
+use rotamax_base::Result;
+use rotamax_features::{Catalogue, UnseenValues};
+use rotamax_sources::ValueCounts;
+
+use crate::{
+    Batch, Batches, Partial, Query, Scorer,
+    renaming::{RenamedClasses, joint_loss},
+    score_all_classes,
+};
+
+/// A model's answer to one row.
+#[derive(Debug)]
+pub struct Answer {
+    /// The row's true label.
+    pub label: String,
+    /// The label's class, if the model has it.
+    pub class: Option<u32>,
+    /// Whether the model knows any of the row's features.
+    pub has_features: bool,
+    /// The scores, which cover every class.
+    pub partial: Partial,
+    /// The other classes that a label map has merged into the label, each with its loss.
+    merged: Vec<(u32, f64)>,
+}
+
+impl Answer {
+    /// Makes the answer to a row with this label and class.
+    pub fn new(label: String, class: Option<u32>, has_features: bool, partial: Partial) -> Self {
+        Self { label, class, has_features, partial, merged: Vec::new() }
+    }
+
+    /// Returns `−ln p` of the row's label, if the model has it.
+    pub fn loss(&self) -> Option<f64> {
+        joint_loss(self.partial.loss().into_iter().chain(self.merged.iter().map(|it| it.1)))
+    }
+
+    /// Returns whether this class has the row's label.
+    pub fn is_right(&self, class: u32) -> bool {
+        self.class == Some(class) || self.merged.iter().any(|it| it.0 == class)
+    }
+
+    /// Returns the probability of the best class.
+    pub fn best_probability(&self) -> f64 {
+        self.partial.probability(self.partial.best()[0])
+    }
+
+    /// Returns whether the row's true class is among the `top` best.
+    pub fn is_in_top(&self, top: usize) -> bool {
+        self.partial.best().iter().take(top).any(|best| self.is_right(best.class))
+    }
+}
+
+/// One call on a model. Most batches need only one, and some need more for a few of their rows. Whoever
+/// has the weights makes the calls, so the same code serves where they must first be fetched.
+pub(crate) struct Round {
+    /// The queries, unless they are the batch's own.
+    pub others: Option<Vec<Query>>,
+    pub top: u32,
+}
+
+impl Round {
+    pub fn queries<'a>(&'a self, batch: &'a [Query]) -> &'a [Query] {
+        self.others.as_deref().unwrap_or(batch)
+    }
+}
+
+/// The rounds that answer one batch. A query gives the loss of one class, so a row is scored again for
+/// each further class that a label map has merged into its label.
+pub(crate) struct Answering {
+    top: u32,
+    rounds: usize,
+    answers: Vec<Answer>,
+    /// The row and the class of each query of a later round.
+    asked: Vec<(usize, u32)>,
+}
+
+impl Answering {
+    pub fn new(batch: &mut Batch, renamed: &RenamedClasses, top: u32) -> Self {
+        for (query, label) in batch.queries.iter_mut().zip(&batch.labels) {
+            query.class = renamed.of(label).first().copied().or(query.class);
+        }
+        Self { top, rounds: 0, answers: Vec::new(), asked: Vec::new() }
+    }
+
+    pub fn next_round(&mut self, batch: &Batch, renamed: &RenamedClasses) -> Option<Round> {
+        if self.rounds == 0 {
+            return Some(Round { others: None, top: self.top });
+        }
+        let class_of =
+            |(row, label): (usize, &String)| Some((row, *renamed.of(label).get(self.rounds)?));
+        self.asked = batch.labels.iter().enumerate().filter_map(class_of).collect();
+        let again = |&(row, class): &(usize, u32)| Query {
+            class: Some(class),
+            ..batch.queries[row].clone()
+        };
+        (!self.asked.is_empty())
+            .then(|| Round { others: Some(self.asked.iter().map(again).collect()), top: 1 })
+    }
+
+    pub fn end_round(&mut self, partials: Vec<Partial>, batch: &Batch, catalogue: &Catalogue) {
+        if self.rounds == 0 {
+            let answer = |(query, partial): (&Query, _)| {
+                Answer::new(
+                    String::new(),
+                    query.class,
+                    !catalogue.is_blank(&query.nonzeros),
+                    partial,
+                )
+            };
+            self.answers = batch.queries.iter().zip(partials).map(answer).collect();
+        } else {
+            for (&(row, class), partial) in self.asked.iter().zip(partials) {
+                self.answers[row].merged.extend(partial.loss().map(|loss| (class, loss)));
+            }
+        }
+        self.rounds += 1;
+    }
+
+    /// Returns each answer with the number of its row, which counts the bad rows too. So many good
+    /// `rows_before` came before the batch.
+    pub fn finish(
+        self,
+        batch: Batch,
+        rows_before: u64,
+    ) -> impl Iterator<Item = (u64, Answer)> + use<> {
+        let numbers = (rows_before..).zip(batch.bad_rows_before).map(|(good, bad)| good + bad);
+        numbers.zip(
+            self.answers.into_iter().zip(batch.labels).map(|(it, label)| Answer { label, ..it }),
+        )
+    }
+}
+
+/// Reads rows and gives the model's answer to each in turn. Only one batch is in memory at a time.
+pub struct Answers<'a> {
+    model: &'a dyn Scorer,
+    batches: Batches<'a>,
+    renamed: RenamedClasses,
+    top: u32,
+    ready: std::vec::IntoIter<(u64, Answer)>,
+    scored_rows: u64,
+    counts: ValueCounts,
+}
+
+impl<'a> Answers<'a> {
+    /// Prepares to score `batches`, keeping the `top` best classes of each row.
+    pub fn new(model: &'a dyn Scorer, batches: Batches<'a>, top: u32) -> Self {
+        let top = top.min(model.catalogue().shape().classes);
+        Self {
+            model,
+            renamed: RenamedClasses::new(model.catalogue(), batches.label_map()),
+            batches,
+            top,
+            ready: Default::default(),
+            scored_rows: 0,
+            counts: ValueCounts::default(),
+        }
+    }
+
+    /// Returns how much of each column the model has never seen, in the rows so far.
+    pub fn unseen_values(&self) -> Vec<UnseenValues> {
+        self.model.catalogue().unseen_values(&self.counts)
+    }
+
+    /// Returns how many rows so far could not be read.
+    pub fn bad_rows(&self) -> u64 {
+        self.batches.bad_rows()
+    }
+
+    /// Returns the next row's answer, or `None` at the end of the data.
+    pub fn next_answer(&mut self) -> Result<Option<Answer>> {
+        if self.ready.len() == 0 {
+            // Frees the last batch before the next is read.
+            self.ready = Default::default();
+            self.ready = self.next_batch(|_| ())?.into_iter();
+        }
+        Ok(self.ready.next().map(|(_, answer)| answer))
+    }
+
+    /// Returns how much of each column the model knows, in the rows so far.
+    pub(crate) fn values(&self) -> &ValueCounts {
+        &self.counts
+    }
+
+    /// Returns how many rows have been read so far, including the bad ones that were left out.
+    pub(crate) fn rows(&self) -> u64 {
+        self.scored_rows + self.bad_rows()
+    }
+
+    /// Shows `inspect` the next batch, and returns its answers, each with its number among the rows that
+    /// [`Self::rows`] counts. There are none at the end of the data.
+    pub(crate) fn next_batch(
+        &mut self,
+        inspect: impl FnOnce(&Batch),
+    ) -> Result<Vec<(u64, Answer)>> {
+        let Some(mut batch) = self.batches.next_batch(self.model.batch_bytes(), self.top)? else {
+            return Ok(Vec::new());
+        };
+        inspect(&batch);
+        self.counts.add(&batch.counts);
+        let mut answering = Answering::new(&mut batch, &self.renamed, self.top);
+        while let Some(round) = answering.next_round(&batch, &self.renamed) {
+            let partials = score_all_classes(self.model, round.queries(&batch.queries), round.top)?;
+            answering.end_round(partials, &batch, self.model.catalogue());
+        }
+        let answers = Vec::from_iter(answering.finish(batch, self.scored_rows));
+        self.scored_rows += answers.len() as u64;
+        Ok(answers)
+    }
+}

@@ -1,0 +1,337 @@
+//! The folder, on a disk or in a bucket, in which a cluster's nodes put one job's answers.
+//!
+//! ```text
+//! FOLDER/_staging-TAG/7            part 7, once it is whole, and hidden from every reader of tables
+//! FOLDER/_staging-TAG/7.note       what its writer found, for a leader that has lost its reply
+//! FOLDER/_staging-TAG/_SUCCESS
+//! FOLDER/part-00007-TAG.parquet    the same part, once the job has all of them
+//! FOLDER/_SUCCESS                  the last to appear
+//! ```
+//!
+//! Any step may be run twice, or by a node that was paused until after the job had ended. That is
+//! harmless for three reasons. A part's bytes are the same whoever writes them. `TAG` is the job's own.
+//! And a file becomes visible only by being moved out of the staging folder, which the job removes when
+//! it ends, well or badly.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Write},
+    os::fd::{AsRawFd, OwnedFd},
+    path::{Path, PathBuf},
+};
+
+use rotamax_base::{Error, Result, address::in_s3, guard};
+use rotamax_sources::{
+    CheckedPath,
+    bucket::{Key, names_under},
+};
+use rustix::fs::{Mode, OFlags};
+
+const SUCCESS: &str = "_SUCCESS";
+const STAGING: &str = "_staging-";
+/// No note is longer, so no more is read of a file that takes the place of one.
+const MOST_NOTE_BYTES: u64 = 4 << 20;
+
+/// A function that fails unless this process may write in an existing folder or under an address, and
+/// otherwise returns a path that leads there.
+pub type WriteAccess<'a> = &'a dyn Fn(&str) -> Result<CheckedPath>;
+
+/// One job's folder of answers.
+pub struct AnswerFolder {
+    /// The path or the address, without a final slash.
+    name: String,
+    tag: u64,
+    /// On a disk, the path that leads to the folder whatever happens to its name.
+    held: Option<CheckedPath>,
+}
+
+/// A file that is being written, and has no name in the staging folder yet.
+pub struct Draft {
+    file: File,
+    /// On a disk, its temporary name there.
+    name: Option<String>,
+}
+
+impl Draft {
+    /// Returns another handle of the file.
+    pub fn file(&self) -> Result<File> {
+        Ok(self.file.try_clone()?)
+    }
+}
+
+/// The staging folder on a disk. It is held open, so nobody can swap it for a link.
+struct Staging(OwnedFd);
+
+impl Staging {
+    fn path(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
+    }
+}
+
+impl AnswerFolder {
+    /// Opens the folder of the job that has this tag. It must have been [prepared](Self::prepare).
+    pub fn open(name: &str, tag: u64, access: WriteAccess) -> Result<Self> {
+        let (held, is_local) = (access(name)?, in_s3(name.as_ref()).is_none());
+        Ok(Self {
+            name: name.trim_end_matches('/').to_owned(),
+            tag,
+            held: is_local.then_some(held),
+        })
+    }
+
+    /// Makes the folder, which may hold nothing but this job's files, and may not be among the `inputs`.
+    pub fn prepare(name: &str, tag: u64, inputs: &[String], access: WriteAccess) -> Result<()> {
+        guard::check_not_input(name.as_ref(), inputs)?;
+        make_folder(name, access)?;
+        let folder = Self::open(name, tag, access)?;
+        let has_finished = folder.check_contents()?;
+        match &folder.held {
+            _ if has_finished => {}
+            None => folder.key(&folder.staged(SUCCESS))?.check_writable()?,
+            Some(_) => {
+                unless(
+                    io::ErrorKind::AlreadyExists,
+                    fs::create_dir(folder.path(&folder.staging_name())),
+                )
+                .map_err(|it| folder.explain(it))?;
+                guard::sync_folders_above(&Path::new(name).join(SUCCESS));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the folder has anything that is not this job's. Returns whether the job has finished there.
+    fn check_contents(&self) -> Result<bool> {
+        let (names, success) = (self.names()?, self.has_finished()?);
+        // Another job's staging folder is what a node left behind that was away when that job ended.
+        let is_allowed = |name: &str| {
+            self.is_own_part(name) || name.starts_with(STAGING) || (name == SUCCESS && success)
+        };
+        match names.iter().find(|name| !is_allowed(name)) {
+            None => Ok(success),
+            Some(other) => Err(Error::bad_input(format!(
+                "it is not empty, as it has `{other}`; remove it, or give --out a new folder"
+            ))
+            .at(&self.name)),
+        }
+    }
+
+    fn has_finished(&self) -> Result<bool> {
+        let bytes = match self.held {
+            Some(_) => read_note(&self.path(SUCCESS)).ok().flatten(),
+            None => self.read_object(SUCCESS)?,
+        };
+        Ok(bytes
+            .is_some_and(|it| String::from_utf8_lossy(&it).contains(&Self::part_suffix(self.tag))))
+    }
+
+    /// Returns how the name of each of the job's parts ends. What is [published](Self::publish) as
+    /// `_SUCCESS` must have this in it.
+    pub fn part_suffix(tag: u64) -> String {
+        format!("-{tag:016x}.parquet")
+    }
+
+    /// Returns what the writer of a part has [noted](Self::stage), if the part has been written.
+    pub fn note_of(&self, part: u32) -> Result<Option<Vec<u8>>> {
+        let name = format!("{part}.note");
+        match self.held {
+            Some(_) => read_note(&self.staging()?.path(&name)).map_err(|it| self.explain(it)),
+            None => self.read_object(&self.staged(&name)),
+        }
+    }
+
+    /// Begins a file.
+    pub fn draft(&self) -> Result<Draft> {
+        if self.held.is_none() {
+            return Ok(Draft { file: tempfile::tempfile()?, name: None });
+        }
+        let (staging, create) = (self.staging()?, |path: &Path| File::create_new(path));
+        let made = tempfile::Builder::new().disable_cleanup(true).make_in(staging.path(""), create);
+        let (file, path) = made.map_err(|it| self.explain(it))?.into_parts();
+        Ok(Draft { file, name: path.file_name().map(|it| it.to_string_lossy().into_owned()) })
+    }
+
+    /// Durably keeps a part that is whole, and then the note about it. A part without rows has no file.
+    pub fn stage(&self, part: u32, draft: Option<Draft>, note: &[u8]) -> Result<()> {
+        draft.map_or(Ok(()), |draft| self.keep(draft, &part.to_string()))?;
+        self.keep_note(note, &format!("{part}.note"))
+    }
+
+    fn keep_note(&self, note: &[u8], name: &str) -> Result<()> {
+        let mut draft = self.draft()?;
+        draft.file.write_all(note).map_err(|it| self.explain(it))?;
+        self.keep(draft, name)
+    }
+
+    fn keep(&self, draft: Draft, name: &str) -> Result<()> {
+        let Some(temporary) = draft.name else {
+            return self.key(&self.staged(name))?.upload(&draft.file);
+        };
+        let staging = self.staging()?;
+        let keep = || {
+            draft.file.sync_all()?;
+            fs::rename(staging.path(&temporary), staging.path(name))?;
+            File::open(staging.path(""))?.sync_all()
+        };
+        keep().map_err(|it| self.explain(it))
+    }
+
+    /// Makes some staged parts visible, and stages what `_SUCCESS` will say. Call it only once all the
+    /// job's parts have been staged.
+    pub fn publish(&self, parts: &[u32], success: &[u8]) -> Result<()> {
+        if self.check_contents()? {
+            return Ok(());
+        }
+        for part in parts {
+            self.reveal(
+                &part.to_string(),
+                &format!("part-{part:05}{}", Self::part_suffix(self.tag)),
+            )?;
+        }
+        self.sync()?;
+        self.keep_note(success, SUCCESS)
+    }
+
+    /// Makes `_SUCCESS` visible, and removes the staging folder. Call it once every part is published.
+    pub fn finish(&self) -> Result<()> {
+        if !self.check_contents()? {
+            self.reveal(SUCCESS, SUCCESS)?;
+        }
+        self.sync()?;
+        self.remove_staging()
+    }
+
+    /// Removes all that the job has written, unless it has finished.
+    pub fn abandon(&self) -> Result<()> {
+        self.remove_staging()?;
+        if self.has_finished()? {
+            return Ok(());
+        }
+        self.names()?.iter().filter(|name| self.is_own_part(name)).try_for_each(|name| {
+            match self.held {
+                Some(_) => unless(io::ErrorKind::NotFound, fs::remove_file(self.path(name)))
+                    .map_err(|it| self.explain(it)),
+                None => self.key(name)?.remove(),
+            }
+        })
+    }
+
+    /// Gives a staged file its visible name, unless it has that already.
+    fn reveal(&self, staged: &str, visible: &str) -> Result<()> {
+        let is_there = if self.held.is_some() {
+            let moved = self.staging().and_then(|it| {
+                fs::rename(it.path(staged), self.path(visible)).map_err(|it| self.explain(it))
+            });
+            return moved
+                .or_else(|error| if self.path(visible).is_file() { Ok(()) } else { Err(error) });
+        } else {
+            let visible = self.key(visible)?;
+            self.key(&self.staged(staged))?.copy_to(&visible)? || visible.file()?.is_some()
+        };
+        is_there.then_some(()).ok_or_else(|| self.explain(io::ErrorKind::NotFound.into()))
+    }
+
+    fn remove_staging(&self) -> Result<()> {
+        if self.held.is_none() {
+            let names = names_under(&format!("{}/{}", self.name, self.staged("")))?;
+            return Key::remove_all(
+                names.iter().map(|it| self.key(&self.staged(it))).collect::<Result<_>>()?,
+            );
+        }
+        // A step that has just been stopped may still add a file, and then this is tried again.
+        let removed = fs::remove_dir_all(self.path(&self.staging_name()));
+        unless(io::ErrorKind::NotFound, removed).map_err(|it| Error::unavailable(it).at(&self.name))
+    }
+
+    fn names(&self) -> Result<Vec<String>> {
+        if self.held.is_none() {
+            return names_under(&format!("{}/", self.name));
+        }
+        let name =
+            |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let names = fs::read_dir(self.path("")).and_then(|all| all.map(name).collect());
+        let mut names: Vec<String> = names.map_err(|it| self.explain(it))?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn staging(&self) -> Result<Staging> {
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let opened = rustix::fs::open(self.path(&self.staging_name()), flags, Mode::empty());
+        opened.map(Staging).map_err(|it| self.explain(it.into()))
+    }
+
+    fn sync(&self) -> Result<()> {
+        let synced = self.held.as_ref().map_or(Ok(()), |_| File::open(self.path(""))?.sync_all());
+        synced.map_err(|it| self.explain(it))
+    }
+
+    fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let read =
+            |it: rotamax_sources::S3Object| Ok(it.read(0..it.len().min(MOST_NOTE_BYTES))?.to_vec());
+        self.key(name)?.file()?.map(read).transpose()
+    }
+
+    fn is_own_part(&self, name: &str) -> bool {
+        name.starts_with("part-") && name.ends_with(&Self::part_suffix(self.tag))
+    }
+
+    fn staging_name(&self) -> String {
+        format!("{STAGING}{:016x}", self.tag)
+    }
+
+    fn staged(&self, name: &str) -> String {
+        format!("{}/{name}", self.staging_name())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        (**self.held.as_ref().expect("it is on a disk")).as_ref().join(name)
+    }
+
+    fn key(&self, name: &str) -> Result<Key> {
+        Key::new(&format!("{}/{name}", self.name))
+    }
+
+    /// Marks the errors that only the user can mend, so that the step is not tried again.
+    fn explain(&self, error: io::Error) -> Error {
+        use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let error = match error.kind() {
+            NotFound => Error::bad_input(
+                "the job's unfinished answers are not there. They have been removed, or the nodes do not all see the same folder",
+            ),
+            NotADirectory | PermissionDenied | ReadOnlyFilesystem => Error::bad_input(error),
+            _ => error.into(),
+        };
+        error.at(&self.name)
+    }
+}
+
+/// Makes a folder and those above it, as far as they are missing and `access` allows.
+fn make_folder(name: &str, access: WriteAccess) -> Result<CheckedPath> {
+    access(name).or_else(|refusal| {
+        let path = Path::new(name);
+        let above = path.parent().and_then(Path::to_str).filter(|_| in_s3(path).is_none());
+        let above = above.and_then(|it| make_folder(it, access).ok());
+        let Some((above, own)) = above.zip(path.file_name()) else { return Err(refusal) };
+        let made =
+            unless(io::ErrorKind::AlreadyExists, fs::create_dir((*above).as_ref().join(own)));
+        made.map_err(|error| Error::bad_input(error).at(name))?;
+        access(name)
+    })
+}
+
+/// Reads a small file. It follows no link, and does not wait for a pipe.
+fn read_note(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = match rustix::fs::open(path, flags, Mode::empty()) {
+        Err(rustix::io::Errno::NOENT) => return Ok(None),
+        opened => File::from(opened?),
+    };
+    let mut bytes = Vec::new();
+    file.take(MOST_NOTE_BYTES).read_to_end(&mut bytes).map(|_| Some(bytes))
+}
+
+/// Takes an error of this kind for success.
+fn unless(kind: io::ErrorKind, result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
+}

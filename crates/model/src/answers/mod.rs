@@ -1,0 +1,9 @@
+//! Writes a model's answers: as one table, or as the parts that a cluster's nodes put in a folder.
+
+mod folder;
+mod table;
+
+pub use self::{
+    folder::{AnswerFolder, Draft, WriteAccess},
+    table::{AnswerColumns, AnswerTable, IdType},
+};

@@ -1,0 +1,344 @@
+//! Writes answers as a table, in CSV or Parquet.
+//!
+//! The columns are the ids, `label` and `probability`, then `label_2`, `probability_2` and so on, and
+//! last `given_label` and `given_probability`. A value that is absent is empty in CSV, and null in Parquet.
+
+use std::{fs::File, io, path::Path, sync::Arc};
+
+use parquet::{
+    basic::{Compression, LogicalType, Repetition, Type as PhysicalType},
+    data_type::{ByteArray, ByteArrayType, DataType, FloatType, Int64Type},
+    errors::{ParquetError, Result as ParquetResult},
+    file::{
+        metadata::KeyValue,
+        properties::WriterProperties,
+        writer::{SerializedFileWriter, SerializedRowGroupWriter},
+    },
+    schema::types::Type,
+};
+use rotamax_base::{Error, Result};
+use rotamax_sources::RowId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Predictions};
+
+/// A row group is held in memory until it has this many labels and ids.
+const CELLS_PER_GROUP: usize = 64 << 10;
+/// Parquet's writer is given this many values at a time.
+const CELLS_AT_ONCE: usize = 1024;
+
+/// Which columns a table of answers has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AnswerColumns {
+    /// The columns of the data that are copied.
+    pub ids: Vec<String>,
+    /// How many labels each row gets.
+    pub top: u32,
+    /// Whether it has each row's own label, and the probability that the model gives that.
+    pub given_label: bool,
+}
+
+impl AnswerColumns {
+    /// Returns the name of each column of labels, with that of its probabilities.
+    fn pairs(&self) -> impl Iterator<Item = [String; 2]> {
+        let ranks = (1..=self.top)
+            .map(|rank| ("", if rank == 1 { String::new() } else { format!("_{rank}") }));
+        let given = self.given_label.then(|| ("given_", String::new()));
+        ranks.chain(given).map(|(before, after)| {
+            ["label", "probability"].map(|it| format!("{before}{it}{after}"))
+        })
+    }
+
+    /// Fails if two columns would have one name.
+    pub fn check(&self) -> Result<()> {
+        if let Some(id) = self.pairs().flatten().find(|name| self.ids.contains(name)) {
+            return Err(Error::bad_input(format!(
+                "the answers have a column `{id}` of their own, so it cannot be the --id-column"
+            )));
+        }
+        match self.ids.iter().enumerate().find(|&(place, id)| self.ids[..place].contains(id)) {
+            Some((_, id)) => Err(Error::bad_input(format!("--id-column `{id}` is given twice"))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The type of an id column in Parquet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdType {
+    /// Integers of 64 bits.
+    Signed,
+    /// The same without a sign.
+    Unsigned,
+    /// UTF-8 text.
+    Text,
+}
+
+impl IdType {
+    /// Returns the type that the ids' own column has, if that can hold them all.
+    fn of(ids: &[RowId]) -> Self {
+        let is_own = |kind: Self, id: &RowId| {
+            matches!(
+                (kind, id),
+                (Self::Signed, RowId::Signed(_)) | (Self::Unsigned, RowId::Unsigned(_))
+            )
+        };
+        let suits = |&kind: &Self| {
+            ids.iter().any(|id| is_own(kind, id)) && ids.iter().all(|id| kind.bits_of(id).is_ok())
+        };
+        [Self::Signed, Self::Unsigned].into_iter().find(suits).unwrap_or(Self::Text)
+    }
+
+    /// Returns an id as Parquet stores it in a column of integers.
+    fn bits_of(self, id: &RowId) -> Result<Option<i64>> {
+        match *id {
+            _ if id.is_missing() => Ok(None),
+            RowId::Signed(Some(it)) if self == Self::Signed || it >= 0 => Ok(Some(it)),
+            RowId::Unsigned(Some(it)) if self == Self::Unsigned || it.cast_signed() >= 0 => {
+                Ok(Some(it.cast_signed()))
+            }
+            _ => Err(Error::bad_input(format!(
+                "the id `{}` does not fit the type of the earlier ids; write a .csv file instead",
+                String::from_utf8_lossy(&id.to_bytes())
+            ))),
+        }
+    }
+}
+
+/// A table of answers while it is being written. Its bytes do not depend on how the rows are batched.
+pub struct AnswerTable {
+    columns: AnswerColumns,
+    format: Writer,
+}
+
+enum Writer {
+    Csv(Box<csv::Writer<File>>),
+    Parquet(Box<Parquet>),
+}
+
+/// A label and its probability, either of which may be absent.
+type Pair<'a> = (Option<&'a str>, Option<f32>);
+
+impl AnswerTable {
+    /// The memory that it takes, unless the ids or the labels are very long.
+    pub const MEMORY_BYTES: u64 = 8 << 20;
+
+    /// Begins a table in the format that the extension of `name` says. Parquet records the `model`'s
+    /// fingerprint and epoch.
+    pub fn new(
+        name: &Path,
+        file: File,
+        columns: AnswerColumns,
+        model: (rotamax_base::Digest, u32),
+    ) -> Result<Self> {
+        columns.check()?;
+        let format = match name.extension().map(|it| it.to_ascii_lowercase()) {
+            Some(extension) if extension == "csv" => {
+                let mut writer = csv::WriterBuilder::new()
+                    .has_headers(false)
+                    .buffer_capacity(256 << 10)
+                    .from_writer(file);
+                let names = columns.ids.iter().cloned().chain(columns.pairs().flatten());
+                writer.write_record(names).map_err(csv_failure)?;
+                Writer::Csv(Box::new(writer))
+            }
+            Some(extension) if extension == "parquet" => Writer::Parquet(Box::new(Parquet {
+                file: Some(file),
+                notes: vec![
+                    KeyValue::new("rotamax.fingerprint".into(), model.0.to_string()),
+                    KeyValue::new("rotamax.epoch".into(), model.1.to_string()),
+                ],
+                writer: None,
+                ids: vec![Vec::new(); columns.ids.len()],
+                pairs: columns.pairs().map(|_| Pairs::default()).collect(),
+            })),
+            _ => {
+                return Err(
+                    Error::bad_input("the name must end in .csv or .parquet").at(name.display())
+                );
+            }
+        };
+        Ok(Self { columns, format })
+    }
+
+    /// Adds the rows of a batch.
+    pub fn write(&mut self, batch: &Batch, answers: &Predictions) -> Result<()> {
+        let AnswerColumns { ids, top, given_label } = &self.columns;
+        let mut pairs = Vec::<Pair>::new();
+        for (row, best) in answers.best.iter().enumerate() {
+            pairs.clear();
+            pairs.extend(best.iter().map(|it| (it.label, Some(it.probability as f32))));
+            pairs.resize(*top as usize, (None, None));
+            if *given_label {
+                let label = Some(&*batch.labels[row]).filter(|it| !it.is_empty());
+                pairs.push((label, answers.given_probability(row).map(|it| it as f32)));
+            }
+            // A bad row may end before its ids.
+            let ids =
+                (0..ids.len()).map(|place| batch.ids[row].get(place).unwrap_or(&RowId::Missing));
+            match &mut self.format {
+                Writer::Parquet(parquet) => parquet.push(&self.columns, ids, &pairs)?,
+                Writer::Csv(csv) => {
+                    ids.into_iter()
+                        .try_for_each(|id| csv.write_field(id.to_bytes()))
+                        .map_err(csv_failure)?;
+                    csv.serialize(&pairs).map_err(csv_failure)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the table, and returns the types that Parquet has given the ids.
+    pub fn finish(self) -> Result<Vec<IdType>> {
+        match self.format {
+            Writer::Csv(mut csv) => Ok(csv.flush().map(|()| Vec::new())?),
+            Writer::Parquet(mut parquet) => {
+                parquet.write_group(&self.columns)?;
+                let (writer, types) = parquet.writer.expect("a group has been written");
+                writer.close().map(|_| types).map_err(parquet_failure)
+            }
+        }
+    }
+}
+
+struct Parquet {
+    file: Option<File>,
+    notes: Vec<KeyValue>,
+    /// The writer takes the file with the first row group, whose ids decide their columns' types.
+    writer: Option<(SerializedFileWriter<File>, Vec<IdType>)>,
+    /// The columns of the next row group.
+    ids: Vec<Vec<RowId>>,
+    pairs: Vec<Pairs>,
+}
+
+/// A column of labels and that of their probabilities.
+#[derive(Default)]
+struct Pairs {
+    /// The labels, end to end.
+    text: Vec<u8>,
+    /// The length of each row's label, and its probability.
+    rows: Vec<(Option<u32>, Option<f32>)>,
+}
+
+impl Parquet {
+    fn push<'a>(
+        &mut self,
+        columns: &AnswerColumns,
+        ids: impl Iterator<Item = &'a RowId>,
+        pairs: &[Pair],
+    ) -> Result<()> {
+        if self.pairs[0].rows.len() * (self.ids.len() + pairs.len()) >= CELLS_PER_GROUP {
+            self.write_group(columns)?;
+        }
+        self.ids.iter_mut().zip(ids).for_each(|(column, id)| column.push(id.clone()));
+        for (column, &(label, probability)) in self.pairs.iter_mut().zip(pairs) {
+            column.text.extend(label.unwrap_or_default().as_bytes());
+            column.rows.push((label.map(|it| it.len() as u32), probability));
+        }
+        Ok(())
+    }
+
+    fn start(
+        &mut self,
+        file: File,
+        columns: &AnswerColumns,
+        types: &[IdType],
+    ) -> ParquetResult<SerializedFileWriter<File>> {
+        let column = |name: &str, (physical, logical)| {
+            let column = Type::primitive_type_builder(name, physical).with_logical_type(logical);
+            column.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
+        };
+        let text = || (PhysicalType::BYTE_ARRAY, Some(LogicalType::String));
+        let ids = columns.ids.iter().zip(types).map(|(name, kind)| match kind {
+            IdType::Text => column(name, text()),
+            IdType::Signed => column(name, (PhysicalType::INT64, None)),
+            IdType::Unsigned => {
+                column(name, (PhysicalType::INT64, Some(LogicalType::integer(64, false))))
+            }
+        });
+        let answers = columns.pairs().flat_map(|[label, probability]| {
+            [column(&label, text()), column(&probability, (PhysicalType::FLOAT, None))]
+        });
+        let fields = ids.chain(answers).collect::<ParquetResult<_>>()?;
+        let schema = Type::group_type_builder("answers").with_fields(fields).build()?;
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_dictionary_enabled(false)
+            .set_key_value_metadata(Some(std::mem::take(&mut self.notes)));
+        SerializedFileWriter::new(file, schema.into(), properties.build().into())
+    }
+
+    fn write_group(&mut self, columns: &AnswerColumns) -> Result<()> {
+        if let Some(file) = self.file.take() {
+            let types = Vec::from_iter(self.ids.iter().map(|ids| IdType::of(ids)));
+            self.writer =
+                Some((self.start(file, columns, &types).map_err(parquet_failure)?, types));
+        }
+        let (writer, types) = self.writer.as_mut().expect("it has been started");
+        let mut group = writer.next_row_group().map_err(parquet_failure)?;
+        for (ids, &kind) in self.ids.iter_mut().zip(&*types) {
+            let text =
+                |id: RowId| Ok((!id.is_missing()).then_some(id.to_text()?.into_bytes().into()));
+            match kind {
+                IdType::Text => write_column::<ByteArrayType>(&mut group, ids.drain(..).map(text))?,
+                _ => write_column::<Int64Type>(
+                    &mut group,
+                    ids.drain(..).map(|id| kind.bits_of(&id)),
+                )?,
+            }
+        }
+        for Pairs { text, rows } in &mut self.pairs {
+            let (text, mut end) = (ByteArray::from(std::mem::take(text)), 0);
+            let mut next_label = |length: u32| {
+                end += length as usize;
+                text.slice(end - length as usize, length as usize)
+            };
+            write_column::<ByteArrayType>(
+                &mut group,
+                rows.iter().map(|row| Ok(row.0.map(&mut next_label))),
+            )?;
+            write_column::<FloatType>(&mut group, rows.drain(..).map(|row| Ok(row.1)))?;
+        }
+        group.close().map(drop).map_err(parquet_failure)
+    }
+}
+
+/// Writes the row group's next column. `None` is a null.
+fn write_column<T: DataType>(
+    group: &mut SerializedRowGroupWriter<File>,
+    mut cells: impl ExactSizeIterator<Item = Result<Option<T::T>>>,
+) -> Result<()> {
+    let mut column = group.next_column().map_err(parquet_failure)?.expect("the schema has it");
+    while cells.len() > 0 {
+        let (mut values, mut is_present) = (Vec::new(), Vec::new());
+        for cell in cells.by_ref().take(CELLS_AT_ONCE) {
+            let cell = cell?;
+            is_present.push(i16::from(cell.is_some()));
+            values.extend(cell);
+        }
+        column
+            .typed::<T>()
+            .write_batch(&values, Some(&is_present), None)
+            .map_err(parquet_failure)?;
+    }
+    column.close().map_err(parquet_failure)
+}
+
+/// Keeps the kind of the disk's error, so that a full disk gives its own exit status.
+fn parquet_failure(error: ParquetError) -> Error {
+    match error {
+        ParquetError::External(cause) => {
+            cause.downcast::<io::Error>().map_or_else(Error::internal, |error| Error::from(*error))
+        }
+        other => Error::internal(other),
+    }
+}
+
+/// Keeps the kind of the disk's error, as [`parquet_failure`] does.
+fn csv_failure(error: csv::Error) -> Error {
+    match error.into_kind() {
+        csv::ErrorKind::Io(error) => error.into(),
+        other => Error::internal(format!("{other:?}")),
+    }
+}

@@ -1,0 +1,125 @@
+//! Counts how two models answer the same rows.
+
+use std::collections::BTreeMap;
+
+use rotamax_features::Catalogue;
+use rotamax_sources::LabelMap;
+use serde::{Deserialize, Serialize};
+
+use super::{chance::ChanceTest, estimate::Pairs, lost_features::SeenFeatures};
+use crate::{Answer, CoverageCurve, evaluate::GivenClasses};
+
+/// All that a comparison needs to know about some rows. It adds up to the same in any order.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Counts {
+    /// The rows that were read, including those that either model could not.
+    pub(super) all_rows: u64,
+    pub(super) old_features: SeenFeatures,
+    pub(super) top1: Pairs,
+    pub(super) top5: Pairs,
+    pub(super) loss: Pairs,
+    pub(super) changed: u64,
+    /// The rows whose label neither model has, and the first such label in the alphabet.
+    pub(super) unknown_rows: u64,
+    pub(super) unknown_label: Option<String>,
+    /// The other rows in which neither model knows any feature.
+    pub(super) blank_rows: u64,
+    pub(super) curves: [CoverageCurve; 2],
+    pub(super) chance: [ChanceTest; 2],
+    pub(super) by_label: BTreeMap<String, LabelCounts>,
+    /// For each class of the old model, how many of its wrong answers the new one has put right.
+    pub(super) freed_rows: GivenClasses,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct LabelCounts {
+    pub(super) rows: u64,
+    pub(super) both_right: u64,
+    pub(super) old_class: Option<u32>,
+    pub(super) is_in_new_model: bool,
+    /// For the rows that only the new model gets right, how often the old one gave each class.
+    pub(super) fixed: GivenClasses,
+    /// For the rows that only the old model gets right, how often the new one gives each class.
+    pub(super) broken: GivenClasses,
+}
+
+impl Counts {
+    pub(super) fn add(&mut self, answers: [(&Catalogue, &Answer); 2], label_map: &LabelMap) {
+        let [old_label, new_label] = answers.map(|(model, answer)| {
+            label_map.apply(&model.labels()[answer.partial.best()[0].class as usize])
+        });
+        for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
+            curve.add(answer.best_probability(), answer.is_in_top(1));
+        }
+        let [(_, old), (_, new)] = answers;
+        self.chance[0].add(old);
+        self.chance[1].add(new);
+        self.top1.add(old.is_in_top(1), new.is_in_top(1));
+        self.top5.add(old.is_in_top(5), new.is_in_top(5));
+        match (old.loss(), new.loss()) {
+            (Some(old), Some(new)) => self.loss.add(old, new),
+            (None, None) => {
+                self.unknown_rows += 1;
+                self.unknown_label =
+                    self.unknown_label.take().into_iter().chain([old.label.clone()]).min();
+            }
+            _ => {}
+        }
+        let has_label = old.class.or(new.class).is_some();
+        self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
+        self.changed += u64::from(old_label != new_label);
+        let label = self.by_label.entry(new.label.clone()).or_default();
+        label.rows += 1;
+        (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
+        match (old.is_in_top(1), new.is_in_top(1)) {
+            (true, true) => label.both_right += 1,
+            (false, true) => {
+                label.fixed.add(old);
+                self.freed_rows.add(old);
+            }
+            (true, false) => label.broken.add(new),
+            (false, false) => {}
+        }
+    }
+
+    /// Adds the counts of other rows.
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.all_rows += other.all_rows;
+        self.old_features.merge(&other.old_features);
+        self.top1.merge(&other.top1);
+        self.top5.merge(&other.top5);
+        self.loss.merge(&other.loss);
+        self.changed += other.changed;
+        self.unknown_rows += other.unknown_rows;
+        self.unknown_label = self.unknown_label.take().into_iter().chain(other.unknown_label).min();
+        self.blank_rows += other.blank_rows;
+        for model in 0..2 {
+            self.curves[model].merge(&other.curves[model]);
+            self.chance[model].merge(&other.chance[model]);
+        }
+        self.freed_rows.merge(other.freed_rows);
+        for (label, more) in other.by_label {
+            let own = self.by_label.entry(label).or_default();
+            (own.rows, own.both_right) = (own.rows + more.rows, own.both_right + more.both_right);
+            (own.old_class, own.is_in_new_model) = (more.old_class, more.is_in_new_model);
+            own.fixed.merge(more.fixed);
+            own.broken.merge(more.broken);
+        }
+    }
+
+    /// Returns how many rows both models have answered, and how many others there were.
+    pub(crate) fn rows_and_bad_rows(&self) -> (u64, u64) {
+        (self.top1.count(), self.all_rows - self.top1.count())
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        let label_bytes = |(label, it): (&String, &LabelCounts)| {
+            240 + label.len() as u64 + it.fixed.memory_bytes() + it.broken.memory_bytes()
+        };
+        self.by_label
+            .iter()
+            .map(label_bytes)
+            .chain(self.chance.iter().map(ChanceTest::memory_bytes))
+            .sum()
+    }
+}

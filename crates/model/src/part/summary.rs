@@ -1,0 +1,142 @@
+//! What the parts of a scoring job find. It adds up to the same in any order.
+
+use rotamax_base::{Digest, Error, Result};
+use rotamax_features::{Catalogue, Findings, UnseenValues};
+use rotamax_sources::ValueCounts;
+use serde::{Deserialize, Serialize};
+
+use crate::{IdType, Prediction, Predictions, Provenance, compare::Counts, evaluate::Measures};
+
+/// How many rows were scored, and with what kinds of answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ScoredRows {
+    /// The rows that were scored. Predictions count their bad rows here too.
+    pub rows: u64,
+    /// The rows that could not be read.
+    pub bad_rows: u64,
+    /// The rows that were given an ancestor in the taxonomy.
+    pub rows_with_ancestor: u64,
+    /// The rows that were given no label.
+    pub rows_without_label: u64,
+    /// For each model, how much of each column it knew.
+    pub values: Vec<ValueCounts>,
+}
+
+impl ScoredRows {
+    /// Counts the rows that these answers give an ancestor, or no label.
+    pub fn count_kinds(&mut self, answers: &Predictions) {
+        for row in &answers.best {
+            match row.first() {
+                Some(Prediction { class: Some(_), .. }) => {}
+                Some(Prediction { label: Some(_), .. }) => self.rows_with_ancestor += 1,
+                _ => self.rows_without_label += 1,
+            }
+        }
+    }
+}
+
+/// What `predict` says about the answers that it has written.
+#[derive(Clone, Debug, Serialize)]
+pub struct PredictionReport {
+    /// The job that wrote them, if a cluster's nodes did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub job: Option<u64>,
+    /// The model's fingerprint.
+    pub fingerprint: Digest,
+    /// The epoch after which the model was saved.
+    pub epoch: u32,
+    /// See [`ScoredRows::rows`].
+    pub rows: u64,
+    /// See [`ScoredRows::bad_rows`].
+    pub bad_rows: u64,
+    /// See [`ScoredRows::rows_with_ancestor`].
+    pub rows_with_ancestor: u64,
+    /// See [`ScoredRows::rows_without_label`].
+    pub rows_without_label: u64,
+    /// How much of each column the model has never seen.
+    pub unseen: Vec<UnseenValues>,
+}
+
+impl PredictionReport {
+    /// Describes the rows that a model has scored. Its catalogue needs no pages.
+    pub fn new(model: &Provenance, catalogue: &Catalogue, scored: &ScoredRows) -> Self {
+        let ScoredRows { rows, bad_rows, rows_with_ancestor, rows_without_label, .. } = *scored;
+        let (Provenance { fingerprint, epoch, .. }, unseen) =
+            (model, catalogue.unseen_values(&scored.values[0]));
+        Self {
+            job: None,
+            fingerprint: *fingerprint,
+            epoch: *epoch,
+            rows,
+            bad_rows,
+            rows_with_ancestor,
+            rows_without_label,
+            unseen,
+        }
+    }
+}
+
+/// What one or more parts have found, other than a [`Tally`]. It is small.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PartSummary {
+    /// The rows and their answers.
+    pub counts: ScoredRows,
+    /// For each model, what its reader has found in the files.
+    pub findings: Vec<Findings>,
+    /// The types of the id columns that were written, unless there were no rows.
+    pub id_types: Option<Vec<IdType>>,
+}
+
+impl PartSummary {
+    /// Adds the summary of other parts. It fails if they would not make one table.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        let (counts, Self { counts: more, findings, id_types }) = (&mut self.counts, other);
+        counts.rows += more.rows;
+        counts.bad_rows += more.bad_rows;
+        counts.rows_with_ancestor += more.rows_with_ancestor;
+        counts.rows_without_label += more.rows_without_label;
+        counts.values.resize(more.values.len(), Default::default());
+        counts.values.iter_mut().zip(&more.values).for_each(|(it, more)| it.add(more));
+        self.findings.resize(findings.len(), Default::default());
+        self.findings.iter_mut().zip(findings).for_each(|(it, more)| it.merge(more));
+        match (self.id_types.as_ref(), id_types) {
+            (Some(own), Some(other)) if *own != other => Err(Error::bad_input(format!(
+                "the ids are {own:?} in some of the rows and {other:?} in others, so the answers would \
+                 not be one table; give each --id-column one type in all the files"
+            ))),
+            (_, other) => {
+                self.id_types = self.id_types.take().or(other);
+                Ok(())
+            }
+        }
+    }
+}
+
+/// All that `evaluate` or `compare` needs to know about some rows. It grows with their labels.
+#[derive(Serialize, Deserialize)]
+pub enum Tally {
+    /// See [`crate::Report::of`].
+    Evaluation(Box<Measures>),
+    /// See [`crate::compare::of_counts`].
+    Comparison(Box<Counts>),
+}
+
+impl Tally {
+    /// Adds the tally of other rows of the same job.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        match (self, other) {
+            (Self::Evaluation(own), Self::Evaluation(other)) => own.merge(*other),
+            (Self::Comparison(own), Self::Comparison(other)) => own.merge(*other),
+            _ => return Err(Error::damaged("the tallies are of different jobs")),
+        }
+        Ok(())
+    }
+
+    /// Returns about how much memory it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        match self {
+            Self::Evaluation(measures) => measures.memory_bytes(),
+            Self::Comparison(counts) => counts.memory_bytes(),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The arguments of `Client.predict`, `Client.evaluate` and `Client.compare`, which are scoring jobs.
+
+use rotamax_base::Result;
+use rotamax_client::{Blocking, Follow, ModelName, NewScoring};
+use rotamax_features::QueryOptions;
+use rotamax_model::{
+    ReportOptions, ScoringWork,
+    compare::{CompareOptions, Limits},
+};
+use rotamax_sources::LabelMap;
+use rotamax_wire::{JobId, Source};
+use serde::Deserialize;
+
+use crate::to_json;
+
+/// A job and one of its epochs.
+type Epoch = (JobId, Option<u32>);
+
+/// One call of those methods.
+#[derive(Deserialize)]
+pub struct ScoringCall {
+    paths: Vec<String>,
+    local_parts: Option<u32>,
+    priority: String,
+    format: String,
+    max_bad_rows: Option<u64>,
+    label_map: Option<std::collections::BTreeMap<String, String>>,
+    method: Method,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Method {
+    Predict { model: Epoch, work: ScoringWork, out: String },
+    Evaluate { model: Epoch, per_class: bool, label_separator: Option<String> },
+    Compare { models: [Epoch; 2], tolerance: Option<f64>, max_churn: Option<f64> },
+}
+
+impl ScoringCall {
+    /// Runs the job, and returns its report as JSON. That of a comparison is a list of the report itself,
+    /// its text, its web page and its warnings.
+    pub fn run(self, cluster: &Blocking, follow: Follow) -> Result<String> {
+        let job = NewScoring {
+            user: cluster.user().to_owned(),
+            priority: self.priority.parse()?,
+            source: match self.local_parts {
+                Some(parts) => Source::Local { paths: self.paths, parts },
+                None => Source::Shared(self.paths),
+            },
+            reading: QueryOptions { format: self.format.parse()?, max_bad_rows: self.max_bad_rows },
+            label_map: self.label_map.map(LabelMap::new).transpose()?,
+        };
+        let name = |(job, epoch)| ModelName { job, epoch };
+        Ok(match self.method {
+            Method::Predict { model, work, out } => {
+                to_json(&cluster.predict_on_nodes(name(model), &job, work, out, follow)?)
+            }
+            Method::Evaluate { model, per_class, label_separator } => {
+                let options =
+                    ReportOptions { per_class, label_separator: label_separator.as_deref() };
+                to_json(&cluster.evaluate_on_nodes(name(model), &job, options, follow)?)
+            }
+            Method::Compare { models, tolerance, max_churn } => {
+                let (limits, label_map) =
+                    (Limits::new(tolerance, max_churn)?, job.label_map.clone());
+                let options = CompareOptions { limits, label_map, ..job.reading.into() };
+                let texts = models.map(|it| name(it).to_string());
+                let found = cluster.compare_on_nodes(
+                    [0, 1].map(|it| (&*texts[it], name(models[it]))),
+                    &job,
+                    &options,
+                    follow,
+                )?;
+                to_json(&(
+                    to_json(&found),
+                    found.to_string(),
+                    found.to_html(),
+                    Vec::from_iter(found.warnings()),
+                ))
+            }
+        })
+    }
+}

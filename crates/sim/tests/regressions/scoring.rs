@@ -1,0 +1,213 @@
+//! Scoring jobs, which must give under faults what they give without any.
+
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+
+use futures::future::{join, join_all};
+use rotamax_client::{ModelName, NewScoring, StoredModel, Until};
+use rotamax_kernel::hash_words;
+use rotamax_model::{AnswerColumns, ScoringWork};
+use rotamax_sim::{Cluster, Fault, JobPlan, NodePlan, eventually, now, simulate, sleep};
+use rotamax_wire::{JobId, JobState, JobView};
+use tempfile::TempDir;
+
+use crate::{as_soon_as, seconds};
+
+/// A cluster that has a model, and many small files of rows.
+struct Bed {
+    cluster: Cluster,
+    model: StoredModel,
+    rows: NewScoring,
+    out: TempDir,
+}
+
+impl Bed {
+    /// On nodes of 19 MiB the model cannot be held beside a part that writes answers.
+    async fn start(node_mib: u64) -> Self {
+        let nodes = NodePlan::large(4)
+            .into_iter()
+            .map(|it| NodePlan { slice_budget: node_mib << 20, ..it });
+        let cluster = Cluster::start(nodes.collect()).await;
+        let trained = JobPlan { parts: 8, ..Default::default() }.prepare();
+        let job = cluster.submit(&trained).await.unwrap();
+        cluster.settle().await;
+        let model = cluster.client.stored_model(ModelName { job, epoch: None }).await.unwrap();
+        let rows = NewScoring {
+            user: trained.plan.user.to_owned(),
+            priority: Default::default(),
+            source: cluster.share(&trained),
+            reading: Default::default(),
+            label_map: None,
+        };
+        Self { cluster, model, rows, out: TempDir::new().unwrap() }
+    }
+
+    /// Submits predictions to the folder of this name, or without one an evaluation.
+    async fn submit(&self, folder: Option<&str>) -> JobId {
+        let columns = AnswerColumns { ids: Vec::new(), top: 3, given_label: true };
+        let work = match folder {
+            Some(_) => {
+                ScoringWork::Predict { columns, min_probability: None, label_separator: None }
+            }
+            None => ScoringWork::Evaluate { counts_confusions: true },
+        };
+        let out = folder.map(|it| self.out.path().join(it).to_str().unwrap().to_owned());
+        self.cluster.client.submit_scoring(&self.rows, &[&self.model], work, out).await.unwrap().job
+    }
+
+    async fn ended(&self, job: JobId) -> JobView {
+        let began = now();
+        let watch = |view: Result<&JobView, &rotamax_base::Error>| {
+            assert!(now() - began < seconds(300), "{view:?}")
+        };
+        self.cluster.client.wait(job, Until::Ended, watch).await.unwrap()
+    }
+
+    /// Waits for a prediction and an evaluation, and returns the latter's tally.
+    async fn tally_after(&self, jobs: [JobId; 2]) -> Vec<u8> {
+        for job in jobs {
+            let view = self.ended(job).await;
+            assert_eq!((view.state, view.error), (JobState::Done, None));
+            assert_eq!(view.scoring.unwrap().scored.rows, u64::from(JobPlan::default().rows));
+        }
+        eventually("the tally can be read", async || {
+            self.cluster.client.tally(jobs[1]).await.is_ok()
+        })
+        .await;
+        postcard::to_stdvec(&self.cluster.client.tally(jobs[1]).await.unwrap()).unwrap()
+    }
+
+    /// Deletes the jobs, and checks that they leave nothing on the nodes or in etcd.
+    async fn clear(self, jobs: impl IntoIterator<Item = JobId>) {
+        for job in jobs {
+            self.cluster.client.delete(job).await.unwrap();
+        }
+        drop(self.model);
+        self.cluster.settle().await;
+    }
+}
+
+/// Returns each visible part of a folder by its number, and whether it has `_SUCCESS`.
+fn answers_in(folder: &Path) -> (BTreeMap<String, Vec<u8>>, bool) {
+    let part = |entry: fs::DirEntry| {
+        let number = entry.file_name().to_str()?.strip_prefix("part-")?[..5].to_owned();
+        Some((number, fs::read(entry.path()).unwrap()))
+    };
+    let parts = Vec::from_iter(
+        fs::read_dir(folder).into_iter().flatten().filter_map(|it| part(it.unwrap())),
+    );
+    let by_number = BTreeMap::from_iter(parts.iter().cloned());
+    assert_eq!(by_number.len(), parts.len(), "a part is there twice");
+    (by_number, folder.join("_SUCCESS").exists())
+}
+
+async fn under_faults(seed: u64) {
+    use Fault::{
+        Blackout, Crash, CutFromEtcd, EtcdOutage, Isolation, Notice, Pause, PowerLoss,
+        ResetConnections,
+    };
+    let draw = |what: u64, below: u64| hash_words(&[seed, what]) % below;
+    let bed = Bed::start([19, 64][draw(0, 2) as usize]).await;
+    let (began, first) = (now(), [bed.submit(Some("calm")).await, bed.submit(None).await]);
+    let (tally, expected) =
+        (bed.tally_after(first).await, answers_in(&bed.out.path().join("calm")));
+    assert!(expected.0.len() >= 8 && expected.1);
+
+    let (calm_micros, out) = ((now() - began).as_micros() as u64, bed.out.path().join("faults"));
+    let second = [bed.submit(Some("faults")).await, bed.submit(None).await];
+    let fault = async |nth: u64| {
+        let kinds = [
+            Crash,
+            Crash,
+            Pause,
+            Pause,
+            PowerLoss,
+            Blackout,
+            Isolation,
+            ResetConnections,
+            CutFromEtcd,
+            EtcdOutage,
+            Notice,
+        ];
+        let kind = kinds[draw(10 + nth, kinds.len() as u64) as usize];
+        sleep(Duration::from_micros(draw(20 + nth, calm_micros + nth * 4_000_000))).await;
+        let node = if draw(30 + nth, 2) == 0 {
+            bed.cluster.leader().await
+        } else {
+            draw(40 + nth, 4) as usize
+        };
+        let duration = Duration::from_millis(draw(50 + nth, 15_000));
+        kind.inject(&bed.cluster, node, duration, sleep(duration)).await;
+    };
+    let finishes_whole = async {
+        as_soon_as("it finishes", async || out.join("_SUCCESS").exists()).await;
+        assert!(answers_in(&out) == expected);
+    };
+    join(join_all((0..1 + draw(1, 2)).map(fault)), finishes_whole).await;
+    assert!(bed.tally_after(second).await == tally);
+    sleep(seconds(5)).await;
+    assert!(answers_in(&out) == expected);
+    bed.clear(first.into_iter().chain(second)).await;
+}
+
+/// `ROTAMAX_SCORING_SEEDS` asks for more seeds.
+#[test]
+fn faults_change_no_answer_and_no_figure() {
+    let count = std::env::var("ROTAMAX_SCORING_SEEDS").map_or(40, |it| it.parse().unwrap());
+    for seed in 7_300_000..7_300_000 + count {
+        println!("seed {seed}");
+        simulate(seed, under_faults(seed)).assert_clean();
+    }
+}
+
+#[test]
+fn a_job_that_is_cancelled_at_any_moment_leaves_all_its_answers_or_none() {
+    let regression_test = |seed: u64| async move {
+        let bed = Bed::start(64).await;
+        let (began, calm) = (now(), bed.submit(Some("calm")).await);
+        bed.ended(calm).await;
+        let (calm_time, job) = (now() - began, bed.submit(Some("out")).await);
+        sleep(calm_time * (seed % 20) as u32 / 20).await;
+        let [out, expected] = ["out", "calm"].map(|it| bed.out.path().join(it));
+        let is_cancelled = std::cell::Cell::new(false);
+        let cancel = async {
+            is_cancelled
+                .set(bed.cluster.client.cancel(job).await.unwrap().state == JobState::Cancelled);
+            sleep(seconds(20)).await;
+        };
+        let follower = bed.cluster.others(&[bed.cluster.leader().await])[0];
+        bed.cluster.pause(follower, cancel).await;
+        sleep(seconds(10)).await;
+        assert!(
+            answers_in(&out)
+                == if is_cancelled.get() { Default::default() } else { answers_in(&expected) }
+        );
+        bed.clear([calm, job]).await;
+    };
+    (7_300_000..7_300_020).for_each(|seed| simulate(seed, regression_test(seed)).assert_clean());
+}
+
+#[test]
+fn jobs_beyond_the_first_few_are_queued_and_one_that_cannot_fit_is_refused() {
+    let regression_test = async {
+        let bed = Bed::start(2).await;
+        let job = bed.submit(Some("out")).await;
+        assert_eq!(bed.ended(job).await.error.unwrap().kind, rotamax_base::ErrorKind::NoCapacity);
+        assert!(!bed.out.path().join("out").exists());
+    };
+    simulate(7_300_000, regression_test).assert_clean();
+
+    let regression_test = async {
+        let bed = Bed::start(64).await;
+        let jobs = join_all((0..6).map(|_| bed.submit(None))).await;
+        let is_queued = |it: &JobView| it.state == JobState::Queued;
+        as_soon_as("one is queued", async || {
+            bed.cluster.client.jobs().await.unwrap().iter().any(is_queued)
+        })
+        .await;
+        for &job in &jobs {
+            assert_eq!(bed.ended(job).await.state, JobState::Done);
+        }
+        bed.clear(jobs).await;
+    };
+    simulate(7_300_001, regression_test).assert_clean();
+}
