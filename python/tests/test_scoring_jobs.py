@@ -113,10 +113,9 @@ def test_the_nodes_write_what_one_machine_writes(shop: Shop) -> None:
     lines = (shop.data / "test.csv").read_text().splitlines(keepends=True)
     (few := shop.data / "few.csv").write_text("".join([*lines[:30], "x,y\n", *lines[30:40]]))
     options = [*ANSWERS, "--min-probability", 0.8, "--label-separator", " > ", "--max-bad-rows", 1]
-    parts = len(list(shop.rows.iterdir()))
-    for rows, how in [(few, ["--shared"]), (shop.rows, ["--local-parts", parts])]:
+    for rows in [few, shop.rows]:
         out = shop.out / "new" / rows.stem
-        found = shop.run("predict", 1, rows, *how, *options, "--out", out)
+        found = shop.run("predict", 1, rows, "--shared", *options, "--out", out)
         assert answers_in(out) == shop.expected(rows, *options)
         here = command("predict", shop.folder / "1", rows, *options, "--out", shop.out / "a.csv")
         assert found == here | {"job": found["job"]}

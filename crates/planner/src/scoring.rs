@@ -2,7 +2,10 @@
 
 use rotamax_features::CatalogueHeader;
 use rotamax_model::{AnswerTable, PartScoring, ScoringWork};
-use rotamax_wire::{Object, ScoringRecord, record::ParentRecord};
+use rotamax_wire::{
+    Object,
+    record::{ParentRecord, ScoringRecord},
+};
 
 /// The memory that a reader takes for its own buffers, unless the rows are very long.
 pub const SCORING_READER_BYTES: u64 = 2 << 20;

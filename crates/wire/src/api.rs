@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AdminChange, AuditEvent, CompareFiles, Comparison, Destination, DrainNodes, DrainState,
     GetJobByKey, GetTally, IngestPhase, JobId, KeyedJob, Located, NodeMetrics, NodeName, NodeSpec,
-    NormalizerShard, OptionValue, Policy, Priority, ScoringView, SliceView, Submission,
-    SubmitScoring, Term, UserView, Validation, Workload,
+    NormalizerShard, OptionValue, Policy, Priority, ScoringRequest, ScoringView, SliceView,
+    Submission, Term, UserView, Validation, Workload,
 };
 
 /// The longest that the leader holds back the answer to [`WaitForJob`].
@@ -142,6 +142,15 @@ pub struct SubmitJob {
     pub next_job: JobId,
     /// The failed job whose key this submission takes over, if there is one.
     pub retries: Option<JobId>,
+}
+
+/// Makes a scoring job. Sending the same request again gives the same job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmitScoring {
+    /// Whose job it is, and where the rows are.
+    pub job: SubmitJob,
+    /// What to do with them.
+    pub request: Box<ScoringRequest>,
 }
 
 /// Asks for the number that the next job will get.

@@ -8,7 +8,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, Peer, SliceView};
+use crate::{JobId, NodeName, Object, Peer, ScoringRequest, SliceView};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -62,7 +62,7 @@ pub enum JobKey {
     /// For a job that took another job's data, the [`Source`](crate::Source) from which the nodes
     /// read that data, if they did.
     Files,
-    /// For a scoring job, its [`ScoringRecord`](crate::ScoringRecord).
+    /// For a scoring job, its [`ScoringRecord`].
     Scoring,
 }
 
@@ -439,6 +439,15 @@ impl ParentRecord {
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.catalogue.iter().chain([&self.schedule]).chain(&self.blocks)
     }
+}
+
+/// The record that makes a job a scoring job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScoringRecord {
+    /// What the client has asked for.
+    pub request: ScoringRequest,
+    /// Each model's objects. They are kept until this job ends, whatever happens to their own.
+    pub models: Vec<ParentRecord>,
 }
 
 /// Which nodes hold a job's slices. It is written for tools, and no leader reads it back.

@@ -111,6 +111,42 @@ fn each_node_contributes_its_own_parts() {
 }
 
 #[test]
+fn each_node_scores_its_own_parts() {
+    let cluster = Cluster::start(TINY, 1, "--memory 192MiB");
+    let disks = [".", "disk-1"].map(|name| cluster.path(name));
+    for part in 0..5 {
+        let (name, folder) = (format!("part-{part:05}.svm"), disks[part % 2].join("week"));
+        fs::create_dir_all(&folder).unwrap();
+        fs::copy(cluster.path("data/train").join(&name), folder.join(name)).unwrap();
+    }
+    let mut up = cluster.command("cluster up --nodes 2");
+    assert!(up.current_dir(&disks[1]).output().unwrap().status.success());
+    cluster.text("submit data/train --epochs 1 --wait");
+    let rows = "1 /proc/self/cwd/week --local-parts";
+    assert!(cluster.error(2, &format!("evaluate {rows} 6")).contains('6'));
+    let expected = cluster.json("evaluate 1 data/train");
+    assert_eq!(cluster.json(&format!("evaluate {rows} 5"))["log_loss"], expected["log_loss"]);
+
+    // The answers go to one folder that both machines see, or to a folder on each.
+    cluster.text(&format!("predict {rows} 5 --out together"));
+    cluster.text(&format!("predict {rows} 5 --out /proc/self/cwd/apart"));
+    let parts = |folders: &[&str]| {
+        let files = folders.iter().flat_map(|folder| {
+            assert!(cluster.path(folder).join("_SUCCESS").exists());
+            files_under(&cluster.path(folder))
+        });
+        let named = files
+            .filter(|file| !file.ends_with("_SUCCESS"))
+            .map(|file| (file.file_name().unwrap().to_owned(), fs::read(file).unwrap()));
+        let mut parts: Vec<_> = named.collect();
+        parts.sort();
+        parts
+    };
+    assert!(parts(&["together"]).len() > 1);
+    assert!(parts(&["together"]) == parts(&["apart", "disk-1/apart"]));
+}
+
+#[test]
 fn the_nodes_of_one_machine_share_its_parts() {
     let cluster = Cluster::start(TINY, 2, "--memory 96MiB --set node-0:host=a --set node-1:host=a");
     // The third node is on another machine, and is started where the path shows it nothing.

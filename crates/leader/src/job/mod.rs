@@ -30,9 +30,9 @@ use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_base::{Digest, Error, ErrorKind, RELEASE, Result};
 use rotamax_planner::{Footprint, Metadata, Needs, StepMemory};
 use rotamax_wire::{
-    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, ScoringRecord, ShuffleSizes, Source,
-    Submission, Validation,
+    JobId, Measured, NodeSpec, Object, READ_PIN_TIME, ShuffleSizes, Source, Submission, Validation,
     limits::printable,
+    record::ScoringRecord,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress, Revision},
 };
 

@@ -3,8 +3,9 @@
 use rotamax_base::{Error, Result};
 use rotamax_model::ScoringWork;
 use rotamax_wire::{
-    JobState, Located, Object, ScoringProgress, ScoringRecord, ScoringView,
+    JobState, Located, Object, ScoringProgress, ScoringView,
     limits::{printable, printable_rows},
+    record::ScoringRecord,
     record::{JobKey, ParentRecord},
 };
 

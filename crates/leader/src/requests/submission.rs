@@ -3,7 +3,8 @@
 use rotamax_base::{Digest, Error, Result};
 use rotamax_sources::NumberedTable;
 use rotamax_wire::{
-    JobId, ModelId, Object, ScoringRecord, ScoringRequest, Source, Submission,
+    JobId, ModelId, Object, ScoringRequest, Source, Submission,
+    record::ScoringRecord,
     record::{ParentRecord, Progress},
 };
 

@@ -19,7 +19,9 @@ use rotamax_base::{Error, Result};
 use rotamax_model::ScoredRows;
 use rotamax_planner::ScoringNeeds;
 use rotamax_sources::BadRows;
-use rotamax_wire::{AnswerPlace, FolderAction, ScoringProgress, ScoringRecord, Source, Submission};
+use rotamax_wire::{
+    AnswerPlace, FolderAction, ScoringProgress, Source, Submission, record::ScoringRecord,
+};
 
 use self::{folder::Errands, parts::Parts, tallies::Tallies};
 use super::{
