@@ -140,7 +140,7 @@ fn each_node_scores_its_own_parts() {
             .map(|file| (file.file_name().unwrap().to_owned(), fs::read(file).unwrap()));
         let mut parts: Vec<_> = named.collect();
         parts.sort();
-        parts
+        Vec::from_iter(parts.into_iter().map(|(_, bytes)| bytes))
     };
     assert!(parts(&["together"]).len() > 1);
     assert!(parts(&["together"]) == parts(&["apart", "disk-1/apart"]));
