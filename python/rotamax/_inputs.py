@@ -470,7 +470,8 @@ def _paths(data: Any) -> list[str]:
 @contextmanager
 def _temporary_file(name: str) -> Iterator[Path]:
     """Yields a temporary path. An error that mentions it is rewritten to name the user's rows."""
-    with tempfile.TemporaryDirectory(prefix="rotamax-") as folder:
+    # By this name, a model knows not to record the file as its source.
+    with tempfile.TemporaryDirectory(prefix="rotamax-rows-in-memory-") as folder:
         path = Path(folder) / name
         try:
             yield path

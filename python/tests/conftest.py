@@ -50,7 +50,12 @@ def catalogue(tmp_path_factory):
 
 
 def files(folder):
-    return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+    """The bytes of each file, but for the sources that a model's manifest records."""
+    found = {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+    sources = {"manifest.json": rb'(?s)"sources": \[.*?\]', "checksums.b3": rb".*manifest.json"}
+    for path in [path for path in found if path.name in sources]:
+        found[path] = re.sub(sources[path.name], b"", found[path])
+    return found
 
 
 @pytest.fixture(scope="session")

@@ -117,3 +117,19 @@ def test_a_table_that_lacks_a_file_or_a_commit_is_refused(tmp_path: Path) -> Non
     assert file.name in refusal(tmp_path)
     (tmp_path / f"_delta_log/{1:020}.json").unlink()
     assert f"lacks {1:020}.json" in refusal(tmp_path)
+
+
+def test_a_model_records_its_sources_and_the_tables_version(tmp_path: Path, cluster: Path) -> None:
+    def sources(*words: object) -> list[tuple[str, int | None, int]]:
+        command(*words, "--out", tmp_path / "model")
+        found = json.loads((tmp_path / "model/manifest.json").read_text())["sources"]
+        return [(it["address"], it["table_version"], it["files"]) for it in found]
+
+    table, more = tmp_path / "table", tmp_path / "more"
+    next(history(table, []))
+    pq.write_to_dataset(rows(0), more, partition_cols=["label"])
+    expected = [(f"{table}/", 2, 3), (f"{more}/", None, 5)]
+    assert sources("train", table, more, *JOB) == expected
+    for data in [table, more], [table, more, "--shared"], ["--data-of", "sourced"]:
+        job = command("submit", *data, *JOB, "--name", "sourced", "--wait", "--cluster", cluster)
+        assert sources("export", job["job"], "--cluster", cluster) == expected

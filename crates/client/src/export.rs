@@ -78,7 +78,7 @@ impl StoredModel {
             writer.push(&page)?;
         }
         let view = self.read_pin.view();
-        writer.finish(&view.config, &self.schedule, view.data_hash)
+        Ok(writer.finish(&view.config, &self.schedule, view.data_hash)?.with_sources(&view.sources))
     }
 
     fn blocks_in_flight(&self, memory_bytes: u64) -> usize {

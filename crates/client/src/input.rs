@@ -12,7 +12,9 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Hasher, Result};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
-use rotamax_sources::{Part, Piece, ReadOptions, cut_pieces, list_parts, list_parts_in_turn};
+use rotamax_sources::{
+    DataSource, Part, Piece, ReadOptions, cut_pieces, list_parts, list_parts_in_turn,
+};
 use rotamax_wire::Object;
 
 /// The most bytes for the list of pieces, which must fit in a submission of at most 1 MiB.
@@ -64,6 +66,8 @@ pub struct Input {
     /// Which file the piece is from, and which of its bytes it covers.
     pub piece: Piece,
     content: Content,
+    /// Where all the files of its data set are, if it is the first piece of that.
+    sources: Vec<DataSource>,
 }
 
 impl std::fmt::Debug for Input {
@@ -77,7 +81,7 @@ impl Input {
     /// format.
     pub fn from_bytes(name: &str, bytes: Vec<u8>) -> Self {
         let piece = Piece::whole(name, bytes.len() as u64);
-        Self { piece, content: Content::Memory(Arc::new(bytes)) }
+        Self { sources: Vec::new(), piece, content: Content::Memory(Arc::new(bytes)) }
     }
 
     /// The pieces of the files at or under `paths`, in row order, cut to suit `options`.
@@ -89,6 +93,11 @@ impl Input {
     /// that model turns out to have. As in `evaluate`, the paths keep their order.
     pub fn list_held_out(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
         Self::cut(list_parts_in_turn(paths)?, Part::read_by_any_model)
+    }
+
+    /// Where the files of these pieces are.
+    pub(crate) fn sources_of(inputs: &[Self]) -> Vec<DataSource> {
+        inputs.iter().flat_map(|input| &input.sources).cloned().collect()
     }
 
     fn cut(parts: Vec<Part>, adjust: impl Fn(Part) -> Part) -> Result<Vec<Self>> {
@@ -105,11 +114,12 @@ impl Input {
         let piece_bytes = (total_bytes / FEWEST_PIECES)
             .clamp(PIECE_BYTES_RANGE.0, PIECE_BYTES_RANGE.1)
             .max(total_bytes.div_ceil((most_pieces - parts.len()) as u64));
-        let mut inputs = Vec::new();
+        let (mut inputs, mut sources) = (Vec::new(), DataSource::of(&parts));
         for part in parts {
             let is_text = part.is_plain_text();
             for piece in cut_pieces(&[adjust(part)], piece_bytes) {
-                inputs.push(Self::of_piece(piece, is_text)?);
+                let sources = std::mem::take(&mut sources);
+                inputs.push(Self { sources, ..Self::of_piece(piece, is_text)? });
             }
         }
         Ok(inputs)
@@ -122,6 +132,7 @@ impl Input {
         let mut tables = folder.catalogue().to_parts();
         tables.push(folder.schedule_for_child()?);
         let blocks = (0..).zip(blocks).map(|(index, entry)| Self {
+            sources: Vec::new(),
             piece: Piece::whole(&name, entry.bytes),
             content: Content::ClassBlock(folder.clone(), index),
         });
@@ -131,6 +142,7 @@ impl Input {
     fn of_piece(mut piece: Piece, is_text: bool) -> Result<Self> {
         if piece.bytes > 0 {
             return Ok(Self {
+                sources: Vec::new(),
                 piece,
                 content: if is_text { Content::Text } else { Content::Stored },
             });
@@ -138,7 +150,7 @@ impl Input {
         let mut spool = tempfile::tempfile()?;
         piece.bytes =
             io::copy(&mut piece.open()?, &mut spool).map_err(|e| piece_error(&piece, e))?;
-        Ok(Self { piece, content: Content::Spooled(Arc::new(spool)) })
+        Ok(Self { sources: Vec::new(), piece, content: Content::Spooled(Arc::new(spool)) })
     }
 
     /// Whether it is lines of plain text, in a file that can be read again.

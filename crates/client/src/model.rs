@@ -57,6 +57,7 @@ impl Client {
             epoch: view.epoch,
             data_hash: view.data_hash,
             config: view.config.clone(),
+            sources: view.sources.clone(),
         };
         Ok(StoredModel { read_pin, header: header.into(), schedule: schedule.into(), provenance })
     }

@@ -61,16 +61,11 @@ impl Blocking {
         });
         if let Some(job) = recorded.filter(|_| text.parse::<ModelName>().is_err()) {
             let (name, epoch) = split_epoch(text).map_or((text, None), |it| (it.0, Some(it.1)));
-            let is_its_name = match self.run(self.job(job)) {
-                Ok(view) => view.name.as_deref() == Some(name),
-                // A deleted job's name is not kept. A name that belongs to other jobs means those.
-                Err(error) if error.kind == ErrorKind::NotFound => {
-                    holder.is_some_and(|it| it.submission.name.as_deref() == Some(name))
-                        || !self.named_jobs()?.iter().any(|it| it.name == name)
-                }
-                Err(error) => return Err(error),
+            let had_name = match holder.and_then(|it| it.input_names.as_ref()) {
+                Some(names) => names.get(&job).is_some_and(|it| it == name),
+                None => self.may_have_had_name(job, name, holder)?,
             };
-            if is_its_name {
+            if had_name {
                 return Ok(ModelName { job, epoch });
             }
         }
@@ -79,6 +74,18 @@ impl Blocking {
             Use::Data => {
                 Ok(ModelName { job: self.find_job(text, SharedName::NewestDone)?, epoch: None })
             }
+        }
+    }
+
+    /// Judges a name for the input `job` of a `holder` that release 0.4.0 or an earlier one recorded,
+    /// without the names of its inputs.
+    fn may_have_had_name(&self, job: JobId, name: &str, holder: Option<&KeyedJob>) -> Result<bool> {
+        match self.run(self.job(job)) {
+            Ok(view) => Ok(view.name.as_deref() == Some(name)),
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                Ok(holder.is_some_and(|it| it.submission.name.as_deref() == Some(name)))
+            }
+            Err(error) => Err(error),
         }
     }
 

@@ -138,6 +138,7 @@ impl NewJob {
             priority,
             config,
             source,
+            uploaded_from: Vec::new(),
             options,
             bounds,
             replicas_per_slice,

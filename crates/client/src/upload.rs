@@ -87,6 +87,7 @@ impl<'a> Upload<'a> {
             Data::InPlace(source) => source.clone(),
         };
         let mut submission = self.job.submission(self.key, self.nonce, source);
+        submission.uploaded_from = Input::sources_of(data.inputs());
         submission.validation = pieces.take(self.job.validation.len()).collect();
         for input in &self.job.validation {
             let needs = self.measure(input, &submission.source).await?;

@@ -110,7 +110,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let can_reopen = !has_pipe || copies.iter().any(Option::is_some);
     let names: Vec<_> = paths.iter().take(3).map(|p| p.as_ref().display().to_string()).collect();
     let name = names.join(", ") + if paths.len() > names.len() { ", ..." } else { "" };
-    job.run(
+    let mut data = job.run(
         &Input {
             name: Some(name),
             bytes: input_bytes,
@@ -119,7 +119,9 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
             open: &open,
         },
         &options.read,
-    )
+    )?;
+    data.report.sources = rotamax_sources::DataSource::of(&parts);
+    Ok(data)
 }
 
 /// Joins consecutive pieces into batches of up to `most_bytes`. One parser reads a batch as if it were

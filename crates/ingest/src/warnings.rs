@@ -27,6 +27,8 @@ pub struct ReadReport {
     pub lists: Option<rotamax_sources::Lists>,
     /// Whether any file was read as a table, and so had columns.
     pub has_tables: bool,
+    /// Where the files are, if they were listed by the same process.
+    pub sources: Vec<rotamax_sources::DataSource>,
 }
 
 impl ReadReport {
@@ -57,6 +59,7 @@ impl Summary {
             warnings: self.warnings(options),
             bad_rows: self.bad_rows.report(&self.lines),
             chosen_features: None,
+            sources: Vec::new(),
             dialect: self.dialects.first().map(|_| Vec::from_iter(dialect).join(", ")),
         }
     }

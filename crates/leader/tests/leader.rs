@@ -47,6 +47,7 @@ fn submission(epochs: u32) -> Submission {
         max_model_bytes: None,
         parent: None,
         uploaded_parent: None,
+        uploaded_from: Vec::new(),
         validation: Vec::new(),
         validation_needs: Default::default(),
         validation_format: Default::default(),

@@ -174,7 +174,8 @@ impl<'a> Outputs<'a> {
         state: &EpochState,
     ) -> Result<Digest> {
         let (catalogue, data_hash) = (&self.catalogue, self.data.hash());
-        let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?;
+        let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?
+            .with_sources(&self.data.report().sources);
         let history = self.checkpoint.as_ref().expect("a job that saves models has a checkpoint");
         let (epochs, block) = (self.epoch() as usize, state.block);
         let class_blocks = self.schedule.layout().class_blocks() as usize;

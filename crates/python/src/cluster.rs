@@ -328,7 +328,7 @@ fn stream(source: Source, options: &ReadOptions) -> Result<(Data, Option<TempDir
     match source {
         Source::Files(paths) => Ok((Data::Streamed(Input::list(paths, options)?), None)),
         Source::Rows(rows) => {
-            let folder = TempDir::with_prefix("rotamax-")?;
+            let folder = TempDir::with_prefix(rotamax_sources::IN_MEMORY_FOLDER)?;
             write_parts(rows, folder.path())?;
             Ok((Data::Streamed(Input::list(&[folder.path()], options)?), Some(folder)))
         }

@@ -23,6 +23,7 @@ pub use read::{
     cell_sink::{CellSink, NewSink},
     column_names::find_column,
     csr::CsrRows,
+    data_source::{DataSource, IN_MEMORY_FOLDER},
     evidence::{Clue, Evidence},
     fasttext::{before_separator, joined_label},
     label_map_file::read_label_map,

@@ -534,6 +534,8 @@ pub struct ModelView {
     pub shape: Shape,
     /// The hash that identifies that data.
     pub data_hash: Digest,
+    /// Where that data was read.
+    pub sources: Vec<rotamax_sources::DataSource>,
     /// The parts of the catalogue, which are read end to end.
     pub catalogue: Vec<Located>,
     /// The job's schedule, which says which classes each class block has.

@@ -18,6 +18,8 @@ pub struct GetJobByKey {
 pub struct KeyedJob {
     /// The job's number.
     pub job: JobId,
+    /// See [`crate::record::Progress::input_names`].
+    pub input_names: Option<std::collections::BTreeMap<JobId, String>>,
     /// What it was asked to do.
     pub submission: Submission,
     /// What another submission with its key gets.

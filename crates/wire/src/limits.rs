@@ -358,6 +358,7 @@ mod tests {
             max_model_bytes: None,
             parent: None,
             uploaded_parent: None,
+            uploaded_from: Vec::new(),
             validation: Vec::new(),
             validation_needs: Default::default(),
             validation_format: Default::default(),

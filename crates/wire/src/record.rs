@@ -316,6 +316,12 @@ pub struct Progress {
     /// See [`rotamax_ingest::ReadReport::dialect`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dialect: Option<String>,
+    /// Where the data was read.
+    #[serde(default)]
+    pub sources: Vec<rotamax_sources::DataSource>,
+    /// The names of the jobs whose model and data it took, which may since have been deleted.
+    #[serde(default)]
+    pub input_names: Option<std::collections::BTreeMap<JobId, String>>,
     /// Whether some of the data is Parquet, whose numbered features have columns, unlike LIBSVM's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_parquet: bool,

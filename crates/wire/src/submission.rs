@@ -125,6 +125,9 @@ pub struct Submission {
     pub config: Config,
     /// Where the data is.
     pub source: Source,
+    /// Where the client read the pieces of [`Source::Uploaded`].
+    #[serde(default)]
+    pub uploaded_from: Vec<rotamax_sources::DataSource>,
     /// How to read the data.
     pub options: ReadOptions,
     /// The limits on the data's size that the user has declared. The job is refused if data of that

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
-use rotamax_sources::{Part, Piece, compare_names, cut_pieces, share_format};
+use rotamax_sources::{DataSource, Part, Piece, compare_names, cut_pieces, share_format};
 use rotamax_wire::{Cutting, ListParts, NodeName, Source};
 
 use super::{
@@ -40,6 +40,8 @@ pub(super) struct Listing {
     local: BTreeMap<NodeName, Slot<ListParts>>,
     /// The nodes that could not list their files, with their reasons. They contribute nothing.
     refusals: BTreeMap<NodeName, Error>,
+    /// Where the files are, once the nodes have listed them.
+    pub sources: Option<Vec<DataSource>>,
 }
 
 impl Listing {
@@ -55,7 +57,10 @@ impl Listing {
                 pieces.iter().map(|(it, upload)| (it.clone(), Origin::Upload(*upload))).collect(),
             ),
             Source::Shared(_) | Source::Local { .. } => {
-                self.list_files(cx, is_admitted)?.map(|it| cut(cx, cutting, it))
+                let files = self.list_files(cx, is_admitted)?;
+                self.sources =
+                    files.as_ref().map(|it| DataSource::of(it.iter().map(|file| &file.0)));
+                files.map(|it| cut(cx, cutting, it))
             }
             Source::SameAs(_) => unreachable!("such a job has its data from the start"),
         };

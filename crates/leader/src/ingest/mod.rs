@@ -102,6 +102,7 @@ impl Context<'_> {
 pub(super) struct Ingest {
     steps: StepScheduler,
     state: State,
+    listed_sources: Option<Vec<rotamax_sources::DataSource>>,
     files_digest: Option<Digest>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
     /// A job that has not been admitted does nothing else meanwhile.
@@ -126,12 +127,18 @@ impl Ingest {
             steps: StepScheduler::new(false),
             state: State::Listing(Listing::default()),
             files_digest: None,
+            listed_sources: None,
             sizing: None,
             lack_of_disk: None,
             preloading: None,
             ended_at: BTreeMap::new(),
             waiting_for: None,
         }
+    }
+
+    /// Where the files are, once the nodes have listed them.
+    pub fn listed_sources(&self) -> Option<&[rotamax_sources::DataSource]> {
+        self.listed_sources.as_deref()
     }
 
     fn pipeline(&self) -> Option<&Pipeline> {
@@ -298,6 +305,7 @@ impl Ingest {
             && let cutting = plan::cutting(cx.cluster)
             && let Some(pieces) = listing.advance(&mut cx, cutting, is_admitted)?
         {
+            self.listed_sources = listing.sources.take();
             self.files_digest = listing::files_digest(&pieces);
             let plan = plan::for_pieces(&cx, cutting, &pieces);
             let parsing = Parsing::new(pieces, plan);

@@ -183,6 +183,7 @@ fn stand_in(id: JobId, json: &[u8], events: &[AuditEvent]) -> Submission {
         max_model_bytes: None,
         parent: None,
         uploaded_parent: None,
+        uploaded_from: Vec::new(),
         validation: Vec::new(),
         validation_needs: Default::default(),
         validation_format: Default::default(),

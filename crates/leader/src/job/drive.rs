@@ -132,6 +132,9 @@ impl Job {
         }
         if self.progress.shape.is_none() {
             self.progress.files_digest = ingest.files_digest();
+            if let Some(sources) = ingest.listed_sources() {
+                sources.clone_into(&mut self.progress.sources);
+            }
         }
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();

@@ -28,6 +28,8 @@ impl Job {
         let bad_rows = progress.bad_rows.first.iter().flat_map(|row| [&row.file, &row.reason]);
         let texts = bad_rows.chain(&progress.warnings);
         let texts = texts.chain(progress.failure.iter().map(|error| &error.message));
+        let texts = texts.chain(progress.sources.iter().map(|source| &source.address));
+        let texts = texts.chain(progress.input_names.iter().flat_map(|names| names.values()));
         let text_bytes: u64 = texts.map(|text| text.len() as u64 + TEXT_BYTES).sum();
         let text_bytes = text_bytes + progress.readers.len() as u64 * TEXT_BYTES;
         let text_bytes = text_bytes + self.model_columns_bytes();

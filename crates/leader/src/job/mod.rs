@@ -607,6 +607,11 @@ impl Job {
     /// Ends the job with an error. Its committed epochs stay. A job that has ended already keeps its
     /// state, and only gives up its present attempt to rebuild its model.
     pub fn fail(&mut self, cluster: &mut Cluster, error: Error) {
+        self.fail_at_size(cluster, error, self.shape());
+    }
+
+    /// Like [`Self::fail`]. If the error is a refusal, `shape` is the size that was refused.
+    pub fn fail_at_size(&mut self, cluster: &mut Cluster, error: Error, shape: Option<Shape>) {
         if self.progress.failure.is_some() {
             return;
         }
@@ -617,7 +622,7 @@ impl Job {
         let error = Error::new(error.kind, printable(&error.message));
         cluster.log.announce(format!("job {} failed: {error}", self.id));
         let is_refusal = error.kind == ErrorKind::NoCapacity && !self.is_admitted();
-        self.progress.refused_shape = self.shape().filter(|_| is_refusal);
+        self.progress.refused_shape = shape.filter(|_| is_refusal);
         self.progress.failed_in_release = Some(RELEASE.to_owned());
         self.progress.failure = Some(error);
         self.stop(cluster);

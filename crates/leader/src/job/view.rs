@@ -263,6 +263,7 @@ impl Job {
             config,
             shape: data.shape,
             data_hash: data.hash,
+            sources: self.progress.sources.clone(),
             catalogue: cluster.locate_all(&self.progress.catalogue(data)),
             schedule: cluster.locate(*schedule),
             blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),

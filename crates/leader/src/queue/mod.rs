@@ -461,12 +461,13 @@ impl JobQueue {
             let rows = job.rows_parsed_after(JUDGE_PARSED_ROWS_AFTER, cluster.now);
             let size = LeastSize::of_rows(rows.filter(|&rows| rows > 0)?);
             let source = "the part that has been read";
-            Some((job.id(), judge.early_refusal((&self.jobs, cluster), job, size, 0, source)?))
+            let error = judge.early_refusal((&self.jobs, cluster), job, size, 0, source)?;
+            Some((job.id(), size.shape(&job.submission().bounds), error))
         };
         let refusals =
             |cluster: &Cluster| Vec::from_iter(self.iter().filter_map(|job| refusal(cluster, job)));
-        for (id, error) in cluster.without_spare_metadata(refusals) {
-            self.job_mut(id).fail(cluster, error);
+        for (id, shape, error) in cluster.without_spare_metadata(refusals) {
+            self.job_mut(id).fail_at_size(cluster, error, Some(shape));
         }
     }
 

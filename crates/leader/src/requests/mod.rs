@@ -207,7 +207,12 @@ impl RequestHandler<'_> {
     fn job_with_key(&mut self, user: &str, key: u64) -> Option<Box<KeyedJob>> {
         let job = self.jobs.newest_with_key(user, key)?;
         let claim = self.cluster.without_spare_metadata(|cluster| self.jobs.claim_of(cluster, job));
-        Some(Box::new(KeyedJob { job: job.id(), submission: job.submission().clone(), claim }))
+        Some(Box::new(KeyedJob {
+            job: job.id(),
+            input_names: job.progress().input_names.clone(),
+            submission: job.submission().clone(),
+            claim,
+        }))
     }
 
     fn list_users(&self, caller: &Caller) -> (Vec<UserView>, Policy) {

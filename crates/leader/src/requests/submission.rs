@@ -37,12 +37,15 @@ pub(super) fn check(
         ));
     }
     let (mut data, mut files, mut progress) = (None, None, Progress::default());
+    progress.sources = std::mem::take(&mut submission.uploaded_from);
+    let mut inputs = Vec::from_iter(submission.parent);
     if let Source::SameAs(id) = submission.source {
+        inputs.push(id);
         let earlier = job_with_data(jobs, id, &submission)?;
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         let (stored, found) = (&earlier.submission().options, earlier.progress().clone());
         let Progress { bad_rows, warnings, chosen_features, lists, measured, .. } = found;
-        let Progress { has_parquet, has_no_tables, dialect, .. } = found;
+        let Progress { has_parquet, has_no_tables, dialect, sources, .. } = found;
         let model_columns = submission
             .options
             .columns_on((stored, chosen_features.as_deref()), (!has_no_tables, has_parquet));
@@ -56,6 +59,7 @@ pub(super) fn check(
             warnings,
             chosen_features,
             dialect,
+            sources,
             has_parquet,
             has_no_tables,
             model_columns,
@@ -76,6 +80,8 @@ pub(super) fn check(
     }
     check_upload_sizes(cluster, &submission)?;
     let parent = take_parent(cluster, jobs, &mut submission)?;
+    let named = |id| Some((id, jobs.get(id)?.submission().name.clone()?));
+    progress.input_names = Some(inputs.into_iter().filter_map(named).collect());
     progress.turn = jobs.next_turn(&submission.user);
     progress.submitted_at = Some(cluster.unix_seconds());
     Ok(Checked::Ready(Box::new(JobRecords {

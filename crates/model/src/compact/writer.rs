@@ -80,7 +80,8 @@ fn write(
 ) -> Result<Compaction> {
     let mut lists = Lists::measure(blocks, source.header(), prune)?;
     let mut description = Description {
-        source: source.provenance().clone(),
+        // Equal models give equal files, wherever their rows were read.
+        source: crate::Provenance { sources: Vec::new(), ..source.provenance().clone() },
         squared_norm: source.squared_norm()?,
         penalty: source.penalty(),
         odds_compression: lists.odds_compression,

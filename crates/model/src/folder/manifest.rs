@@ -27,6 +27,9 @@ pub struct Provenance {
     pub data_hash: Digest,
     /// The training options, including the seed and the recipe's version.
     pub config: Config,
+    /// Where the training rows were read. That has no effect on the bits.
+    #[serde(default)]
+    pub sources: Vec<rotamax_sources::DataSource>,
 }
 
 /// The contents of `manifest.json`.

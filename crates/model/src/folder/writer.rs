@@ -35,6 +35,7 @@ pub struct ModelWriter {
     staging: Staging,
     config: Config,
     data_hash: Digest,
+    sources: Vec<rotamax_sources::DataSource>,
     /// The catalogue's part of the fingerprint, or `None` for a checkpoint, which has no catalogue.
     catalogue_digest: Option<Digest>,
     shape: Shape,
@@ -85,6 +86,12 @@ impl ModelWriter {
         Ok(Self::new(staging, config, schedule, Some(catalogue_digest?), data_hash))
     }
 
+    /// Records where the training rows were read.
+    #[must_use]
+    pub fn with_sources(self, sources: &[rotamax_sources::DataSource]) -> Self {
+        Self { sources: sources.to_vec(), ..self }
+    }
+
     /// Begins a checkpoint: a folder with only the manifest, the class blocks and the trainer's own
     /// account of its `progress`. [`SavedBlocks`](super::SavedBlocks) reads it.
     pub fn checkpoint(
@@ -118,6 +125,7 @@ impl ModelWriter {
             staging,
             config: config.with_epochs_for(schedule.layout().shape),
             data_hash,
+            sources: Vec::new(),
             catalogue_digest,
             shape: layout.shape,
             block_width: layout.block_width,
@@ -212,6 +220,7 @@ impl ModelWriter {
                 epoch,
                 data_hash: self.data_hash,
                 config: self.config,
+                sources: self.sources,
             },
             catalogue_digest: self.catalogue_digest,
             shape: self.shape,

@@ -29,7 +29,13 @@ impl Listed {
         fs::write(scratch.path().join("rows.svm"), rows).unwrap();
         let data = ingest(&[scratch.path().join("rows.svm")], &IngestOptions::default()).unwrap();
         let (fingerprint, config) = (data.hash(), Default::default());
-        let provenance = Provenance { fingerprint, epoch: 1, data_hash: data.hash(), config };
+        let provenance = Provenance {
+            fingerprint,
+            epoch: 1,
+            data_hash: data.hash(),
+            config,
+            sources: Vec::new(),
+        };
         Self { scratch, data, provenance, weight }
     }
 

@@ -9,6 +9,7 @@ pub(crate) mod cell_sink;
 pub(crate) mod column_names;
 mod compression;
 pub(crate) mod csr;
+pub(crate) mod data_source;
 mod delta;
 mod dialect;
 pub(crate) mod evidence;

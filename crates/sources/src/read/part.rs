@@ -37,6 +37,8 @@ pub struct Part {
     pub is_format_sure: bool,
     /// How the file is cut into pieces.
     pub cutting: Cutting,
+    /// The address and the version of the Delta table whose log listed the file, if one did.
+    pub table: Option<(String, u64)>,
 }
 
 /// The ways of cutting a file.
@@ -203,7 +205,7 @@ fn list_one(path: &Path, access: FileAccess) -> Result<Vec<Entry>> {
 }
 
 /// Takes a file's size and version, and looks at its start unless it is compressed.
-fn describe(Entry { name, kind }: Entry, access: FileAccess) -> Result<Part> {
+fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Part> {
     let (bytes, version, detected) = match kind {
         Kind::Pipe => (0, None, None),
         Kind::File => {
@@ -234,7 +236,7 @@ fn describe(Entry { name, kind }: Entry, access: FileAccess) -> Result<Part> {
         Format::Csv => Cutting::Table,
         _ => Cutting::Lines,
     };
-    Ok(Part { name, bytes, version, format, is_format_sure: is_sure, cutting })
+    Ok(Part { name, bytes, version, format, is_format_sure: is_sure, cutting, table })
 }
 
 /// Allows a decompressor [`MOST_UNPACKING_BYTES`].

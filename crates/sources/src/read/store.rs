@@ -44,6 +44,8 @@ pub fn any_file(name: &str) -> Result<CheckedPath> {
 pub struct Entry {
     pub name: String,
     pub kind: Kind,
+    /// See [`crate::Part::table`].
+    pub table: Option<(String, u64)>,
 }
 
 /// What an [`Entry`] is.
@@ -58,23 +60,27 @@ pub enum Kind {
 pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
     address::check_supported(name)?;
     if name == STDIN {
-        return access(name).map(|_| vec![Entry { name: name.to_owned(), kind: Kind::Pipe }]);
+        return access(name)
+            .map(|_| vec![Entry { name: name.to_owned(), kind: Kind::Pipe, table: None }]);
     }
     if s3::is_address(name) {
         access(name)?;
-        let entry = |(name, listed)| Entry { name, kind: Kind::Object(listed) };
-        let s3::Listing { mut objects, delta_tables } = s3::list(name)?;
-        let folder = with_slash(name);
+        let s3::Listing { objects, delta_tables } = s3::list(name)?;
+        let entry = |(name, listed)| Entry { name, kind: Kind::Object(listed), table: None };
+        let (mut entries, folder) =
+            (Vec::from_iter(objects.into_iter().map(entry)), with_slash(name));
         for table in delta_tables {
             let within = folder.strip_prefix(&table).unwrap_or("");
-            for file in delta_snapshot(&table, access)?.files_under(within) {
+            let snapshot = delta_snapshot(&table, access)?;
+            for file in snapshot.files_under(within) {
                 // A table's files never change, so they need no version.
                 let (rest, bytes) = file?;
-                objects
-                    .push((format!("{table}{within}{rest}"), s3::Listed { bytes, version: None }));
+                let object =
+                    (format!("{table}{within}{rest}"), s3::Listed { bytes, version: None });
+                entries.push(Entry { table: Some(snapshot.identity()), ..entry(object) });
             }
         }
-        return Ok(objects.into_iter().map(entry).collect());
+        return Ok(entries);
     }
     let mut entries = Vec::new();
     walk(name, 0, access, &mut entries)?;
@@ -86,7 +92,7 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     let metadata = fs::metadata(&*path).map_err(unreadable)?;
     if !metadata.is_dir() {
         let kind = if metadata.is_file() { Kind::File } else { Kind::Pipe };
-        entries.push(Entry { name: name.to_owned(), kind });
+        entries.push(Entry { name: name.to_owned(), kind, table: None });
         return Ok(());
     }
     if depth == DEEPEST {
@@ -102,9 +108,10 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     let slashed = |folder: &Path| with_slash(&folder.to_string_lossy());
     for table in real.ancestors().take(folders).map(slashed) {
         if is_delta_table(&table, access)? {
-            for file in delta_snapshot(&table, access)?.files_under(&slashed(&real)[table.len()..])
-            {
-                entries.push(Entry { name: with_slash(name) + file?.0, kind: Kind::File });
+            let snapshot = delta_snapshot(&table, access)?;
+            for file in snapshot.files_under(&slashed(&real)[table.len()..]) {
+                let (name, table) = (with_slash(name) + file?.0, Some(snapshot.identity()));
+                entries.push(Entry { name, kind: Kind::File, table });
             }
             return Ok(());
         }

@@ -72,6 +72,11 @@ impl Snapshot {
         snapshot.check_features().map(|()| snapshot)
     }
 
+    /// The table's address, and this version's number.
+    pub fn identity(&self) -> (String, u64) {
+        (self.table.clone(), self.version)
+    }
+
     /// Returns the rest of the path, and the size, of each file whose path starts with `folder`.
     pub fn files_under(&self, folder: &str) -> impl Iterator<Item = Result<(&str, u64)>> {
         self.files.iter().filter_map(move |(path, file)| {

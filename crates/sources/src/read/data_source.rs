@@ -1,0 +1,64 @@
+//! A short account of where a data set's files are, which a model keeps.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::part::Part;
+
+/// Up to this many tables, and as many other files, are described one by one.
+const MOST_NAMED: usize = 4;
+/// The Python package passes rows from memory through a temporary folder whose name starts so.
+pub const IN_MEMORY_FOLDER: &str = "rotamax-rows-in-memory-";
+
+/// A file, a Delta table, or the folder that several files have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataSource {
+    /// An absolute path, or an `s3://` address.
+    pub address: String,
+    /// The version that was read, if it is a Delta table.
+    pub table_version: Option<u64>,
+    /// How many files were read from it.
+    pub files: u64,
+    /// The size of those files.
+    pub bytes: u64,
+}
+
+impl DataSource {
+    /// Describes these files. Pipes, and rows that came from memory, are left out.
+    pub fn of<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Self> {
+        let mut by_table = BTreeMap::<_, Vec<&Part>>::new();
+        for part in parts {
+            if part.bytes > 0 && !part.name.contains(IN_MEMORY_FOLDER) {
+                by_table.entry(part.table.as_ref()).or_default().push(part);
+            }
+        }
+        let mut others = by_table.remove(&None).unwrap_or_default();
+        let mut sources = Vec::new();
+        for (table, parts) in by_table {
+            match table.filter(|_| sources.len() < MOST_NAMED) {
+                Some((address, version)) => {
+                    sources.push(Self::new(address.clone(), Some(*version), &parts));
+                }
+                None => others.extend(parts),
+            }
+        }
+        let together = if others.len() > MOST_NAMED { others.len() } else { 1 };
+        sources.extend(others.chunks(together).map(|it| Self::new(common_address(it), None, it)));
+        sources
+    }
+
+    fn new(address: String, table_version: Option<u64>, parts: &[&Part]) -> Self {
+        let bytes = parts.iter().map(|part| part.bytes).sum();
+        Self { address, table_version, files: parts.len() as u64, bytes }
+    }
+}
+
+/// The address of the one file, or of the deepest folder that has all of them.
+fn common_address(parts: &[&Part]) -> String {
+    let common = parts.iter().map(|part| part.full_name()).reduce(|a, b| {
+        let names = a.split_inclusive('/').zip(b.split_inclusive('/'));
+        names.take_while(|(ours, theirs)| ours == theirs).map(|(name, _)| name).collect()
+    });
+    common.unwrap_or_default()
+}
