@@ -326,6 +326,23 @@ impl Mass {
         Self { row: row as u32, bits: units.saturating_mul(1 << coarse_bits).min(SATURATED) }
     }
 
+    /// Rounds as [`Self::of_wrong_classes`] does, in a way that compiles to vector code, for
+    /// [`Self::of_units`]. `coarse_bits` must be 9 or more.
+    #[inline(always)]
+    pub(crate) fn coarse_units(mass: f32, dither: f32, coarse_bits: u32) -> u32 {
+        /// Adding this to a smaller whole number puts that in the low bits.
+        const SHIFT: f32 = (1 << 23) as f32;
+        let units = mass.mul_add(MASS_ONE / (1 << coarse_bits) as f32, dither).floor();
+        let units = crate::simd::Vector::min(units, (SATURATED >> coarse_bits) as f32);
+        (units + SHIFT).to_bits() << coarse_bits
+    }
+
+    /// Records the mass of a block's wrong classes, given in fixed point.
+    #[inline(always)]
+    pub(crate) fn of_units(row: usize, units: u32) -> Self {
+        Self { row: row as u32, bits: units }
+    }
+
     /// Records the mass of a block's wrong classes for [`Summing::Floating`].
     #[inline(always)]
     pub(crate) fn of_log(row: usize, log_mass: f32) -> Self {

@@ -81,12 +81,13 @@ impl<'a> VectorRows<'a> {
         &self.quads[usize::from(row) * self.quads_of_a_row..]
     }
 
+    /// Prefetches a row's head, and the first cache line of its numbers.
     #[inline(always)]
     pub fn prefetch(&self, row: u16) {
         let row = usize::from(row);
         prefetch(self.heads.as_ptr().wrapping_add(row), 1);
         prefetch(self.heads.as_ptr().wrapping_add(row + 1), 1);
-        prefetch(self.quads.as_ptr().wrapping_add(row * self.quads_of_a_row), self.quads_of_a_row);
+        prefetch(self.quads.as_ptr().wrapping_add(row * self.quads_of_a_row), 1);
     }
 
     #[inline(always)]

@@ -256,7 +256,7 @@ impl Routine for BlendTile<'_> {
         let (weights, log_priors) = (self.vectors.0, S::from_array(&self.vectors.1.0));
         let (mut terms, mut first) = (Terms::default(), 2 * rows.len());
         for group in vectors.blend_rows.chunks(ROWS_AT_ONCE) {
-            for (&row, products) in group.iter().zip(weights.products::<S>(&vectors, group)) {
+            for (&row, products) in group.iter().zip(weights.products::<S>(&vectors, group, &[])) {
                 let (row, normalizers) = (usize::from(row), self.normalizers.values());
                 terms.clear();
                 terms.push(rows.nonzeros(row));

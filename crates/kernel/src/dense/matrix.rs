@@ -112,7 +112,7 @@ impl<F: FnMut(usize, &[f32; LANES])> Routine for Product<'_, F> {
                 *quads = &quads[row.min(count - 1) * rows.quads_of_a_row + matrix.first_quad..];
             }
             for (row, products) in
-                (first..count).zip(S::products::<1>(left, &matrix.quads, &offsets))
+                (first..count).zip(S::products::<1>(left, &matrix.quads, &offsets, |_| ()))
             {
                 (self.visit)(row, &products.to_array());
             }

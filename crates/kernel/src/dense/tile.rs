@@ -19,7 +19,7 @@ use crate::{
     elementary::fast_ln,
     gradient::{RowLoss, TrueClass},
     prefetch,
-    simd::{Routine, Simd, bytes::ROWS_AT_ONCE, list_set_bits, one_at},
+    simd::{Routine, Simd, Vector, bytes::ROWS_AT_ONCE, list_set_bits, one_at},
     tile::{SCREENED_COARSE_BITS, boosted, log_sum_exp, share_with_neighbours},
     vector_rows::VectorRows,
 };
@@ -195,7 +195,7 @@ impl Routine for (Pass<'_>, &mut VectorScratch) {
             pass.prefetch(left, ROWS_AHEAD..ROWS_AHEAD + ROWS_AT_ONCE);
             let group = &left[..left.len().min(ROWS_AT_ONCE)];
             (done[turn], rows_left) = (done[turn] + group.len(), rows_left - group.len());
-            pass.score_group::<S>(group, boost);
+            pass.score_group::<S>(group, boost, left.get(ROWS_AHEAD..).unwrap_or_default());
             let is_full = pass.batch.count + ROWS_AT_ONCE > BATCH_ROWS;
             if is_full || (rows_left == 0 && pass.batch.count > 0) {
                 let limits = (rule.most_movement, rule.intercept_share);
@@ -216,32 +216,47 @@ impl Pass<'_> {
         }
     }
 
-    /// Scores up to [`ROWS_AT_ONCE`] rows, which were chosen with a probability of `1 / boost`.
+    /// Scores up to [`ROWS_AT_ONCE`] rows, which were chosen with a probability of `1 / boost`, and
+    /// prefetches some `later` ones.
     #[inline(always)]
-    fn score_group<S: Simd>(&mut self, group: &[u16], boost: f32) {
+    fn score_group<S: Simd>(&mut self, group: &[u16], boost: f32, later: &[u16]) {
         let (rule, tile) = (self.tile.rule, &mut self.tile);
-        let mut scores: [S; ROWS_AT_ONCE] = tile.weights.products(&self.rows, group);
+        let mut scores: [S; ROWS_AT_ONCE] = tile.weights.products(&self.rows, group, later);
         let base = S::from_array(&tile.base.0);
-        let (mut needed, mut found, mut count) = (0_u32, [Mass::default(); ROWS_AT_ONCE], 0);
-        let (is_floating, learns) = (tile.summing == Summing::Floating, rule.step > 0.0);
-        // No branch here depends on the row, because the processor could not predict it.
+        // One long loop would wait on each row's chain of results. Short ones overlap the rows, and the
+        // third compiles to vector code. None has a branch that the processor could not predict.
+        let (mut rows, mut weights) = ([0; ROWS_AT_ONCE], [0.0; ROWS_AT_ONCE]);
+        let (mut present, mut special) =
+            (0, if tile.summing == Summing::Floating { !0 } else { 0 });
         for (place, (&row, scores)) in group.iter().zip(&mut scores).enumerate() {
-            let row = usize::from(row);
-            let head = &self.rows.heads[row];
-            let level = S::splat(-self.normalizers[row].log_total());
+            let head = &self.rows.heads[usize::from(row)];
+            let level = S::splat(-self.normalizers[usize::from(row)].log_total());
             *scores = tile.weights.scores(*scores, head, base.add(level));
-            let mass = scores.exp().sum();
             let target: Target = bytemuck::must_cast(head.target);
-            let (draw, dither) = draws(tile.key, row as u32);
-            let is_special =
-                (target.class_block() == tile.classes.index) | target.is_held_out() | is_floating;
-            let (number, has_vector) = (self.first_normalizer + row, head.present != 0);
-            let entry =
-                Mass::of_wrong_classes(number, boosted(mass, boost), dither, SCREENED_COARSE_BITS);
-            found[count % ROWS_AT_ONCE] = entry;
-            count += usize::from(has_vector & !is_special & !entry.is_zero());
-            let may_pass = learns & (mass * boost * target.weight > draw * rule.sample_below);
-            needed |= u32::from(has_vector & (is_special | may_pass)) << place;
+            let is_own = target.class_block() == tile.classes.index;
+            (rows[place], weights[place]) = (row.into(), target.weight);
+            present |= u32::from(head.present != 0) << place;
+            special |= u32::from(is_own | target.is_held_out()) << place;
+        }
+        let mut masses = [0.0; ROWS_AT_ONCE];
+        for (masses, scores) in masses.chunks_mut(4).zip(scores.as_chunks::<4>().0) {
+            for (mass, terms) in masses.iter_mut().zip(scores.exp()) {
+                *mass = terms.sum();
+            }
+        }
+        let (mut units, mut may_pass) = ([0; ROWS_AT_ONCE], 0);
+        for place in 0..ROWS_AT_ONCE {
+            let (mass, (draw, dither)) = (masses[place], draws(tile.key, rows[place]));
+            units[place] = Mass::coarse_units(boosted(mass, boost), dither, SCREENED_COARSE_BITS);
+            may_pass |=
+                u32::from(mass * boost * weights[place] > draw * rule.sample_below) << place;
+        }
+        let needed = present & (special | if rule.step > 0.0 { may_pass } else { 0 });
+        let (mut found, mut count) = ([Mass::default(); ROWS_AT_ONCE], 0);
+        for (place, (row, units)) in rows.into_iter().zip(units).enumerate() {
+            found[count % ROWS_AT_ONCE] =
+                Mass::of_units(self.first_normalizer + row as usize, units);
+            count += usize::from(units != 0) & ((present & !special) >> place) as usize;
         }
         // Copying a fixed number of entries and dropping the excess is faster than copying a few.
         let end = tile.mass.len() + count;

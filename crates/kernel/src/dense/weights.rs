@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    LANES, ROUNDER, set_bits,
+    LANES, ROUNDER, prefetch, set_bits,
     simd::{
         Simd,
         bytes::{LaneQuads, Quad, ROWS_AT_ONCE},
@@ -98,14 +98,38 @@ impl VectorWeights {
         }
     }
 
-    /// The dot products of up to [`ROWS_AT_ONCE`] rows, for [`Self::scores`].
+    /// The dot products of up to [`ROWS_AT_ONCE`] rows, for [`Self::scores`]. Meanwhile it prefetches all
+    /// but the first cache line of as many `later` rows.
     #[inline(always)]
-    pub(super) fn products<S: Simd>(&self, rows: &VectorRows, chosen: &[u16]) -> [S; ROWS_AT_ONCE] {
+    pub(super) fn products<S: Simd>(
+        &self,
+        rows: &VectorRows,
+        chosen: &[u16],
+        later: &[u16],
+    ) -> [S; ROWS_AT_ONCE] {
         let mut left = [&[][..]; ROWS_AT_ONCE];
         for (place, numbers) in left.iter_mut().enumerate() {
             *numbers = rows.numbers(chosen[place.min(chosen.len() - 1)]);
         }
-        S::products::<1>(left, &self.rounded, &self.offsets)
+        let mut ahead = [left[0].as_ptr(); ROWS_AT_ONCE];
+        for (start, &row) in ahead.iter_mut().zip(later) {
+            *start = rows.numbers(row).as_ptr();
+        }
+        let last = self.rounded.len() - 1;
+        S::products::<1>(
+            left,
+            &self.rounded,
+            &self.offsets,
+            #[inline(always)]
+            |quad| {
+                // A line has 16 quads, so each row gets two turns for each of its lines.
+                prefetch(
+                    ahead[quad / 2 % ROWS_AT_ONCE]
+                        .wrapping_add(last.min((quad | 15).wrapping_add(1))),
+                    1,
+                );
+            },
+        )
     }
 
     /// A row's scores plus `base`.
@@ -197,7 +221,7 @@ impl VectorWeights {
             for (number, quads) in left.iter_mut().enumerate() {
                 *quads = &quads[number..];
             }
-            let changes = S::products::<ROWS_AT_ONCE>(left, right, &offsets);
+            let changes = S::products::<ROWS_AT_ONCE>(left, right, &offsets, |_| ());
             for half in 0..2 {
                 let mut steps = [per_unit; 4];
                 for (i, steps) in steps.iter_mut().enumerate() {

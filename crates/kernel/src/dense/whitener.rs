@@ -28,6 +28,9 @@ const SHRINKAGE: f64 = 0.002;
 /// Rows are whitened this many at a time.
 const ROWS_AT_A_TIME: usize = 32;
 
+/// This many rows of the matrix share one pass over the weights when it is folded into them.
+const FOLDED_AT_ONCE: usize = 8;
+
 /// The matrix `A`, which is lower triangular within each panel and zero elsewhere.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Whitener {
@@ -178,19 +181,36 @@ impl Routine for Fold<'_> {
     #[inline(always)]
     fn run<S: Simd>(self) {
         let Self { whitener, weights, is_undoing } = self;
-        let mut entries = [0.0; WIDEST_PANEL];
-        for i in 0..whitener.length() {
-            let row = if is_undoing { whitener.length() - 1 - i } else { i };
-            let (places, unit) = (whitener.places(row), whitener.units[row]);
-            for (entry, &steps) in entries.iter_mut().zip(&whitener.rows[row]) {
-                *entry = f32::from(steps) * unit;
+        let (mut entries, groups) =
+            ([[0.0; WIDEST_PANEL]; FOLDED_AT_ONCE], whitener.length().div_ceil(FOLDED_AT_ONCE));
+        let in_order = |i: usize, count: usize| if is_undoing { count - 1 - i } else { i };
+        for first in (0..groups).map(|i| FOLDED_AT_ONCE * in_order(i, groups)) {
+            let (start, count) =
+                (whitener.places(first).start, FOLDED_AT_ONCE.min(whitener.length() - first));
+            let mut added = [S::splat(0.0); FOLDED_AT_ONCE];
+            for i in (0..count).map(|i| in_order(i, count)) {
+                let (row, unit) = (first + i, whitener.units[first + i]);
+                for (entry, &steps) in entries[i].iter_mut().zip(&whitener.rows[row]) {
+                    *entry = f32::from(steps) * unit;
+                }
+                let (old, diagonal) = (S::from_array(&weights[row].0), entries[i][row - start]);
+                let new = old.mul(S::splat(if is_undoing { 1.0 / diagonal } else { diagonal }));
+                added[i] = if is_undoing { new.mul(S::splat(-1.0)) } else { old };
+                weights[row].0 = new.to_array();
+                for (earlier, &entry) in
+                    weights[first..row].iter_mut().zip(&entries[i][first - start..])
+                {
+                    earlier.0 =
+                        added[i].mul_add(S::splat(entry), S::from_array(&earlier.0)).to_array();
+                }
             }
-            let (old, diagonal) = (S::from_array(&weights[row].0), entries[places.len() - 1]);
-            let new = old.mul(S::splat(if is_undoing { 1.0 / diagonal } else { diagonal }));
-            let added = if is_undoing { new.mul(S::splat(-1.0)) } else { old };
-            weights[row].0 = new.to_array();
-            for (earlier, &entry) in weights[places.start..row].iter_mut().zip(&entries) {
-                earlier.0 = added.mul_add(S::splat(entry), S::from_array(&earlier.0)).to_array();
+            for (place, earlier) in weights[start..first].iter_mut().enumerate().take(WIDEST_PANEL)
+            {
+                let mut sum = S::from_array(&earlier.0);
+                for (added, entries) in added.iter().zip(&entries) {
+                    sum = added.mul_add(S::splat(entries[place]), sum);
+                }
+                earlier.0 = sum.to_array();
             }
         }
     }

@@ -24,11 +24,13 @@ pub(crate) struct LaneQuads(pub [[i8; 4]; LANES]);
 /// The operations on bytes of a vector of [`LANES`] numbers.
 pub(crate) trait Bytes: Sized {
     /// The dot product of each row of `left` with each lane of `right`. A row's quads lie `STRIDE`
-    /// apart. `offsets` must be [`Self::offsets`] of `right`.
+    /// apart. `offsets` must be [`Self::offsets`] of `right`. `meanwhile` may be called with each
+    /// quad's number, so that prefetches can be spread over the arithmetic.
     fn products<const STRIDE: usize>(
         left: [&[Quad]; ROWS_AT_ONCE],
         right: &[LaneQuads],
         offsets: &[i32; LANES],
+        meanwhile: impl Fn(usize),
     ) -> [Self; ROWS_AT_ONCE];
 
     /// For each lane, the amount that takes the [`BIAS`] out of its products again.
@@ -57,6 +59,7 @@ impl Bytes for Portable {
         left: [&[Quad]; ROWS_AT_ONCE],
         right: &[LaneQuads],
         offsets: &[i32; LANES],
+        _: impl Fn(usize),
     ) -> [Self; ROWS_AT_ONCE] {
         left.map(|row| {
             let mut sums = *offsets;

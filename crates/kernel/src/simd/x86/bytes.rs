@@ -33,6 +33,7 @@ impl Bytes for [Avx2; 4] {
         left: [&[Quad]; ROWS_AT_ONCE],
         right: &[LaneQuads],
         _: &[i32; LANES],
+        meanwhile: impl Fn(usize),
     ) -> [Self; ROWS_AT_ONCE] {
         let starts = starts::<STRIDE>(left, right.len());
         // SAFETY: the processor has AVX2, and `starts` has checked the rows' lengths.
@@ -42,6 +43,9 @@ impl Bytes for [Avx2; 4] {
             for pair in 0..ROWS_AT_ONCE / 2 {
                 let mut sums = [[_mm256_setzero_si256(); 4]; 2];
                 for (place, quads) in right.iter().enumerate() {
+                    if pair == 0 {
+                        meanwhile(place);
+                    }
                     let lanes: &[__m256i; 4] = must_cast_ref(quads);
                     for row in 0..2 {
                         let quad = starts[2 * pair + row].wrapping_add(place.wrapping_mul(STRIDE));
@@ -107,9 +111,11 @@ unsafe fn vnni_products<const STRIDE: usize>(
     starts: &[*const i32; ROWS_AT_ONCE],
     right: &[LaneQuads],
     offsets: &[i32; LANES],
+    meanwhile: impl Fn(usize),
 ) -> [[Avx512; 2]; ROWS_AT_ONCE] {
     let mut sums = [must_cast::<_, [__m512i; 2]>(*offsets); ROWS_AT_ONCE];
     for (place, quads) in right.iter().enumerate() {
+        meanwhile(place);
         let [low, high]: [__m512i; 2] = *must_cast_ref(quads);
         for row in 0..ROWS_AT_ONCE {
             // SAFETY: the caller's promise.
@@ -145,9 +151,12 @@ impl Bytes for [Avx512; 2] {
         left: [&[Quad]; ROWS_AT_ONCE],
         right: &[LaneQuads],
         offsets: &[i32; LANES],
+        meanwhile: impl Fn(usize),
     ) -> [Self; ROWS_AT_ONCE] {
         // SAFETY: the AVX-512 kernel is offered only with VNNI, and `starts` checks the lengths.
-        unsafe { vnni_products::<STRIDE>(&starts::<STRIDE>(left, right.len()), right, offsets) }
+        unsafe {
+            vnni_products::<STRIDE>(&starts::<STRIDE>(left, right.len()), right, offsets, meanwhile)
+        }
     }
 
     intrinsics! {
