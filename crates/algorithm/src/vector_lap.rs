@@ -48,7 +48,7 @@ impl VectorState {
                 recipe.whitener.length(),
                 schedule.vector_lengths.len().max(1),
             ),
-            weight: usual_weight(schedule),
+            weight: recipe_of(schedule).first_weight,
             held_out: HeldOutSums::default(),
             blend: BlendSums::default(),
         })
@@ -68,7 +68,7 @@ impl VectorState {
         if rows.is_empty() {
             return None;
         }
-        // A parent of the exact recipe has one temperature for all its weights.
+        // A parent that had only sparse tiles has one temperature for all its weights.
         state.weight = weight.unwrap_or(1.0 / calibration.temperature);
         let mut all = vec![Lanes::default(); features(schedule) as usize];
         rows.into_iter().for_each(|(feature, row)| all[(feature - first) as usize] = Lanes(row));
@@ -86,7 +86,7 @@ impl VectorState {
         let Some(section) = block.vector_section() else {
             self.weights.numbers.fill(Lanes::default());
             self.weights.intercepts.fill(Lanes::default());
-            self.weight = usual_weight(schedule);
+            self.weight = recipe_of(schedule).first_weight;
             return Ok(());
         };
         if section.features() != features(schedule) {
@@ -358,11 +358,6 @@ fn scores_at_centre(basis: &VectorBasis, weights: impl Iterator<Item = Lanes>) -
         std::array::from_fn(|lane| sums[lane] + centre * row.0[lane])
     };
     basis.dimensions().zip(weights).fold([0.0; LANES], add)
-}
-
-/// The weight of the vectors until one has been fitted.
-fn usual_weight(schedule: &Schedule) -> f32 {
-    Blend::USUAL_VECTORS / schedule.recipe.calibration.temperature
 }
 
 /// Whether an epoch scores the held-out rows under each candidate blend.

@@ -8,7 +8,8 @@ use rotamax_kernel::{LANES, VectorRule, Whitener, exp, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClassOrder, Config, DataStats, Layout, VectorBasis, matrix, order::VectorSummary, varint,
+    ClassOrder, Config, DataStats, Layout, ParentBlock, VectorBasis, matrix, order::VectorSummary,
+    recipe::Recipe, varint,
 };
 
 /// The default `C`, and the share of a user's own that applies to vectors.
@@ -42,6 +43,10 @@ const MOST_SCORED: f64 = 32.0;
 /// every row. The rest is even.
 const SHARE_BY_PRIOR: f64 = 0.5;
 
+/// The usual fitted weights of the sparse scores and of the vectors', as shares of what each gets alone.
+/// The second pair is for vectors that say more than the other columns.
+const USUAL_BLENDS: [[f32; 2]; 2] = [[0.7, 0.65], [0.4, 0.85]];
+
 /// The settings of the vectors' tiles, which follow from a job's options and data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VectorRecipe {
@@ -50,6 +55,8 @@ pub(crate) struct VectorRecipe {
     pub whitener: Whitener,
     /// The rule of the first tile, but with the logarithm of its decay.
     first_rule: VectorRule,
+    /// The factor on the scores of vectors in the model, until or unless one is fitted.
+    pub first_weight: f32,
     /// For each class, the amount that training subtracts from its score when it is the true class.
     pub margins: Vec<f32>,
     /// For each class block, how it screens the rows.
@@ -94,6 +101,7 @@ impl VectorRecipe {
             |rows: u64| (size * exp(-MARGIN_EXPONENT * ln((rows as f64 + 8.0) / 40.0))) as f32;
         Ok(Some(Self {
             matrix,
+            first_weight: 1.0,
             whitener: summary.whitener.clone(),
             first_rule: VectorRule {
                 step: step as f32,
@@ -107,6 +115,28 @@ impl VectorRecipe {
             margins: stats.classes.iter().map(|class| margin(class.rows)).collect(),
             screens: screens((layout.class_blocks() as usize, scored), summary, positions, priors),
         }))
+    }
+
+    /// Sets the blend that the model has until or unless one is fitted. That may change the
+    /// temperature of the sparse `recipe`. For a warm start, `parent` is any block of the parent model.
+    pub fn set_first_blend(
+        &mut self,
+        (layout, summary): (&Layout, &VectorSummary),
+        parent: Option<&ParentBlock>,
+        recipe: &mut Recipe,
+    ) {
+        let calibration = &mut recipe.calibration;
+        self.first_weight = 1.0 / calibration.temperature;
+        if let Some(parent) = parent {
+            self.first_weight = parent.vector_weight.unwrap_or(self.first_weight);
+        } else if layout.blends() {
+            let [sparse, vectors] = USUAL_BLENDS[usize::from(summary.say_most)];
+            let trust = (summary.signal * summary.signal).max(0.01);
+            self.first_weight *= trust * vectors;
+            if recipe.hold_out.epochs == 0 {
+                calibration.temperature /= 1.0 + trust * (sparse - 1.0);
+            }
+        }
     }
 
     /// The rule of a tile whose step is this share of the first.

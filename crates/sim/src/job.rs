@@ -240,7 +240,8 @@ impl JobPlan {
         let parent = parent.zip(inheritance);
         let parent_blocks = parent.iter().flat_map(|(parent, inheritance)| {
             let describe = |it: &ClassBlock| {
-                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, it.calibration())
+                let scales = (it.calibration(), it.vector_weight());
+                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, scales)
             };
             parent.blocks.iter().map(describe)
         });

@@ -81,7 +81,11 @@ impl ClassOrder {
         } else {
             bisect::order(all.entries, stats.shape.features, parallel)
         };
-        Ok(Self { vectors: Some(means.into_summary(stats, &classes, parallel)), classes, nonzeros })
+        Ok(Self {
+            vectors: Some(means.into_summary(stats, (&classes, by_vectors), parallel)),
+            classes,
+            nonzeros,
+        })
     }
 
     /// The most bytes that the order has for the vector columns of data of this shape, in memory or

@@ -124,6 +124,7 @@ pub(super) fn vector_length(stats: &DataStats) -> usize {
 /// The direction of each class's mean, after whitening.
 pub(super) struct ClassMeans {
     whitener: Whitener,
+    signal: f32,
     length: usize,
     /// Each class's numbers, end to end.
     steps: Vec<i8>,
@@ -152,7 +153,7 @@ impl ClassMeans {
         let typical =
             (mean_of_nonzero(&within) + mean_of_nonzero(&between)).max(0.1 * whole as f32);
         whitener.scale(VectorSampling::steps_of_one(stats) / typical.sqrt());
-        Self { whitener, length, steps, units }
+        Self { whitener, signal: signal(stats, means, residuals), length, steps, units }
     }
 
     /// Whitens sampled vectors, as far as the means go. Each has a tag, which it keeps.
@@ -178,9 +179,19 @@ impl ClassMeans {
     }
 
     /// Finds each class's neighbours. Every [`LANES`] classes of the `order` make a class block.
-    pub fn into_summary(self, stats: &DataStats, order: &[u32], parallel: bool) -> VectorSummary {
+    pub fn into_summary(
+        self,
+        stats: &DataStats,
+        (order, say_most): (&[u32], bool),
+        parallel: bool,
+    ) -> VectorSummary {
         if order.len().div_ceil(LANES) <= 2 * NEIGHBOURS {
-            return VectorSummary { whitener: self.whitener, neighbours: Vec::new() };
+            return VectorSummary {
+                whitener: self.whitener,
+                signal: self.signal,
+                say_most,
+                neighbours: Vec::new(),
+            };
         }
         let blocks = Vec::from_iter(order.chunks(LANES).map(|classes| {
             let (mut units, mut bonuses) = ([0.0; LANES], [0.0; LANES]);
@@ -206,7 +217,7 @@ impl ClassMeans {
         for (&class, found) in order.iter().zip(found.iter().flat_map(|it| it.chunks(NEIGHBOURS))) {
             neighbours[class as usize * NEIGHBOURS..][..NEIGHBOURS].copy_from_slice(found);
         }
-        VectorSummary { whitener: self.whitener, neighbours }
+        VectorSummary { whitener: self.whitener, signal: self.signal, say_most, neighbours }
     }
 
     /// For each of `classes`, the closest class of each of the [`NEIGHBOURS`] closest `blocks`.
@@ -249,6 +260,23 @@ struct MeansOfABlock {
     bonuses: [f32; LANES],
 }
 
+/// Estimates [`VectorSummary::signal`] by an analysis of variance.
+fn signal(stats: &DataStats, means: &[&[i8]], residuals: &[&[i8]]) -> f32 {
+    // The mean of more rows than this would be mostly the error of its rounding.
+    let most_rows = VectorSampling::new(stats.shape).rows_wanted.min(1024);
+    let squares = |row: &[i8]| row.iter().map(|&it| i32::from(it).pow(2)).sum::<i32>() as f64;
+    let (mut sums, mut rows, mut between) = (vec![0.0; means[0].len()], 0.0_f64, 0.0);
+    for (mean, class) in means.iter().zip(&stats.classes) {
+        let count = class.rows.min(most_rows) as f64;
+        sums.iter_mut().zip(*mean).for_each(|(sum, &it)| *sum += count * f64::from(it));
+        (rows, between) = (rows + count, between + count * squares(mean));
+    }
+    between -= sums.iter().map(|sum| sum * sum).sum::<f64>() / rows.max(1.0);
+    let within: f64 = residuals.iter().map(|row| squares(&row[..sums.len()])).sum();
+    let by_chance = within / residuals.len().max(1) as f64 * (means.len() - 1) as f64;
+    (1.0 - (by_chance + 1.0) / (between + 1.0)).max(0.0) as f32
+}
+
 fn mean_of_nonzero(values: &[f32]) -> f32 {
     let sum: f64 = values.iter().copied().map(f64::from).sum();
     (sum / values.iter().filter(|&&it| it > 0.0).count().max(1) as f64) as f32
@@ -258,6 +286,10 @@ fn mean_of_nonzero(values: &[f32]) -> f32 {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VectorSummary {
     pub whitener: Whitener,
+    /// The share of the variance of the classes' sampled means that chance does not explain.
+    pub signal: f32,
+    /// Whether the vectors say [more than the other columns](super::probes).
+    pub say_most: bool,
     /// Each class's neighbours, closest first. There are none if the classes are few.
     neighbours: Vec<u32>,
 }

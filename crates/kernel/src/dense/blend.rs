@@ -76,9 +76,6 @@ pub struct Blend {
 }
 
 impl Blend {
-    /// The weight of the vectors in a job that has not fitted one.
-    pub const USUAL_VECTORS: f32 = 0.5;
-
     /// How many normalizers a held-out row needs for the fit: two for each candidate.
     pub const NORMALIZERS_OF_A_ROW: usize = 2 * CANDIDATES;
 

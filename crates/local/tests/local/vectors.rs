@@ -167,6 +167,28 @@ fn a_warm_start_on_other_rows_begins_with_its_parents_answers_and_improves() {
     }
 }
 
+#[test]
+fn new_classes_of_a_warm_start_get_the_blend_of_the_inherited_ones() {
+    let (split, child) = (Split::new(3000, 64), table(0..5000, 100));
+    split.measure("babble photo", &Config::default());
+    let warm_start = Some(split.0.path("babble photo"));
+    let options = Options { warm_start, read: reading("babble photo"), ..child.saving("child") };
+    child.train(&Config::default(), &options).unwrap();
+    let folder = Folder::open(&child.path("child")).unwrap();
+    assert_eq!(class_block(&folder, 3).vector_weight(), class_block(&folder, 0).vector_weight());
+}
+
+#[test]
+fn a_job_too_small_to_fit_a_blend_uses_a_vector_only_if_it_tells_classes_apart() {
+    let split = Split::new(240, 24);
+    let loss = |columns| split.measure(columns, &Config::default()).log_loss;
+    let [title, with_noise, with_photo] = ["title", "title noise", "title photo"].map(loss);
+    assert!(
+        with_noise < 1.02 * title && with_photo < 0.6 * title,
+        "{title} {with_noise} {with_photo}"
+    );
+}
+
 /// Each of the vector's numbers twice, as numbered features that are not centred.
 fn matrix(rows: Range<u64>) -> Fixture {
     let mut text = String::new();

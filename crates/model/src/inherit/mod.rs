@@ -63,10 +63,16 @@ impl Inheritance {
         &self,
         classes: &[u32],
         bytes: u64,
-        calibration: Calibration,
+        (calibration, vector_weight): (Calibration, Option<f32>),
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
-        ParentBlock { classes: classes.collect(), bytes, calibration, novelty: self.novelty }
+        ParentBlock {
+            classes: classes.collect(),
+            bytes,
+            calibration,
+            vector_weight,
+            novelty: self.novelty,
+        }
     }
 
     /// Whether [`Self::columns`] may find any, for a child with these `stats`.
