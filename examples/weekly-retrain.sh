@@ -5,14 +5,15 @@
 # starts a cluster and a server, in the folder that you name. It needs rotamax, jq and curl.
 set -euo pipefail
 
-# retrain WEEK: reads WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers.parquet.
+# retrain WEEK [LABEL_MAP]: WEEK is an s3:// address, or a folder that the nodes share. It reads the table
+# WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers-JOB.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 sums submitted job report threshold
+    local week=$1 submitted job report threshold
+    [[ $week == s3://* ]] || week=$(realpath "$week") || return
 
-    # 1. Train. By its key, a run that was interrupted finds its job again, and a repaired export does not.
-    sums=$(set -o pipefail; find -L "$week/train" -type f -exec cksum {} + | sort | sha256sum) || return
-    submitted=$(rotamax submit "$week/train" --name listings --key "$sums" --wait --json \
+    # 1. Train. The nodes read the table themselves.
+    submitted=$(rotamax submit "$week/train" --shared --name listings --wait --json ${2:+--label-map "$2"} \
         --label-column category --text-column title --category-column brand --number-column price) || return
     job=$(jq --exit-status .job <<<"$submitted") || return
 
@@ -23,14 +24,17 @@ retrain() {
             --html "$week/report.html" --fail-if-worse || return
     fi
 
-    # 3. Replace the file that the server watches. It switches without failing a request.
-    mv "candidate-$job.rmx" listings.rmx || return
-
-    # 4. Label the new listings, but only where nine answers in ten are right.
-    report=$(rotamax evaluate listings.rmx "$week/test.csv" --json) || return
+    # 3. Have the nodes label the listings, but only where nine answers in ten are right.
+    report=$(rotamax evaluate "$job" "$week/test.csv" --json) || return
     threshold=$(jq --exit-status '.coverage[] | select(.precision == 0.9).threshold' <<<"$report") || return
-    rotamax predict listings.rmx "$week/unlabelled.csv" --id-column sku --out "$week/answers.parquet" \
-        --min-probability "$threshold" --label-separator ' > '
+    rotamax predict "$job" "$week/unlabelled.csv" --shared --id-column sku --out "$week/answers-$job" \
+        --min-probability "$threshold" --label-separator ' > ' || return
+
+    # 4. Replace the file that the server watches. `mv previous.rmx listings.rmx` is the way back.
+    if [ -e listings.rmx ] && ! cmp --silent listings.rmx "candidate-$job.rmx"; then
+        ln --force listings.rmx previous.rmx || return
+    fi
+    mv "candidate-$job.rmx" listings.rmx
 }
 
 make_up() { # make_up WEEK ROWS
@@ -45,16 +49,18 @@ rotamax cluster up --nodes 3 --memory 256MiB
 
 make_up week-1 10000
 retrain week-1
+first=$(rotamax status listings --json | jq .fingerprint)
 exec 3< <(exec rotamax serve listings.rmx --listen 127.0.0.1:0 --json)
 server=$!
 trap 'kill $server; rotamax cluster down' EXIT
 url=$(head -n 1 <&3 | jq --raw-output .url)
+await_model() { timeout 60 sh -c "until curl -fsS $url/model | grep -q $1; do sleep 0.2; done"; }
 
 # There are more listings now, so the model is better, and the server takes it up.
 make_up week-2 50000
 retrain week-2
 expected=$(rotamax status listings --json | jq .fingerprint)
-timeout 60 sh -c "until curl -fsS $url/model | grep -q $expected; do sleep 0.2; done"
+await_model "$expected"
 
 # This week's export lost most of its rows. The gate stops it, and week 2's model stays.
 make_up week-3 50000
@@ -64,3 +70,7 @@ retrain week-3 || status=$?
 [ "$status" = 5 ]
 curl -fsS "$url/predict" -o served.json -d '{"rows": [{"title": "Bamboo Mug", "price": 12}], "min_probability": 0.5}'
 jq --exit-status ".fingerprint == $expected" served.json
+
+# Go back to week 1's model.
+mv previous.rmx listings.rmx
+await_model "$first"

@@ -315,12 +315,10 @@ def test_the_weekly_example(tmp_path):
     script, folder = DOCS.parent / "examples" / "weekly-retrain.sh", tmp_path / "weeks"
     environment = {**os.environ, "PATH": f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run([script, folder], env=environment, check=True, timeout=300)
-    assert Model.load(folder / "listings.rmx")._shape["rows"] == 50_000
-    assert not (folder / "week-3" / "answers.parquet").exists()
+    assert Model.load(folder / "listings.rmx")._shape["rows"] == 10_000
+    [answers] = folder.glob("week-[23]/answers-*")
     rows = pd.read_csv(folder / "week-2" / "test.csv")
-    rows = rows.merge(pd.read_parquet(folder / "week-2" / "answers.parquet"), on="sku").dropna(
-        subset="label"
-    )
+    rows = rows.merge(pd.read_parquet(answers), on="sku").dropna(subset="label")
     is_right = [
         given in path(truth) for given, truth in zip(rows["label"], rows["category"], strict=True)
     ]

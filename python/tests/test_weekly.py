@@ -5,10 +5,12 @@ import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pandas as pd
 import pytest
 from conftest import COMMAND, DOCS, command, eventually
+from deltalake import write_deltalake
 
 from rotamax import Client, Model
 
@@ -69,7 +71,7 @@ def test_the_gate_needs_no_earlier_job(run):
     assert run("set -e; retrain good") == 0
 
 
-def test_a_repaired_export_is_trained_on_and_an_unchanged_one_is_not(run):
+def test_a_repaired_export_is_trained_on_and_a_repeat_keeps_the_way_back(run):
     [part] = os.scandir("good/train")
     whole = pd.read_csv(part.path)
     whole.head(1000).to_csv(part.path, index=False)
@@ -77,4 +79,25 @@ def test_a_repaired_export_is_trained_on_and_an_unchanged_one_is_not(run):
     before = served()
     whole.to_csv(part.path, index=False)
     assert run("retrain good && retrain good") == 0
-    assert served() != before and len(Client().jobs()) == 2
+    assert served() != before and Model.load("previous.rmx").fingerprint == before
+
+
+def test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket(store, run):
+    assert run("retrain good") == 0
+    rows = pd.read_csv("good/train/part-00000.csv")
+    shutil.rmtree("good/train")
+    write_deltalake("good/train", rows.assign(category="Shop > " + rows.category))
+    Path("map.csv").write_text("".join(f"{it},Shop > {it}\n" for it in set(rows.category)))
+    for file in [*Path("good").glob("*.csv"), *Path("good/train").rglob("*.*")]:
+        store.put(str(file), file.read_bytes())
+    roots = ["--data-root", "s3://shop/good/", "--output-root", "s3://shop/good/"]
+    try:
+        command("cluster", "up", "--dir", "own", "--nodes", 2, "--memory", "256MiB", *roots)
+        assert run("ROTAMAX_CLUSTER=own retrain s3://shop/good map.csv") == 0
+    finally:
+        command("cluster", "down", "--dir", "own")
+    written = store.client.list_objects_v2(Bucket="shop", Prefix="good/answers-1/")["Contents"]
+    assert {Path(it["Key"]).suffix or Path(it["Key"]).name for it in written} == {
+        "_SUCCESS",
+        ".parquet",
+    }
