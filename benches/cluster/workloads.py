@@ -48,9 +48,16 @@ WORKLOADS = {
             "listings",
             400_000_000,
             "--listings --classes 80000",
-            "--label-column category --text-column title --ngrams 2 --epochs 10",
+            "--label-column category --text-column title --ngrams 2",
         ),
-        Workload("kernel", None, None, "--ngrams 2 --epochs 10"),
+        Workload(
+            "whole",
+            2_000_000_000,
+            "--listings --whole --classes 100000",
+            "--label-column category --text-column title --text-column description --ngrams 2 "
+            "--category-column brand --number-column price --vector-column embedding",
+        ),
+        Workload("kernel", None, None, "--ngrams 2"),
         Workload("full", 400_000_000, "--features 3000000 --classes 80000 --nnz 60", "--epochs 10"),
         Workload("fleet", 20_000_000, "--features 100000 --classes 80000", "--epochs 3"),
         Workload("small", 4_000_000, "--features 50000 --classes 8000", "--epochs 6"),
