@@ -424,6 +424,21 @@ def test_a_large_float32_is_the_category_that_it_is_in_parquet(binary, tmp_path)
         assert list(map(int, labels[:, 0])) == [0, 1, 2, 3]
 
 
+def test_a_vector_is_a_json_array_or_a_row_of_a_tensor(tmp_path):
+    vectors = np.eye(3, dtype=np.float32)
+    table = {"photo": np.tile(vectors, (20, 1))}
+    rotamax.train(table, [0, 1, 2] * 20, vector_column="photo").save(tmp_path / "model")
+    with serving(tmp_path / "model") as server:
+        client = triton.InferenceServerClient(server.address)
+        for binary in True, False:
+            answer = client.infer("model", [tensor("photo", vectors, "FP32", binary)])
+            assert list(map(int, answer.as_numpy("labels")[:, 0])) == [0, 1, 2]
+        rows = [{"photo": [0, 1.0, 0]}, {"photo": None}]
+        assert server.ask("/predict", {"rows": rows})[1]["predictions"][0][0]["label"] == "1"
+        status, refusal = server.ask("/predict", {"rows": [{"photo": [0, 1]}]})
+        assert status == 400 and "has length 2" in str(refusal)
+
+
 def test_a_long_number_in_json_keeps_all_its_digits(tmp_path):
     values = [str(10**21 + 1), str(10**21 + 2), "0.12345678901234567891", "0.12345678901234567892"]
     with serving_column(tmp_path, "code", values, "category") as (server, _):

@@ -1,6 +1,7 @@
 """Every form of a vector column gives the same model, and bad vectors are named."""
 
 import json
+import warnings
 from pathlib import Path
 from typing import Any
 
@@ -132,3 +133,29 @@ def test_several_vectors_beside_text_are_saved_with_the_model(tmp_path: Path) ->
     assert {name for name in named if name.startswith(("photo", "sound"))} <= {"photo", "sound"}
     sound[5, 1] += 1
     assert rotamax.train(table, labels, epochs=2, **columns).fingerprint != model.fingerprint
+
+
+def test_a_common_mean_and_uneven_units_cost_no_accuracy(tmp_path: Path) -> None:
+    labels, vectors = listings()
+    units = 10.0 ** np.arange(-6, 6)
+    uneven = [it and list((np.array(it) + 1000) * units) for it in vectors]
+    answers = []
+    for name, column in ("plain", vectors), ("uneven", uneven):
+        model = rotamax.train({"photo": column}, labels, **OPTIONS)
+        answers.append(model.compact(tmp_path / f"{name}.rmx").predict({"photo": column}).labels)
+    plain, changed = ((it[:, 0] == labels).mean() for it in answers)
+    assert plain > 0.95 and changed > plain - 0.01
+
+
+def test_a_cluster_gives_the_same_model_and_answers(tmp_path: Path, cluster: Path) -> None:
+    labels, vectors = listings()
+    model = rotamax.train({"photo": vectors}, labels, **OPTIONS)
+    path = parquet(tmp_path / "rows.parquet", [labels[0], *labels], [[1.0], *vectors])
+    client = rotamax.Client(cluster)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        job = client.wait(client.submit(path, max_bad_rows=1, **OPTIONS), progress=False)
+    assert job.fingerprint == model.fingerprint
+    clean = parquet(tmp_path / "clean.parquet", labels, vectors)
+    expected = pytest.approx(model.evaluate(clean)["log_loss"])
+    assert client.model(job).evaluate(clean)["log_loss"] == expected

@@ -133,6 +133,7 @@ impl BucketCounter {
                 .resize(self.totals.len().max(terms + listed.len()), bytemuck::Zeroable::zeroed());
             let (places, totals) = (&mut self.places, &mut self.totals[..]);
             listed.iter().for_each(|term| places.prefetch(term.hash()));
+            let mut places = places.finder();
             reply.extend(listed.iter().map(|&term| {
                 let (slot, serial) = (places.find(term.hash()), first_serial + terms as u32);
                 let new = u32::from(slot.is_free());

@@ -119,39 +119,54 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
 }
 
 impl<const ROTATION: u32> Table<u64, ROTATION> {
-    /// Like [`find_by`](Self::find_by), for a key that has no further bits.
+    /// Borrows the table for a loop of searches, which can then keep all that it needs in registers.
+    #[inline(always)]
+    pub fn finder(&mut self) -> Finder<'_, ROTATION> {
+        Finder(self.slots.as_chunks_mut().0)
+    }
+}
+
+/// See [`Table::finder`].
+pub(crate) struct Finder<'a, const ROTATION: u32>(&'a mut [[Slot<u64>; LINE]]);
+
+impl<const ROTATION: u32> Finder<'_, ROTATION> {
+    /// Like [`Table::find_by`], for a key that has no further bits.
     #[inline(always)]
     pub fn find(&mut self, key: u64) -> &mut Slot<u64> {
-        #[cfg(target_arch = "x86_64")]
-        {
-            use std::arch::x86_64::*;
-
-            let first = LINE * self.line_of(key);
-            let line = &self.slots[first..first + LINE];
-            // Each slot gets two bits for the halves of its key being equal, and two for those of its
-            // value being zero.
-            // SAFETY: SSE2 is part of x86-64, and a slot is 16 bytes without padding.
-            let halves = unsafe {
-                let wanted = _mm_set_epi64x(0, key as i64);
-                let test = |at: usize| {
-                    _mm_cmpeq_epi32(_mm_loadu_si128((&raw const line[at]).cast()), wanted)
-                };
-                let pair = |at: usize| _mm_packs_epi32(test(at), test(at + 1));
-                _mm_movemask_epi8(_mm_packs_epi16(pair(0), pair(2)))
-            };
-            let fitting = halves & halves >> 1 & 0x5555;
-            if fitting != 0 {
-                let slot =
-                    &mut self.slots[first..first + LINE][fitting.trailing_zeros() as usize / 4];
+        let mut line = scale_hash(key.rotate_left(ROTATION), self.0.len() as u64) as usize;
+        loop {
+            if let Some(place) = place_in_line(&self.0[line], key) {
+                let slot = &mut self.0[line][place];
                 slot.key = key;
                 return slot;
             }
+            line = (line + 1) & (self.0.len() - 1);
         }
-        self.find_on_any_line(key)
     }
+}
 
-    #[inline(never)]
-    fn find_on_any_line(&mut self, key: u64) -> &mut Slot<u64> {
-        self.find_by(key, |_| true)
-    }
+/// The first slot of the line that has the key, or is free.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn place_in_line(line: &[Slot<u64>; LINE], key: u64) -> Option<usize> {
+    use std::arch::x86_64::*;
+
+    // Each slot gets two bits for the halves of its key being equal, and two for those of its value
+    // being zero.
+    // SAFETY: SSE2 is part of x86-64, and a slot is 16 bytes without padding.
+    let halves = unsafe {
+        let wanted = _mm_set_epi64x(0, key as i64);
+        let test =
+            |at: usize| _mm_cmpeq_epi32(_mm_loadu_si128((&raw const line[at]).cast()), wanted);
+        let pair = |at: usize| _mm_packs_epi32(test(at), test(at + 1));
+        _mm_movemask_epi8(_mm_packs_epi16(pair(0), pair(2)))
+    };
+    let fitting = halves & halves >> 1 & 0x5555;
+    (fitting != 0).then_some(fitting.trailing_zeros() as usize / 4 % LINE)
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn place_in_line(line: &[Slot<u64>; LINE], key: u64) -> Option<usize> {
+    line.iter().position(|slot| (slot.key == key) | slot.is_free())
 }

@@ -7,8 +7,8 @@ use rotamax_kernel::mix;
 use rotamax_sources::{RawRow, Terms, record};
 
 use super::{
-    dictionary::{Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES},
-    reader::{Chunk, Footer, Occurrences},
+    dictionary::{Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES, TERMS_AT_ONCE},
+    reader::{Chunk, Footer, pack},
     term_list::ListedTerm,
 };
 use crate::{
@@ -24,10 +24,6 @@ const TERM_BYTES: usize = 68;
 const UNPACKED_ROW_BYTES: usize = 40;
 const UNPACKED_OCCURRENCE_BYTES: usize = 5;
 const UNPACKED_TERM_BYTES: usize = 8;
-
-/// A long row's terms are added this many at a time, so that their slots stay in the cache, and so
-/// that the dictionary does not grow for those that turn out to be repeats.
-pub(crate) const TERMS_AT_ONCE: usize = 256;
 
 /// Makes one chunk after another. Call [`add`](Self::add) until it [`is_full`](Self::is_full), and
 /// then [`finish`](Self::finish).
@@ -187,16 +183,18 @@ impl ChunkBuilder {
         let last_parts = [
             cast_slice(&self.label_keys),
             cast_slice(&hashed_rows),
-            cast_slice(&local_numbers),
             &names[..],
             bytemuck::bytes_of(&footer),
         ];
         let last_bytes: usize = last_parts.iter().map(|part| part.len()).sum();
         let mut bytes = Vec::with_capacity(
-            self.records.len() + footer.occurrence_bytes() as usize + last_bytes,
+            self.records.len()
+                + (self.occurrences.len() + local_numbers.len()) * footer.width()
+                + last_bytes,
         );
         bytes.extend_from_slice(&self.records);
-        Occurrences::write(&self.occurrences, footer, &mut bytes);
+        pack(&self.occurrences, footer.width(), &mut bytes);
+        pack(&local_numbers, footer.width(), &mut bytes);
         last_parts.into_iter().for_each(|part| bytes.extend_from_slice(part));
         self.records.clear();
         self.occurrences.clear();

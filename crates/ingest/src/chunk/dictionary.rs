@@ -1,6 +1,6 @@
 //! The distinct terms of the chunk that is being built.
 
-use std::ops::Range;
+use std::{hint::select_unpredictable, ops::Range};
 
 use rotamax_algorithm::varint;
 use rotamax_features::{index_name, write_name};
@@ -16,11 +16,12 @@ const ROW_BITS: u32 = 18;
 pub(super) const MOST_ROWS: usize = (1 << ROW_BITS) - 1;
 pub(super) const MOST_TERMS: usize = 1 << (64 - 2 * ROW_BITS);
 
-/// An entry of [`ListedRows`] has this bit and its number of rows in place of a local number.
-pub(super) const IS_ROWS: u32 = 1 << 31;
-
 /// The most bytes that a stored name takes in addition to its text.
 pub(super) const NAME_HEADER_BYTES: usize = 10;
+
+/// A long row's terms are added this many at a time, so that their slots stay in the cache, and so
+/// that the dictionary does not grow for those that turn out to be repeats.
+pub(crate) const TERMS_AT_ONCE: usize = 256;
 
 /// Gives each term its local number, and counts the rows that have it.
 #[derive(Default)]
@@ -36,6 +37,16 @@ pub(super) struct Dictionary {
     last_named: usize,
     /// The length of all the terms' names, with those that are not stored.
     pub name_bytes: usize,
+    first_places: FirstPlaces,
+}
+
+/// For each of the newest local numbers, by its low bits, which of the terms that were added together got it.
+struct FirstPlaces([u8; TERMS_AT_ONCE]);
+
+impl Default for FirstPlaces {
+    fn default() -> Self {
+        Self([0; TERMS_AT_ONCE])
+    }
 }
 
 impl Dictionary {
@@ -44,7 +55,7 @@ impl Dictionary {
     ///
     /// It appends an *occurrence* for each term. That is twice its local number, plus 1 if the row
     /// has had the term before.
-    #[inline(never)]
+    #[inline]
     pub fn add(
         &mut self,
         row: &RawRow,
@@ -52,41 +63,65 @@ impl Dictionary {
         row_number: usize,
         occurrences: &mut Vec<u32>,
     ) -> usize {
-        let Self { table, about, names, last_named, .. } = self;
-        let (about, mut terms, mut name_bytes, mut repeats) = (&mut about[..], self.terms, 0, 0);
+        assert!(range.len() <= TERMS_AT_ONCE);
         let (start, keys) = (occurrences.len(), &row.keys[range.clone()]);
         occurrences.resize(start + keys.len(), 0);
-        let each = occurrences[start..].iter_mut().zip(keys);
-        if let Some(text) = &row.text {
-            for ((occurrence, &key), place) in each.zip(&text.places[range]) {
-                let new;
-                (*occurrence, new) = count(table, key, row_number, terms);
-                about[terms] = (place.group, ListedTerm::size_of_name(place.bytes));
-                if new > usize::from(place.is_run) {
-                    add_name(names, last_named, terms, text.name(*place));
+        let (added, first_new) = (&mut occurrences[start..], self.terms);
+        match row.is_text() {
+            true => self.count(keys.iter().copied(), row_number, added),
+            false => self.count(keys.iter().copied().map(mix), row_number, added),
+        }
+        let Self { about, names, last_named, name_bytes, first_places, .. } = self;
+        for (term, about) in (first_new..).zip(&mut about[first_new..self.terms]) {
+            let at = range.start + usize::from(first_places.0[term % TERMS_AT_ONCE]);
+            if let Some(text) = &row.text {
+                let place = text.places[at];
+                *about = (place.group, ListedTerm::size_of_name(place.bytes));
+                *name_bytes += place.bytes as usize;
+                if !place.is_run {
+                    add_name(names, last_named, term, text.name(place));
                 }
-                (terms, name_bytes) = (terms + new, name_bytes + new * place.bytes as usize);
-                repeats += *occurrence as usize % 2;
+            } else {
+                let index = row.keys[at].to_le_bytes();
+                (*about, *name_bytes) = ((NUMBERED, 0), *name_bytes + index_name(&index).len());
+                add_name(names, last_named, term, index_name(&index));
             }
-        } else {
-            for ((occurrence, &key), &value) in each.zip(&row.values[range]) {
-                let (new, index);
-                ((*occurrence, new), index) =
-                    (count(table, mix(key), row_number, terms), key.to_le_bytes());
-                if new == 1 {
-                    about[terms] = (NUMBERED, 0);
-                    add_name(names, last_named, terms, index_name(&index));
-                    (terms, name_bytes) = (terms + 1, name_bytes + index_name(&index).len());
-                }
-                let (_, largest) = &mut about[*occurrence as usize / 2];
+        }
+        if !row.is_text() {
+            for (&occurrence, &value) in added.iter().zip(&row.values[range]) {
+                let (_, largest) = &mut about[occurrence as usize / 2];
                 *largest = Magnitude::of(value).0.max(*largest);
             }
         }
-        (self.terms, self.name_bytes) = (terms, self.name_bytes + name_bytes);
-        keys.len() - repeats
+        keys.len() - added.iter().map(|occurrence| occurrence % 2).sum::<u32>() as usize
     }
 
-    /// Returns the term list with the entries of `rows` in it, and the local number of each entry.
+    /// Counts the terms that have these hashes, numbers the new ones, and writes their occurrences. No
+    /// processor can predict which terms are new, so the loop has no branch on that.
+    #[inline(never)]
+    fn count(
+        &mut self,
+        hashes: impl Iterator<Item = u64>,
+        row_number: usize,
+        occurrences: &mut [u32],
+    ) {
+        const LAST_ROW: u64 = (MOST_ROWS as u64) << ROW_BITS;
+        let (mut finder, mut terms) = (self.table.finder(), self.terms);
+        let this_row = (row_number as u64) << ROW_BITS;
+        for (place, (occurrence, hash)) in occurrences.iter_mut().zip(hashes).enumerate() {
+            let slot = finder.find(hash);
+            let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
+            let value = select_unpredictable(is_new, (terms as u64) << (2 * ROW_BITS), slot.value);
+            slot.value = (value & !LAST_ROW | this_row) + u64::from(!is_repeat);
+            *occurrence = 2 * (value >> (2 * ROW_BITS)) as u32 + u32::from(is_repeat);
+            self.first_places.0[terms % TERMS_AT_ONCE] = place as u8;
+            terms += usize::from(is_new);
+        }
+        self.terms = terms;
+    }
+
+    /// Returns the term list with the entries of `rows` in it, and a number for each entry. That is
+    /// twice a term's local number, or else 1 more than twice the entry's number of rows.
     /// This destroys the hash table, so call [`clear`](Self::clear) next.
     pub fn list(&mut self, rows: &[ListedRows], buckets: u32) -> (Vec<u8>, Vec<u32>) {
         let used = self.table.take_used();
@@ -111,13 +146,13 @@ impl Dictionary {
             let (group, size) = self.about[term as usize];
             let free = &mut next_free[bucket_of(slot.key, buckets)];
             entries[*free] = ListedTerm::new(slot.key, group, rows as u32, size);
-            local_numbers[*free] = term as u32;
+            local_numbers[*free] = 2 * term as u32;
             *free += 1;
         }
         for &entry in rows {
             let free = &mut next_free[entry.bucket(buckets)];
             entries[*free] = bytemuck::cast(entry);
-            local_numbers[*free] = IS_ROWS | u32::from(entry.copies);
+            local_numbers[*free] = 2 * u32::from(entry.copies) + 1;
             *free += 1;
         }
         (list, local_numbers)
@@ -135,19 +170,6 @@ impl Dictionary {
     pub fn memory_bytes(&self) -> usize {
         self.table.memory_bytes() + 4 * self.about.capacity() + self.names.capacity()
     }
-}
-
-/// Counts one occurrence of the term with this hash, and gives it `next_number` if it is new. Returns the
-/// occurrence, and 1 if the term is new.
-#[inline(always)]
-fn count(table: &mut Table<u64>, hash: u64, row_number: usize, next_number: usize) -> (u32, usize) {
-    const LAST_ROW: u64 = (MOST_ROWS as u64) << ROW_BITS;
-    let (slot, this_row) = (table.find(hash), (row_number as u64) << ROW_BITS);
-    let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
-    let numbered =
-        std::hint::select_unpredictable(is_new, (next_number as u64) << (2 * ROW_BITS), slot.value);
-    slot.value = (numbered & !LAST_ROW | this_row) + u64::from(!is_repeat);
-    (2 * (numbered >> (2 * ROW_BITS)) as u32 + u32::from(is_repeat), usize::from(is_new))
 }
 
 #[inline(never)]

@@ -7,7 +7,7 @@
 //! chunk are:
 //!
 //! ```text
-//! records | occurrences | labels' keys | hashed rows | local numbers, in the order of the term list | names | footer
+//! records | occurrences | local numbers, in the order of the term list | labels' keys | hashed rows | names | footer
 //! ```
 //!
 //! A row of numbered features is a [`rotamax_sources::Record`] of local numbers. The record of a row of
@@ -22,8 +22,9 @@ mod reader;
 mod term_list;
 
 pub(crate) use self::{
-    builder::{ChunkBuilder, TERMS_AT_ONCE},
-    reader::{ChunkNames, ChunkReader, Entry, Occurrences},
+    builder::ChunkBuilder,
+    dictionary::TERMS_AT_ONCE,
+    reader::{ChunkNames, ChunkReader, Entry},
     term_list::{ListedTerm, Magnitude, NUMBERED},
 };
 pub use self::{reader::Chunk, term_list::bucket_count};

@@ -6,7 +6,7 @@ use rotamax_base::Result;
 use rotamax_features::take_name;
 use rotamax_sources::record;
 
-use super::{dictionary::IS_ROWS, term_list::ListedTerm};
+use super::term_list::ListedTerm;
 use crate::{copies::HashedRow, sections::section};
 
 /// Some consecutive rows that have been parsed.
@@ -46,55 +46,34 @@ pub(super) struct Footer {
 }
 
 impl Footer {
-    /// The bytes of one occurrence.
-    fn width(self) -> usize {
-        (2 * self.terms.clamp(1, 1 << 30) - 1).ilog2() as usize / 8 + 1
-    }
-
-    /// The bytes of all the occurrences, with their padding.
-    pub fn occurrence_bytes(self) -> u64 {
-        let padding = if self.occurrences == 0 { 0 } else { Occurrences::AHEAD as u64 + 4 };
-        self.occurrences.saturating_add(padding).saturating_mul(self.width() as u64)
+    /// The bytes of one occurrence, or of the number of one entry.
+    pub fn width(self) -> usize {
+        (2 * self.terms.clamp(1 << 8, 1 << 30) - 1).ilog2() as usize / 8 + 1
     }
 }
 
-/// The occurrences of a chunk from some point on. Each takes as few bytes as the chunk's number of
-/// terms allows.
-#[derive(Clone, Copy)]
-pub(crate) struct Occurrences<'a> {
-    bytes: &'a [u8],
-    width: usize,
+/// Appends numbers of `width` bytes, which is at least 2. The low two bytes of all the numbers come
+/// first, and then each further byte of all, so that the loops compile to vector code.
+pub(super) fn pack(numbers: &[u32], width: usize, out: &mut Vec<u8>) {
+    out.extend(numbers.iter().flat_map(|&number| (number as u16).to_le_bytes()));
+    for byte in 2..width {
+        out.extend(numbers.iter().map(|number| (number >> (8 * byte)) as u8));
+    }
 }
 
-impl Occurrences<'_> {
-    /// This many can be read beyond the last, in order to prefetch what they refer to.
-    pub const AHEAD: usize = 48;
-
-    pub(super) fn write(occurrences: &[u32], footer: Footer, out: &mut Vec<u8>) {
-        let (start, width) = (out.len(), footer.width());
-        out.resize(start + footer.occurrence_bytes() as usize, 0);
-        let out = &mut out[start..];
-        for (place, occurrence) in occurrences.iter().enumerate() {
-            out[place * width..][..4].copy_from_slice(&occurrence.to_le_bytes());
-        }
+/// Undoes [`pack`].
+fn unpack(bytes: &[u8], width: usize) -> Vec<u32> {
+    let count = bytes.len() / width;
+    let (low, high) = bytes.split_at(2 * count);
+    let mut numbers =
+        Vec::from_iter(low.as_chunks().0.iter().map(|&it| u32::from(u16::from_le_bytes(it))));
+    for (byte, plane) in (2..).zip(high.chunks(count.max(1))) {
+        numbers
+            .iter_mut()
+            .zip(plane)
+            .for_each(|(number, &it)| *number |= u32::from(it) << (8 * byte));
     }
-
-    /// Returns the occurrences from here on, and passes over `count` of them.
-    #[inline(always)]
-    pub fn take(&mut self, count: usize) -> Result<Self> {
-        let rest = self.bytes.get(count.saturating_mul(self.width)..);
-        let rest = rest.filter(|rest| rest.len() >= (Self::AHEAD + 4) * self.width);
-        Ok(std::mem::replace(self, Self { bytes: rest.ok_or_else(record::damaged)?, ..*self }))
-    }
-
-    /// The local number of the term at this place, and whether its row has had the term before.
-    #[inline(always)]
-    pub fn get(self, place: usize) -> (usize, bool) {
-        let start = place * self.width;
-        let word =
-            u32::from_le_bytes(self.bytes[start..start + 4].try_into().expect("it has four"));
-        ((word & u32::MAX >> (32 - 8 * self.width)) as usize / 2, word & 1 == 1)
-    }
+    numbers
 }
 
 /// What an entry of a chunk's term list stands for.
@@ -109,15 +88,15 @@ pub(crate) enum Entry {
 /// Reads a chunk's [`bytes`](Chunk::bytes).
 pub(crate) struct ChunkReader<'a> {
     pub records: &'a [u8],
-    pub occurrences: Occurrences<'a>,
+    occurrences: &'a [u8],
+    width: usize,
     /// Each row's [`rotamax_algorithm::ClassStats::label_key`].
     pub label_keys: &'a [[u8; 8]],
     /// The rows' hashes, in the order of their entries in the term list.
     pub hashed_rows: &'a [HashedRow],
     /// The number of distinct terms.
     pub terms: usize,
-    pub occurrence_count: usize,
-    local_numbers: &'a [[u8; 4]],
+    local_numbers: &'a [u8],
     names: &'a [u8],
 }
 
@@ -130,25 +109,28 @@ impl<'a> ChunkReader<'a> {
         let footer: Footer = bytemuck::pod_read_unaligned(take_last(1, size_of::<Footer>())?);
         Ok(Self {
             names: take_last(footer.name_bytes, 1)?,
-            local_numbers: take_last(footer.entries, 4)?.as_chunks().0,
             hashed_rows: cast_slice(take_last(footer.rows, size_of::<HashedRow>())?),
             label_keys: take_last(footer.rows, 8)?.as_chunks().0,
-            occurrences: Occurrences {
-                bytes: take_last(footer.occurrence_bytes(), 1)?,
-                width: footer.width(),
-            },
+            local_numbers: take_last(footer.entries, footer.width())?,
+            occurrences: take_last(footer.occurrences, footer.width())?,
+            width: footer.width(),
             records: bytes,
             terms: footer.terms.min(footer.entries) as usize,
-            occurrence_count: footer.occurrences as usize,
         })
     }
 
     /// What each entry of the chunk's term list stands for.
     pub fn entries(&self) -> impl ExactSizeIterator<Item = Entry> + use<'a> {
-        self.local_numbers.iter().map(|&bytes| match u32::from_le_bytes(bytes) {
-            term @ ..IS_ROWS => Entry::Term(term as usize),
-            rows => Entry::Rows((rows - IS_ROWS) as usize),
+        unpack(self.local_numbers, self.width).into_iter().map(|number| match number % 2 {
+            0 => Entry::Term(number as usize / 2),
+            _ => Entry::Rows(number as usize / 2),
         })
+    }
+
+    /// The terms of all the rows of text. Each is twice its local number, plus 1 if its row has had the
+    /// term before.
+    pub fn occurrences(&self) -> Vec<u32> {
+        unpack(self.occurrences, self.width)
     }
 
     /// Finds where each stored name starts.
@@ -177,5 +159,20 @@ impl<'a> ChunkNames<'a> {
     pub fn get(&self, term: usize) -> Result<&'a [u8]> {
         let stored = self.starts.get(term).and_then(|&start| self.names.get(start as usize..));
         take_name(&mut stored.ok_or_else(record::damaged)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_width_come_back() {
+        for width in 2..=4 {
+            let (numbers, mut bytes) =
+                ([0, 0x1234_5678, u32::MAX].map(|it| it >> (32 - 8 * width)), vec![]);
+            pack(&numbers, width, &mut bytes);
+            assert_eq!((bytes.len(), unpack(&bytes, width)), (3 * width, numbers.to_vec()));
+        }
     }
 }

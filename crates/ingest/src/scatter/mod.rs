@@ -123,12 +123,13 @@ impl Scatterer {
         let (stats, shuffle_keys) =
             (self.numbering.stats(), std::mem::take(&mut replies.shuffle_keys));
         let classes = self.find_classes(chunk, &shuffle_keys)?;
-        let mut text_rows = self.numbering.groups.as_ref().map(|it| TextRows::new(it, chunk));
+        let occurrences = chunk.occurrences();
+        let mut text_rows =
+            self.numbering.groups.as_ref().map(|it| TextRows::new(it, &occurrences));
         let (mut records, mut row) = (chunk.records, PaddedRow::default());
         let (mut features, mut values, mut vector, mut steps) = (vec![], vec![], vec![], vec![]);
-        let mut bytes = Vec::with_capacity(
-            3 * records.len() / 2 + 4 * chunk.occurrence_count + 16 * classes.len(),
-        );
+        let mut bytes =
+            Vec::with_capacity(3 * records.len() / 2 + 4 * occurrences.len() + 16 * classes.len());
         let mut places = Vec::with_capacity(classes.len());
         let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
         for (&shuffle_key, (class, is_sampled)) in shuffle_keys.iter().zip(classes) {

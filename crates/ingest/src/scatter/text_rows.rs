@@ -7,8 +7,10 @@ use rotamax_features::FeatureGroups;
 use rotamax_kernel::prefetch;
 use rotamax_sources::record::damaged;
 
-use super::replies::{Replies, foreign_rows};
-use crate::chunk::{ChunkReader, Occurrences};
+use super::replies::{LocalFeature, Replies, foreign_rows};
+
+/// The features of terms are prefetched this many occurrences ahead.
+const AHEAD: usize = 48;
 
 /// How the terms of one group become values.
 #[derive(Clone, Copy)]
@@ -26,13 +28,14 @@ pub(super) struct TextRows<'a> {
     groups: &'a FeatureGroups,
     /// The weighing and the scale of each group that has terms.
     weighings: Vec<(Weighing, f32)>,
-    occurrences: Occurrences<'a>,
+    /// The occurrences of the rows that are left.
+    occurrences: &'a [u32],
     /// The local number and the factor of each repeat in one text.
     repeats: Vec<(u32, f32)>,
 }
 
 impl<'a> TextRows<'a> {
-    pub fn new(groups: &'a FeatureGroups, chunk: &ChunkReader<'a>) -> Self {
+    pub fn new(groups: &'a FeatureGroups, occurrences: &'a [u32]) -> Self {
         let weighing = |group| match groups.bins(group) {
             0 if groups.is_text(group) => {
                 Weighing::Text { longest_run: groups.longest_run(group) as usize }
@@ -42,7 +45,7 @@ impl<'a> TextRows<'a> {
         };
         let with_terms = (0..groups.len() as u16).filter(|&group| !groups.is_vector(group));
         let weighings = with_terms.map(|group| (weighing(group), groups.scale(group))).collect();
-        Self { groups, weighings, occurrences: chunk.occurrences, repeats: Vec::new() }
+        Self { groups, weighings, occurrences, repeats: Vec::new() }
     }
 
     /// Takes the next row's record, up to its vectors. It appends the non-zeros to `row`, and returns
@@ -63,16 +66,8 @@ impl<'a> TextRows<'a> {
                     self.add_text(length, longest_run.min(length), scale, replies, row)?;
                 }
                 (weighing, scale) => {
-                    let occurrences = self.occurrences.take(1)?;
-                    prefetch(
-                        replies
-                            .features
-                            .as_ptr()
-                            .wrapping_add(occurrences.get(Occurrences::AHEAD).0),
-                        1,
-                    );
-                    let feature =
-                        replies.features.get(occurrences.get(0).0).ok_or_else(foreign_rows)?;
+                    let term = self.take_occurrences(1, replies)?[0] as usize / 2;
+                    let feature = replies.features.get(term).ok_or_else(foreign_rows)?;
                     if let Weighing::Number = weighing {
                         let number = bytemuck::pod_read_unaligned(
                             records.split_off(..4).ok_or_else(damaged)?,
@@ -92,6 +87,14 @@ impl<'a> TextRows<'a> {
         Ok(f32::from_bits(weight))
     }
 
+    #[inline(always)]
+    fn take_occurrences(&mut self, count: usize, replies: &Replies) -> Result<&'a [u32]> {
+        for &ahead in self.occurrences.get(AHEAD..AHEAD + count).unwrap_or_default() {
+            prefetch(replies.features.as_ptr().wrapping_add(ahead as usize / 2), 1);
+        }
+        self.occurrences.split_off(..count).ok_or_else(damaged)
+    }
+
     /// Appends the terms of a text that has this many `words`, or runs of characters.
     #[inline(always)]
     fn add_text(
@@ -103,56 +106,60 @@ impl<'a> TextRows<'a> {
         row: &mut PaddedRow,
     ) -> Result<()> {
         let count = longest_run * (2 * words + 1 - longest_run) / 2;
-        let (occurrences, table) = (self.occurrences.take(count)?, &mut replies.features[..]);
+        let (occurrences, table) =
+            (self.take_occurrences(count, replies)?, &mut replies.features[..]);
 
-        // No processor can predict which terms are repeats or were dropped. So these loops write every
-        // term, and only move on past those that they want.
-        if self.repeats.len() < count {
-            self.repeats.resize(count, (0, 0.0));
-        }
-        let (repeats, mut found) = (&mut self.repeats[..count], 0);
-        for place in 0..count {
-            prefetch(table.as_ptr().wrapping_add(occurrences.get(place + Occurrences::AHEAD).0), 1);
-            let (term, is_repeat) = occurrences.get(place);
-            repeats[found] = (term as u32, table.get(term).ok_or_else(foreign_rows)?.factor);
-            found += usize::from(is_repeat);
-        }
         // While this text is read, a term's factor is multiplied by its count.
-        repeats[..found].iter().for_each(|&(term, factor)| table[term as usize].factor += factor);
-        let (features, values) = row.room(count - found);
-        let (mut kept, mut squares, mut signs) = (0, 0.0, 0);
-        for place in 0..count {
-            let (term, is_repeat) = occurrences.get(place);
-            let bits = table[term].factor.to_bits() & u32::from(is_repeat).wrapping_sub(1);
-            let value = f32::from_bits(bits).abs();
-            (features[kept], values[kept]) = (table[term].number, value);
-            (kept, squares, signs) =
-                (kept + usize::from(bits != 0), squares + value * value, signs | bits);
+        self.repeats.clear();
+        for &repeat in occurrences.iter().filter(|&occurrence| occurrence % 2 == 1) {
+            self.repeats.push((
+                repeat / 2,
+                table.get(repeat as usize / 2).ok_or_else(foreign_rows)?.factor,
+            ));
         }
-        repeats[..found].iter().for_each(|&(term, factor)| table[term as usize].factor = factor);
-        row.keep_scaled(kept, scale / f32::sqrt(squares));
+        self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor += factor);
+        let (features, values) = row.room(count - self.repeats.len());
+        let (kept, squares, has_negative) =
+            gather(occurrences, table, features, values).ok_or_else(foreign_rows)?;
+        self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor = factor);
+        row.keep_scaled(kept, scale / squares.sqrt());
 
-        if signs >> 31 == 1 {
-            supply_names(occurrences, words, longest_run, replies)
-        } else {
-            Ok(())
-        }
+        if has_negative { supply_names(occurrences, words, replies) } else { Ok(()) }
     }
+}
+
+/// Writes the feature and the size of the factor of each term that is neither a repeat nor dropped.
+/// Returns how many those are, the sum of the squares, and whether any factor is negative.
+///
+/// No processor can predict which terms were dropped. So the loop writes every term, and only moves on
+/// past those that it wants.
+#[inline(never)]
+fn gather(
+    occurrences: &[u32],
+    table: &[LocalFeature],
+    features: &mut [u32],
+    values: &mut [f32],
+) -> Option<(usize, f32, bool)> {
+    let (values, mut kept, mut squares, mut signs) = (&mut values[..features.len()], 0, 0.0, 0);
+    for &occurrence in occurrences {
+        let LocalFeature { number, factor } = *table.get(occurrence as usize / 2)?;
+        let bits = factor.to_bits() & (occurrence % 2).wrapping_sub(1);
+        let value = f32::from_bits(bits).abs();
+        (features[kept], values[kept]) = (number, value);
+        (kept, squares, signs) =
+            (kept + usize::from(bits != 0), squares + value * value, signs | bits);
+    }
+    Some((kept, squares, signs >> 31 == 1))
 }
 
 /// Supplies the names of those of a text's terms that need it.
 #[inline(never)]
-fn supply_names(
-    occurrences: Occurrences,
-    words: usize,
-    longest_run: usize,
-    replies: &mut Replies,
-) -> Result<()> {
-    let (term_at, mut place) = (|place| occurrences.get(place).0, 0);
-    for run in 1..longest_run + 1 {
-        for first in 0..words + 1 - run {
-            replies.supply_name(term_at(place), (first..first + run).map(term_at))?;
-            place += 1;
+fn supply_names(mut occurrences: &[u32], words: usize, replies: &mut Replies) -> Result<()> {
+    let (words, term_of) = (&occurrences[..words], |&occurrence: &u32| occurrence as usize / 2);
+    for length in 1..=words.len() {
+        let Some(runs) = occurrences.split_off(..words.len() + 1 - length) else { break };
+        for (run, its_words) in runs.iter().zip(words.windows(length)) {
+            replies.supply_name(term_of(run), its_words.iter().map(term_of))?;
         }
     }
     Ok(())

@@ -1,4 +1,7 @@
+use std::collections::BTreeMap;
+
 use rotamax_features::RowReader;
+use rotamax_kernel::mix;
 use rotamax_sources::{RawRow, ReadOptions};
 
 use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, load_words, upload};
@@ -72,6 +75,36 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
         row.count() == asked.len() && row.nonzeros().all(|nonzero| asked.contains(&nonzero))
     };
     assert!(data.block(0).unwrap().iter().any(is_asked));
+}
+
+#[test]
+fn training_and_queries_agree_on_repeats_and_on_the_names_of_runs_in_rows_of_any_length() {
+    let word = |seed: u64| format!("Слово{}, ", mix(seed) % (1 << (mix(!seed) % 17)));
+    let line = |row: u64| {
+        let words = String::from_iter((0..row * row).map(|place| word(row << 32 | place)));
+        format!("{row}\t{words}\n")
+    };
+    let folder = Folder::new();
+    let path = folder.write("a", String::from_iter((1..45).map(line)));
+    let data =
+        load_with(&path, &ReadOptions { ngrams: Some(3), ..ReadOptions::default() }).unwrap();
+    let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
+    let queries = Vec::from_iter(std::iter::from_fn(|| reader.next_row().unwrap()));
+    for block in 0..data.catalogue().shape().example_blocks {
+        for row in data.block(block).unwrap().iter() {
+            let (query, stored) =
+                (&queries[row.class as usize], BTreeMap::from_iter(row.nonzeros()));
+            assert_eq!(row.count(), query.features.len());
+            let step = query.values.iter().copied().fold(0.0, f32::max) / 120.0;
+            assert!(
+                query
+                    .features
+                    .iter()
+                    .zip(&query.values)
+                    .all(|(it, x)| (stored[it] - x).abs() < step)
+            );
+        }
+    }
 }
 
 #[test]
