@@ -3,15 +3,18 @@
 //! Jobs are ordered by their priority, and then by their turn, which interleaves users. That order
 //! decides which job starts first, which gets nodes first, and which goes first on full disks.
 //!
-//! [`JobQueue`] holds the state and acts on the jobs. The modules below it only make decisions:
+//! [`JobQueue`] holds the state and acts on the jobs, here and in `dispatch` and `remedies`. The
+//! other modules only make decisions:
 //! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
 //! `shortage` says what to do about full disks, and `shares` divides the nodes. `loans` takes nodes
 //! away from slices, for steps that need their memory.
 
 mod admission;
 mod capacity;
+mod dispatch;
 mod limits;
 mod loans;
+mod remedies;
 mod scoring;
 mod shares;
 mod shortage;
@@ -19,13 +22,9 @@ mod shortage;
 mod tests;
 mod uncounted;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, JobScope, RELEASE, Result};
+use rotamax_base::{Error, ErrorKind, Failpoint, JobScope, RELEASE, Result};
 use rotamax_ingest::LeastSize;
 use rotamax_planner::{Metadata, Verdict};
 use rotamax_wire::{
@@ -36,15 +35,14 @@ pub(crate) use self::limits::MetadataTotals;
 use self::{
     admission::{Judge, Judgement},
     loans::Loans,
-    shares::{Share, share_out},
-    shortage::{Remedy, Shortage},
+    shortage::Shortage,
 };
 use crate::{
     cluster::Cluster,
     ingest::Ingest,
-    job::{DiskWait, DurableProgress, Job, JobRecords, Rebuilds},
+    job::{DurableProgress, Job, JobRecords, Rebuilds},
     repair::DesiredObjects,
-    training::{Offer, Training},
+    training::Training,
 };
 
 /// Data that is parsed sooner than this is judged by its exact size, which makes a better refusal.
@@ -499,270 +497,6 @@ impl JobQueue {
                 _ => {}
             }
         }
-    }
-
-    /// Starts, continues or ends a shortage of disk, and tells every job how that affects it.
-    fn handle_shortage(&mut self, cluster: &mut Cluster) {
-        let jobs = &self.jobs;
-        let is_full_for = |job: &Job| capacity::is_full(cluster, job.submission().replicas);
-        let lasts = |shortage: &Shortage| {
-            let job = jobs.get(&shortage.job());
-            job.is_some_and(|job| job.is_writing() && !shortage.is_over(job.durable_progress()))
-        };
-        let passed_over = &mut self.passed_over;
-        passed_over
-            .retain(|id, (_, then)| jobs.get(id).is_some_and(|it| it.durable_progress() == *then));
-        let mut shortage = self.shortage.take().filter(lasts);
-        let passed = shortage.take_if(|shortage| {
-            let job = &jobs[&shortage.job()];
-            let is_held_up = !is_full_for(job) && job.is_held_up(cluster);
-            shortage.must_pass_on(cluster.now, is_held_up, cluster.timeouts.repair_delay())
-        });
-        passed_over
-            .extend(passed.map(|it| (it.job(), (cluster.now, jobs[&it.job()].durable_progress()))));
-        let mut shortage = shortage.or_else(|| {
-            let writing = jobs.values().filter(|job| job.is_writing());
-            let passed_at = |job: &Job| passed_over.get(&job.id()).map(|(at, _)| *at);
-            let first = writing
-                .min_by_key(|job| (passed_at(job), !job.is_admitted(), place_in_queue(job)))?;
-            is_full_for(first)
-                .then(|| Shortage::new(first.id(), first.durable_progress(), cluster.now))
-        });
-        if let Some(shortage) = &mut shortage {
-            let is_full = is_full_for(&jobs[&shortage.job()]);
-            let remedy = shortage.observe(cluster.now, is_full, cluster.timeouts.repair_delay());
-            if let Some(remedy) = remedy {
-                self.apply_remedy(cluster, shortage, remedy);
-            }
-            if is_full && shortage.preempts() {
-                shortage.set_reason(capacity::why_full(&self.jobs, cluster, shortage.job()));
-            }
-        }
-        for job in self.jobs.values_mut().filter(|job| !job.is_scoring()) {
-            let wait: Option<DiskWait> = shortage.as_ref().and_then(|it| it.wait_of(job.id()));
-            job.set_disk_wait(cluster, wait);
-        }
-        self.shortage = shortage;
-    }
-
-    fn apply_remedy(&mut self, cluster: &mut Cluster, shortage: &mut Shortage, remedy: Remedy) {
-        let id = shortage.job();
-        if remedy == Remedy::Preempt {
-            cluster
-                .log
-                .announce(format!("job {id}: pre-empts the other jobs, as the disks are full"));
-        }
-        let lacking_bytes = self.fail_jobs_without_reservations(cluster, id);
-        let job = self.job_mut(id);
-        if remedy == Remedy::Preempt || lacking_bytes > 0 || !job.is_writing() {
-            return;
-        }
-        if let Some(ingest) = job.unadmitted_ingest().filter(|_| remedy == Remedy::GiveUp) {
-            return ingest.begin_sizing(cluster, false, Error::no_capacity("the disks stay full"));
-        }
-        cluster
-            .log
-            .announce(format!("job {id}: starts its step again, to free its temporary files"));
-        job.stop(cluster);
-        shortage.note_started_over();
-    }
-
-    /// Fails the newest jobs that use disk which is reserved for job `id`, until it has enough.
-    /// Returns how much it still lacks, which only more nodes can give it.
-    fn fail_jobs_without_reservations(&mut self, cluster: &mut Cluster, id: JobId) -> u64 {
-        // If a node is down, the disk that is lacking may come back with it.
-        let are_all_up = cluster.members.are_all_up();
-        loop {
-            let lacking = capacity::lacking_bytes(&self.jobs, cluster, id);
-            let mut newest_first =
-                self.jobs.values_mut().rev().filter(|_| lacking > 0 && are_all_up);
-            let found = newest_first.find_map(|job| Some((job.unreserved_use()?, job)));
-            let Some((problem, job)) = found else { return lacking };
-            let error = Error::no_capacity(format!(
-                "the job cannot fit: {problem}. It would fit with at least {} more: add disk or \
-                 nodes, or delete jobs",
-                ByteSize(lacking)
-            ));
-            job.fail(cluster, error);
-        }
-    }
-
-    /// Starts the work that every job should have now, on its share of the nodes.
-    pub fn dispatch(&mut self, cluster: &mut Cluster) {
-        self.for_each(|job| job.finish(cluster));
-        let shares = self.shares(cluster);
-        self.share_nodes(cluster, &shares);
-        self.dispatch_scoring(cluster);
-        self.lend_nodes(cluster, &shares);
-        self.for_each(|job| job.dispatch(cluster));
-    }
-
-    /// Frees memory for the steps that slices keep from starting.
-    fn lend_nodes(&mut self, cluster: &mut Cluster, shares: &[Share]) {
-        self.loans.expire(&self.jobs, cluster);
-        let blocked =
-            self.jobs.values_mut().filter_map(|job| Some((job.id(), job.take_blocked_step()?)));
-        let mut blocked = Vec::from_iter(blocked);
-        blocked.sort_by_key(|(id, _)| place_in_queue(&self.jobs[id]));
-        for (id, step) in blocked {
-            self.loans.lend(&mut self.jobs, cluster, shares, id, &step);
-        }
-    }
-
-    /// Moves each job towards its share of the nodes.
-    fn share_nodes(&mut self, cluster: &mut Cluster, shares: &[Share]) {
-        let starved = Vec::from_iter(shares.iter().filter(|it| self.is_starved(cluster, it)));
-        // Otherwise each of these jobs could wait for ever for the nodes that the others hold.
-        for share in starved.iter().skip(1) {
-            let (training, _) = self.job_mut(share.job).training_mut().expect("it has a share");
-            if training.nodes().len() > 0 {
-                training.release_nodes(cluster, "its nodes are wanted elsewhere");
-            }
-        }
-        let held =
-            |share: &Share| self.jobs[&share.job].training().map_or(0, |it| it.nodes().len());
-        let wanted: usize = shares.iter().map(|share| share.nodes.max(held(share))).sum();
-        let others_are_short = wanted > cluster.members.staying().count() || !starved.is_empty();
-        let is_at_rest = |job: &mut Job| {
-            let (training, epochs) = job.training_mut()?;
-            training.is_at_rest(cluster, epochs).then(|| training.job())
-        };
-        let at_rest = self.jobs.values_mut().filter(|_| !starved.is_empty()).filter_map(is_at_rest);
-        let at_rest = BTreeSet::from_iter(at_rest);
-        // The jobs behind a starved one must leave it the free nodes, while it waits for more.
-        let mut claimant: Option<usize> = None;
-        for (place, share) in shares.iter().enumerate() {
-            let training = self.jobs[&share.job].training().expect("it has a share");
-            if !training.wants_a_change(share.nodes, others_are_short) {
-                continue;
-            }
-            let (mut free, mut last_resort) = self.free_nodes(cluster, share.job);
-            if let Some(ahead) = claimant.and_then(|it| self.jobs[&shares[it].job].training()) {
-                free.retain(|node| !ahead.can_use(&cluster.members[node]));
-                last_resort.retain(|node| !ahead.can_use(&cluster.members[node]));
-            }
-            let offer = Offer { free, last_resort, share: share.nodes, others_are_short };
-            let (training, epochs) =
-                self.job_mut(share.job).training_mut().expect("it has a share");
-            JobScope::enter(Some(share.job), || training.use_nodes(cluster, epochs, offer));
-            if self.is_starved(cluster, share) {
-                let reason = "nodes with enough memory, which other jobs are using";
-                self.job_mut(share.job).set_waiting_for(Some(reason.to_owned()));
-                if claimant.is_none() && !self.nodes_to_take(cluster, &shares[place..]).is_empty() {
-                    claimant = Some(place);
-                }
-            }
-        }
-        let Some(place) = claimant else { return };
-        let why = format!("job {} needs a node of its size", shares[place].job);
-        for (holder, node) in self.nodes_to_take(cluster, &shares[place..]) {
-            let (training, _) = self.job_mut(holder).training_mut().expect("it has a share");
-            if at_rest.contains(&holder) {
-                training.give_up(cluster, &node, &why);
-            }
-        }
-    }
-
-    /// Whether a job has a share, but cannot hold its data on its own nodes and all the free ones.
-    /// That can be so even if many nodes are free, because they may be too small for it.
-    fn is_starved(&self, cluster: &Cluster, share: &Share) -> bool {
-        let training = self.jobs[&share.job].training().expect("it has a share");
-        share.nodes > 0 && !training.is_placed() && !self.fits_with(cluster, share.job, &[])
-    }
-
-    /// Whether a job can hold its data on its own nodes, the free ones, and these of other jobs.
-    fn fits_with(&self, cluster: &Cluster, job: JobId, taken: &[(JobId, NodeName)]) -> bool {
-        let training = self.jobs[&job].training().expect("it has a share");
-        let (free, last_resort) = self.free_nodes(cluster, job);
-        let nodes = training.nodes().chain(&free).chain(&last_resort);
-        let nodes = nodes.chain(taken.iter().map(|(_, node)| node));
-        let members = nodes.filter_map(|node| cluster.members.get(node));
-        let mut memories = Vec::from_iter(members.map(|member| member.memory_bytes));
-        memories.sort_unstable();
-        training.footprint().slice_count(memories.into_iter().rev()).is_some()
-    }
-
-    /// The nodes that the first of these jobs must take from the others to hold its data, each with
-    /// the job that has it. Shares only count nodes, so a job within its share may have the only ones
-    /// that are large enough. There are none if even all of them would not do.
-    fn nodes_to_take(&self, cluster: &Cluster, shares: &[Share]) -> Vec<(JobId, NodeName)> {
-        let training_of = |share: &Share| self.jobs[&share.job].training().expect("it has a share");
-        let (first, mut held) = (&shares[0], Vec::new());
-        for (place, share) in shares.iter().enumerate().skip(1) {
-            let holder = training_of(share);
-            let is_within_share = holder.nodes().len() <= share.nodes;
-            let members = holder.nodes().filter_map(|node| cluster.members.get(node));
-            let members = members.filter(|it| {
-                training_of(first).can_use(it) && holder.can_give_up(cluster, it.name())
-            });
-            held.extend(
-                members.map(|it| (is_within_share, Reverse((it.memory_bytes, place)), it.name())),
-            );
-        }
-        held.sort_unstable();
-        let held = held
-            .into_iter()
-            .map(|(_, Reverse((_, place)), node)| (shares[place].job, node.clone()));
-        let mut held = Vec::from_iter(held);
-        let counts = Vec::from_iter(0..=held.len());
-        let least =
-            counts.partition_point(|&count| !self.fits_with(cluster, first.job, &held[..count]));
-        held.truncate(if least > held.len() { 0 } else { least });
-        held
-    }
-
-    /// Gives each job in order the fewest nodes that it needs, and then shares out the rest. A job
-    /// that gets none is told why.
-    fn shares(&mut self, cluster: &Cluster) -> Vec<Share> {
-        let mut memories: Vec<u64> =
-            cluster.members.staying().map(|member| member.memory_bytes).collect();
-        memories.sort_unstable();
-        let running = self.in_order(|job| job.training().is_some());
-        let is_alone = running.len() == 1;
-        let (mut shares, mut left) = (Vec::new(), memories.len());
-        for id in running {
-            let most = memories.len() / shares::rivals(&self.jobs, &self.jobs[&id]);
-            let job = self.job_mut(id);
-            let most = job.progress().most_nodes.map_or(most, |limit| most.min(limit as usize));
-            let missing_input = job.missing_input(cluster);
-            let (training, epochs) = job.training_mut().expect("it was filtered for");
-            training.fit_into(&memories);
-            let useful = if is_alone { left } else { training.useful_nodes(cluster, epochs) };
-            let footprint = training.footprint();
-            let (least, waiting_for) = match footprint.length_from_any_of(&memories) {
-                _ if missing_input.is_some() => (0, missing_input),
-                None => {
-                    let (up, data) = (memories.len(), ByteSize(footprint.all_slices_bytes()));
-                    let why = format!("the {up} that are up cannot hold {data} of data in memory");
-                    (0, Some(format!("more nodes: {why}{}", cluster.members.note_on_those_down())))
-                }
-                Some(least) if least > left => {
-                    (0, Some(format!("{least} nodes, which jobs ahead of it are using")))
-                }
-                Some(least) => (least, training.waiting_for(cluster, epochs)),
-            };
-            job.set_waiting_for(waiting_for);
-            left -= least;
-            shares.push(Share { job: id, least, useful: useful.min(most), nodes: least });
-        }
-        share_out(&mut shares, left);
-        shares
-    }
-
-    /// The nodes on which a job could put new slices. The first list has the sound ones, and the
-    /// second has those that are to be used only as a last resort.
-    fn free_nodes(&self, cluster: &Cluster, job: JobId) -> (Vec<NodeName>, Vec<NodeName>) {
-        let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
-        let free = cluster
-            .members
-            .staying()
-            .map(|member| member.name())
-            .filter(|name| !busy.contains(name));
-        let free = free.filter(|node| !self.loans.excludes(&self.jobs, job, node));
-        free.cloned().partition(|it| {
-            !cluster.members.is_full_time_leader(it)
-                && !cluster.members.is_quarantined(&cluster.members[it])
-        })
     }
 
     /// Has every active job say that it is waiting for this.

@@ -527,7 +527,7 @@ fn the_memory_that_a_refusal_advises_is_enough_and_not_far_more() {
             };
             let message = refusal(48 << 20).unwrap().message;
             let advice = message.split("--memory ").nth(1).unwrap().split(" on ").next().unwrap();
-            let advice = advice.parse::<ByteSize>().unwrap().0;
+            let advice = advice.parse::<rotamax_base::ByteSize>().unwrap().0;
             assert_eq!(refusal(advice), None, "after {message}");
             assert!(refusal(advice * 3 / 4).is_some(), "{message}");
         }
