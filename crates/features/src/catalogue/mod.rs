@@ -165,11 +165,20 @@ impl Catalogue {
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, in this release or an earlier one.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let parts = match stored::split_version(bytes) {
+        Self::from_vec(bytes.to_vec())
+    }
+
+    /// Does the same without copying the pages.
+    pub fn from_vec(mut bytes: Vec<u8>) -> Result<Self> {
+        let parts = match stored::split_version(&bytes) {
             (1, rest) => old_versions::convert_version_1(rest),
             (2, rest) => old_versions::convert_version_2(rest),
-            (version, rest) => CatalogueHeader::take(version, rest)?
-                .map(|(header, pages)| (header, pages.to_vec())),
+            (version, rest) => {
+                let (header, pages) = CatalogueHeader::take(version, rest)?.ok_or_else(damaged)?;
+                let header_bytes = bytes.len() - pages.len();
+                bytes.drain(..header_bytes);
+                Some((header, bytes))
+            }
         };
         let (header, pages) = parts.ok_or_else(damaged)?;
         Self::new(header, pages)

@@ -119,7 +119,7 @@ impl CompactModel {
             .ok_or_else(|| damaged("its vocabulary cannot be expanded"))?,
         };
         drop(room);
-        let catalogue = Catalogue::from_bytes(&catalogue)?;
+        let catalogue = Catalogue::from_vec(catalogue)?;
         let shape = catalogue.shape();
         let list_bytes: usize = lengths.iter().map(|&length| length as usize).sum();
         if (shape.classes, shape.features.into()) != (header.classes, header.features)

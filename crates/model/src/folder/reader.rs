@@ -37,10 +37,16 @@ impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         let saved = SavedBlocks::open(path)?;
         let SavedBlocks { files, manifest } = &saved;
-        let catalogue = files.parse(CATALOGUE, |bytes| match Catalogue::from_bytes(&bytes)? {
-            it if manifest.belongs_with(it.header(), || it.prediction_digest()) => Ok(it),
-            _ => Err(another_catalogue()),
+        let mut bytes = Vec::with_capacity(files.bytes_of(CATALOGUE)? as usize);
+        files.stream(CATALOGUE, |piece| {
+            bytes.extend_from_slice(piece);
+            Ok(())
         })?;
+        let catalogue = Catalogue::from_vec(bytes).and_then(|it| {
+            let belongs = manifest.belongs_with(it.header(), || it.prediction_digest());
+            belongs.then_some(it).ok_or_else(another_catalogue)
+        });
+        let catalogue = catalogue.map_err(|it| it.at(files.path.join(CATALOGUE).display()))?;
         Ok(Self { saved, catalogue })
     }
 
