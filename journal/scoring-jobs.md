@@ -1,0 +1,54 @@
+# Scoring as a job of the cluster
+
+**The problem.** Every scored row went through one client, which sent it to every node that had class blocks. 400 million
+listings would have taken over four hours, against a minute to train on them.
+
+## Moving the model, or the rows
+
+If the rows move, each node keeps a shard of the classes, and every row visits every shard. `scoring-jobs-moving-rows.patch`
+does that in one process, with the real scorer and encoding. It leaves out the network's own work and a divided
+vocabulary, so it flatters the design. The models are those of [scoring-speed.md](scoring-speed.md), and the machine was saturated.
+
+| Shards | Listings, µs a row in three runs | Bytes a row | `kernel`, µs | Bytes |
+|---|---|---|---|---|
+| 1, which is what a node with the whole model does | 52, 47, 53 | | 68 | |
+| 8 | 82, 79, 98 | 1,251 | 91 | 1,040 |
+| 64 | 226, 213, 203 | 9,677 | 190 | 8,082 |
+
+Each shard adds 2 to 5 µs to a row, to decode it, find its features and encode a share of the answer. With 64 shards, 400
+million rows would send 3.9 TB. Sending the listings' 344 MB to 64 nodes is 22 GB.
+
+So **the model moves**. A node that has the memory loads it once for all its threads. Any other lets it pass by for each
+batch: first the vocabulary's pages, which number the batch's words, and then the class blocks, of which it keeps only
+the batch's features. No part then depends on another node's memory, so a fault costs only the parts under way.
+
+## Exactly once
+
+A job's files are cut into parts by a plan that etcd holds before any part starts. A part's bytes depend only on its rows
+and the model. So it does not matter who writes it, or how often, and the only question is what becomes visible.
+
+| Option | Why not |
+|---|---|
+| Write each part under its final name | A failed job leaves a table that most readers take for whole |
+| Record each part in etcd | Thousands of writes, and a paused node could still write after the end |
+| Check a fencing token before each rename | A node can be paused between the two |
+| **Stage parts in a hidden folder with the job's tag, and move them out once all are there** | Chosen. Removing that folder fences every late writer |
+
+Only the last was built (`answers/folder.rs`). A note beside each staged part lets a new leader skip it. `_SUCCESS` moves
+last, and only after etcd has the result, so a cancelled job never has one. A folder that is not empty is refused: there
+is no atomic way to replace last week's answers in a bucket.
+
+A bucket has no folder to remove. There a late writer can leave a hidden object, and a copy that was already under way
+can leave a part of a cancelled job, but never its `_SUCCESS`.
+
+`evaluate` and `compare` must give one machine's figures from any cut. So they now sum losses exactly (`exact_sum.rs`),
+which moved the last digits of a log-loss. Their tallies grow with the labels, so nodes merge them, and not the leader.
+
+The simulator's `regressions/scoring.rs` checks answers under faults and cancellations, and
+`python/tests/test_scoring_jobs.py` kills a leader and pauses a node past its job's end.
+
+## What is left
+
+- `--validation` runs the same code for a part, but its rows are still uploaded, and scored on one node.
+- A slow node's part is not given to a second node. A thread has about six parts, which limits the wait.
+- An evaluation starts again under a new leader, since its tallies are not staged.

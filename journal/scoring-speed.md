@@ -1,0 +1,65 @@
+# One scorer, and its limit
+
+**The problem.** Predicting a row cost several times as much as training on it for ten epochs. There were two scorers:
+one for folders and clusters, and a faster one for compact files. Both read the whole model before the first answer, so
+one row took up to 7.2 GB. `compact` ran on one core, through temporary files of 15 times the weights.
+
+The two models used throughout were trained by 0.3.0:
+
+| | Classes | Features | Weights | Non-zeros | A row's features | Its block rows | Its weights |
+|---|---|---|---|---|---|---|---|
+| 25M listings | 80,000 | 10.3M | 219 MB | 82M | 17 | 8,600 | 115,000 |
+| `kernel`, 4 epochs | 78,485 | 5.8M | 522 MB | 452M | 13.5 | 9,300 | 206,000 |
+
+## The limit
+
+A probability needs every class's score. With AVX-512, we estimate that a block of 32 classes takes 7 cycles for its
+exponentials and their sum, 6 to 8 to add its three or four rows, and 3 to read them. That is about 19 cycles, or
+**17 µs a row** for 2,500 blocks at 2.8 GHz, and reading the text adds 3 to 5. So 43,000 rows a second is about the limit
+for 80,000 classes, and 85,000 is beyond it unless classes are skipped.
+
+We had hoped to skip most. But the blocks within 20 of a row's best score number 1,207 for listings and 2,328 for
+`kernel`, and the others still hold 0.65% and 1.6% of the mass outside the best. No bound could save much.
+
+## What was tried
+
+These are µs of processor time for a row, without reading it. The machine was saturated (load 30 to 58 on 32 threads), and
+the same program varied by 15%. So the order is more certain than the sizes. Each line adds to the last that was kept.
+
+| Change | Listings | `kernel` | |
+|---|---|---|---|
+| 0.3.0, folder | 190 | 510 | |
+| 0.3.0, compact file | 95 | 115 | |
+| Lists of vector-sized entries, and sums without a maximum; 64 blocks to a table | 77 | 73 | |
+| 128 blocks | 71 | 72 | |
+| 256 blocks, whose scores fill the first-level cache | 57 | 69 | Kept |
+| Add up a run of blocks' exponentials side by side, in pairs | 48 | 52 | Kept |
+| `i8` entries, where the multiples fit | 43.5 | 52 | Kept |
+| Sort each batch by its common features | 42 | 47 | Dropped: no gain beside the next |
+| Prefetch the next row's lists during the exponentials | 39 | 41.5 | Kept |
+| Reset the scores in that loop too | no clear gain | | Kept |
+| A longer first prefetch, or to another level of cache | no gain | | Dropped |
+| The final code, measured again later | 42 | 46 to 51 | |
+| One row over and over, so that all is in cache | 33 | 33 | |
+
+Three designs were only estimated. Keeping the old sum's bits needs a pass for each block's maximum, and at least 22 µs.
+So the sum changed, and **a stored model's probabilities move by up to 5e-6**, which tests/upgrades now allows. Separate
+tables for common features, and adding one feature to many rows at a time, came out no faster.
+
+A compact file's lists become the same tables, and took 51 µs against 95 for its own scorer, which is deleted.
+
+A vector column is a product of matrices in `f32`, twelve rows at a time. By estimate, 64 numbers for 100,000 classes
+add 72 µs, so such a model is bound by that product. Eight-bit arithmetic would be the next step.
+
+**A mistake.** The first sum made a `Partial` larger on the wire, and the simulator's slow links failed. It was made
+smaller again.
+
+## Few rows
+
+A model now builds tables of only the features that its first rows have, and reads all its weights once many rows have
+come (`resident.rs`). That takes 0.6 to 0.8 s from a folder and 0.02 s from a compact file, against 2.3 to 7 s for all.
+A catalogue's index of keys went from a hash map to 8 bytes a feature, and from 0.9 s to 0.13 s.
+
+What is left is the vocabulary, at 29 bytes a feature for listings. A compact file stores that compressed, so one row of
+listings still takes more memory than the file has bytes.
+
