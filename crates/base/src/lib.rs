@@ -31,7 +31,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use failpoint::Failpoint;
 pub use job_scope::{JobScope, Panic};
 pub use log::Log;
-pub use mapping::keep_freed_mappings;
+pub use mapping::{keep_freed_mappings, lend_to_allocator};
 pub use request::{Replies, RequestEnum, Variant};
 pub use size::ByteSize;
 pub use table::text_table;

@@ -26,6 +26,13 @@ const LARGEST_KEPT_BYTES: usize = 16 << 20;
 /// The most bytes of freed mappings that the process may keep.
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
+/// It may keep this much more, because a task has that memory and is not using it.
+static LENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+fn limit_bytes() -> usize {
+    LIMIT_BYTES.load(Ordering::Relaxed) + LENT_BYTES.load(Ordering::Relaxed)
+}
+
 /// The freed mappings that are kept for reuse.
 struct FreedMappings {
     bytes: usize,
@@ -45,9 +52,12 @@ impl FreedMappings {
     }
 
     /// Removes and returns the shortest mapping that has at least `length` bytes, unless it is more
-    /// than twice that long.
+    /// than twice that long. If there is none, it returns the longest that has at least half as many.
     fn take(&mut self, length: usize) -> Option<(usize, usize)> {
-        let found = *self.by_length.range((length, 0)..(2 * length + 1, 0)).next()?;
+        let longer = self.by_length.range((length, 0)..(2 * length + 1, 0)).next();
+        // A mapping that has grown is not aligned for huge pages.
+        let shorter = || self.by_length.range((length / 2, 0)..(length, 0)).next_back();
+        let found = *longer.or_else(|| shorter().filter(|_| length < 2 * HUGE_PAGE_BYTES))?;
         self.by_length.remove(&found);
         self.bytes -= found.0;
         Some(found)
@@ -56,7 +66,7 @@ impl FreedMappings {
     /// Removes and returns all the mappings if keeping `length` more bytes would exceed the limit.
     /// Otherwise mappings of sizes that are no longer requested would stay for ever.
     fn make_room(&mut self, length: usize) -> BTreeSet<(usize, usize)> {
-        if self.bytes.saturating_add(length) <= LIMIT_BYTES.load(Ordering::Relaxed) {
+        if self.bytes.saturating_add(length) <= limit_bytes() {
             return BTreeSet::new();
         }
         self.bytes = 0;
@@ -69,6 +79,14 @@ impl FreedMappings {
 pub fn keep_freed_mappings(limit_bytes: u64) {
     LIMIT_BYTES.store(limit_bytes as usize, Ordering::Relaxed);
     make_room(0);
+}
+
+/// Lets the process keep `bytes` more of freed mappings than [`keep_freed_mappings`] has allowed, until this
+/// is called again. The caller must have that much memory to spare.
+pub fn lend_to_allocator(bytes: u64) {
+    if LENT_BYTES.swap(bytes as usize, Ordering::Relaxed) > bytes as usize {
+        make_room(0);
+    }
 }
 
 /// Unmaps the freed mappings if keeping `length` more bytes would exceed the limit.
@@ -106,7 +124,7 @@ pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
 pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
     let (length, address) = (whole_pages(bytes), start.as_ptr().expose_provenance());
     remove_mapping(address);
-    let is_wanted = length <= LARGEST_KEPT_BYTES.min(LIMIT_BYTES.load(Ordering::Relaxed) / 4);
+    let is_wanted = length <= LARGEST_KEPT_BYTES.min(limit_bytes() / 4);
     let Some(mut freed) = is_wanted.then(FreedMappings::try_lock).flatten() else {
         return unmap((length, address));
     };
@@ -145,12 +163,22 @@ pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Optio
     moved.inspect(|start| ask_for_huge_pages(*start, new_length))
 }
 
-/// Takes a freed mapping from the cache, if one fits, and trims it to the pages that `bytes` need.
+/// Takes a freed mapping from the cache, if one fits, and cuts or extends it to the pages that `bytes` need.
 fn reuse(bytes: usize) -> Option<NonNull<u8>> {
     let wanted = whole_pages(bytes);
     let (length, address) = FreedMappings::try_lock()?.take(wanted)?;
-    unmap((length - wanted, address + wanted));
-    NonNull::new(with_exposed_provenance_mut(address))
+    let start = with_exposed_provenance_mut::<u8>(address);
+    if length >= wanted {
+        unmap((length - wanted, address + wanted));
+        return NonNull::new(start);
+    }
+    // SAFETY: the range is one whole mapping, to which nothing refers.
+    let extended =
+        mapped(unsafe { libc::mremap(start.cast(), length, wanted, libc::MREMAP_MAYMOVE) });
+    if extended.is_none() {
+        unmap((length, address));
+    }
+    extended
 }
 
 /// Makes a new mapping. A large one is mapped with slack and then trimmed, so that it starts on a

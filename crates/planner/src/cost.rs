@@ -257,7 +257,9 @@ impl Problem<'_> {
             let bytes = f64::from(missing) * block_bytes;
             let setup = if missing > 0 { LOAD_SETUP_SECONDS } else { 0.0 };
             // Fetching and indexing overlap only in part, because both wait for other nodes' disks.
-            let fetching = 1.0 / node.throughput.link_bytes_per_second;
+            let remote = missing.min(run.count() - node.stored.map_or(0, |it| it.overlap(run)));
+            let remote_share = f64::from(remote) / f64::from(missing.max(1));
+            let fetching = remote_share / node.throughput.link_bytes_per_second;
             setup + bytes * (indexing.max(fetching) + indexing.min(fetching) / 2.0)
         };
         // A slice can begin once its first replica is ready, and runs slowly until the last is.

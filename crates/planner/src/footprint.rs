@@ -15,6 +15,10 @@ const PROCESS_BYTES: u64 = 32 << 20;
 const STATE_ROW_BYTES: u64 =
     (2 * (size_of::<Normalizer>() + 2 + size_of::<PartialSum>()) + size_of::<Normalizer>()) as u64;
 
+/// The smallest buffer holds two class blocks of the largest size. If few can be nearly that large, it holds
+/// one, or else this many of the usual size.
+const USUAL_BLOCKS_PER_BUFFER: u64 = 16;
+
 /// Example blocks have at most this many times their `row_spread` more non-zeros than their share,
 /// which is eight standard deviations.
 pub const SPREADS_OF_EXCESS: u64 = 4;
@@ -64,8 +68,7 @@ pub fn slice_budget_bytes(memory_bytes: u64) -> u64 {
 pub struct SliceBudget {
     /// How many threads may run stages at once. Each needs a workspace.
     pub threads: u32,
-    /// How many stages it may have been given and not have finished. Those that have no thread
-    /// fetch their input in the meantime.
+    /// How many batches keep it busy. Those that have no thread arrive or leave in the meantime.
     pub window: u32,
     /// For class blocks that are arriving, being worked on, or waiting for their next stage.
     pub buffer_bytes: u64,
@@ -145,11 +148,14 @@ impl Footprint {
         let largest = blocks().map(|block| layout.max_transfer_bytes(block)).max().unwrap_or(0);
         let split = blocks().filter(|&block| layout.block(block).parts > 1);
         let combining = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);
+        let usual_block_bytes = layout.max_model_bytes() / u64::from(layout.class_blocks());
+        let lean_buffer_bytes =
+            (USUAL_BLOCKS_PER_BUFFER * usual_block_bytes).clamp(largest, 2 * largest);
         Self {
             largest_block_bytes: before.windows(2).map(|it| it[1] - it[0]).max().unwrap_or(0),
-            least_buffer_bytes: combining.max(2 * largest),
-            lean_buffer_bytes: 2 * largest,
-            usual_block_bytes: layout.max_model_bytes() / u64::from(layout.class_blocks()),
+            least_buffer_bytes: combining.max(lean_buffer_bytes),
+            lean_buffer_bytes,
+            usual_block_bytes,
             // A stage learns that its output has no room only when it has made it.
             runner_bytes: layout.runner_bytes() + if layout.exact { 0 } else { largest },
             margin_bytes: 0,
@@ -238,8 +244,7 @@ impl Footprint {
         let used_threads = used_threads as u32;
         Some(SliceBudget {
             threads: used_threads,
-            // Every stage in the window may be given a thread at once, if the node has one idle.
-            window: if used_threads == threads { window(threads) } else { used_threads },
+            window: window(used_threads),
             buffer_bytes,
             can_combine,
             working_bytes: overhead
@@ -286,7 +291,7 @@ impl Footprint {
     }
 }
 
-/// A stage for each thread, one whose input is on its way for each, and one whose order is.
+/// A stage for each thread, one whose input is on its way for each, and one that is being handed on.
 fn window(threads: u32) -> u32 {
     2 * threads + 1
 }

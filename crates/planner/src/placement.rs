@@ -43,6 +43,9 @@ const BRIEF_OUTAGE_SECONDS: f64 = 10.0;
 /// A node holds at most this many slices. For more copies than that, several nodes hold each run.
 const MAX_RUN_SLICES: usize = 3;
 
+/// Where memory is short, one node in this many keeps room to combine split laps.
+const NODES_PER_COMBINER: usize = 128;
+
 /// So many turns of a new placement round the ring are compared with what the nodes hold.
 const MAX_SHIFTS_TRIED: u32 = 512;
 
@@ -94,6 +97,8 @@ struct Chain {
 enum Margin {
     Ample,
     Least,
+    /// Only a few nodes have room to combine split laps.
+    FewCombiners,
     /// None for combining split laps, which is left to the replicas of a shorter slice.
     Lean,
 }
@@ -356,31 +361,39 @@ impl<'a> Problem<'a> {
     ) -> Option<Vec<(usize, BlockRun)>> {
         let (footprint, Chain { slices, run_slices }) = (self.footprint, chain);
         let set_of = |place: usize| place * slices / subset.len();
-        [Margin::Ample, Margin::Least, Margin::Lean].into_iter().find_map(|margin| {
-            let mut sets = vec![(0.0, u64::MAX); slices];
-            for (place, node) in subset.iter().map(|&it| &nodes[it]).enumerate() {
-                let capacity = slice_budget_bytes(node.memory_bytes).saturating_sub(match margin {
-                    Margin::Ample => footprint.ample_overhead_bytes(node.threads),
-                    Margin::Least => footprint.least_overhead_bytes(),
-                    Margin::Lean => footprint.lean_overhead_bytes(),
-                });
-                let (speed, least_capacity) = &mut sets[set_of(place)];
-                (*speed, *least_capacity) = (*speed + node.speed(), capacity.min(*least_capacity));
-            }
-            // Bisects for the fewest bytes for each unit of speed at which the slices cover the data.
-            let mut best = self.fill(&sets, run_slices, f64::MAX)?;
-            let (mut too_few, mut enough) =
-                (0.0, footprint.all_slices_bytes() as f64 + self.hop_cost_in_bytes());
-            for _ in 0..24 {
-                let level = (too_few + enough) / 2.0;
-                match self.fill(&sets, run_slices, level) {
-                    Some(runs) => (best, enough) = (runs, level),
-                    None => too_few = level,
+        [Margin::Ample, Margin::Least, Margin::FewCombiners, Margin::Lean].into_iter().find_map(
+            |margin| {
+                let mut sets = vec![(0.0, u64::MAX); slices];
+                for (place, node) in subset.iter().map(|&it| &nodes[it]).enumerate() {
+                    let capacity =
+                        slice_budget_bytes(node.memory_bytes).saturating_sub(match margin {
+                            Margin::Ample => footprint.ample_overhead_bytes(node.threads),
+                            Margin::Least => footprint.least_overhead_bytes(),
+                            Margin::FewCombiners if place % NODES_PER_COMBINER == 0 => {
+                                footprint.least_overhead_bytes()
+                            }
+                            Margin::FewCombiners | Margin::Lean => footprint.lean_overhead_bytes(),
+                        });
+                    let (speed, least_capacity) = &mut sets[set_of(place)];
+                    (*speed, *least_capacity) =
+                        (*speed + node.speed(), capacity.min(*least_capacity));
                 }
-            }
-            let runs = subset.iter().enumerate().map(|(place, &node)| (node, best[set_of(place)]));
-            Some(Vec::from_iter(runs)).filter(|runs| self.fits(runs, nodes))
-        })
+                // Bisects for the fewest bytes for each unit of speed at which the slices cover the data.
+                let mut best = self.fill(&sets, run_slices, f64::MAX)?;
+                let (mut too_few, mut enough) =
+                    (0.0, footprint.all_slices_bytes() as f64 + self.hop_cost_in_bytes());
+                for _ in 0..24 {
+                    let level = (too_few + enough) / 2.0;
+                    match self.fill(&sets, run_slices, level) {
+                        Some(runs) => (best, enough) = (runs, level),
+                        None => too_few = level,
+                    }
+                }
+                let runs =
+                    subset.iter().enumerate().map(|(place, &node)| (node, best[set_of(place)]));
+                Some(Vec::from_iter(runs)).filter(|runs| self.fits(runs, nodes))
+            },
+        )
     }
 
     /// The run of each of these sets of nodes, which are given by their speed and their least room.

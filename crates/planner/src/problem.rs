@@ -32,6 +32,8 @@ pub struct Candidate {
     pub straggler: bool,
     /// The job's example blocks that it already has in memory.
     pub held: Option<BlockRun>,
+    /// The longest run of those blocks that it has on its own disk.
+    pub stored: Option<BlockRun>,
 }
 
 /// How fast a node is.

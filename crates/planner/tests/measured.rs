@@ -47,7 +47,8 @@ fn place(data: Data, machines: Machines, work: Option<Work>, copies: Option<u32>
     }
     let memory_bytes = u64::from(threads) * (3400 << 20);
     let throughput = Throughput::assumed(threads);
-    let node = Candidate { memory_bytes, threads, throughput, straggler: false, held: None };
+    let node =
+        Candidate { memory_bytes, threads, throughput, straggler: false, held: None, stored: None };
     problem.place(&vec![node; count]).expect("the job has run there")
 }
 

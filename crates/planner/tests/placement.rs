@@ -13,7 +13,17 @@ fn footprint() -> Footprint {
 
 fn nodes(count: usize, memory_bytes: u64) -> Vec<Candidate> {
     let throughput = Throughput::assumed(1);
-    vec![Candidate { memory_bytes, threads: 1, throughput, straggler: false, held: None }; count]
+    vec![
+        Candidate {
+            memory_bytes,
+            threads: 1,
+            throughput,
+            straggler: false,
+            held: None,
+            stored: None
+        };
+        count
+    ]
 }
 
 /// Checks that the slices cover the data, and that each node holds at most one run, which it has room for.

@@ -246,7 +246,14 @@ impl ClusterArgs {
         if let Some(rate) = self.link_rate {
             throughput.link_bytes_per_second = rate.bytes_per_second();
         }
-        Ok(Candidate { memory_bytes: memory.0, threads, throughput, straggler: false, held: None })
+        Ok(Candidate {
+            memory_bytes: memory.0,
+            threads,
+            throughput,
+            straggler: false,
+            held: None,
+            stored: None,
+        })
     }
 }
 

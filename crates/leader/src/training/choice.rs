@@ -1,7 +1,10 @@
 //! Chooses which nodes a job uses. It describes the nodes to the planner, and applies the planner's
 //! answer to the job's placement.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rotamax_base::Digest;
 use rotamax_planner::{Candidate, Footprint, Problem, Throughput, slice_budget_bytes};
@@ -327,17 +330,37 @@ impl Training {
         }
     }
 
+    /// For each node, the longest run of the job's example blocks that is on its disk. It is left out once the
+    /// job is placed, because what the nodes have in memory then matters more.
+    fn stored_runs<'a>(&self, cluster: &'a Cluster) -> BTreeMap<&'a NodeName, BlockRun> {
+        let all = if self.placement.cut().is_empty() { self.footprint.example_blocks() } else { 0 };
+        // The latest run and the longest. A run may wrap round, so the blocks are gone through twice.
+        let mut runs: BTreeMap<&NodeName, [Range<u32>; 2]> = BTreeMap::new();
+        for (block, object) in (0..2 * all).zip(self.data.example_blocks.iter().cycle()) {
+            for replica in cluster.replicas.of(&object.digest) {
+                let [latest, longest] = runs.entry(&replica.node).or_insert([block..block, 0..0]);
+                *latest = if latest.end < block { block } else { latest.start }..block + 1;
+                if latest.len() > longest.len() {
+                    *longest = latest.clone();
+                }
+            }
+        }
+        runs.into_iter().map(|(node, [_, longest])| (node, BlockRun::new(longest, all))).collect()
+    }
+
     /// Describes these nodes to the planner, in the same order.
     fn candidates(&self, cluster: &Cluster, nodes: &[NodeName]) -> Vec<Candidate> {
         let members = Vec::from_iter(nodes.iter().map(|node| &cluster.members[node]));
         let moving_averages =
             Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));
+        let stored = self.stored_runs(cluster);
         let candidate = |(member, (throughput, straggler)): (&&Member, _)| Candidate {
             memory_bytes: member.memory_bytes,
             threads: member.spec.threads,
             throughput,
             straggler,
             held: self.placement.run_of(member.name()).or(member.slice_of(self.schedule)),
+            stored: stored.get(member.name()).copied(),
         };
         members.iter().zip(throughputs(&moving_averages)).map(candidate).collect()
     }

@@ -3,17 +3,21 @@
 //! A class block takes **room** from before it arrives until it has been handed on or saved. Memory
 //! that is not taken holds **checkpoints**: class blocks as they were at some point of their laps. After a
 //! failure, a lap goes on from a checkpoint instead of starting again. Checkpoints give way to any
-//! request for room.
+//! request for room. What is still free is lent to the allocator, which keeps freed class blocks there. The next
+//! blocks then cause no page faults.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rotamax_base::{Buffer, Failpoint};
+use rotamax_base::{Buffer, Failpoint, lend_to_allocator};
 use rotamax_wire::{FencingToken, LapPosition};
 
 use super::watched::Watched;
 
 /// The leader is sent a list of every replica's checkpoints after a failure, so they are limited.
 const MAX_CHECKPOINTS: usize = 4096;
+
+/// Spare checkpoints leave one part in this many of the buffer to the allocator.
+const LENT_SHARE: u64 = 3;
 
 /// How much a checkpoint would be missed. The lesser kind is dropped first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,12 +53,26 @@ impl Contents {
     }
 
     fn evict(&mut self) {
-        while (self.room_bytes + self.checkpoint_bytes > self.capacity_bytes
-            || self.checkpoints.len() > MAX_CHECKPOINTS)
+        while let Some(&(worth, ..)) = self.checkpoints.keys().next()
+            && let reserve_bytes =
+                if worth == Worth::Spare { self.capacity_bytes / LENT_SHARE } else { 0 }
+            && (self.free_bytes() < Some(reserve_bytes) || self.checkpoints.len() > MAX_CHECKPOINTS)
             && let Some((_, block)) = self.checkpoints.pop_first()
         {
             self.checkpoint_bytes -= block.len() as u64;
         }
+        lend_to_allocator(self.free_bytes().unwrap_or(0));
+    }
+
+    /// It is `None` if the buffer is overfull.
+    fn free_bytes(&self) -> Option<u64> {
+        self.capacity_bytes.checked_sub(self.room_bytes + self.checkpoint_bytes)
+    }
+}
+
+impl Drop for Contents {
+    fn drop(&mut self) {
+        lend_to_allocator(0);
     }
 }
 
@@ -167,7 +185,8 @@ mod tests {
         buffer.set_capacity(100);
         let at = |tile| LapPosition { class_block: 0, part: 0, tile };
         buffer.keep(Worth::Latest, token(1), at(1), Buffer::zeroed(40).into());
-        buffer.keep(Worth::Spare, token(1), at(2), Buffer::zeroed(40).into());
+        buffer.keep(Worth::Spare, token(1), at(2), Buffer::zeroed(20).into());
+        assert_eq!(buffer.checkpoints_of(token(1)), [at(2), at(1)]);
         let mut room = buffer.take(30).now_or_never().unwrap();
         assert_eq!(buffer.checkpoints_of(token(1)), [at(1)]);
         assert!(buffer.take_leaving_half(21).now_or_never().is_none());

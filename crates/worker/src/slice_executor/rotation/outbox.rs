@@ -54,6 +54,8 @@ struct State {
     /// These two are from the latest orders.
     writers: Option<Range<FencingToken>>,
     leader_has_more: bool,
+    /// Whether more legs have been asked for since those orders.
+    has_asked: bool,
 }
 
 impl Outbox {
@@ -68,7 +70,7 @@ impl Outbox {
 
     pub fn note_orders(&self, writers: Range<FencingToken>, has_more: bool) {
         let mut state = self.state.lock().unwrap();
-        (state.writers, state.leader_has_more) = (Some(writers), has_more);
+        (state.writers, state.leader_has_more, state.has_asked) = (Some(writers), has_more, false);
     }
 
     pub fn begin(self: &Arc<Self>, doing: Doing) -> Activity {
@@ -141,7 +143,8 @@ impl Outbox {
             news.wants_legs
                 || (staging == 0 && (saving == 0 || !news.ended.is_empty()))
                 || (state.has_part && staging < self.threads)
-                || state.freed_bytes >= self.buffer_bytes / REPORTS_PER_BUFFER
+                || (state.leader_has_more
+                    && state.freed_bytes >= self.buffer_bytes / REPORTS_PER_BUFFER)
         };
         if state.news.as_ref().is_some_and(is_due) {
             self.send(state);
@@ -163,7 +166,7 @@ impl Drop for Activity {
         outbox.update(|state| {
             state.batches[*doing as usize] -= 1;
             let runs_low = matches!(doing, Doing::Starting) && state.batches[0] <= outbox.threads;
-            if runs_low && std::mem::take(&mut state.leader_has_more) {
+            if runs_low && state.leader_has_more && !std::mem::replace(&mut state.has_asked, true) {
                 state.news.get_or_insert_default().wants_legs = true;
             }
         });
