@@ -1,0 +1,160 @@
+//! Judges callers by what the latest leader has said, and passes their requests on to the leader.
+
+use std::{sync::Arc, time::Duration};
+
+use rotamax_base::{Caller, Error, ErrorKind, Result};
+use rotamax_wire::{Ask, ChargeUpload, ClientRequest, ClientResponse, FencingToken, Object, Users};
+
+use super::Follower;
+
+/// A node that has no leader trusts its list of users for this long, which is far longer than an
+/// election takes.
+const USERS_TRUSTED_FOR: Duration = Duration::from_secs(60);
+/// A piece whose owner has a quota waits this many failure timeouts for a slow leader to count it.
+const TIMEOUTS_TO_CHARGE: u32 = 5;
+
+impl Follower {
+    /// Returns whether a leader has told this process who the users are.
+    pub fn knows_users(&self) -> bool {
+        self.state().users.is_some()
+    }
+
+    /// Fails if the caller is a user whose certificate is not valid now.
+    pub fn admit(&self, caller: &Caller) -> Result<()> {
+        let Caller::User(certificate) = caller else { return Ok(()) };
+        let (state, now) = (self.state(), self.runtime.unix_time().as_secs());
+        match state.users.as_ref().map(|users| users.admit(certificate, now)) {
+            Some(Ok(())) => Ok(()),
+            Some(Err(denied)) if state.leader_address.is_some() => Err(denied),
+            // Without a leader the list may lack a new user, so the client should try another node.
+            _ => Err(Error::unavailable(format!(
+                "{} cannot check the certificate, because it has no leader at the moment",
+                self.spec.peer.name
+            ))),
+        }
+    }
+
+    /// Fails if this node has been without a leader for so long that it must serve no user's data,
+    /// because it would not have heard of a revocation.
+    pub fn check_users_are_recent(&self) -> Result<()> {
+        let limit = self.timeouts.stretch(USERS_TRUSTED_FOR);
+        match self.state().users_unconfirmed_since {
+            Some(since) if self.runtime.now() > since + limit => Err(Error::unavailable(format!(
+                "{} cannot check the certificate, because it has had no leader for over {} s",
+                self.spec.peer.name,
+                limit.as_secs()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether a leader has said that the caller's certificate is revoked.
+    pub fn is_revoked(&self, caller: &Caller) -> bool {
+        let Caller::User(certificate) = caller else { return false };
+        self.state().users.as_ref().is_some_and(|users| users.has_revoked(certificate))
+    }
+
+    /// Fails if the task that wants to write here was started by an earlier leader.
+    pub fn check_writer(&self, token: FencingToken) -> Result<()> {
+        let term = self.state().term;
+        match token.term < term {
+            true => Err(self.counters.reject(format!("a write under token {token}"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Passes a client's request to the leader, on whichever node that is.
+    pub async fn ask_leader(
+        &self,
+        caller: Caller,
+        request: ClientRequest,
+    ) -> Result<ClientResponse> {
+        self.ask_leader_with_progress(caller, request, || ()).await
+    }
+
+    /// Like [`Self::ask_leader`], and runs `on_coming` if a long response is on its way from another node.
+    pub async fn ask_leader_with_progress(
+        &self,
+        caller: Caller,
+        request: ClientRequest,
+        on_coming: impl Fn() + Sync,
+    ) -> Result<ClientResponse> {
+        let leader = self.state().leader_address.clone();
+        match leader.filter(|_| !self.driver.is_leading()) {
+            Some(leader) => {
+                let request = Ask { client_request: request, passed_on_for: Some(caller) };
+                self.peers.dialer().call_with_progress(&leader, request, on_coming).await?.response
+            }
+            None => self.ask_own_leader(caller, request).await,
+        }
+    }
+
+    /// Passes a request to the leader if it runs on this node, and otherwise fails. Use it for a
+    /// request that another node has passed on, so that no request can go round in a circle.
+    pub async fn ask_own_leader(
+        &self,
+        caller: Caller,
+        request: ClientRequest,
+    ) -> Result<ClientResponse> {
+        self.state().requests_for_own_leader += 1;
+        match self.driver.handle() {
+            Some(handle) => handle.ask(caller, request).await,
+            None => Err(self.why_no_leader().await),
+        }
+    }
+
+    /// Fails if the leader says that `bytes` more would exceed the caller's quota. If no leader
+    /// answers, the upload goes on only if the caller is known to have no quota. Otherwise their
+    /// client tries another node, or waits for a leader.
+    pub async fn charge_upload(
+        &self,
+        caller: Caller,
+        upload: u64,
+        piece: Object,
+        begun_bytes: u64,
+    ) -> Result<()> {
+        let needs_answer = self.may_have_quota(&caller);
+        let timeouts = if needs_answer { TIMEOUTS_TO_CHARGE } else { 1 };
+        let (node, bytes) = (self.spec.peer.name.clone(), piece.file_bytes());
+        let response =
+            self.ask_leader(caller, ChargeUpload { upload, node, bytes, begun_bytes }.into());
+        match self.runtime.within(timeouts * self.timeouts.failure_timeout, response).await {
+            Err(error) if needs_answer || error.kind != ErrorKind::Unavailable => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn may_have_quota(&self, caller: &Caller) -> bool {
+        let is_recent = self.check_users_are_recent().is_ok();
+        let state = self.state();
+        let Some(users) = state.users.as_ref().filter(|_| is_recent) else { return true };
+        state.has_default_quota
+            || users.get(caller.name()).is_some_and(|user| user.quota_bytes.is_some())
+    }
+
+    pub(super) fn set_users(&self, users: Arc<Users>, has_default_quota: bool) {
+        let mut state = self.state();
+        (state.users, state.has_default_quota) = (Some(users), has_default_quota);
+        state.users_unconfirmed_since = None;
+    }
+
+    async fn why_no_leader(&self) -> Error {
+        let mut obstacle = self.state().obstacle.clone();
+        // A recovery may have ended since this node last looked, and the client would not try
+        // again.
+        if obstacle.as_ref().is_some_and(|it| it.kind == ErrorKind::NeedsRecovery) {
+            obstacle = self.records.check_alarm().await.err();
+        }
+        let name = &self.spec.peer.name;
+        match obstacle {
+            // Nothing is wrong with the client's request, and it succeeds once etcd has space again.
+            Some(full) if full.kind == ErrorKind::NoCapacity => Error::unavailable(full),
+            // Nor with this. Another node may lead, so the client must go on to the others.
+            Some(stray) if stray.message == crate::leader_driver::OTHER_CLUSTERS_DISK => {
+                Error::unavailable(stray).at(name)
+            }
+            Some(obstacle) => obstacle,
+            None => Error::unavailable(format!("{name} has no leader at the moment")),
+        }
+    }
+}
