@@ -172,8 +172,8 @@ fn read_array<'a, S: Simd, T: Pod>(
     for group in &mut cast_slice_mut(array).as_chunks_mut().0[..groups] {
         let (mask, rest) = bytes.split_first_chunk()?;
         let mask = u64::from_le_bytes(*mask);
-        let (nonzero, rest) = rest.split_at_checked(mask.count_ones() as usize)?;
-        (*group, bytes) = (S::restore_zeros(mask, nonzero), rest);
+        bytes = rest.get(mask.count_ones() as usize..)?;
+        *group = S::restore_zeros(mask, rest);
     }
     Some(bytes)
 }

@@ -9,6 +9,8 @@
 pub(crate) mod bytes;
 mod dispatch;
 #[cfg(target_arch = "x86_64")]
+mod shuffles;
+#[cfg(target_arch = "x86_64")]
 mod x86;
 
 use std::array::from_fn;
@@ -224,7 +226,7 @@ pub(crate) trait Simd: Vector + bytes::Bytes {
         nonzero
     }
 
-    /// Undoes [`Self::drop_zeros`].
+    /// Undoes [`Self::drop_zeros`]. `kept` may go on beyond the bytes that are needed.
     #[inline(always)]
     fn restore_zeros(nonzero: u64, kept: &[u8]) -> [u8; GROUP_BYTES] {
         let mut bytes = [0; GROUP_BYTES];

@@ -7,7 +7,9 @@ use std::arch::x86_64::*;
 
 use bytemuck::{must_cast, must_cast_ref};
 
-use super::{GROUP_BYTES, Groups, LANES, Routine, Simd, Vector, WeightRow, prefetch_rows};
+use super::{
+    GROUP_BYTES, Groups, LANES, Routine, Simd, Vector, WeightRow, prefetch_rows, shuffles,
+};
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
 pub(super) fn run_avx2<R: Routine>(routine: R) -> R::Output {
@@ -132,6 +134,18 @@ impl Vector for Avx2 {
 
 impl Simd for [Avx2; 4] {
     intrinsics! {
+        fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
+            shuffles::find_runs(row, weights)
+        }
+        fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
+            shuffles::fill_runs(starts, weights)
+        }
+        fn drop_zeros(bytes: &[u8; GROUP_BYTES], kept: &mut [u8; GROUP_BYTES]) -> u64 {
+            shuffles::drop_zeros(bytes, kept)
+        }
+        fn restore_zeros(nonzero: u64, kept: &[u8]) -> [u8; GROUP_BYTES] {
+            shuffles::restore_zeros(nonzero, kept)
+        }
         fn from_array(values: &[f32; LANES]) -> Self {
             std::mem::transmute::<[f32; LANES], Self>(*values)
         }
