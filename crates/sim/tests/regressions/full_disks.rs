@@ -273,6 +273,13 @@ fn a_half_written_epoch_is_dropped_if_a_rebuild_needs_its_disk() {
     assert!(dropped.len() == 4 && dropped.iter().all(|&it| it >= 180), "{dropped:?}");
 }
 
+#[test]
+fn a_job_with_no_disk_to_spare_finishes_if_normalizers_are_lost_early_in_an_epoch() {
+    for seed in 0..4 {
+        blocks_dropped_for_a_rebuild(seed, 1);
+    }
+}
+
 /// The epoch may be committed first or be dropped, but the job must finish in either case.
 #[test]
 fn a_job_with_no_disk_to_spare_finishes_if_normalizers_are_lost_late_in_an_epoch() {

@@ -21,8 +21,13 @@ fn plan(epochs: u32) -> JobPlan {
 
 /// Those twelve nodes, each this many times as slow as usual.
 fn ring(slowness: u32) -> Vec<NodePlan> {
+    slowed_nodes(12, slowness)
+}
+
+/// Nodes that can each hold a quarter of that data.
+fn slowed_nodes(count: usize, slowness: u32) -> Vec<NodePlan> {
     let slowed = |node: NodePlan| NodePlan { longest_work: node.longest_work * slowness, ..node };
-    nodes_for_slices(12, &plan(1), 4).into_iter().map(slowed).collect()
+    nodes_for_slices(count, &plan(1), 4).into_iter().map(slowed).collect()
 }
 
 /// Starts the job, and waits until its second epoch begins.
@@ -113,7 +118,7 @@ where
 fn a_slow_or_lost_replica_costs_far_less_than_waiting_for_it_or_starting_again() {
     let with_slow_node = || {
         let mut nodes = ring(10);
-        nodes[5].longest_work *= 4;
+        nodes[5].longest_work *= 3;
         nodes
     };
     let mean = |nodes, fault: fn(&Cluster, usize)| {
@@ -122,25 +127,69 @@ fn a_slow_or_lost_replica_costs_far_less_than_waiting_for_it_or_starting_again()
     let even: fn() -> _ = || ring(10);
     let calm = mean(even, |_, _| ());
     let ratios = [mean(with_slow_node, |_, _| ()) / calm, mean(even, Cluster::crash) / calm];
-    assert!(ratios.iter().all(|&ratio| ratio < 1.5), "{ratios:?}");
+    // Starting the epoch again, even at once and with every node, would give 1.25.
+    println!("{ratios:?}");
+    assert!(ratios[0] < 1.15 && ratios[1] < 1.25, "{ratios:?}");
 }
 
 #[test]
-fn replicas_that_were_restarted_or_cut_off_are_used_again_and_nothing_is_rebuilt() {
+fn nodes_that_restart_get_their_places_back() {
     on_a_few_seeds(|| async {
-        let (cluster, job) = second_epoch(ring(10), 10).await;
-        let others = cluster.others(&[cluster.leader().await]);
-        cluster.crash(others[0]);
-        cluster.boot(others[0]);
-        Trigger::AfterCommit.wait().await;
-        let cut = network::cut(&others[1..2], &cluster.others(&others[1..2]));
+        let (cluster, job) = second_epoch(ring(10), 16).await;
+        let pause = Duration::from_secs_f64(0.7 * epoch_seconds(&cluster, job).await[0]);
+        for node in cluster.others(&[cluster.leader().await]).into_iter().take(7) {
+            sleep(pause).await;
+            cluster.crash(node);
+            sleep(seconds(1)).await;
+            cluster.boot(node);
+            Trigger::AfterCommit.wait().await;
+        }
+        while counter(job) < 15 {
+            Trigger::AfterCommit.wait().await;
+        }
+        assert_eq!(replicas(job).len(), 12);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn nodes_that_were_cut_off_are_used_again_and_nothing_is_rebuilt() {
+    let regression_test = || async {
+        let plan = JobPlan { replicas_per_slice: Some(6), ..plan(20) };
+        let (cluster, job) = start_job(slowed_nodes(24, 10), plan).await;
+        while counter(job) < 3 {
+            Trigger::AfterCommit.wait().await;
+        }
+        sleep(Duration::from_secs_f64(0.2 * epoch_seconds(&cluster, job).await[0])).await;
+        let far = &cluster.others(&[cluster.leader().await])[..3];
+        let cut = network::cut(far, &cluster.others(far));
         sleep(seconds(8)).await;
-        assert_eq!(replicas(job).len(), 11);
+        assert_eq!(replicas(job).len(), 21);
         drop(cut);
-        as_soon_as("every node is a replica again", async || replicas(job).len() == 12).await;
+        as_soon_as("every node is a replica again", async || replicas(job).len() == 24).await;
         assert_finishes(&cluster, job).await;
         assert_eq!(count_of("recovered: rebuilds begun"), 0);
-    });
+    };
+    (0..3).for_each(|seed| simulate(seed, regression_test()).assert_clean());
+}
+
+#[test]
+fn eight_nodes_train_over_six_times_as_fast_as_one() {
+    let seconds_on = |count: usize| {
+        let total = Rc::new(Cell::new(0.0));
+        let found = total.clone();
+        let regression_test = async move {
+            let replicas_per_slice = Some(count as u32);
+            let plan = JobPlan { rows: 1000, classes: 500, replicas_per_slice, ..plan(2) };
+            let (cluster, job) = start_job(nodes_for_slices(8, &plan, 1), plan).await;
+            assert_finishes(&cluster, job).await;
+            found.set(epoch_seconds(&cluster, job).await.iter().sum());
+        };
+        simulate(0, regression_test).assert_clean();
+        total.get()
+    };
+    let [alone, together] = [1, 8].map(seconds_on);
+    assert!(6.0 * together < alone, "{together} s against {alone} s");
 }
 
 #[cfg(debug_assertions)]

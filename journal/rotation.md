@@ -1,0 +1,74 @@
+# Rotation without the leader
+
+## The problem
+
+The leader ordered every stage, because only it could say whether that stage's mass counted. Its reports grew as nodes^1.8: 3,700 an epoch on 14 nodes, and 153,600 on 112.
+To spare it, the planner made batches large and left nodes unused. And nothing within an epoch outlived the leader, so a job whose leader died every 10 s made no commit in 84 s.
+
+## The design
+
+**The right to count a tile travels with the class block.** A *leg* is some tiles of one lap with that right. The leader deals legs, the replicas hand them on, and a sender that may
+have handed a leg on never uses it again. So a failure can lose a leg, but cannot copy one.
+
+**Every failure has the same cure,** a *survey*. Each replica stops after its present tile, and lists the tiles that it has counted, the class blocks that it has, and its results. The
+leader makes new legs of what is missing. That covers a lost node, a hand-off that broke off, a lost result, a new cut of the data, a rebuild that must go first, and a new leader.
+`leader/src/training/epoch/mod.rs` has the arguments for safety and against deadlock.
+
+None of the alternatives below was built. They lost on argument.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who may count a tile? | The one leg that has the right | Sending each tile's mass to two keepers that ignore repeats. By the planner's constants that adds 12% to scoring for each copy, on calm days too |
+| | | Asking a keeper for the right. That is a round trip for each stage, and a lost keeper needs a survey anyway |
+| Where does a lap go on after a failure? | From a checkpoint: any class block that a node still has in spare memory. A lap leaves one after every eighth stage | Keeping each output until the next node has handed on. That saves the lap, but the lost node's mass still needs its laps from their starts |
+| Who begins a lap? | The leader deals two batches a thread, and more when asked | Dealing all at once. With one slice a lap is one stage, so a slow node would need a protocol for stealing |
+| What if full buffers wait for each other? | The leader deals only half of all buffers' worth. If they jam anyway, a batch goes back and that limit halves | Credits with a slot kept free. Blocks grow on their way, so every slot would have to be of the largest size: 10.6 MB, for blocks of 60 KB |
+| Where is the plan recorded? | Nowhere. Each accumulator remembers its last plan, and a new leader keeps those of the latest | In etcd. That is a transaction for each failure, and the survey has to be made in any case |
+| Whose tokens does an adopted result have? | The new leader's, under which the node reports it again | The old plan's. Outside checkers rely on every writer having the term of the commit |
+
+The next epoch needs the merged normalizers, so it cannot overlap the merges. The merges do overlap the last saves, and a lap's first read overlaps the opening of the epoch. The leader never waited for etcd between epochs.
+
+## What the simulator found
+
+- **A hand-off can arrive twice.** The simulator replays whole connections, which copied a leg in about one seed of 750. The merge's check caught it. A receiver now remembers how many stages each leg had when it last came.
+- A replica whose accumulator a new leader had rejected joined the same plan afresh, and the end of its first task stopped its second. Tasks, and not plans, are now the keys.
+- No random seed has jammed. The failpoint `crowding` does, so that the cure is tested.
+
+## Measured
+
+Listings with 80,000 classes and 4 epochs, on one quiet machine of 32 virtual cores. Medians of three runs in turns, with the range. Every fingerprint was `train`'s.
+The new build also has the first three changes of the next section, and a few to ingest.
+
+| | Old | New | Target |
+|---|---|---|---|
+| 5M rows, 112 nodes of 160 MiB: seconds | 20.2 (19.8 to 20.7) | 12.6 (11.7 to 12.6) | |
+| Processor seconds | 576 (563 to 588) | 351 (326 to 352) | |
+| Against `train` | 7.3 | 4.5 | 3, **missed** |
+| Reports for each node and later epoch, with heartbeats | 385 to 476 | 30 to 39 | 60 |
+| 25M rows, 32 nodes of 1 GiB: seconds | 28.4 (26.0 to 28.5) | 28.6 (28.2 to 29.9) | |
+| Processor seconds | 811 (748 to 826) | 817 (800 to 856) | |
+| Against `train` | 2.3 | 2.4 | 1.4, **missed** |
+| Reports for each node and later epoch | 306 to 316 | 43 to 58 | 60 |
+
+With the loading, the first epoch has 48 to 52 reports a node in the first job, and 104 to 109 in the second.
+
+**On 32 nodes a later epoch takes about 7% more processor time than before,** for the same bytes sent. System time fell and user time rose. We have not found the cause.
+The leader was never the limit there. The hops are.
+
+## Hops
+
+We had expected the leader's messages to be most of the excess over `train`. They were not: on 14 nodes, taking the leader out left an epoch's processor time as it was. The cost is the model's bytes times the stages of a lap.
+
+| Change | By itself |
+|---|---|
+| Only one node in 128 keeps room to combine split laps, and the smallest buffer holds one block of the largest size, not two | On 112 nodes, 13 stages in place of 33 to 51. An epoch sends 2.0 to 2.6 GB in place of 4.5 to 8.6 |
+| The free part of the buffer is lent to the allocator's cache of freed mappings, which also extends a mapping that is too short | Not measured alone. Before it, faults and the clearing of pages were about a tenth of an epoch's samples |
+| A first placement is charged no fetching for the example blocks on a node's own disk | Not measured alone |
+| Snapshots are packed with tables of shuffles where there is AVX2 but no AVX-512 | Saving and restoring a row takes 31 ns in place of 60, in a loop over made-up blocks. AVX-512 takes 17. It came after the runs above |
+
+## What is left
+
+- The planner gives the 25M job two copies and 16 stages, on nodes that could hold four. It assumes links of 625 Mbit/s, and never learns what a hop really costs.
+- Each thread's workspace still reserves twice the largest block, and each row has state for two open epochs. Both keep data out of small nodes.
+- A survey stops all replicas until the slowest has answered, and waits while one is suspected.
+- A bad day, a model of 5 GB, and separate machines have not been timed. `leader/tests/timing`, which modelled the old tasks, is gone.
