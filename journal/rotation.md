@@ -55,6 +55,18 @@ With the loading, the first epoch has 48 to 52 reports a node in the first job, 
 **On 32 nodes a later epoch takes about 7% more processor time than before,** for the same bytes sent. System time fell and user time rose. We have not found the cause.
 The leader was never the limit there. The hops are.
 
+## Routing
+
+In the simulator, twelve nodes ran two epochs. These are the times against calm ones, over eight seeds, with one node three times slow, and with one killed in mid-epoch. Differences under 0.04 may be noise.
+
+| A successor's reply is remembered for | Slow | Killed |
+|---|---|---|
+| 4 stages | 1.13 | 1.19 |
+| 4 stages, and its queue is taken to drain meanwhile | 1.11 | 1.25 |
+| **16 stages** | 1.10 | 1.20 |
+| 16 stages, draining | 1.14 | 1.22 |
+| 16 stages, with a lower price of hops | 1.15 | 1.23 |
+
 ## Hops
 
 We had expected the leader's messages to be most of the excess over `train`. They were not: on 14 nodes, taking the leader out left an epoch's processor time as it was. The cost is the model's bytes times the stages of a lap.

@@ -122,7 +122,7 @@ fn a_slow_or_lost_replica_costs_far_less_than_waiting_for_it_or_starting_again()
         nodes
     };
     let mean = |nodes, fault: fn(&Cluster, usize)| {
-        (0..3).map(|seed| seconds_with(seed, nodes, fault)).sum::<f64>()
+        (0..12).map(|seed| seconds_with(seed, nodes, fault)).sum::<f64>()
     };
     let even: fn() -> _ = || ring(10);
     let calm = mean(even, |_, _| ());

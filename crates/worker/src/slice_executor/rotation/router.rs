@@ -16,7 +16,7 @@ const PACE_MEMORY: f64 = 0.95;
 const PRICE_OF_HOPS: f64 = 0.75;
 /// What is heard of a successor is forgotten after this many times as long as a stage there would take.
 /// So a slow one is tried again now and then.
-const STAGES_REMEMBERED: f64 = 4.0;
+const STAGES_REMEMBERED: f64 = 16.0;
 
 /// What a batch needs of the next node.
 #[derive(Clone, Copy)]
