@@ -18,3 +18,9 @@ and a file that was vacuumed too early is an error.
 The tests compare the model of a table with that of `deltalake`'s own export of it, after appends, an update, a delete, a compaction, a
 checkpoint and a restore, with and without partitions. They cut a checkpoint into parts themselves, and write the logs of the refused
 features themselves. No table that Spark wrote has been tried.
+
+## What a model records
+
+The manifest's `sources` has each table's address and version, as the listing found them. At first it had every file's absolute path too.
+The history checker then found that `export` no longer wrote `train`'s bytes, in 73 of 157 cases, because the nodes had read another copy
+of the same files. So plain local files are recorded by name and size only. A compact file records no sources, for the same reason.

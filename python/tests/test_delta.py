@@ -127,8 +127,8 @@ def test_a_model_records_its_sources_and_the_tables_version(tmp_path: Path, clus
 
     table, more = tmp_path / "table", tmp_path / "more"
     next(history(table, []))
-    pq.write_to_dataset(rows(0), more, partition_cols=["label"])
-    expected = [(f"{table}/", 2, 3), (f"{more}/", None, 5)]
+    pq.write_to_dataset(rows(0), more, partition_cols=["label"], basename_template="p{i}.parquet")
+    expected = [(f"{table}/", 2, 3), ("p0.parquet", None, 5)]
     assert sources("train", table, more, *JOB) == expected
     for data in [table, more], [table, more, "--shared"], ["--data-of", "sourced"]:
         job = command("submit", *data, *JOB, "--name", "sourced", "--wait", "--cluster", cluster)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::part::Part;
+use super::{part::Part, s3};
 
 /// Up to this many tables, and as many other files, are described one by one.
 const MOST_NAMED: usize = 4;
@@ -14,7 +14,8 @@ pub const IN_MEMORY_FOLDER: &str = "rotamax-rows-in-memory-";
 /// A file, a Delta table, or the folder that several files have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataSource {
-    /// An absolute path, or an `s3://` address.
+    /// A table's path, or an `s3://` address. For other local files it is only the first one's name, so
+    /// that every copy of the files gives the same bytes of a model's folder.
     pub address: String,
     /// The version that was read, if it is a Delta table.
     pub table_version: Option<u64>,
@@ -54,8 +55,11 @@ impl DataSource {
     }
 }
 
-/// The address of the one file, or of the deepest folder that has all of them.
+/// The address of the one file, or of the deepest folder that has all of them. See [`DataSource::address`].
 fn common_address(parts: &[&Part]) -> String {
+    if let Some(local) = parts.iter().find(|part| !s3::is_address(&part.name)) {
+        return local.name.rsplit('/').next().unwrap_or_default().to_owned();
+    }
     let common = parts.iter().map(|part| part.full_name()).reduce(|a, b| {
         let names = a.split_inclusive('/').zip(b.split_inclusive('/'));
         names.take_while(|(ours, theirs)| ours == theirs).map(|(name, _)| name).collect()
