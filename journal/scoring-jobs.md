@@ -22,6 +22,18 @@ So **the model moves**. A node that has the memory loads it once for all its thr
 batch: first the vocabulary's pages, which number the batch's words, and then the class blocks, of which it keeps only
 the batch's features. No part then depends on another node's memory, so a fault costs only the parts under way.
 
+`benches/scoring_job.py` scored 500,000 rows with a model of 5M listings and 80,000 classes, on three nodes of two threads.
+The figures are the nodes' µs of processor time for a row, loading included, from one run at a load of over 150.
+
+| A node's memory | `predict` | `evaluate` |
+|---|---|---|
+| 4 GiB | 82 | 81 |
+| 512 MiB | 85 | 103 |
+| 192 MiB | 240 | 507 |
+
+So on the smallest nodes, moving the rows among a few shards would be faster. That did not justify a second path.
+At 52 to 82 µs, 400 million rows would take 41 to 64 s on 512 cores, and a few more to load the model. That has not been run.
+
 ## Exactly once
 
 A job's files are cut into parts by a plan that etcd holds before any part starts. A part's bytes depend only on its rows
@@ -47,8 +59,12 @@ which moved the last digits of a log-loss. Their tallies grow with the labels, s
 The simulator's `regressions/scoring.rs` checks answers under faults and cancellations, and
 `python/tests/test_scoring_jobs.py` kills a leader and pauses a node past its job's end.
 
+Testing as a user found two mistakes. Deleting a running job skipped its tidying, so now it is cancelled first. And a node
+that could not *read* the model during a short outage was taken to be unable to *hold* it, for the rest of the job.
+
 ## What is left
 
 - `--validation` runs the same code for a part, but its rows are still uploaded, and scored on one node.
 - A slow node's part is not given to a second node. A thread has about six parts, which limits the wait.
 - An evaluation starts again under a new leader, since its tallies are not staged.
+- A new leader lists the files again, so the job then fails if one has been added to their folder.

@@ -46,6 +46,15 @@ impl Job {
             || self.progress.scoring.as_ref().is_some_and(|it| it.result.is_some())
     }
 
+    /// Whether it has still to finish or clear the folder of its answers. A job that cannot finish
+    /// until a node returns does not count, because that may never happen.
+    pub fn has_folder_to_settle(&self) -> bool {
+        self.scoring.as_ref().is_some_and(|it| it.record.request.out.is_some())
+            && self.progress.scoring.as_ref().is_some_and(|it| it.plan.is_some() && !it.is_settled)
+            && self.damage.is_none()
+            && !(self.is_publishing() && self.scoring_waits_for().is_some())
+    }
+
     fn scoring_parts(&mut self) -> (&mut Scoring, ScoringJob<'_>, &mut ScoringProgress) {
         let ScoringState { record, driver, .. } =
             &mut **self.scoring.as_mut().expect("it is a scoring job");

@@ -152,6 +152,11 @@ impl RequestHandler<'_> {
                 if !(1..self.record.next_job).contains(&id) && self.jobs.get(id).is_none() {
                     return Err(no_such_job(id));
                 }
+                if self.jobs.get(id).is_some_and(|it| it.has_folder_to_settle()) {
+                    // The client asks again by itself.
+                    self.cancel(user, CancelJob { job: id })?;
+                    return Err(Error::unavailable(format!("job {id} is tidying its folder")));
+                }
                 self.delete(id, Some(user), AuditAction::Delete);
                 Ok(())
             }),

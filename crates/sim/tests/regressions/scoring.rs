@@ -187,6 +187,24 @@ fn a_job_that_is_cancelled_at_any_moment_leaves_all_its_answers_or_none() {
 }
 
 #[test]
+fn a_job_that_is_deleted_at_any_moment_leaves_all_its_answers_or_no_file() {
+    let regression_test = |seed: u64| async move {
+        let bed = Bed::start(64).await;
+        let (began, calm) = (now(), bed.submit(Some("calm")).await);
+        bed.ended(calm).await;
+        let (calm_time, job) = (now() - began, bed.submit(Some("out")).await);
+        sleep(calm_time * (seed % 20) as u32 / 20).await;
+        bed.cluster.client.delete(job).await.unwrap();
+        sleep(seconds(10)).await;
+        let [left, whole] = ["out", "calm"]
+            .map(|it| fs::read_dir(bed.out.path().join(it)).map_or(0, Iterator::count));
+        assert!(left == 0 || left == whole, "{left} of {whole} files are left");
+        bed.clear([calm]).await;
+    };
+    (7_300_020..7_300_040).for_each(|seed| simulate(seed, regression_test(seed)).assert_clean());
+}
+
+#[test]
 fn jobs_beyond_the_first_few_are_queued_and_one_that_cannot_fit_is_refused() {
     let regression_test = async {
         let bed = Bed::start(2).await;

@@ -32,6 +32,8 @@ struct Worker {
     /// The step that holds the models, and when the node last had a part.
     hold: Option<(TaskHandle<Ingest>, Duration)>,
     failed_holds: u32,
+    /// After it could not read the models, it gets no part until this time.
+    rests_until: Duration,
     running: BTreeMap<u32, Slot<ScorePart>>,
 }
 
@@ -131,8 +133,11 @@ impl Parts {
                 let wanted_bytes = fault.failure.memory_bytes.unwrap_or(0);
                 self.least_holding_bytes =
                     self.least_holding_bytes.max(wanted_bytes + wanted_bytes / 2);
-                worker.failed_holds +=
-                    u32::from(fault.failure.peer.is_none() && cluster.members.is_up(node));
+                if fault.failure.input.is_some() || fault.failure.peer.is_some() {
+                    worker.rests_until = cluster.now + cluster.timeouts.failure_timeout / 4;
+                } else {
+                    worker.failed_holds += u32::from(cluster.members.is_up(node));
+                }
                 worker.hold = None;
             }
             // If the models leave a part too little memory, the node falls idle, and then does without them.
@@ -231,8 +236,9 @@ impl Parts {
         let (member, worker) =
             (&cluster.members[node], self.workers.entry(node.clone()).or_default());
         let waiting = &mut self.sites.get_mut(site).expect("it is listed").waiting;
-        let has_thread = worker.running.len() < member.spec.threads as usize;
-        let Some(&part) = waiting.first().filter(|_| has_thread) else { return false };
+        let is_ready = worker.running.len() < member.spec.threads as usize
+            && cluster.now >= worker.rests_until;
+        let Some(&part) = waiting.first().filter(|_| is_ready) else { return false };
         let holding_bytes =
             self.needs.holding_bytes(member.spec.threads).max(self.least_holding_bytes);
         let will_hold = worker.hold.is_none()
