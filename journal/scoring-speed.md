@@ -63,3 +63,17 @@ A catalogue's index of keys went from a hash map to 8 bytes a feature, and from 
 What is left is the vocabulary, at 29 bytes a feature for listings. A compact file stores that compressed, so one row of
 listings still takes more memory than the file has bytes.
 
+## The whole command
+
+This is one run of `predict --threads 1` to Parquet, loading included, at a load of about 130 on 32 threads. **It misses the
+target of 43,000 rows a second**, and no run on a quiet machine has yet said by how much. `benches/scoring.py` is for that.
+
+| | Rows | Rows a second of processor time | Memory for one row | The model's size |
+|---|---|---|---|---|
+| Listings, folder | 1,000,000 | 18,300 | 333 MiB | 335 MiB of weights and catalogue |
+| Listings, compact | 1,000,000 | 17,900 | 431 MiB | 266 MiB |
+| `kernel`, folder | 794,090 | 15,000 | 218 MiB | 498 MiB of weights |
+| `kernel`, compact | 794,090 | 15,700 | 252 MiB | 925 MiB |
+
+`compact` took 26 s and 40 s at that load, where 0.3.0 had taken 39 s and 78 s at a lower one. The listings' new file
+printed the same answers as the old one for 100,000 rows.
