@@ -86,7 +86,11 @@ impl ChunkBuilder {
             distinct += self.dictionary.add(row, range, self.rows.len(), &mut self.occurrences);
         }
         match &row.text {
-            Some(terms) => write_text_record(&mut self.records, row.weight, terms),
+            Some(terms) => {
+                write_text_record(&mut self.records, row.weight, terms);
+                // A number column has only one term, so its occurrences say nothing.
+                self.occurrences.truncate(first + count - terms.numbers.len());
+            }
             None => {
                 let local_numbers = &mut self.occurrences[first..];
                 local_numbers.iter_mut().for_each(|occurrence| *occurrence /= 2);

@@ -12,7 +12,7 @@
 //!
 //! A row of numbered features is a [`rotamax_sources::Record`] of local numbers. The record of a row of
 //! text has only its weight, then its [`rotamax_sources::Terms::lengths`], each followed by its number
-//! if it has one, and then its [vectors](crate::vectors). Its terms are the next occurrences, in the
+//! if it has one, and then its [vectors](crate::vectors). Its other terms are the next occurrences, in the
 //! order of the text. So a run of words needs no stored name: it is spelt from the words that stand
 //! where it occurs.
 

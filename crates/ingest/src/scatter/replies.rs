@@ -30,6 +30,8 @@ pub(super) struct Replies<'a> {
     pub shuffle_keys: Vec<u64>,
     /// The feature of each local number.
     pub features: Vec<LocalFeature>,
+    /// For each group that is a number column, the feature of its first bin.
+    pub first_bins: Vec<u32>,
     names: ChunkNames<'a>,
     paging: Pages,
     /// For each page, the names that have been supplied, each after its feature's number.
@@ -55,6 +57,7 @@ impl<'a> Replies<'a> {
         let mut replies = Self {
             shuffle_keys: vec![0; rows.len()],
             features: vec![LocalFeature::default(); chunk.terms],
+            first_bins: vec![0; groups.as_ref().map_or(0, |groups| groups.len())],
             names: chunk.names()?,
             paging,
             pages: vec![Vec::new(); paging.count() as usize],
@@ -91,6 +94,7 @@ impl<'a> Replies<'a> {
                 };
                 if usize::from(feature.group) >= texts && feature.factor != 0.0 {
                     if let Some(groups) = groups {
+                        replies.first_bins[usize::from(feature.group)] = feature.number;
                         let name = replies.names.get(term)?;
                         local.factor *=
                             groups.damping(feature.group, || groups.term_key(feature.group, name));

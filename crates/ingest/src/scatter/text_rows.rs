@@ -65,21 +65,21 @@ impl<'a> TextRows<'a> {
                 (Weighing::Text { longest_run }, scale) => {
                     self.add_text(length, longest_run.min(length), scale, replies, row)?;
                 }
-                (weighing, scale) => {
+                (Weighing::Category, scale) => {
                     let term = self.take_occurrences(1, replies)?[0] as usize / 2;
                     let feature = replies.features.get(term).ok_or_else(foreign_rows)?;
-                    if let Weighing::Number = weighing {
-                        let number = bytemuck::pod_read_unaligned(
-                            records.split_off(..4).ok_or_else(damaged)?,
-                        );
-                        let (bin, value, of_next) =
-                            self.groups.share_between_bins(group as u16, number);
-                        row.push(feature.number + bin, value);
-                        if let Some(value) = of_next {
-                            row.push(feature.number + bin + 1, value);
-                        }
-                    } else if feature.factor != 0.0 {
+                    if feature.factor != 0.0 {
                         row.push(feature.number, feature.factor * scale);
+                    }
+                }
+                (Weighing::Number, _) => {
+                    let number =
+                        bytemuck::pod_read_unaligned(records.split_off(..4).ok_or_else(damaged)?);
+                    let (bin, value, of_next) =
+                        self.groups.share_between_bins(group as u16, number);
+                    row.push(replies.first_bins[group] + bin, value);
+                    if let Some(value) = of_next {
+                        row.push(replies.first_bins[group] + bin + 1, value);
                     }
                 }
             }
