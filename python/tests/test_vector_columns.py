@@ -106,7 +106,7 @@ def test_a_bad_vector_is_named_or_skipped_wherever_it_is(
     labels.insert(row, labels[0])
     vectors.insert(row, vector)
     path = parquet(tmp_path / "bad.parquet", labels, vectors)
-    message = f"bad.parquet, row {row + 1}: column `photo`.*{complaint}"
+    message = f"^[^:]*bad.parquet, row {row + 1}: column `photo`.*{complaint}"
     with pytest.raises(BadInputError, match=message):
         rotamax.train(path, **OPTIONS)
     with pytest.raises(BadInputError, match=message):
@@ -145,6 +145,16 @@ def test_a_common_mean_and_uneven_units_cost_no_accuracy(tmp_path: Path) -> None
         answers.append(model.compact(tmp_path / f"{name}.rmx").predict({"photo": column}).labels)
     plain, changed = ((it[:, 0] == labels).mean() for it in answers)
     assert plain > 0.95 and changed > plain - 0.01
+
+
+def test_queries_may_lack_every_vector_and_rescaled_ones_are_noticed(tmp_path: Path) -> None:
+    labels, vectors = listings()
+    model = rotamax.train({"photo": vectors}, labels, **OPTIONS)
+    assert model.evaluate(parquet(tmp_path / "none.parquet", labels[:9], [None] * 9))["rows"] == 9
+    for factor in 0.05, 20:
+        rescaled = [it and [factor * number for number in it] for it in vectors]
+        with pytest.warns(UserWarning, match="in `photo` are new to the model"):
+            model.evaluate(parquet(tmp_path / "rescaled.parquet", labels, rescaled))
 
 
 def test_a_cluster_gives_the_same_model_and_answers(tmp_path: Path, cluster: Path) -> None:

@@ -98,6 +98,19 @@ impl VectorBasis {
         Some((ours / theirs, (other.centres[dimension] - self.centres[dimension]) * ours))
     }
 
+    /// Whether a vector, before [`Self::apply`], is under half or over twice as far from the centre or from
+    /// zero as a typical one. Most are, once they have been normalised or scaled in another way.
+    pub fn is_unusual(&self, vector: &[f32]) -> bool {
+        let (mut from_centre, mut from_zero, mut typical_from_zero) = (0.0, 0.0, 1.0);
+        for ((number, centre), factor) in vector.iter().zip(&self.centres).zip(&self.factors) {
+            let square = |raw: f32| (raw * factor) * (raw * factor);
+            from_centre += square(number - centre);
+            from_zero += square(*number);
+            typical_from_zero += square(*centre);
+        }
+        [from_centre, from_zero / typical_from_zero].iter().any(|it| !(0.25..=4.0).contains(it))
+    }
+
     /// Whether a basis that was read from bytes gives finite values.
     pub fn is_sound(&self) -> bool {
         self.centres.len() == self.factors.len()

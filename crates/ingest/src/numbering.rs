@@ -319,7 +319,12 @@ impl Counts {
 
     /// Estimates how often a new row's term will be unknown, by leaving out each training row in
     /// turn. Without that row, a term is known only if it is still common enough to be kept.
-    fn term_counts(&self, chosen: &Chosen, groups: Option<&FeatureGroups>) -> TermCounts {
+    fn term_counts(
+        &self,
+        chosen: &Chosen,
+        groups: Option<&FeatureGroups>,
+        bases: &[VectorBasis],
+    ) -> TermCounts {
         let mut counts = TermCounts { distinct: self.distinct_terms(), ..TermCounts::default() };
         for (&group, &rows) in self.shards.iter().flat_map(|shard| &shard.occurrences) {
             let group = if group == NUMBERED { 0 } else { group };
@@ -337,7 +342,11 @@ impl Counts {
                 *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
             }
         }
-        counts.occurrences.extend(self.vector_runs().iter().map(|run| (run.group, (run.rows, 0))));
+        for ((run, column), basis) in
+            self.vector_runs().iter().zip(&self.summary.vectors).zip(bases)
+        {
+            counts.occurrences.insert(run.group, (run.rows, column.unusual_rows(basis)));
+        }
         counts
     }
 
@@ -537,7 +546,7 @@ impl NumberedFeatures {
         let contents = Contents {
             stats: stats.clone(),
             labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
-            term_counts: counts.term_counts(&chosen, groups.as_ref()),
+            term_counts: counts.term_counts(&chosen, groups.as_ref(), &stats.vectors),
             groups: groups.clone(),
             runs: chosen.runs,
         };

@@ -274,6 +274,7 @@ impl<'a> Ingest<'a> {
                 return self.run(input, &options);
             }
         };
+        summary.check_vector_lengths(read)?;
         let shards = self.count(&parsed, read)?;
         let last = parsed.chunks().count() as u32;
         let read_summary = |shard| parsed.store.sections(shard, last..last + 1);

@@ -89,6 +89,15 @@ impl VectorSummary {
             .then(|| VectorBasis::fit(length, &numbers))
     }
 
+    /// About how many rows have a vector that [is unusual](VectorBasis::is_unusual), going by the sample.
+    pub fn unusual_rows(&self, basis: &VectorBasis) -> u64 {
+        let numbers =
+            |vector: &Vec<[u8; 4]>| Vec::from_iter(vector.iter().map(|&it| f32::from_le_bytes(it)));
+        let unusual =
+            self.sample.values().filter(|vector| basis.is_unusual(&numbers(vector))).count();
+        self.rows().saturating_mul(unusual as u64) / self.sample.len().max(1) as u64
+    }
+
     /// The approximate memory that the summary takes.
     pub fn memory_bytes(&self) -> usize {
         let names: usize = self.lengths.values().map(|(_, place)| place.file.len()).sum();

@@ -3,7 +3,8 @@
 //!
 //! A row's *values* in a column are the distinct terms of a text, a category, or a number. A term
 //! or a category is *unseen* if the model has no feature for it, and a number if it is outside the
-//! range of the column's bins. New rows always have some of those, so their share is compared with
+//! range of the column's bins. A vector is unseen if its size is unusual.
+//! New rows always have some of those, so their share is compared with
 //! the share that the training rows themselves would give.
 
 use std::{fmt, ops::Range};
@@ -62,7 +63,9 @@ impl Catalogue {
                 u64::from(is_unknown(key) || groups.is_outside_bins(group, value));
         }
         let first_vector = inputs.len() - self.featuriser.vector_inputs().len();
-        for (counts, (vector, _)) in by_column[first_vector..].iter_mut().zip(row.vectors.iter()) {
+        let columns = by_column[first_vector..].iter_mut().zip(&self.stats().vectors);
+        for ((counts, basis), (vector, _)) in columns.zip(row.vectors.iter()) {
+            counts.unseen = (!vector.is_empty() && basis.is_unusual(vector)).into();
             counts.values = (!vector.is_empty()).into();
         }
         ValueCounts { rows: 1, by_column }

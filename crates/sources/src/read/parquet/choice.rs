@@ -1,7 +1,7 @@
 //! Finds the columns of a Parquet file that hold the label, the weight, the id and the features.
 
 use parquet::{
-    basic::ConvertedType,
+    basic::{ConvertedType, LogicalType},
     schema::types::{ColumnDescriptor, SchemaDescriptor, Type},
 };
 use rotamax_base::{Error, Result};
@@ -141,8 +141,10 @@ impl Columns<usize> {
             let (values, sparse) = if is_vector(schema, &spelling) {
                 let sparse = [field(&VECTOR_SIZE, "size")?, field(&INDICES, "indices")?];
                 (field(&VECTOR, "values")?, Some(sparse))
-            } else if let Ok(json) = require(&VECTOR_TEXT, name) {
-                return Ok(Input::Scalar(ColumnIn::File(json)));
+            } else if let Some(plain) =
+                require(&VECTOR_TEXT, name).ok().or_else(|| only_nulls(schema, &spelling))
+            {
+                return Ok(Input::Scalar(ColumnIn::File(plain)));
             } else {
                 (require(&VECTOR, name)?, None)
             };
@@ -226,8 +228,15 @@ impl Role {
             Some(Field { leaves, is_map: false }) if self.suits(schema, &leaves) => {
                 Ok(Some(leaves[0]))
             }
-            Some(_) => {
-                Err(Error::bad_input(format!("the column `{name}` must be {}", self.description)))
+            Some(Field { leaves, .. }) => {
+                let is_vector =
+                    self.flag == ColumnKind::Number.flag() && VECTOR.suits(schema, &leaves);
+                let advice =
+                    if is_vector { "; name a list of numbers with --vector-column" } else { "" };
+                Err(Error::bad_input(format!(
+                    "the column `{name}` must be {}{advice}",
+                    self.description
+                )))
             }
         }
     }
@@ -317,6 +326,14 @@ fn unnamed_vector(schema: &SchemaDescriptor, purpose: Purpose) -> Result<Option<
             }
         ))),
     }
+}
+
+/// The index of the column, if it has the type that Arrow gives a column whose values are all null.
+fn only_nulls(schema: &SchemaDescriptor, name: &str) -> Option<usize> {
+    let [leaf] = Field::named(schema, name)?.leaves[..] else { return None };
+    let column = schema.column(leaf);
+    (column.logical_type_ref() == Some(&LogicalType::Unknown) && column.max_rep_level() == 0)
+        .then_some(leaf)
 }
 
 fn is_vector(schema: &SchemaDescriptor, name: &str) -> bool {
