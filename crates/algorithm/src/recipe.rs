@@ -548,7 +548,7 @@ fn default_step(config: &Config, stats: &DataStats, layout: &Layout, novelty: Op
     let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
     // Large classes have had enough updates after a few epochs, so a short job raises their step
     // less. That does not hold for the weights of features that are in only a few rows.
-    let mut need = 2000.0 / rows_per_class;
+    let mut need = 1700.0 / rows_per_class;
     let mut speedup = USUAL_EPOCHS / epochs;
     if layout.screened {
         need =

@@ -1,6 +1,6 @@
 //! The result of ingest on one machine.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rotamax_algorithm::{ClassOrder, ExampleBlock};
 use rotamax_base::{Buffer, Digest, Result};
@@ -30,6 +30,8 @@ pub(super) struct Block {
 /// Where an example block is kept.
 pub(super) enum Location {
     Memory(Arc<ExampleBlock>),
+    /// The block is in memory until it is asked for. See [`Dataset::give_each_block_once`].
+    MemoryUntilRead(Mutex<Option<Arc<ExampleBlock>>>),
     /// The block is in the scratch file, at this offset.
     Disk(u64),
 }
@@ -83,10 +85,24 @@ impl Dataset {
         let Block { location, bytes, .. } = &self.blocks[example_block as usize];
         match location {
             Location::Memory(block) => Ok(block.clone()),
+            Location::MemoryUntilRead(block) => {
+                let block = block.lock().expect("taking a block cannot panic").take();
+                Ok(block.expect("each example block is asked for only once"))
+            }
             Location::Disk(offset) => {
                 let mut buffer = Buffer::zeroed(*bytes);
                 self.spill_store.read_at(*offset, &mut buffer)?;
                 ExampleBlock::from_buffer(buffer).map(Arc::new)
+            }
+        }
+    }
+
+    /// Makes [`Self::block`] give each block away, so that the caller frees its memory. No block may
+    /// then be asked for twice. [`Self::resident_bytes`] stays as it is.
+    pub fn give_each_block_once(&mut self) {
+        for Block { location, .. } in &mut self.blocks {
+            if let Location::Memory(block) = location {
+                *location = Location::MemoryUntilRead(Mutex::new(Some(block.clone())));
             }
         }
     }
@@ -109,7 +125,7 @@ impl Dataset {
     /// The bytes of example blocks that are kept in memory. Either all blocks are, or none.
     pub fn resident_bytes(&self) -> u64 {
         let resident =
-            self.blocks.iter().filter(|block| matches!(block.location, Location::Memory(_)));
+            self.blocks.iter().filter(|block| !matches!(block.location, Location::Disk(_)));
         resident.map(|block| block.bytes as u64).sum()
     }
 }

@@ -92,8 +92,11 @@ pub fn train(
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
-        let (data, parent) =
+        let (mut data, parent) =
             source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
+        // Training reads only the indexed form of a block, so unless other jobs share the data, the
+        // stored form can go.
+        Arc::get_mut(&mut data).into_iter().for_each(Dataset::give_each_block_once);
         let ingest_seconds = started.elapsed().as_secs_f64();
         let config = config.with_epochs_for(data.catalogue().stats().shape);
         let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
