@@ -41,8 +41,8 @@ const MOST_DEFAULT_EPOCHS: u32 = 10;
 
 /// The default epochs of data with at least so many rows. `journal/epochs.md` has the measurements.
 /// Three is the fewest in which a calibration can be fitted.
-const EPOCHS_FROM_ROWS: [(u64, u32); 5] =
-    [(24_000_000, 3), (8_000_000, 4), (1_500_000, 5), (750_000, 6), (400_000, 8)];
+const EPOCHS_FROM_ROWS: [(u64, u32); 4] =
+    [(24_000_000, 3), (8_000_000, 4), (1_500_000, 5), (750_000, 6)];
 
 /// For its epochs, data with `n` times this many classes counts as having an `n`th of its rows.
 const CLASSES_THAT_SHARE_ROWS: u32 = 1 << 17;

@@ -380,11 +380,11 @@ pub(crate) struct HoldOut {
 impl HoldOut {
     const NONE: Self = Self { share: 0.0, epochs: 0, weight: 1.0 };
 
-    /// Holds out up to one row in 64 until the last epoch. Where that is too few, up to one row in
+    /// Holds out up to one row in 64 until the last epoch. In small data, up to one row in
     /// 8 is held out of the first half of the job and counts double in the second, which costs no
     /// accuracy.
     fn new(rows: u64, epochs: u32) -> Self {
-        let (count, held_epochs, weight) = if rows / 64 < WANTED_HELD_OUT_ROWS && epochs >= 6 {
+        let (count, held_epochs, weight) = if rows / 192 < WANTED_HELD_OUT_ROWS && epochs >= 6 {
             ((rows / 8).min(WANTED_HELD_OUT_ROWS), epochs / 2, 2.0)
         } else {
             let wanted = (rows / 128).clamp(WANTED_HELD_OUT_ROWS, MOST_HELD_OUT_ROWS);
@@ -551,10 +551,10 @@ fn default_step(config: &Config, stats: &DataStats, layout: &Layout, novelty: Op
     let mut need = 1700.0 / rows_per_class;
     let mut speedup = USUAL_EPOCHS / epochs;
     if layout.screened {
-        need =
-            need.max(200.0 * f64::from(stats.shape.features) / stats.shape.nonzeros.max(1) as f64);
-        // Most rows are of large classes, whose steps `Brevity::step_factor` lowers.
-        speedup = speedup.max(1.3 * speedup - 0.3);
+        let rarity = 200.0 * f64::from(stats.shape.features) / stats.shape.nonzeros.max(1) as f64;
+        need = need.max(rarity);
+        // Most rare features are in rows of large classes, whose steps `Brevity::step_factor` lowers.
+        speedup = speedup.max((1.3 * speedup - 0.3).min(rarity.sqrt()));
     }
     let cold = (usual * speedup.min(need.sqrt().clamp(1.0, MOST_SPEEDUP))).min(LARGEST_STEP);
     novelty.map_or(cold, |novelty| cold.min(usual * share_of_step(novelty, epochs)))

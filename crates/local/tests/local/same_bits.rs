@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["afab2cd82caf", "007596b888e3", "b1f198fb8b44", "9300d8e9215c", "f8d144b2caea"]
+        ["1ca845392c42", "007596b888e3", "b1f198fb8b44", "9300d8e9215c", "f8d144b2caea"]
     );
 }
 

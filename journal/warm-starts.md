@@ -1,0 +1,52 @@
+# A steady warm start
+
+## The problem
+
+A warm start took the full step. It changed nearly as many answers as a cold start, cost more, and ended a little worse than
+its parent. With a few percent of new rows it should change at most half as many, pass the gate and learn the new classes.
+
+## The step
+
+The parents below lacked 2% of the rows and 1% of the classes. Cells have the share of answers that changed, in percent, from
+one run of two epochs. The new classes' own rows account for 0.5 to 0.9 of it.
+
+| Share of the usual step | `places` | `wordnet` | A sixteenth of `kernel` | 1.5 million made-up titles |
+|---|---|---|---|---|
+| A cold start | 17.2 | 11.0 | 11.8 | 1.60 |
+| 0.6 | 12.0 | 5.0 | 7.2 | 1.04 |
+| 0.25 | 8.7 | 4.1 | 6.5 | 0.92 |
+| About 0.1 | 4.9 | 3.2 | 6.0 | 0.77 |
+| **That, with a larger step for unseen rows** | 5.7 | 4.5 | 6.2 | 0.77 |
+| 0.01 | 1.7 | | 4.4 | 0.68 |
+
+The larger steps were no more accurate. The sixteenth of `kernel` misses the half, and changes a third as many answers with
+hardly any step. We think that its nearly equal files are tied. Frozen intercepts, a stronger penalty and a smaller margin did not help.
+
+A fixed small step would fail on data that is mostly new. So the share is three times the *novelty*, and at least `(epochs / 10)^1.5`.
+A model keeps no rows, so novelty is the change in the data's size, or the turnover that the classes' sizes show. Rows that are
+replaced while every class keeps its size go unnoticed.
+
+New classes take twice a cold start's step, because their rivals no longer give way. On three made-up classes of few rows, 1.75 times
+raised top-1 from 22 to 27%, against a cold start's 35%. One epoch left new classes 6 to 9 points behind two on real text, so only
+data of 24 million rows or more gets one.
+
+The measuring epoch guessed a `ln Z` of 5, where the median was 0.6 on `wordnet`, so it scored only 0.6 other blocks for a row.
+A guess of 3 doubles that, and gains 0.1% of log-loss.
+
+## A chain must still learn
+
+With the small step alone, six weeks of 3% took `places` from 42.2 to 43.0, where a cold start has 46.2. But a row that was
+trained leaves weights on all its features, so a hard row whose class lacks most of them is new. Giving such rows a cold
+start's step reached 44.3. In large classes the same rule gained up to a point, but raised the changed answers to 0.8 of a cold
+start's, so it fades out from 64 rows a class.
+
+`benches/learner/weeks.py`, with 3% more rows each week. Every week passed the gate.
+
+| | Changed answers, warm and cold | Top-1, warm and cold | Processor seconds, warm and cold |
+|---|---|---|---|
+| `places`, week 1 | 7.3, 18.4 | 41.3, 41.3 | 3.1, 9.3 |
+| `places`, week 8 | 5.7, 27.3 | 44.1, 46.3 | 5.7, 11.8 |
+| `short-rows`, week 1 | 3.2, 10.0 | 71.9, 72.3 | 17.8, 24.6 |
+
+**A chain still falls behind cold starts,** most with few rows in a class. To close the gap, a model would have to know which rows
+it has seen, for example by a filter of their hashes. Each week's new classes also add a class block.
