@@ -77,10 +77,11 @@ We had expected the leader's messages to be most of the excess over `train`. The
 | The free part of the buffer is lent to the allocator's cache of freed mappings, which also extends a mapping that is too short | Not measured alone. Before it, faults and the clearing of pages were about a tenth of an epoch's samples |
 | A first placement is charged no fetching for the example blocks on a node's own disk | Not measured alone |
 | Snapshots are packed with tables of shuffles where there is AVX2 but no AVX-512 | Saving and restoring a row takes 31 ns in place of 60, in a loop over made-up blocks. AVX-512 takes 17. It came after the runs above |
+| The planner's guesses of a model's size and of the cost of loading are fitted to these runs | On 32 nodes an epoch sends 14 to 16 times the model, where it sent 19 to 20. That is one run each, on a busy machine, and after the runs above |
 
 ## What is left
 
-- The planner gives the 25M job two copies and 16 stages, on nodes that could hold four. It assumes links of 625 Mbit/s, and never learns what a hop really costs.
+- The planner still leaves a third of the memory unused in the 25M job. It assumes links of 625 Mbit/s, and never learns what a hop really costs.
 - Each thread's workspace still reserves twice the largest block, and each row has state for two open epochs. Both keep data out of small nodes.
 - A survey stops all replicas until the slowest has answered, and waits while one is suspected.
 - A bad day, a model of 5 GB, and separate machines have not been timed. `leader/tests/timing`, which modelled the old tasks, is gone.

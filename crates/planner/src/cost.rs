@@ -49,15 +49,17 @@ const BARRIER_SECONDS_PER_REPLICA: f64 = 2e-3;
 /// Getting the schedule to a new replica, and its first example block.
 const LOAD_SETUP_SECONDS: f64 = 0.1;
 /// Reading, checking and indexing one byte of a slice.
-const CORE_SECONDS_PER_LOADED_BYTE: f64 = 12e-9;
+const CORE_SECONDS_PER_LOADED_BYTE: f64 = 8e-9;
+/// An example block is stored and sent in about this share of its size.
+const PACKED_SHARE: f64 = 0.6;
 /// Merging a row's mass, saving its normalizer, and preparing that for the next epoch.
 const CORE_SECONDS_PER_MERGED_ROW: f64 = 80e-9;
 /// What a replica sends for one row's mass, and for its true class's score if it has that.
 const PACKED_MASS_BYTES: f64 = 2.5;
 const TRUE_SCORE_BYTES: f64 = 4.0;
 /// A class block with `n` non-zeros in its own rows usually has about `FACTOR · n^POWER` bytes.
-const BLOCK_BYTES_FACTOR: f64 = 2900.0;
-const BLOCK_BYTES_POWER: f64 = 0.3;
+const BLOCK_BYTES_FACTOR: f64 = 660.0;
+const BLOCK_BYTES_POWER: f64 = 0.45;
 /// With every row scored, it usually has about `FACTOR · √(n · features)` bytes.
 const EXACT_BLOCK_BYTES_FACTOR: f64 = 12.0;
 
@@ -248,8 +250,6 @@ impl Problem<'_> {
     /// The predicted seconds that are lost while replicas fetch the example blocks that they lack.
     pub(crate) fn load_seconds(&self, slices: &[HeldSlice]) -> f64 {
         let shape = self.footprint.layout().shape;
-        // Packed example blocks are only about 0.6 of this size. We keep the overestimate on purpose,
-        // because all the nodes load at once and that slows the network.
         let block_bytes = shape.data_bytes() as f64 / f64::from(shape.example_blocks);
         let seconds = |&(node, run): &(&Candidate, BlockRun)| {
             let missing = run.count() - node.blocks_held(run);
@@ -259,7 +259,7 @@ impl Problem<'_> {
             // Fetching and indexing overlap only in part, because both wait for other nodes' disks.
             let remote = missing.min(run.count() - node.stored.map_or(0, |it| it.overlap(run)));
             let remote_share = f64::from(remote) / f64::from(missing.max(1));
-            let fetching = remote_share / node.throughput.link_bytes_per_second;
+            let fetching = PACKED_SHARE * remote_share / node.throughput.link_bytes_per_second;
             setup + bytes * (indexing.max(fetching) + indexing.min(fetching) / 2.0)
         };
         // A slice can begin once its first replica is ready, and runs slowly until the last is.
