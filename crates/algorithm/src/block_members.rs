@@ -16,7 +16,7 @@ pub struct ParentBlock {
     /// The block's [`crate::ClassBlock::calibration`], which is the same for all of a model's
     /// blocks.
     pub calibration: Calibration,
-    /// Likewise, the block's [`crate::ClassBlock::vector_weight`].
+    /// Likewise, the block's [`crate::ClassBlock::vector_weight`], unless the vector columns have changed.
     pub vector_weight: Option<f32>,
     /// The estimated share of the new data that the parent has not seen. It too is the same for all
     /// blocks.

@@ -65,7 +65,7 @@ impl VectorState {
         let mut state = Self::new(schedule)?;
         let first = header.features - features(schedule);
         let rows = rows.split_off(rows.partition_point(|row| row.0 < first));
-        if rows.is_empty() {
+        if rows.is_empty() || !recipe_of(schedule).inherits {
             return None;
         }
         // A parent that had only sparse tiles has one temperature for all its weights.
@@ -368,7 +368,8 @@ fn measures_blend(schedule: &Schedule, epoch: u32) -> bool {
 
 /// The step of tile number `tile` out of `tiles`, as a share of the job's first.
 fn step_share(schedule: &Schedule, header: &Header, tile: usize, tiles: usize) -> f64 {
-    let factor = match schedule.parent_block(header.index) {
+    let factor = match schedule.parent_block(header.index).filter(|_| recipe_of(schedule).inherits)
+    {
         _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
         Some(_) => MOST_INHERITED_STEP.min(1.0 / f64::from(schedule.recipe.new_class_step_factor)),
         None => 1.0,

@@ -57,6 +57,8 @@ pub(crate) struct VectorRecipe {
     first_rule: VectorRule,
     /// The factor on the scores of vectors in the model, until or unless one is fitted.
     pub first_weight: f32,
+    /// Whether a warm start takes its parent's weights for vectors.
+    pub inherits: bool,
     /// For each class, the amount that training subtracts from its score when it is the true class.
     pub margins: Vec<f32>,
     /// For each class block, how it screens the rows.
@@ -102,6 +104,7 @@ impl VectorRecipe {
         Ok(Some(Self {
             matrix,
             first_weight: 1.0,
+            inherits: false,
             whitener: summary.whitener.clone(),
             first_rule: VectorRule {
                 step: step as f32,
@@ -127,13 +130,18 @@ impl VectorRecipe {
     ) {
         let calibration = &mut recipe.calibration;
         self.first_weight = 1.0 / calibration.temperature;
-        if let Some(parent) = parent {
+        self.inherits =
+            parent.is_some_and(|it| it.vector_weight.is_some() || self.matrix.is_some());
+        if let Some(parent) = parent.filter(|_| self.inherits) {
             self.first_weight = parent.vector_weight.unwrap_or(self.first_weight);
         } else if layout.blends() {
             let [sparse, vectors] = USUAL_BLENDS[usize::from(summary.say_most)];
             let trust = (summary.signal * summary.signal).max(0.01);
             self.first_weight *= trust * vectors;
-            if recipe.hold_out.epochs == 0 {
+            if parent.is_some() {
+                // The parent's temperature is part of its own blend, and says nothing of these vectors.
+                self.first_weight = trust * vectors;
+            } else if recipe.hold_out.epochs == 0 {
                 calibration.temperature /= 1.0 + trust * (sparse - 1.0);
             }
         }

@@ -179,6 +179,20 @@ fn new_classes_of_a_warm_start_get_the_blend_of_the_inherited_ones() {
 }
 
 #[test]
+fn a_warm_start_learns_a_vector_afresh_if_it_has_moved() {
+    let (split, old) = (Split::new(5000, 50), table(5000..10_000, 50));
+    let text = std::fs::read_to_string(&old.data[0]).unwrap();
+    let parent = Fixture::of(&text.replace(", ", "e-1, "));
+    parent
+        .train(&epochs(3), &Options { read: reading("photo"), ..parent.saving("model") })
+        .unwrap();
+    let options = Options { warm_start: Some(parent.path("model")), ..split.options("photo") };
+    let mut report = split.0.train(&Config::default(), &options).unwrap();
+    let top1 = report.epochs.pop().unwrap().validation.unwrap().top1;
+    assert!(top1 > best_possible_top1(50) - 0.1, "{top1}");
+}
+
+#[test]
 fn a_job_too_small_to_fit_a_blend_uses_a_vector_only_if_it_tells_classes_apart() {
     let split = Split::new(240, 24);
     let loss = |columns| split.measure(columns, &Config::default()).log_loss;

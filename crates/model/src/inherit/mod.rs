@@ -66,6 +66,7 @@ impl Inheritance {
         (calibration, vector_weight): (Calibration, Option<f32>),
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
+        let vector_weight = vector_weight.filter(|_| self.vectors.are_known());
         ParentBlock {
             classes: classes.collect(),
             bytes,

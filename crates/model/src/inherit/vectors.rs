@@ -3,6 +3,21 @@
 
 use rotamax_algorithm::{DataStats, LANES, VectorBasis};
 
+/// The most that the mean square of the changes of a column's centres, in spreads, and of its spreads'
+/// relative changes can be together.
+const LARGEST_CHANGE: f32 = 0.1;
+
+fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
+    let length = child.length() as f32;
+    // A dimension's spread is `1 / √length` in its basis.
+    let change =
+        |(slope, offset): (f32, f32)| offset * offset + (slope - 2.0 + 1.0 / slope) / length;
+    let changes = (0..).map_while(|dimension| parent.in_terms_of(child, dimension));
+    // One dimension that is nearly constant must not decide alone.
+    let total: f32 = changes.map(|it| change(it).min(1.0 / length)).sum();
+    parent.length() == child.length() && total <= LARGEST_CHANGE
+}
+
 /// The vector columns of a child and of its parent, each with its first feature.
 #[derive(Clone, Debug)]
 pub(super) struct VectorChanges {
@@ -20,6 +35,12 @@ impl VectorChanges {
             }))
         });
         Self { child, parent }
+    }
+
+    /// Whether each of the child's vector columns looks like one of the parent's. Otherwise it is new, or
+    /// comes from another embedding model, and the vectors are learnt afresh.
+    pub fn are_known(&self) -> bool {
+        self.child.iter().all(|(_, child)| self.parent.iter().any(|(_, it)| are_alike(it, child)))
     }
 
     /// Converts the `weights` of the parent's feature `from`, which is the child's feature `to`, if it
