@@ -307,6 +307,8 @@ def _vector_texts(name: str, column: Any, start: int) -> list[str]:
             value = value.values if hasattr(value.type, "value_field") else value.as_py()
         if isinstance(value, str):
             texts.append(value.translate(_ON_ONE_LINE))
+        elif np.ma.is_masked(value) and np.all(value.mask):
+            texts.append("")
         elif not hasattr(value, "__len__") or getattr(value, "ndim", 1) == 0:
             texts.append("" if is_missing(value) else _spelling(value))
         else:

@@ -78,6 +78,10 @@ def test_every_form_gives_the_same_model_and_answers(tmp_path: Path) -> None:
         pq.read_table(forms[1]),
         fixed.to_arrow(),
         frame.to_dict("records"),
+        {
+            "label": labels,
+            "photo": np.ma.masked_invalid([it or [np.nan] * LENGTH for it in vectors]),
+        },
     ]
     model = rotamax.train(forms[0], **OPTIONS)
     for form in [*forms[1:], *tmp_path.glob("rows.*"), *tables]:
