@@ -61,7 +61,7 @@ pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use lap::{LapPart, LapRunner, MassList};
 pub use layout::{BlockLayout, Layout};
-pub use order::{ClassOrder, Sampler};
+pub use order::{Branch, ClassOrder, Sampler};
 pub use packing::{
     add_packed_partial_sums, pack_normalizers, pack_partial_sums, unpack_normalizers,
 };

@@ -13,13 +13,17 @@ pub struct IngestScale {
     pub most_peers: usize,
     /// Example blocks are indexed as they arrive if each node has this much of the data.
     pub least_preloaded_bytes: u64,
+    /// Several nodes put the classes in order if each of their threads then has this many.
+    pub least_branch_classes: u32,
 }
 
 impl IngestScale {
     /// That of real nodes.
-    pub const REAL: Self = Self { most_peers: 64, least_preloaded_bytes: 32 << 20 };
+    pub const REAL: Self =
+        Self { most_peers: 64, least_preloaded_bytes: 32 << 20, least_branch_classes: 8192 };
     /// With this the simulator's tiny clusters and jobs take those paths too.
-    pub const MINIATURE: Self = Self { most_peers: 1, least_preloaded_bytes: 0 };
+    pub const MINIATURE: Self =
+        Self { most_peers: 1, least_preloaded_bytes: 0, least_branch_classes: 1 };
 }
 
 /// Decoded, the statistics of the classes take up to this many times their stored size.

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use rotamax_algorithm::{Layout, Shape};
+use rotamax_algorithm::{Branch, Layout, Shape};
 use rotamax_base::{Digest, request_enum};
 use rotamax_ingest::{Bounds, PieceSize, ReadReport};
 use rotamax_model::Metrics;
@@ -373,6 +373,17 @@ pub struct ProfileClasses {
     pub to: Destination,
 }
 
+/// The work of an [`OrderClasses`] step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OrderPart {
+    /// It makes the order by itself.
+    Whole,
+    /// It saves only the order within this branch.
+    Branch(Branch),
+    /// It makes the order from what has been saved for each branch.
+    Join(Vec<Located>),
+}
+
 /// Make the class order from all the profiles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderClasses {
@@ -380,6 +391,8 @@ pub struct OrderClasses {
     pub stats: Located,
     /// The objects that [`ProfileClasses`] has saved, in the order of their ranges.
     pub profiles: Vec<Located>,
+    /// How much of the work it does.
+    pub part: OrderPart,
     /// How many threads it may use. Each takes [`OrderNeeds::order_memory_bytes`] at most.
     pub threads: u32,
     /// Where to save the order.

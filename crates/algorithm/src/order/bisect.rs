@@ -5,6 +5,7 @@
 
 use rayon::prelude::*;
 use rotamax_kernel::{LANES, mix};
+use serde::{Deserialize, Serialize};
 
 use super::sample::{Entry, unpack};
 
@@ -24,11 +25,37 @@ const PARALLEL_FROM: usize = 256;
 /// such splits to keep them busy otherwise.
 const PARALLEL_SPLIT_FROM: usize = 8192;
 
-/// Returns the numbers of all classes, with similar ones next to each other.
-pub(super) fn order(profiles: Vec<&mut [Entry]>, features: u32, parallel: bool) -> Vec<u32> {
+/// One of the equal groups that the first few splits give. Each can be put in order apart from the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    /// How many of the groups come before it in the order.
+    pub index: u32,
+    /// How many groups there are, which is a power of two.
+    pub count: u32,
+}
+
+impl Branch {
+    /// All the classes.
+    pub(super) const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+/// Returns the numbers of the branch's classes, with similar ones next to each other.
+pub(super) fn order(
+    profiles: Vec<&mut [Entry]>,
+    features: u32,
+    branch: Branch,
+    parallel: bool,
+) -> Vec<u32> {
     let member = |(class, profile)| Member { class, profile, side: 0 };
-    let mut members = Vec::from_iter((0..).zip(profiles).map(member));
-    order_group(&mut members, features as usize, 0, parallel);
+    let mut members = &mut Vec::from_iter((0..).zip(profiles).map(member))[..];
+    let (mut features, mut seed) = (features as usize, 0);
+    for level in (0..branch.count.ilog2()).rev() {
+        let ([left, right], shared) = halve(members, features, seed, parallel);
+        let side = branch.index >> level & 1;
+        features = shared;
+        (members, seed) = (if side == 0 { left } else { right }, seed_of_half(seed, side.into()));
+    }
+    order_group(members, features, seed, parallel);
     members.iter().map(|member| member.class).collect()
 }
 
@@ -47,6 +74,32 @@ fn order_group(members: &mut [Member], features: usize, seed: u64, parallel: boo
     if members.len() <= SMALLEST_GROUP {
         return;
     }
+    let side_by_side = parallel && members.len() >= PARALLEL_FROM;
+    let ([left, right], features) = halve(members, features, seed, parallel);
+    let mut order_left = || order_group(left, features, seed_of_half(seed, 0), parallel);
+    let mut order_right = || order_group(right, features, seed_of_half(seed, 1), parallel);
+    if side_by_side {
+        rayon::join(order_left, order_right);
+    } else {
+        order_left();
+        order_right();
+    }
+}
+
+fn seed_of_half(seed: u64, side: u64) -> u64 {
+    mix(seed ^ (1 + side))
+}
+
+/// Splits a group, unless it is one of the smallest. Returns its halves, and how many features those have.
+fn halve<'a, 'b>(
+    members: &'a mut [Member<'b>],
+    features: usize,
+    seed: u64,
+    parallel: bool,
+) -> ([&'a mut [Member<'b>]; 2], usize) {
+    if members.len() <= SMALLEST_GROUP {
+        return ([members, &mut []], features);
+    }
     // Cuts fall between class blocks, and within a block between groups that share updates.
     let left = match members.len() > LANES {
         true => members.len().div_ceil(LANES).div_ceil(2) * LANES,
@@ -54,17 +107,7 @@ fn order_group(members: &mut [Member], features: usize, seed: u64, parallel: boo
     };
     let features = keep_shared_features(members, features);
     split(members, left, Centroids::new(features), seed, parallel);
-
-    let side_by_side = parallel && members.len() >= PARALLEL_FROM;
-    let (left, right) = members.split_at_mut(left);
-    let mut order_left = || order_group(left, features, mix(seed ^ 1), parallel);
-    let mut order_right = || order_group(right, features, mix(seed ^ 2), parallel);
-    if side_by_side {
-        rayon::join(order_left, order_right);
-    } else {
-        order_left();
-        order_right();
-    }
+    (members.split_at_mut(left).into(), features)
 }
 
 /// Removes the features that only one member has, since they make no two members similar, and
@@ -206,5 +249,27 @@ impl Centroids {
         }
         last.iter().for_each(|entry| add(0, unpack(entry)));
         [0, 1].map(|side| dots[0][side] + dots[1][side])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::sample::pack, *};
+
+    #[test]
+    fn the_branches_end_to_end_are_the_whole_order() {
+        for classes in [3, 21, 500] {
+            let order_of = |branch| {
+                let entry =
+                    |class, at: u32| pack((at * 8 + (mix(class + u64::from(at)) % 8) as u32, 0.3));
+                let mut profiles =
+                    Vec::from_iter((0..classes).map(|it| [0, 1, 2, 3].map(|at| entry(it, at))));
+                order(profiles.iter_mut().map(|it| &mut it[..]).collect(), 32, branch, false)
+            };
+            let joined =
+                Vec::from_iter((0..8).flat_map(|index| order_of(Branch { index, count: 8 })));
+            assert_eq!(joined, order_of(Branch::WHOLE));
+            assert_eq!(joined.is_sorted(), classes == 3);
+        }
     }
 }

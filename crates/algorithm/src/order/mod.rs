@@ -21,9 +21,9 @@ use std::ops::DerefMut;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::sample::Sampler;
 pub(crate) use self::vectors::VectorSummary;
 use self::vectors::{ClassMeans, vector_length};
+pub use self::{bisect::Branch, sample::Sampler};
 use crate::{DataStats, ExampleBlock, RECIPE, Shape, config::check_stored_recipe};
 
 /// A data set's classes, with similar ones next to each other.
@@ -46,14 +46,33 @@ impl ClassOrder {
         profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
         parallel: bool,
     ) -> Result<Self> {
+        Self::from_branches(stats, profiles, None, parallel)
+    }
+
+    /// Returns one branch's part of [`Self::classes`], as bytes for [`Self::from_branches`]. Most of the
+    /// work is in the branches, and each can run on another machine.
+    pub fn of_branch(
+        stats: &DataStats,
+        profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
+        branch: Branch,
+        parallel: bool,
+    ) -> Result<Vec<u8>> {
         let mut profiles = Vec::from_iter(profiles);
-        let mut all = sample::Profiles::default();
-        for bytes in &mut profiles {
-            all.append(bytes, stats)?;
-        }
-        if all.nonzeros.len() != stats.classes.len() {
-            return Err(Error::damaged("the classes' profiles do not cover every class once"));
-        }
+        let (all, means) = read_profiles(stats, &mut profiles)?;
+        let means = means.filter(|means| are_vectors_better(stats, &all, means));
+        let classes = order_classes(stats, all, means.as_ref(), branch, parallel);
+        Ok(classes.into_iter().flat_map(u32::to_le_bytes).collect())
+    }
+
+    /// Like [`Self::from_profiles`], but takes the `branches` end to end if they have been ordered already.
+    pub fn from_branches(
+        stats: &DataStats,
+        profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
+        branches: Option<&[u8]>,
+        parallel: bool,
+    ) -> Result<Self> {
+        let mut profiles = Vec::from_iter(profiles);
+        let (mut all, means) = read_profiles(stats, &mut profiles)?;
         // The estimates must not add up to more than the truth, which admission has relied on.
         let mut nonzeros = std::mem::take(&mut all.nonzeros);
         let estimated: u128 = nonzeros.iter().map(|&count| u128::from(count)).sum();
@@ -61,31 +80,15 @@ impl ClassOrder {
             *count =
                 (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
         }
-        if vector_length(stats) == 0 {
-            let classes = bisect::order(all.entries, stats.shape.features, parallel);
-            return Ok(Self { classes, nonzeros, vectors: None });
-        }
-        if all.means.len() != stats.classes.len() {
-            return Err(Error::damaged("the classes' profiles lack the means of their vectors"));
-        }
-        let means = ClassMeans::new(stats, &all.means, &all.residuals);
-        let by_vectors = stats.shape.nonzeros == 0
-            || stats.vectors.is_empty()
-            || probes::favour_vectors(&all, &means);
-        let classes = if by_vectors {
-            let profile =
-                |class| Vec::from_iter((0..).zip(means.direction(class)).map(sample::pack));
-            let mut profiles = Vec::from_iter((0..stats.classes.len()).map(profile));
-            let profiles = profiles.iter_mut().map(Vec::as_mut_slice).collect();
-            bisect::order(profiles, vector_length(stats) as u32, parallel)
-        } else {
-            bisect::order(all.entries, stats.shape.features, parallel)
+        let better_means = means.as_ref().filter(|means| are_vectors_better(stats, &all, means));
+        let by_vectors = better_means.is_some();
+        let classes = match branches {
+            Some(bytes) => bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
+            None => order_classes(stats, all, better_means, Branch::WHOLE, parallel),
         };
-        Ok(Self {
-            vectors: Some(means.into_summary(stats, (&classes, by_vectors), parallel)),
-            classes,
-            nonzeros,
-        })
+        let vectors =
+            means.map(|means| means.into_summary(stats, (&classes, by_vectors), parallel));
+        Ok(Self { classes, nonzeros, vectors })
     }
 
     /// The most bytes that the order has for the vector columns of data of this shape, in memory or
@@ -158,4 +161,48 @@ impl ClassOrder {
             Err(damaged())
         }
     }
+}
+
+/// Reads all the profiles, and the means of the classes' vectors if the data has any.
+fn read_profiles<'a>(
+    stats: &DataStats,
+    profiles: &'a mut [impl DerefMut<Target = [u8]>],
+) -> Result<(sample::Profiles<'a>, Option<ClassMeans>)> {
+    let mut all = sample::Profiles::default();
+    for bytes in profiles {
+        all.append(bytes, stats)?;
+    }
+    if all.nonzeros.len() != stats.classes.len() {
+        return Err(Error::damaged("the classes' profiles do not cover every class once"));
+    }
+    if vector_length(stats) == 0 {
+        return Ok((all, None));
+    }
+    if all.means.len() != stats.classes.len() {
+        return Err(Error::damaged("the classes' profiles lack the means of their vectors"));
+    }
+    let means = ClassMeans::new(stats, &all.means, &all.residuals);
+    Ok((all, Some(means)))
+}
+
+/// Whether the classes are told apart better by their vectors than by their features.
+fn are_vectors_better(stats: &DataStats, all: &sample::Profiles, means: &ClassMeans) -> bool {
+    stats.shape.nonzeros == 0 || stats.vectors.is_empty() || probes::favour_vectors(all, means)
+}
+
+/// Orders a branch's classes by the `means` of their vectors, or else by their features.
+fn order_classes(
+    stats: &DataStats,
+    all: sample::Profiles,
+    means: Option<&ClassMeans>,
+    branch: Branch,
+    parallel: bool,
+) -> Vec<u32> {
+    let Some(means) = means else {
+        return bisect::order(all.entries, stats.shape.features, branch, parallel);
+    };
+    let profile = |class| Vec::from_iter((0..).zip(means.direction(class)).map(sample::pack));
+    let mut profiles = Vec::from_iter((0..stats.classes.len()).map(profile));
+    let profiles = profiles.iter_mut().map(Vec::as_mut_slice).collect();
+    bisect::order(profiles, vector_length(stats) as u32, branch, parallel)
 }

@@ -86,9 +86,10 @@ struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// Runs `require`, which makes the sources of other steps. See [`StepScheduler::make_way`].
+    /// Runs `require`, which makes the sources of other steps. In a large cluster such readers wait with
+    /// their cores idle, so they [make way](StepScheduler::make_way).
     fn making_way<T>(&mut self, has_readers: bool, require: impl FnOnce(&mut Self) -> T) -> T {
-        if !has_readers {
+        if !has_readers || !reach::is_large(self.cluster) {
             return require(self);
         }
         let before = self.steps.make_way(true);

@@ -1,13 +1,16 @@
 //! Makes the order of the classes, while the example blocks are being assembled.
 //!
 //! Each run ends with a sample of its rows, in one section for each range of classes. A few tasks
-//! turn those sections into the classes' profiles, and one more turns the profiles into the order.
+//! turn those sections into the classes' profiles, and one more turns the profiles into the order. If
+//! there are many classes, other nodes first order one branch of them each.
 
-use rotamax_algorithm::ClassOrder;
+use rotamax_algorithm::{Branch, ClassOrder};
 use rotamax_base::{Digest, Result};
 use rotamax_ingest::Run;
 use rotamax_planner::STATS_MEMORY_FACTOR;
-use rotamax_wire::{Durability, NumberedData, Object, OrderClasses, ProfileClasses, StepName};
+use rotamax_wire::{
+    Durability, NumberedData, Object, OrderClasses, OrderPart, ProfileClasses, StepName,
+};
 
 use super::{
     Context,
@@ -17,6 +20,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
+    membership::Member,
     repair::{DesiredObjects, DesiredReplicas},
 };
 
@@ -25,11 +29,16 @@ const MAX_PROFILE_TASKS: u32 = 32;
 /// Putting fewer classes than this in order is not worth another thread.
 const CLASSES_OF_A_THREAD: u32 = 2048;
 
+/// Each branch repeats the first splits, so fewer than this would gain nothing, and more than this little.
+const BRANCHES: std::ops::RangeInclusive<u32> = 4..=16;
+
 /// The steps that make one data set's class order.
 #[derive(Default)]
 pub(super) struct ClassOrdering {
     /// Each has an equal share of the ranges of classes.
     profiles: Vec<Slot<ProfileClasses>>,
+    /// There are none if one step makes the whole order.
+    branches: Vec<Slot<OrderClasses>>,
     order: Slot<OrderClasses>,
 }
 
@@ -45,8 +54,10 @@ impl ClassOrdering {
             cx.steps.collect(cx.cluster, slot)?;
             slot.keep_output_if(|parts| cx.cluster.replicas.has_all(parts));
         }
-        cx.steps.collect(cx.cluster, &mut self.order)?;
-        self.order.keep_output_if(|order| cx.cluster.replicas.has(order));
+        for slot in self.branches.iter_mut().chain([&mut self.order]) {
+            cx.steps.collect(cx.cluster, slot)?;
+            slot.keep_output_if(|order| cx.cluster.replicas.has(order));
+        }
         Ok(())
     }
 
@@ -65,8 +76,19 @@ impl ClassOrdering {
                 self.profiles[name.index as usize].adopt(parts);
             }
         }
-        let orders = cluster.ingest_notes.take::<OrderClasses>(digest).into_iter();
-        orders.filter(|it| cluster.replicas.has(&it.1)).for_each(|it| self.order.adopt(it.1));
+        for (name, order) in cluster.ingest_notes.take::<OrderClasses>(digest) {
+            if self.branches.is_empty() && name.parts > 1 {
+                self.branches.resize_with(name.parts as usize, Slot::default);
+            }
+            match name.parts as usize {
+                _ if !cluster.replicas.has(&order) => {}
+                1 => self.order.adopt(order),
+                parts if parts == self.branches.len() => {
+                    self.branches[name.index as usize].adopt(order)
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Divides the ranges of classes among steps, unless that has been done, and returns the sections of
@@ -89,33 +111,11 @@ impl ClassOrdering {
         if !self.order.is_idle() {
             return;
         }
-        let (Context { cluster, steps, submission, .. }, data) = (cx, runs.data);
         let profiles = self.profiles.iter().map(|slot| slot.output().map(Vec::as_slice));
         if let Some(profiles) = profiles.collect::<Option<Vec<&[Object]>>>() {
-            let thread_bytes = data.order.order_memory_bytes;
-            let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
-            // Training cannot begin without the order, so it gets a node's threads if they have room.
-            let member = &cluster.members[&on.node];
-            let to_fit = cluster.tasks.free_memory_bytes(member) / 2 / thread_bytes.max(1);
-            let worthwhile = data.shape.classes / CLASSES_OF_A_THREAD;
-            let threads = to_fit.min(member.spec.threads.min(worthwhile).into()).max(1) as u32;
-            on.memory_bytes = u64::from(threads) * thread_bytes;
-            let order_bytes =
-                12 * u64::from(data.shape.classes) + ClassOrder::most_vector_bytes(data.shape);
-            let step = OrderClasses {
-                threads,
-                stats: cluster.locate(data.stats),
-                profiles: cluster.locate_all(&profiles.concat()),
-                to: cluster.destination(
-                    &on.node,
-                    order_bytes,
-                    submission.replicas,
-                    Durability::Fsynced,
-                ),
-            };
-            let name = StepName::of::<OrderClasses>(runs.digest, 0, 1);
-            return steps.start_named(cluster, &mut self.order, on, step, Some(name));
+            return self.start_ordering(cx, runs, &profiles.concat());
         }
+        let (Context { cluster, steps, .. }, data) = (cx, runs.data);
         let count = self.profiles.len();
         for (index, slot) in self.profiles.iter_mut().enumerate() {
             let ranges = even_share(data.order.ranges, index, count);
@@ -137,6 +137,27 @@ impl ClassOrdering {
         }
     }
 
+    fn start_ordering(&mut self, cx: &mut Context, runs: &Runs, profiles: &[Object]) {
+        // No job reserves disk for the branches.
+        if !cx.cluster.members.has_disk_to_spare() && self.branches.iter().any(Slot::is_idle) {
+            self.branches.clear();
+        } else if self.branches.is_empty() {
+            self.branches.resize_with(branch_count(cx.cluster, runs.data) as usize, Slot::default);
+        }
+        let count = self.branches.len() as u32;
+        for (index, slot) in (0..).zip(&mut self.branches).filter(|(_, slot)| slot.is_idle()) {
+            start_order(cx, slot, runs, profiles, OrderPart::Branch(Branch { index, count }));
+        }
+        let made: Option<Vec<_>> =
+            self.branches.iter().map(|slot| slot.output().copied()).collect();
+        let part = match made.as_deref() {
+            None => return,
+            Some([]) => OrderPart::Whole,
+            Some(branches) => OrderPart::Join(cx.cluster.locate_all(branches)),
+        };
+        start_order(cx, &mut self.order, runs, profiles, part);
+    }
+
     /// Whether any of its steps is reading the runs.
     pub fn is_reading(&self) -> bool {
         self.profiles.iter().any(|slot| slot.task().is_some())
@@ -145,7 +166,7 @@ impl ClassOrdering {
     /// Stops the steps that are running.
     pub fn cancel(&mut self) {
         self.profiles.iter_mut().for_each(Slot::cancel);
-        self.order.cancel();
+        self.branches.iter_mut().chain([&mut self.order]).for_each(Slot::cancel);
     }
 
     /// Adds the order, or the profiles until it exists, to the objects that must be kept.
@@ -154,10 +175,61 @@ impl ClassOrdering {
             Some(order) => desired.add([order], DesiredReplicas::urgently(replicas)),
             None => {
                 let profiles = self.profiles.iter().flat_map(Slot::output);
-                desired.add(profiles.flatten(), DesiredReplicas::KEPT)
+                let branches = self.branches.iter().flat_map(Slot::output);
+                desired.add(profiles.flatten().chain(branches), DesiredReplicas::KEPT)
             }
         }
     }
+}
+
+/// How many nodes should each order a branch of the classes, if any should.
+fn branch_count(cluster: &Cluster, data: &NumberedData) -> u32 {
+    let can_order =
+        |it: &&Member| cluster.tasks.ingest_memory_bytes(it) >= data.order.order_memory_bytes;
+    let nodes = cluster.members.up().filter(can_order);
+    let threads = nodes.clone().map(|member| member.spec.threads).max().unwrap_or(1);
+    let worthwhile = data.shape.classes / threads / cluster.scale.least_branch_classes;
+    let count = 1 << worthwhile.min(nodes.count() as u32).clamp(1, *BRANCHES.end()).ilog2();
+    if BRANCHES.contains(&count) && cluster.members.has_disk_to_spare() { count } else { 0 }
+}
+
+fn start_order(
+    cx: &mut Context,
+    slot: &mut Slot<OrderClasses>,
+    runs: &Runs,
+    profiles: &[Object],
+    part: OrderPart,
+) {
+    let (Context { cluster, steps, submission, .. }, data) = (cx, runs.data);
+    let thread_bytes = data.order.order_memory_bytes;
+    let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
+    // Training cannot begin without the order, so it gets a node's threads if they have room.
+    let member = &cluster.members[&on.node];
+    let to_fit = cluster.tasks.free_memory_bytes(member) / 2 / thread_bytes.max(1);
+    let worthwhile = data.shape.classes / CLASSES_OF_A_THREAD;
+    let threads = to_fit.min(member.spec.threads.min(worthwhile).into()).max(1) as u32;
+    on.memory_bytes = u64::from(threads) * thread_bytes;
+    let order_bytes =
+        12 * u64::from(data.shape.classes) + ClassOrder::most_vector_bytes(data.shape);
+    let (index, parts, to) = match part {
+        OrderPart::Branch(Branch { index, count }) => {
+            (index, count, steps.scratch(cluster, &on.node))
+        }
+        _ => (
+            0,
+            1,
+            cluster.destination(&on.node, order_bytes, submission.replicas, Durability::Fsynced),
+        ),
+    };
+    let (stats, profiles) = (cluster.locate(data.stats), cluster.locate_all(profiles));
+    let name = StepName::of::<OrderClasses>(runs.digest, index as usize, parts as usize);
+    steps.start_named(
+        cluster,
+        slot,
+        on,
+        OrderClasses { threads, stats, profiles, part, to },
+        Some(name),
+    );
 }
 
 /// The memory of a task that makes the profiles of this many ranges of classes.

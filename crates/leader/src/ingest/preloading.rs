@@ -55,7 +55,7 @@ impl Preloading {
 
     pub fn new(scheduling: Scheduling) -> Self {
         let (schedule, seen, unsaved, waiting, running) = Default::default();
-        Self { scheduling, schedule, seen, unsaved, waiting, running }
+        Self { scheduling: scheduling.urgent(), schedule, seen, unsaved, waiting, running }
     }
 
     /// The step that makes the schedule, however far it has got.

@@ -40,6 +40,12 @@ impl Scheduling {
         Self { steps, memory, making: Slot::default(), reading: Slot::default() }
     }
 
+    /// Lets its step start although the steps of ingest keep every node busy.
+    pub(super) fn urgent(mut self) -> Self {
+        self.steps.make_way(true);
+        self
+    }
+
     /// Returns the schedule and its layout once they are known. `recorded` has the schedule that
     /// the job has already, if it has one, and then any header. New ones are returned only when they
     /// are saved.

@@ -7,7 +7,7 @@ use rotamax_base::{ByteSize, Error, ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
 use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, PieceForecast, StepName};
 
-use super::reach::{is_hard_to_reach, is_large};
+use super::reach::is_hard_to_reach;
 use crate::{
     cluster::Cluster,
     destinations,
@@ -256,9 +256,8 @@ impl StepScheduler {
         self.least_busy.get_mut().iter_mut().for_each(|it| *it = LeastBusy::default());
     }
 
-    /// Says whether the next steps make something again that running ones may be waiting for, and
-    /// returns what was said before. In a large cluster those do wait, with their cores idle, so a node
-    /// may then run twice as many steps.
+    /// Says whether the next steps are too urgent to wait for running ones, and returns what was said
+    /// before. A node may then run twice as many steps.
     pub fn make_way(&mut self, makes_way: bool) -> bool {
         self.forget_least_busy();
         std::mem::replace(&mut self.makes_way, makes_way)
@@ -368,11 +367,8 @@ impl StepScheduler {
 
     /// Whether the node has a core and this much memory for a step now.
     fn is_free(&self, cluster: &Cluster, member: &Member, bytes: u64) -> bool {
-        let has_spare_place = || {
-            self.makes_way
-                && is_large(cluster)
-                && cluster.tasks.ingest_steps(member) < 2 * (member.spec.threads + 1)
-        };
+        let has_spare_place =
+            || self.makes_way && cluster.tasks.ingest_steps(member) < 2 * (member.spec.threads + 1);
         cluster.now >= self.backoff_until
             && (cluster.tasks.has_place_for_step(member) || has_spare_place())
             && cluster.tasks.free_memory_bytes(member) >= bytes

@@ -9,7 +9,8 @@ use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::Result;
 use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page};
 use rotamax_wire::{
-    Assemble, Assembled, Failure, Located, Object, OrderClasses, ProfileClasses, Regroup, Scatter,
+    Assemble, Assembled, Failure, Located, Object, OrderClasses, OrderPart, ProfileClasses,
+    Regroup, Scatter,
 };
 
 use super::{StepContext, sources::Indexes};
@@ -140,15 +141,26 @@ pub(super) async fn profile(
 pub(super) async fn order(cx: &StepContext<'_>, step: &OrderClasses) -> Result<Object, Failure> {
     let ((stats, _), profiles) =
         futures::try_join!(read_stats(cx, &step.stats), cx.fetch_many(&step.profiles))?;
-    let threads = step.threads as usize;
+    let branches = match &step.part {
+        OrderPart::Join(branches) => Some(cx.fetch_many(branches).await?),
+        _ => None,
+    };
+    let (threads, part) = (step.threads as usize, step.part.clone());
     let make = move || {
-        let order = |is_parallel| ClassOrder::from_profiles(&stats, profiles, is_parallel);
+        let branches =
+            branches.map(|all| Vec::from_iter(all.iter().flat_map(|it| it.iter().copied())));
+        let order = |is_parallel| match part {
+            OrderPart::Branch(branch) => {
+                ClassOrder::of_branch(&stats, profiles, branch, is_parallel)
+            }
+            _ => Ok(ClassOrder::from_branches(&stats, profiles, branches.as_deref(), is_parallel)?
+                .to_bytes()),
+        };
         // If the system will not start more threads, this one does the work alone.
         match (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build()) {
             Some(Ok(pool)) => pool.install(|| order(true)),
             _ => order(false),
         }
     };
-    let order = cx.compute(make).await?;
-    cx.save(order.to_bytes(), &step.to).await
+    cx.save(cx.compute(make).await?, &step.to).await
 }
