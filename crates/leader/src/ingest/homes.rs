@@ -118,7 +118,8 @@ mod tests {
         (0..12).filter(|&section| section != 1).for_each(|section| homes.want(section));
         let mut take = |home| homes.next_section(home).map(|first| homes.take(first..first + 2));
         assert_eq!([0; 4].map(&mut take), [Some(10..11), Some(3..5), Some(5..6), None]);
-        assert_eq!([2, 2, 1].map(take), [Some(0..1), Some(2..3), Some(6..8)]);
+        assert_eq!([2; 3].map(&mut take), [Some(9..10), Some(0..1), Some(2..3)]);
+        assert_eq!([1; 2].map(take), [Some(11..12), Some(6..8)]);
     }
 
     #[test]
