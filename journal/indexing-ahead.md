@@ -15,5 +15,7 @@ Two things kept the schedule from being early:
   the first splits and order one branch each, so the bits are the same. Each of them still needs every class's profile in
   memory.
 
-**The gain has not been measured since those two changes.** The simulator only shows that blocks are indexed before the
-last one is assembled.
+**The gain is partial.** In one run of those 25 million listings, with a development build on a busy machine and links of
+600 Mbit/s, 11.9 user seconds and 2.4 s remained between the end of ingest and the first tile. What they are spent on has
+not been profiled, and the branches have not been timed. That run sent 4,842 MB during ingest, which is 2.8 for each byte
+stored, and 176 MB after it.
