@@ -30,6 +30,12 @@ has been replaced, as it was at commit 655cc66 or before.
 | [normalizers.md](normalizers.md) | A normalizer is stored in two bytes, which makes merging, saving and exporting them cheaper. |
 | [peers.md](peers.md) | How rotamax was compared with other learners, and where they are better. |
 | [benchmarks.md](benchmarks.md) | Every benchmark run up to release 0.3.0, with its commit, and the targets that were met and missed. |
+| [epochs.md](epochs.md) | Large data gets fewer epochs, and what a short job needs to reach the same quality. |
+| [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
+| [warm-starts.md](warm-starts.md) | A warm start's step follows how much of its data is new, so that it changes few answers. |
+| [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |
+| [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |
+| [vector-learner.md](vector-learner.md) | Vectors are trained apart in 8-bit tiles, screened by class, and blended with the other columns. |
 
 | The cluster | What it decides or measures |
 |---|---|
@@ -72,6 +78,10 @@ has been replaced, as it was at commit 655cc66 or before.
 | [retrain.md](retrain.md) | Earlier: measurements of a local cluster in which class blocks moved around fixed rings of nodes. |
 | [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |
 | [scale.md](scale.md) | Earlier: runs on 1,000 processes and on up to 200 machines. |
+| [rotation.md](rotation.md) | Nodes hand class blocks on without the leader, and a new leader adopts the epoch. |
+| [shuffle.md](shuffle.md) | Every node takes part in the shuffle, and example blocks are stored where they are trained on. |
+| [adopting-ingest.md](adopting-ingest.md) | Nodes keep receipts for their steps, so that a new leader need not begin an ingest again. |
+| [indexing-ahead.md](indexing-ahead.md) | Example blocks are indexed while others are assembled, and the classes are ordered on several nodes. |
 
 | Models and users | What it decides or measures |
 |---|---|
@@ -102,6 +112,10 @@ has been replaced, as it was at commit 655cc66 or before.
 | [second-paths.md](second-paths.md) | Which second paths in the kernel and the readers were merged, and what the others save. |
 | [python.md](python.md) | The Python package ships the real program, because nodes that ran inside Python took more memory. |
 | [users.md](users.md) | Each user has a certificate that can be revoked, and rotamax can be installed without a compiler. |
+| [scoring-speed.md](scoring-speed.md) | One scorer for every kind of model, and its limit. |
+| [scoring-jobs.md](scoring-jobs.md) | The model moves to the rows, and each row is answered exactly once. |
+| [label-map.md](label-map.md) | A map of renamed labels applies to rows and models alike. |
+| [delta.md](delta.md) | A Delta table's log is replayed without a library, and a model records the version. |
 
 | Testing | What it decides or measures |
 |---|---|
