@@ -26,6 +26,8 @@ pub(crate) struct Parent {
     inheritance: Inheritance,
     /// How many of its class blocks there is memory to read at a time.
     blocks_at_once: usize,
+    /// A block inherits rows for at most this many features, which are those of the new job.
+    child_features: u32,
 }
 
 fn for_the_parent(error: Error) -> Error {
@@ -101,14 +103,15 @@ impl Parent {
         let blocks_at_once = 1 + (spare(reading_bytes)? / 2 / block_bytes) as usize;
         let inheritance =
             Inheritance::new(child, parent).map_err(|error| error.at(folder.path().display()))?;
-        Ok(Self { folder, inheritance, blocks_at_once })
+        Ok(Self { folder, inheritance, blocks_at_once, child_features: child.shape().features })
     }
 
     /// Returns what it takes during training.
     pub fn memory(&self) -> ParentMemory {
         let held_bytes = self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes();
-        let bytes =
-            |block: &BlockEntry| block.bytes + Inheritance::working_bytes(block.stored_rows);
+        let bytes = |block: &BlockEntry| {
+            block.bytes + Inheritance::working_bytes(block.stored_rows.min(self.child_features))
+        };
         let block_bytes = self.folder.manifest().class_blocks.iter().map(bytes).max().unwrap_or(0);
         ParentMemory { held_bytes: held_bytes as u64, block_bytes }
     }

@@ -1,0 +1,56 @@
+"""Cases in which a model with vector columns is far less accurate than it could be."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+
+from known_issues import known_issue, symptom
+
+from .clusters import run
+
+VECTOR = ["--vector-column", "photo"]
+
+
+def write_rows(name: str, rows: int, classes: int, encoder: int = 0, apart: float = 1.0) -> None:
+    """Only `photo` says much about the label. Every encoder gives the same means and spreads."""
+    centres = np.random.default_rng(0).normal(size=(classes, 32)) * apart
+    draw = np.random.default_rng(rows)
+    with Path(f"{name}.jsonl").open("w") as file:
+        for label in (np.arange(rows) % classes).tolist():
+            photo = centres[(label + encoder) % classes] + draw.normal(size=32)
+            text = " ".join(f"w{word}" for word in draw.integers(300, size=6))
+            vectors = {"photo": photo, "noise": draw.normal(size=256)}
+            row = {key: it.round(2).tolist() for key, it in vectors.items()}
+            print(json.dumps({"label": label, "text": text, **row}), file=file)
+
+
+def top1(*options: object, out: str = "model") -> float:
+    run("train", "train.jsonl", *options, "--threads", 2, "--out", out)
+    return float(run("evaluate", out, "test.jsonl")["top1"])
+
+
+@known_issue("few-rows-weigh-a-vector-wrongly")
+def test_text_spoils_a_vector_on_few_rows() -> None:
+    write_rows("train", 200, 10, apart=0.6)
+    write_rows("test", 2000, 10, apart=0.6)
+    alone, both = top1(*VECTOR), top1(*VECTOR, "--text-column", "text", "--ngrams", 1)
+    symptom(both < alone - 0.02, f"top-1 is {both} with the text, and {alone} without")
+
+
+@known_issue("vector-columns-share-one-weight")
+def test_a_useless_second_vector_spoils_the_first() -> None:
+    write_rows("train", 4000, 50, apart=0.5)
+    write_rows("test", 2000, 50, apart=0.5)
+    alone, both = top1(*VECTOR), top1(*VECTOR, "--vector-column", "noise")
+    symptom(both < alone - 0.02, f"top-1 is {both} with the noise, and {alone} without")
+
+
+@known_issue("warm-start-misses-a-new-embedding")
+def test_a_warm_start_keeps_the_weights_of_the_old_embedding() -> None:
+    for encoder, out in enumerate(["parent", "cold"]):
+        write_rows("train", 4000, 50, encoder)
+        write_rows("test", 2000, 50, encoder)
+        cold = top1(*VECTOR, out=out)
+    warm = top1("--warm-start", "parent")
+    symptom(warm < cold - 0.02, f"top-1 is {warm} from the parent, and {cold} without")
