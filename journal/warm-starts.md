@@ -50,3 +50,19 @@ start's, so it fades out from 64 rows a class.
 
 **A chain still falls behind cold starts,** most with few rows in a class. To close the gap, a model would have to know which rows
 it has seen, for example by a filter of their hashes. Each week's new classes also add a class block.
+
+## Why it is not the default
+
+Someone who had not written it tried changes that leave the classes' sizes alone. The job then took the small step for two epochs, and
+ended with status 0. Five older tests of moved columns failed too.
+
+| Change, on made-up rows | Top-1 with release 0.4.0 | With the small step |
+|---|---|---|
+| A column is added | 77.5 | 72.6 |
+| Brands become codes | 77.6 | 70.9 |
+| Labels are repaired | 62.8 | 58.4 |
+| A matrix comes from a new encoder | 58.8 | 2.5 |
+
+More tests of the two catalogues would each catch one such change. The rule that would end the kind is to know which rows the parent has
+seen, from a sample of their lowest hashes, and no model stores one yet. So a warm start has the usual step and epochs again.
+[The patch](warm-starts-small-step.diff) puts the small step back.

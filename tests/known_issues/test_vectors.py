@@ -1,4 +1,4 @@
-"""Cases in which a model with vector columns is far less accurate than it could be."""
+"""Cases in which a model with vector columns is, or was, far less accurate than it could be."""
 
 import json
 from pathlib import Path
@@ -46,11 +46,10 @@ def test_a_useless_second_vector_spoils_the_first() -> None:
     symptom(both < alone - 0.02, f"top-1 is {both} with the noise, and {alone} without")
 
 
-@known_issue("warm-start-misses-a-new-embedding")
-def test_a_warm_start_keeps_the_weights_of_the_old_embedding() -> None:
+def test_a_warm_start_learns_a_new_embedding() -> None:
     for encoder, out in enumerate(["parent", "cold"]):
         write_rows("train", 4000, 50, encoder)
         write_rows("test", 2000, 50, encoder)
         cold = top1(*VECTOR, out=out)
     warm = top1("--warm-start", "parent")
-    symptom(warm < cold - 0.02, f"top-1 is {warm} from the parent, and {cold} without")
+    assert warm >= cold - 0.02

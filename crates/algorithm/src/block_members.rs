@@ -18,9 +18,6 @@ pub struct ParentBlock {
     pub calibration: Calibration,
     /// Likewise, the block's [`crate::ClassBlock::vector_weight`], unless the vector columns have changed.
     pub vector_weight: Option<f32>,
-    /// The estimated share of the new data that the parent has not seen. It too is the same for all
-    /// blocks.
-    pub novelty: f32,
 }
 
 /// The classes of one class block.

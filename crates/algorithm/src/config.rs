@@ -132,10 +132,8 @@ impl Config {
             return MOST_DEFAULT_EPOCHS;
         }
         let rows = shape.rows / u64::from(shape.classes.div_ceil(CLASSES_THAT_SHARE_ROWS).max(1));
-        let cold = EPOCHS_FROM_ROWS.iter().find(|&&(least_rows, _)| rows >= least_rows);
-        let cold = cold.map_or(MOST_DEFAULT_EPOCHS, |&(_, epochs)| epochs);
-        // With its measuring epoch, a warm start still makes fewer passes than a cold one.
-        if self.parent.is_some() { (cold - 2).min(2) } else { cold }
+        let found = EPOCHS_FROM_ROWS.iter().find(|&&(least_rows, _)| rows >= least_rows);
+        found.map_or(MOST_DEFAULT_EPOCHS, |&(_, epochs)| epochs)
     }
 
     /// These options, with [`Self::epochs_for`] written into them. They give the same model.
@@ -215,15 +213,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn more_rows_get_fewer_epochs_and_a_warm_start_fewer_still() {
+    fn more_rows_get_fewer_epochs() {
         let cold = Config::default();
-        let warm = Config { parent: Some(Digest::of(b"parent")), ..Config::default() };
         let mut most = cold.last_epoch();
         for shape in (4..36).map(|bits| Shape::new(1 << bits, 16 << bits, 1 << 20, 5000)) {
             let epochs = cold.epochs_for(shape);
-            assert!(
-                epochs <= most && (2..epochs).contains(&warm.with_epochs_for(shape).last_epoch())
-            );
+            assert!(epochs <= most);
             assert_eq!(Config { epochs: Some(7), ..Config::default() }.epochs_for(shape), 7);
             most = epochs;
         }

@@ -159,8 +159,8 @@ impl Recipe {
         let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
         let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
         let step_for =
-            |novelty| config.step.unwrap_or_else(|| default_step(config, stats, layout, novelty));
-        let step = step_for(parent.map(|block| block.novelty));
+            |is_warm| config.step.unwrap_or_else(|| default_step(config, stats, layout, is_warm));
+        let step = step_for(parent.is_some());
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
         let options = UnitOptions {
@@ -187,7 +187,7 @@ impl Recipe {
             new_class_step_factor: if config.exact || config.step.is_some() || parent.is_none() {
                 1.0
             } else {
-                ((NEW_CLASS_SPEEDUP * step_for(None)).min(1.5 * LARGEST_STEP) / step) as f32
+                ((NEW_CLASS_SPEEDUP * step_for(false)).min(1.5 * LARGEST_STEP) / step) as f32
             },
             damping: if config.exact {
                 weights.damping(shape, norm, c, first_step * f64::from(config.epochs_for(shape)))
@@ -536,13 +536,13 @@ fn long_row_fall(
 }
 
 /// Chooses the first step size. A job that sees each class only a few times takes larger steps, and so
-/// does a short job. A warm start gives its [`ParentBlock::novelty`].
-fn default_step(config: &Config, stats: &DataStats, layout: &Layout, novelty: Option<f32>) -> f64 {
+/// does a short job, unless it `is_warm`.
+fn default_step(config: &Config, stats: &DataStats, layout: &Layout, is_warm: bool) -> f64 {
     let (rows_per_class, epochs) =
         (rows_per_class(layout.shape), f64::from(config.epochs_for(layout.shape)));
     if config.exact {
         let speedup = (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, MOST_SPEEDUP);
-        return EXACT_STEP * if novelty.is_some() { 1.0 } else { speedup };
+        return EXACT_STEP * if is_warm { 1.0 } else { speedup };
     }
     let least = if layout.screened { 2.0 } else { 3.0 };
     let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
@@ -557,17 +557,7 @@ fn default_step(config: &Config, stats: &DataStats, layout: &Layout, novelty: Op
         speedup = speedup.max((1.3 * speedup - 0.3).min(rarity.sqrt()));
     }
     let cold = (usual * speedup.min(need.sqrt().clamp(1.0, MOST_SPEEDUP))).min(LARGEST_STEP);
-    novelty.map_or(cold, |novelty| cold.min(usual * share_of_step(novelty, epochs)))
-}
-
-/// The share of the usual step that a warm start of this many `epochs` gives its inherited classes.
-///
-/// Most of the answers that a warm start changes are changed by the noise of its step. So the step
-/// follows the share of new rows, unless the job is long enough to train the model anew.
-/// `journal/warm-starts.md` has the measurements.
-pub(crate) fn share_of_step(novelty: f32, epochs: f64) -> f64 {
-    let length = epochs / USUAL_EPOCHS;
-    (3.0 * f64::from(novelty)).max(length * length.sqrt())
+    if is_warm { cold.min(usual) } else { cold }
 }
 
 #[cfg(test)]

@@ -23,7 +23,8 @@ pub fn shared_report(path: &Path, piece_bytes: u64, options: &ReadOptions) -> Re
         while parser.next_chunk(99, 8)?.is_some() {}
         summary.merge(parser.finish());
     }
-    summary.check_bad_rows(options).map(|()| summary.report(options))
+    let sources = rotamax_sources::DataSource::of(&rotamax_sources::list_parts(&[path])?);
+    summary.check_bad_rows(options).map(|()| ReadReport { sources, ..summary.report(options) })
 }
 
 /// Lines that start with `!` are bad. However the file is cut, they must be reported with their

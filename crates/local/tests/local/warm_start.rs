@@ -1,12 +1,9 @@
 //! This week's job starts from last week's model, whose classes and features have other numbers.
 
-use std::path::Path;
-
 use rotamax_algorithm::Config;
 use rotamax_base::ErrorKind;
-use rotamax_features::QueryOptions;
 use rotamax_local::{Options, Sample};
-use rotamax_model::{Folder, LocalModel, compare::compare};
+use rotamax_model::Folder;
 
 use crate::{
     audit,
@@ -92,40 +89,4 @@ fn in_one_epoch_it_beats_a_cold_start_and_gives_the_references_bits() {
             audit::run(&fixture, "warm", Sample::All, wrong_parent.as_deref()).unwrap_err();
         assert_eq!(refusal.kind, ErrorKind::BadInput);
     }
-}
-
-#[test]
-fn a_chain_with_few_new_rows_changes_half_as_many_answers_as_cold_starts() {
-    let text = synth_text(60_000, 20_000, 300);
-    let lines = Vec::from_iter(text.lines());
-    let class_of = |line: &str| line.split(' ').next().unwrap().parse::<usize>().unwrap();
-    let rows_of = |lines: &[&str], classes: &dyn Fn(usize) -> bool| {
-        let kept = lines.iter().copied().filter(|line| classes(class_of(line)));
-        Fixture::of(&Vec::from_iter(kept).join("\n"))
-    };
-    // Each week brings 2% more rows, and one more class.
-    let week = |week: usize| rows_of(&lines[..15_000 + 300 * week], &|class| class < 297 + week);
-    let (test, config) = (rows_of(&lines[16_000..24_000], &|_| true), Config::default());
-    let compare = |old: &Path, new: &Path, test: &Fixture| {
-        let [old, new] = [old, new].map(|path| LocalModel::open(path, None).unwrap());
-        let found = compare(("old", &old), ("new", &new), &test.data, QueryOptions::default());
-        serde_json::to_value(found.unwrap().test).unwrap()
-    };
-    let mut last = week(0);
-    last.train(&config, &last.saving("warm")).unwrap();
-    for this in (1..=3).map(week) {
-        let parent = last.path("warm");
-        let options = Options { warm_start: Some(parent.clone()), ..this.saving("warm") };
-        assert_eq!(this.train(&config, &options).unwrap().committed_epoch, 3);
-        this.train(&config, &this.saving("cold")).unwrap();
-        let [warm, cold] = ["warm", "cold"].map(|name| compare(&parent, &this.path(name), &test));
-        let changed = [&warm, &cold].map(|it| it["changed"]["value"].as_f64().unwrap());
-        assert!(changed[0] < changed[1] / 2.0, "{changed:?}");
-        assert_eq!(warm["worse"], serde_json::json!([]));
-        last = this;
-    }
-    let of_new_classes = rows_of(&lines[16_000..], &|class| class >= 297);
-    let top1 = &compare(&last.path("cold"), &last.path("warm"), &of_new_classes)["top1"];
-    let [cold, warm] = ["old", "new"].map(|model| top1[model]["value"].as_f64().unwrap());
-    assert!(cold > 0.3 && warm > 0.7 * cold, "{warm} against {cold}");
 }

@@ -3,7 +3,6 @@
 
 mod changes;
 mod column_range;
-mod novelty;
 mod vectors;
 
 use rotamax_algorithm::{
@@ -30,7 +29,6 @@ pub struct Inheritance {
     child_features: Vec<u32>,
     columns: ColumnChanges,
     vectors: VectorChanges,
-    novelty: f32,
 }
 
 impl Inheritance {
@@ -48,8 +46,7 @@ impl Inheritance {
         }
         let columns = ColumnChanges::new(child, parent);
         let vectors = VectorChanges::new(child.stats(), parent.stats());
-        let novelty = novelty::novelty(child.stats(), parent.stats(), &child_classes);
-        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors, novelty })
+        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors })
     }
 
     /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -67,13 +64,7 @@ impl Inheritance {
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
         let vector_weight = vector_weight.filter(|_| self.vectors.are_known());
-        ParentBlock {
-            classes: classes.collect(),
-            bytes,
-            calibration,
-            vector_weight,
-            novelty: self.novelty,
-        }
+        ParentBlock { classes: classes.collect(), bytes, calibration, vector_weight }
     }
 
     /// Whether [`Self::columns`] may find any, for a child with these `stats`.
