@@ -72,7 +72,9 @@ impl Files {
     pub fn bytes_of(&self, name: &str) -> Result<u64> {
         let path = self.folder.join(name);
         match in_s3(&path) {
-            Some(address) => Ok(rotamax_sources::S3Object::open(address)?.len()),
+            Some(address) => rotamax_sources::S3Object::open(address)
+                .map(|it| it.len())
+                .map_err(|error| self.if_replaced().unwrap_or(error)),
             None => Ok(self.open_file(name)?.metadata().map_err(at(&path))?.len()),
         }
     }
