@@ -85,3 +85,14 @@ We had expected the leader's messages to be most of the excess over `train`. The
 - Each thread's workspace still reserves twice the largest block, and each row has state for two open epochs. Both keep data out of small nodes.
 - A survey stops all replicas until the slowest has answered, and waits while one is suspected.
 - A bad day, a model of 5 GB, and separate machines have not been timed. `leader/tests/timing`, which modelled the old tasks, is gone.
+
+## More checkpoints
+
+After the planner was fitted again, the simulator's test of a lost replica gave 1.2501 times the calm run, against its limit of 1.25. A
+checkpoint after every fourth stage, and not every eighth, gives 1.242. We did not measure what the extra checkpoints cost on real nodes.
+The margin is thin, so most of the cost of a loss lies elsewhere.
+
+## A question for separate machines
+
+On one machine the nodes share a memory bus and have no real links, so it cannot show how much of the full-size job is now waiting, in
+ingest or in the tails. That needs `listings` on 64 machines of 8 cores, beside release 0.3.0 on the same machines.

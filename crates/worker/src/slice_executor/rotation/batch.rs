@@ -13,7 +13,7 @@ use crate::slice_executor::{
 /// A lap leaves a checkpoint behind after one stage in this many. A lost replica's tiles are then reached
 /// by running half as many stages again, on average. Keeping more would cost a page fault for every
 /// 4 KiB that is sent, because the memory could not be reused.
-const STAGES_PER_CHECKPOINT: u32 = 8;
+const STAGES_PER_CHECKPOINT: u32 = 4;
 
 /// A leg, and its class block.
 pub(super) struct Lap {
