@@ -585,7 +585,7 @@ mod tests {
             frequency_steps: Vec::new(),
         };
         let config = Config::default();
-        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape), None);
+        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape), false);
         (step, ClassRule::new(&config, &stats, class_rows).margin)
     }
 
