@@ -96,3 +96,15 @@ The margin is thin, so most of the cost of a loss lies elsewhere.
 
 On one machine the nodes share a memory bus and have no real links, so it cannot show how much of the full-size job is now waiting, in
 ingest or in the tails. That needs `listings` on 64 machines of 8 cores, beside release 0.3.0 on the same machines.
+
+One run of each, the new build first. It was 980f812d, from before the extra checkpoints. Seconds:
+
+| | Whole job | To the first tile | Arithmetic | Waiting | Tails | Commits |
+|---|---|---|---|---|---|---|
+| Release 0.3.0, ten epochs | 57.8 | 18.1 | 14.2 | 9.1 | 13.6 | 2.7 |
+| The new build, three epochs | 36.2 | 12.2 | 4.1 | 8.5 | 10.1 | 1.3 |
+
+**The job is quicker only through ingest and fewer epochs. An epoch is twice as slow as before:** 9.8, 8.3 and 5.9 s, against a mean of 4.0, for
+the same arithmetic. We have not found why. The old job's first epochs may be slow too, and we did not keep their times. Laps are now split
+less, which lengthens the longest. The leader had 57,386 reports in all, and the median node sent 2.4 GiB and peaked at 3.0 GiB.
+Parsing ended at 2.7 s, counting at 4.4, scattering at 7.1 and assembling at 12.0. The fingerprint was not compared with `train`'s.
