@@ -1,6 +1,7 @@
 """The faults that a local cluster and separate machines have in common, and the bad day."""
 
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -8,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 # A slow node runs for this long at a time.
 TURN_SECONDS = 0.01
@@ -32,12 +34,45 @@ LOSS = Outage(nodes=1, share=0.15, seconds=float("inf"))
 PAUSE = Outage(nodes=3, share=0.3, seconds=5)
 PARTITION = Outage(nodes=3, share=0.6, seconds=8)
 
+# One node in this many is reclaimed in each wave. The waves come at these shares of the job's
+# epochs. `None` is during ingest, once the files have been parsed.
+RECLAIMED_ONE_IN = 8
+RECLAIM_WAVES = (None, 1 / 3, 2 / 3)
+NOTICE_SECONDS = 20
+
 
 def send(pids: list[int], number: signal.Signals) -> None:
     """Signals those of the processes that still exist."""
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+def reclaim(pids: list[int], notice_seconds: float) -> float:
+    """Sends SIGTERM if there is any notice, and freezes what still runs when the notice is over.
+
+    A frozen node's connections stay open and fall silent, as those of a machine without power do.
+    Returns the seconds that it waited. The caller deletes the disks, and kills what is frozen.
+    """
+    began = time.monotonic()
+    if notice_seconds:
+        send(pids, signal.SIGTERM)
+    while time.monotonic() < began + notice_seconds and any(map(is_running, pids)):
+        time.sleep(0.02)
+    send(list(filter(is_running, pids)), signal.SIGSTOP)
+    return time.monotonic() - began
+
+
+def delete_disk(folder: Path) -> None:
+    # A write that had begun may still add a file, so the folder is first moved out of the way.
+    shutil.rmtree(folder.rename(f"{folder}-lost-{os.getpid()}"), ignore_errors=True)
 
 
 def pause(pids: list[int], seconds: float) -> None:

@@ -41,9 +41,13 @@ def time_cluster(args: argparse.Namespace) -> dict:
     """Times the whole `submit --wait` command, and prints the job's progress meanwhile."""
     cluster, deadline = Rotamax(args.cluster), time.monotonic() + args.timeout
     cluster.wait_for_nodes(args.nodes or args.machines, deadline)
-    data = args.workload.folder(args.dir, args.machines)
-    submit = [data / "train", "--local-parts", args.workload.parts(args.machines)]
-    submit += [*job_options(args), *shlex.split(args.submit)]
+    options = [*job_options(args), *shlex.split(args.submit)]
+    if "--shared" in options:
+        data = args.workload.folder(args.dir, 1)
+    else:
+        data = args.workload.folder(args.dir, args.machines)
+        options += ["--local-parts", args.workload.parts(args.machines)]
+    submit = [data / "train", *options]
     print(f"submitted at {time.time():.0f}", flush=True)
     record = time_job(cluster, submit, timeout=deadline - time.monotonic(), prints_progress=True)
     job, model = record["job"]["job"], args.dir / "model"

@@ -78,6 +78,11 @@ def parts(args: argparse.Namespace) -> None:
     print(f"{size / 1e9:.2f} GB in {time.monotonic() - began:.0f} s; {free / 1e9:.0f} GB free")
 
 
+def generation(folder: Path) -> int:
+    """How many times `reclaim` has replaced this machine's nodes."""
+    return len(list(folder.glob("nodes/generation-*")))
+
+
 def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | None]]:
     """By name, each process that this machine runs, and its limit on memory."""
     host, count = args.hosts.format(args.index), args.nodes
@@ -93,7 +98,8 @@ def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | No
             [*etcd, "--advertise", f"{host}:{ETCD_PORT}", "--listen", args.listen],
             None,
         )
-    for number in range(count):
+    first = generation(args.dir) * count
+    for number in range(first, first + count):
         name, port = f"{host}-{number}", FIRST_NODE_PORT + number
         node = ["node", "--dir", args.dir / "nodes" / name, *shared, "--name", name, "--host", host]
         node += ["--advertise", f"{host}:{port}", "--listen", f"{args.listen}:{port}"]
@@ -126,12 +132,16 @@ def run(args: argparse.Namespace) -> None:
 
 
 def supervise(args: argparse.Namespace) -> None:
-    wanted, running = commands(args), {}
+    wanted, running, seen_generation = commands(args), {}, 0
     try:
         with (args.dir / "usage.jsonl").open("w", buffering=1) as usage:
             while True:
+                if generation(args.dir) != seen_generation:
+                    wanted, seen_generation = commands(args), seen_generation + 1
                 for name, (command, memory) in wanted.items():
-                    if name not in running or running[name].poll() is not None:
+                    is_down = name not in running or running[name].poll() is not None
+                    is_reclaimed = (args.dir / "reclaiming").exists()
+                    if is_down and not is_reclaimed and generation(args.dir) == seen_generation:
                         running[name] = start(command, memory, args.logs / f"{name}.log")
                         # It is renamed into place, because a fault may read it at any moment.
                         (args.dir / "new.pid").write_text(str(running[name].pid))
@@ -284,8 +294,7 @@ def destroy(args: argparse.Namespace) -> None:
     """
     faults.send(pids(args), signal.SIGSTOP)
     log(f"lost {' '.join(node_names(args))}")
-    # A write that had begun may still add a file, so the folder is first moved out of the way.
-    shutil.rmtree((args.dir / "nodes").rename(args.dir / f"lost-{os.getpid()}"), ignore_errors=True)
+    faults.delete_disk(args.dir / "nodes")
 
 
 def lose(args: argparse.Namespace) -> None:
@@ -293,6 +302,31 @@ def lose(args: argparse.Namespace) -> None:
     if watch(args).until(0):
         time.sleep(args.after_seconds)
         destroy(args)
+
+
+def reclaim(args: argparse.Namespace) -> None:
+    """Takes this machine's nodes and their disks in one of three waves of the next job.
+
+    Each wave takes an eighth of the machines, but none that runs etcd. `run` then starts empty
+    nodes with new names and ports, as a new machine would. The machine keeps its input files.
+    """
+    wave = (args.index - ETCD_MEMBERS) % faults.RECLAIMED_ONE_IN
+    if args.index < ETCD_MEMBERS or wave >= len(faults.RECLAIM_WAVES):
+        return
+    with stoppable(args.dir / "faults.pid"):
+        if not watch(args).until_share(faults.RECLAIM_WAVES[wave]):
+            sys.exit("the job ended before this machine was reclaimed")
+        names, successor = node_names(args), generation(args.dir) + 1
+        (args.dir / "reclaiming").touch()
+        try:
+            seconds = faults.reclaim(pids(args), args.notice_seconds)
+            for name in names:
+                faults.delete_disk(args.dir / "nodes" / name)
+                (args.dir / "pids" / name).unlink()
+            (args.dir / "nodes" / f"generation-{successor}").touch()
+        finally:
+            (args.dir / "reclaiming").unlink()
+        log(f"reclaimed {' '.join(names)} in {seconds:.1f} s")
 
 
 def bad_day(args: argparse.Namespace) -> None:
@@ -397,6 +431,11 @@ def main() -> None:
         lose,
         cluster,
         ("--after-seconds", dict(type=float, default=1, help="from the start of training")),
+    )
+    command(
+        reclaim,
+        *(index, cluster),
+        ("--notice-seconds", dict(type=float, default=faults.NOTICE_SECONDS, help="0 gives none")),
     )
     command(
         bad_day,

@@ -87,9 +87,20 @@ class Watch:
         """
         return self._until(lambda _: epochs)
 
-    def until_share(self, share: float) -> bool:
-        """The same, for a share of all the job's epochs."""
+    def until_share(self, share: float | None) -> bool:
+        """The same, for a share of all the job's epochs. `None` waits only for the parsing."""
+        if share is None:
+            return self._until_parsed()
         return self._until(lambda job: share * job["planned_epochs"])
+
+    def _until_parsed(self) -> bool:
+        while self.sleep(self._poll_seconds):
+            job = self.status()
+            if job.get("state") in ENDED_STATES:
+                return False
+            if "parse" in dict(job.get("ingest_steps", [])) or job.get("state") == "training":
+                return True
+        return False
 
     def _until(self, epochs_of) -> bool:
         while self.sleep(self._poll_seconds):

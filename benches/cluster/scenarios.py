@@ -16,7 +16,7 @@ from pathlib import Path
 
 import faults
 from local_cluster import LocalCluster
-from program import Watch
+from program import Watch, nodes_up
 
 CORES = sorted(os.sched_getaffinity(0))
 ROAMING_SECONDS = 3
@@ -133,6 +133,38 @@ def churn(cluster: LocalCluster) -> dict:
 
     cluster.up()
     return cluster.time_job(kill_and_restart)
+
+
+def reclaiming(notice_seconds: float) -> Scenario:
+    """Three times, a random eighth of the nodes go with their disks. Empty ones then join."""
+
+    def reclaim(cluster: LocalCluster, frozen: list[int], watch: Watch) -> str:
+        remarks, gone = [], set()
+        count = math.ceil(len(cluster.status()["nodes"]) / faults.RECLAIMED_ONE_IN)
+        for share in faults.RECLAIM_WAVES:
+            assert watch.until_share(share), "the job ended before its nodes were reclaimed"
+            status = cluster.status()
+            pids = {n["name"]: n["pid"] for n in nodes_up(status) if n["name"] not in gone}
+            victims = {name: pids.pop(name) for name in random.sample(sorted(pids), count)}
+            gone |= set(victims)
+            seconds = faults.reclaim(list(victims.values()), notice_seconds)
+            frozen += filter(faults.is_running, victims.values())
+            for name in victims:
+                faults.delete_disk(cluster.folder / "nodes" / name)
+                cluster.add_node_like(min(pids.values()))
+            with_leader = " with the leader" * (status["leader"] in victims)
+            remarks.append(f"{count} nodes{with_leader} went in {seconds:.1f} s")
+        return "; ".join(remarks)
+
+    def scenario(cluster: LocalCluster) -> dict:
+        frozen: list[int] = []
+        cluster.up()
+        try:
+            return cluster.time_job(partial(reclaim, cluster, frozen))
+        finally:
+            faults.send(frozen, signal.SIGKILL)
+
+    return scenario
 
 
 def processor_seconds(pids: list[int]) -> float:
@@ -257,6 +289,8 @@ SCENARIOS: dict[str, Scenario] = {
     "restart-worker": killing(any_worker, restart=True),
     "restart-leader": killing(leader, restart=True),
     "churn": churn,
+    "reclaim": reclaiming(faults.NOTICE_SECONDS),
+    "reclaim-without-notice": reclaiming(0),
     "one-job": together(1),
     "three-jobs": together(3),
     "six-jobs": together(6),
