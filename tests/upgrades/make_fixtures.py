@@ -34,6 +34,7 @@ MODELS = {
     "text": ["train.txt"],
     "csv": ["train.csv", *TABLE, "--weight-column", "weight"],
     "parquet": ["train.parquet", *TABLE, "--char-ngrams", "3-3"],
+    "vector": ["train.parquet", *TABLE, "--vector-column", "photo"],
     "libsvm": ["train.svm", "--class-weight", "balanced"],
     "exact": ["train.svm", "--exact", "-C", "2"],
     "warm": ["later.csv", *TABLE, "--warm-start", "models/csv"],
@@ -91,6 +92,9 @@ def write_rows(name: str, count: int, seed: int) -> None:
         table = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
         table.writeheader()
         table.writerows(rows)
+    for row in rows:
+        centre = random.Random(row["label"])
+        row["photo"] = [centre.gauss(1, 1) + draw.gauss(0, 1.5) for _ in range(16)]
     pq.write_table(pa.Table.from_pylist(rows), WORK / f"data/{name}.parquet")
     text = "".join(f"__label__{row['label']} {row['title']}\n" for row in rows)
     (WORK / f"data/{name}.txt").write_text(text, encoding="utf-8")

@@ -48,6 +48,13 @@ def test_a_model_passes_on_what_it_knows_as_a_parent(name: str, suffix: str) -> 
     assert found["top5"] >= parents["top5"] - 0.1 and found["top1"] >= parents["top1"] - 0.1
 
 
+@pytest.mark.parametrize("models", ["0.5.0"], indirect=True)
+def test_a_model_with_a_vector_does_all_of_that() -> None:
+    test_a_model_and_its_compact_file_answer_as_they_did("vector", "parquet")
+    test_a_model_is_compacted_as_it_was("vector", "parquet")
+    test_a_model_passes_on_what_it_knows_as_a_parent("vector", "parquet")
+
+
 def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None:
     rows = ROOT / "crates/model/tests/format-2/table.csv"
     expected = (RELEASE / "answers/from-folder-2.rmx.predicted").read_text()

@@ -70,7 +70,7 @@ fn find_losses(path: String, stored: &Value, kept: &Value, losses: &mut Vec<Stri
 /// serde ignores a key that it does not know, so a renamed field would silently get its default.
 #[test]
 fn the_present_types_keep_every_value_of_a_migrated_record() {
-    ["0.3.0", "0.4.0"].into_iter().for_each(check_records_of);
+    ["0.3.0", "0.4.0", "0.5.0"].into_iter().for_each(check_records_of);
 }
 
 fn check_records_of(release: &str) {
