@@ -167,3 +167,32 @@ the piece once more without cutting its texts, and advises the bound for its lon
 takes. It took 84.2 MiB for 200,000 classes and 421.0 MiB for a million, which is 441 bytes for each. That sum and the one for assembling
 are now in `planner/src/ingest.rs`, and `plan` gives them labels of 7 bytes, or the length that `--like` shows. Declared bounds are judged by
 the same sum with empty labels. We did not make admission apply the estimate, because it would refuse jobs that had just been numbered.
+
+## The rules for metadata
+
+The jobs' records and the lists of copies, which together are called *metadata*, count too. The leader holds all of it,
+and 20 kB for each node's session. Every node lists the copies on its own disk. A node has 6 MiB set aside for this, and
+any more is taken from its tasks. So a node that is elected gives up its slice if it needs the memory.
+[Admission](../docs/cluster.md#will-it-fit) keeps the metadata within what more than half of the machines can hold as the
+leader. A smaller node leaves the lead to those. Admission counts the copies that the leader's own disk would have if
+only an eighth of the nodes were left, so that the metadata still fits when the rest take over lost nodes' copies.
+
+A node that returns may bring many copies that no job needs any more. The leader lists and removes those a few thousand
+at a time, so on a large cluster their disk is freed over some seconds or minutes.
+
+If you start a cluster again with too little memory for its metadata, or it loses all its large nodes, the leader keeps
+no list of copies. It then runs no job and answers no query. `cluster status` and each job's status say how much memory a
+leader needs, and name a member that has it but is down. While there is such a member, requests fail as unavailable and no
+job is refused, and the cluster goes on by itself when that node returns. It still makes lost copies again, going
+through the objects a few thousand at a time, but removes none. You can still list and delete jobs, and it goes back to
+work as soon as the rest fits. That takes under half of the usual memory on a few nodes, and less on many, because
+such a leader keeps the records compressed: 32 MiB is enough for 50,000 class blocks on two nodes. With less still, no
+node stands for election, and every command says how much memory to give one node for as long as it takes to delete jobs.
+
+A node needs up to 280 bytes for each copy on its disk in any case. Admission sets aside enough for three times its share.
+If so many nodes are lost that a small one would get more, its tasks get less memory, and repair stops giving it copies
+before their list fills its memory. `cluster status` then counts the copies that are still to be made, until there is
+another node to take them. A job that can save on no other machine waits, and shows the node's error.
+
+The audit log, unfinished uploads and old epochs that are being read stop growing before they take memory that an admitted
+job needs. The log also [gives way](../docs/users.md#who-did-what) to a new job. A user may always have 128 copies in unfinished uploads.

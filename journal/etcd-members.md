@@ -63,3 +63,22 @@ changes, because etcd drops proposals silently when its leader does.
   a thousand nodes. Now only renewals are, and the rest wait 1 s (2f6e468; see `transport.md`).
 
 With 1,000 idle nodes, each member used 3% of a core and 60 MiB.
+
+## The rules at a start
+
+This is what `rotamax etcd` came to do at every start.
+
+| What it finds | What it does |
+|---|---|
+| The other two have a quorum, and this member's disk is its own. | It has the others commit a write, which proves that they both hold the whole log. It then resumes from its disk. |
+| The other two have a quorum, and this member's disk is empty, or is a copy, or is of another history than theirs, or etcd says that it is damaged or behind. | It moves the old data aside, to `data.previous`, or to `data.latest` if that exists already. It leaves the cluster, joins again as a *learner* that has no vote, and is promoted once it has caught up. |
+| There is no quorum, and every member answers. | The best two resume from their disks. A voter ranks before a learner or a disk that etcd cannot use, then a running member before a stopped one, then an original disk before a copy, and then a longer log before a shorter one. The third waits for their quorum, and then acts as in the first two rows. |
+| There is no quorum, and a member does not answer. | After 5 s it resumes from its disk, if it can show that the disk has lost nothing. Otherwise it waits for the missing member, which may be the only one that has some write. |
+| Every member answers, and none has any history. | They start a new cluster. |
+
+[The manual](../docs/operations.md#when-an-etcd-member-returns) says how it tells an old disk. The members compare their logs at each
+start and every 5 s after it, which catches a disk from before etcd was emptied, and one with writes that etcd has lost.
+
+A member refuses a `--dir` whose folder `data` is not etcd's. It moves a log that it cannot read to `data.unreadable`, or
+to `data.unreadable.latest`. It replaces a `latest` folder only if that holds nothing but etcd's files, and otherwise adds
+a number to the name.

@@ -53,3 +53,28 @@ older glibc directly. There is no container image, because there was no running 
 
 At 9a60d3f the stripped program is 27.3 MB and the wheel 18.5 MB, and `auditwheel` gives it the tag `manylinux_2_28_x86_64`.
 That program passed all 31 aimed fault scenarios. It was not run on a system older than Debian 12.
+
+## How a node is shared among callers
+
+These rules go with [the manual's table of shares](../docs/operations.md#what-one-caller-can-take).
+
+- When several users have taken it all, a user who has nothing goes first. If that user waits for a second, a request that
+  has kept its share for a second gives way, and its client asks again. So does a query that is still arriving after a
+  second, if anything else waits for the node's memory. Whoever has had to give way makes nobody give way for 30 s.
+  An answer's turns on the link, and its waits for them, do not count towards that second.
+- The leader has as many places again for the replies to requests that other nodes pass on.
+- A node's link carries the leader's answers of over 4 KiB to one caller of each user at a time, and to two users at once.
+  They take turns of up to 0.2 s, so the jobs keep a share of the link. The answers to `status` and the lists take
+  turns whatever their size, once their user keeps asking a node more than five times a second. The answers that tell a
+  query or a download where a model is have as many turns of their own.
+- Requests of up to 512 bytes, such as `user revoke`, never wait for memory.
+- A caller whose certificate is revoked or not registered gets one reply, which says so. All such callers together have
+  at most 64 connections, and give them up to any user.
+- A connection takes no memory for TLS until its caller has sent a greeting. Of over 4,096 that wait, an old one is
+  closed. A node keeps fewer if it may open fewer than 12,288 files.
+- A port runs 256 TLS handshakes at once, and drops copies of a greeting. rotamax's own callers sign their greeting with
+  their key. Nodes and registered users go before all others, and share the handshakes equally, with all the nodes counting
+  as one user. Among the others, such as revoked users and everyone who calls the web page, an address with few handshakes
+  goes before one with many.
+- The web page has 32 connections of its own. Their readers share the copies of a long answer, and all but 2 MiB of a
+  copy needs free memory.
