@@ -126,4 +126,5 @@ has been replaced, as it was at commit 655cc66 or before.
 | [fault-checks.md](fault-checks.md) | How the promises are checked on real processes, with every change that was made to those checks. |
 | [tests-without-their-fixes.md](tests-without-their-fixes.md) | Each recent fix was taken out, part by part, to see which test fails. Tests were added where none did. |
 | [test-time.md](test-time.md) | Where the time of `make test` goes. |
+| [newcomer.md](newcomer.md) | What tripped a reader who followed the manual from a clone, and what was cut from it. |
 | [vocabulary-and-layout.md](vocabulary-and-layout.md) | Standard terms replaced the invented ones, and each crate was given one job. |

@@ -56,7 +56,15 @@ That program passed all 31 aimed fault scenarios. It was not run on a system old
 
 ## How a node is shared among callers
 
-These rules go with [the manual's table of shares](../docs/operations.md#what-one-caller-can-take).
+| What | One user may have | All users together |
+|---|---|---|
+| Connections | All that nobody else wants. When they are all taken, the user with the most loses one to a newcomer. | 512, or 2 for each MiB of `--memory` if that is fewer |
+| Requests that are arriving or being answered | 4 MiB. A longer one also needs free memory, and is otherwise tried again. | Twice that |
+| Replies that list jobs, nodes, events or a model's objects | One for each 128 MiB of `--memory`, from 2 to 32 | Three times that |
+| Replies with a job's status, and other replies | 32 of each | Three times that |
+| Replies with the history of a job of over 64 epochs | A 32nd of `--memory`. A longer history is sent alone. | Twice that |
+| Uploads, and downloads | 8 of each | Three times that |
+| Queries | A 32nd of `--memory`, or 4 MiB, for single rows, and as much for batches. A larger query runs alone. | Three times that |
 
 - When several users have taken it all, a user who has nothing goes first. If that user waits for a second, a request that
   has kept its share for a second gives way, and its client asks again. So does a query that is still arriving after a
