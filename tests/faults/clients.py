@@ -14,6 +14,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .datasets import (
+    ALL_ROWS,
     FORMS,
     QUERY_ROWS,
     DataSets,
@@ -21,6 +22,7 @@ from .datasets import (
     summarise,
     summarise_compact,
     summarise_folder,
+    summarise_table,
 )
 from .record import Recorder, spawn, wait_for
 
@@ -131,6 +133,21 @@ class Client:
         rows = self.datasets.query(job.spec, query)
         about = {"job": job.number, "spec": job.spec.name, "query": query, "asked_epoch": epoch}
         return self._call(op, [model, rows], summarise, **about)
+
+    def score_on_nodes(self, op: str, job: Job, out: Path) -> dict:
+        """Runs `predict` or `evaluate` as a job. `predict` writes to the new folder `out`."""
+        args = [job.number, self.datasets.query(job.spec, ALL_ROWS), "--shared"]
+        about = {"job": job.number, "spec": job.spec.name, "query": ALL_ROWS, "asked_epoch": None}
+        if op == "evaluate":
+            return self._call(op, args, summarise, **about)
+
+        def digest(printed: dict) -> dict:
+            parts = sorted(out.glob("part-*.parquet"))
+            others = sorted(path.name for path in out.iterdir() if path not in parts)
+            self.recorder.add("answers", folder=out.name, besides_parts=others)
+            return summarise_table(printed, parts)
+
+        return self._call(op, [*args, "--out", out], digest, **about)
 
     def export(self, job: Job) -> dict:
         folder = Path(tempfile.mkdtemp())

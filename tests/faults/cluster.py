@@ -91,12 +91,13 @@ class Cluster:
             if host in self.members:
                 host.command = [self.binary, "etcd", *common, "--advertise", f"{host.address}:2379"]
             else:
-                host.command = ["env", f"ROTAMAX_LOG={LOG_FILTER}"]
+                host.command = ["env", f"ROTAMAX_LOG={LOG_FILTER}", f"TMPDIR={host.home}"]
                 host.command += ["prlimit", f"--data={memory_bytes}", self.binary, "node", *common]
                 host.command += ["--listen", f"{host.address}:7470", "--link-rate", link_rate]
                 host.command += ["--name", host.name, "--host", host.name, "--threads", 1]
                 host.command += ["--memory", memory_bytes, "--disk", disk_bytes]
-                host.command += ["--data-root", self.scratch, *self.node_options]
+                host.command += ["--data-root", self.scratch, "--output-root", self.scratch]
+                host.command += self.node_options
                 host.command += ["--zone", self.zones[host]] if host in self.zones else []
                 about = {"node": host.name, "host": host.name, "memory_bytes": memory_bytes}
                 self.recorder.add("machine", **about)
@@ -317,9 +318,10 @@ class Cluster:
         self.faults += 1
         self.recorder.add("fault", fault=fault, victims=[host.name for host in victims], **more)
 
-    def note_destroyed(self, node: Host, names, by_restart: bool):
-        """Records that we destroyed these copies, so that the checker excuses their absence."""
-        self.recorder.add("destroyed", node=node.name, names=names, by_restart=by_restart)
+    def note_destroyed(self, node: Host, names, by_restart: bool, was_drained: bool = False):
+        """Records that we destroyed these copies. That excuses their absence, but for a drain."""
+        how = {"by_restart": by_restart, "was_drained": was_drained}
+        self.recorder.add("destroyed", node=node.name, names=names, **how)
 
     @contextmanager
     def changing_disks(self, hosts: list[Host]):

@@ -11,9 +11,12 @@ from dataclasses import asdict, dataclass, fields, replace
 from pathlib import Path
 from zlib import crc32
 
+import pyarrow.parquet as parquet
+
 from .record import Recorder
 
 QUERY_ROWS = [1, 3, 10, 40, 150]
+ALL_ROWS = len(QUERY_ROWS)  # The query of a scoring job, which is all the training rows.
 # The forms of data. PRICED has a column that is far out of scale. DENSE has signed values in every
 # column, so it is not screened. TABLE is CSV with a text, a category and a number in each row.
 PLAIN, TEXT, PRICED, DENSE, TABLE = FORMS = range(5)
@@ -22,6 +25,8 @@ PLAIN, TEXT, PRICED, DENSE, TABLE = FORMS = range(5)
 LISTINGS = 5
 # SIGNED is as sparse as PLAIN, but half of its values are negative.
 SIGNED = 6
+# VECTORS is `synth --listings --whole`: Parquet, with an embedding beside the other columns.
+VECTORS = 7
 FORM_NAMES = {
     PLAIN: "sparse",
     SIGNED: "signed",
@@ -30,8 +35,9 @@ FORM_NAMES = {
     TABLE: "table",
     TEXT: "text",
     LISTINGS: "listings",
+    VECTORS: "vectors",
 }
-_SUFFIXES = {TEXT: "tsv", TABLE: "csv", LISTINGS: "csv"}
+_SUFFIXES = {TEXT: "tsv", TABLE: "csv", LISTINGS: "csv", VECTORS: "parquet"}
 # These rows cannot be read. A job may skip exactly this many, so it fails if it counts one twice.
 _BAD_LISTINGS = [
     "B1,Mug with no price,Acme,free,Mugs",
@@ -93,6 +99,9 @@ class Spec:
         if self.form == LISTINGS:
             limits = ["--max-bad-rows", len(_BAD_LISTINGS), "--max-features", self.features]
             return ["--label-column=category", *columns, *limits]
+        if self.form == VECTORS:
+            more = ["--text-column=description", "--vector-column=embedding", "--ngrams=1"]
+            return ["--label-column=category", *columns, *more]
         return columns if self.form == TABLE else []
 
 
@@ -128,7 +137,7 @@ class JobOverrides:
     def adjust(self, spec: Spec) -> Spec:
         if self.data and spec.rows < _LARGE_ROWS and spec.form != LISTINGS:
             spec = replace(spec, form={name: form for form, name in FORM_NAMES.items()}[self.data])
-            if spec.form in (TEXT, TABLE):
+            if spec.form in (TEXT, TABLE, VECTORS):
                 spec = replace(spec, rows=min(spec.rows, _MOST_ROWS_OF_TEXT))
         if self.split_laps:
             # A lap is split if its class block has at least twice `part_rows` rows.
@@ -158,6 +167,12 @@ def summarise_folder(model: Path) -> dict:
 def summarise_compact(made: dict) -> dict:
     """Does the same for what `compact` prints, whose checksum covers every byte of the file."""
     return {"epoch": made["epoch"], "fingerprint": made["fingerprint"], "sha256": made["checksum"]}
+
+
+def summarise_table(printed: dict, parts: list[Path]) -> dict:
+    """Does the same for what `predict --out` prints, and every row of the files that it wrote."""
+    rows = [row for part in parts for row in parquet.read_table(part).to_pylist()]
+    return summarise(printed | {"job": None, "answers": rows})
 
 
 def _rewrite_as_text(folder: Path):
@@ -238,6 +253,12 @@ class DataSets:
             shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
             self._run("synth", "--listings", *shape, "--parts", 6, "--out", folder)
             _add_bad_listings(folder)
+        elif not folder.exists() and spec.form == VECTORS:
+            shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
+            self._run("synth", "--listings", "--whole", *shape, "--parts", 6, "--out", folder)
+            table = parquet.read_table(folder / "test.parquet")
+            for query, rows in enumerate(QUERY_ROWS):
+                parquet.write_table(table.slice(query, rows), folder / f"query-{query}.parquet")
         elif not folder.exists():
             shape = ["--rows", spec.rows, "--features", spec.features, "--classes", spec.classes]
             shape += ["--nnz", spec.nnz, "--seed", self._data_seed]
@@ -258,6 +279,8 @@ class DataSets:
         return folder
 
     def query(self, spec: Spec, number: int) -> Path:
+        if number == ALL_ROWS:
+            return self.data(spec) / "train"
         return self.data(spec) / f"query-{number}.{_SUFFIXES.get(spec.form, 'svm')}"
 
     def validation_rows(self, spec: Spec) -> Path:
@@ -289,7 +312,8 @@ class DataSets:
             for call in calls
             if call.get("spec") == spec.name and "sha256" in (call["answer"] or {})
         }
-        for op, query, epoch in questions:
+        # An archived model is compared with the export of the last epoch.
+        for op, query, epoch in questions | {("export", None, spec.last_epoch)}:
             if (model := models / f"epoch-{epoch}").exists():
                 answer = self._ask(spec, model, op, query)
                 recorder.add("reference", spec=spec.name, op=op, query=query, **answer)
@@ -328,4 +352,8 @@ class DataSets:
         if op == "compact":
             made = self._run(op, model, "--out", model.with_suffix(".rmx"), "--json")
             return summarise_compact(json.loads(made))
+        if query == ALL_ROWS and op == "predict":
+            table = model.with_suffix(".parquet")
+            printed = self._run(op, model, self.query(spec, query), "--out", table, "--json")
+            return summarise_table(json.loads(printed), [table])
         return summarise(json.loads(self._run(op, model, self.query(spec, query), "--json")))

@@ -116,13 +116,13 @@ def corrupted_packets(cluster: Cluster, victim: Host):
 
 
 @contextmanager
-def empty_disk(cluster: Cluster, victim: Host):
+def empty_disk(cluster: Cluster, victim: Host, was_drained: bool = False):
     """Kills the victim, and restarts it with an empty disk after the block."""
     cluster.note("empty disk", [victim])
     with _down([victim]):
         with cluster.changing_disks([victim]):
             if victim in cluster.nodes:
-                cluster.note_destroyed(victim, "all", by_restart=True)
+                cluster.note_destroyed(victim, "all", by_restart=True, was_drained=was_drained)
             victim.disk.wipe()
         yield
 

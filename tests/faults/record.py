@@ -3,6 +3,8 @@
 | kind        | written by | what                                                              |
 |-------------|------------|-------------------------------------------------------------------|
 | `call`      | clients    | One command, from `t` to `end`, with its exit status and answer   |
+| `answers`   | clients    | What a scoring job left in its folder, besides the parts          |
+| `archived`  | clients    | What was found at a job's address in the archive                  |
 | `revision`  | history    | One etcd transaction, as one `member` showed it                   |
 | `tick`      | history    | A write of our own, which places a revision between `t` and `end` |
 | `recovery`  | history    | The `revision` that etcd's records were recovered to              |

@@ -178,10 +178,11 @@ class _Disks:
     def _excused(self, copy: Copy, need: Need) -> bool:
         """Whether the copy still counts because we destroyed it.
 
-        It does not count towards a commit that came after its node had rejoined without it.
+        It does not count towards a commit that came after its node had rejoined without it. Nor
+        does it count if its node had been drained, because other nodes must then have every copy.
         """
         event = self._destroyed.get((copy.node, copy.until))
-        if event is None:
+        if event is None or event.get("was_drained"):
             return False
         if not need.of_an_epoch or not event["by_restart"]:
             return True

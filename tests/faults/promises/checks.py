@@ -2,11 +2,13 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from .. import checks
 from ..checks import Run
 from ..checks.run import job_key
 from ..clients import ENDED
+from ..datasets import Spec
 from ..record import STATE
 from .load import ODD
 
@@ -17,7 +19,7 @@ def prepare(events: list[dict]) -> list[dict]:
     """Returns a record in the form that the checks of every scenario expect. It alters `events`.
 
     They know a job by a name that equals its key, and have a reference for every job. So each
-    submission gets its key as its name, and the odd jobs are left out.
+    submission gets its key as its name, and the odd jobs and the scoring jobs are left out.
     """
     calls = [event for event in events if event["kind"] == "call" and event["answer"]]
     revisions = [event for event in events if event["kind"] == "revision"]
@@ -31,6 +33,8 @@ def prepare(events: list[dict]) -> list[dict]:
     accepted = {call["answer"]["job"]: call["key"] for call in calls if call["op"] == "submit"}
     keys = {value["key"]: accepted[job] for job, value in submissions if job in accepted}
     odd = {job for job, value in submissions if value["name"] == ODD}
+    records = (job_key(key.removeprefix(STATE)) for it in revisions for key, _ in it["changes"])
+    odd |= {job for job, kind, _ in records if kind == "scoring"}
     for _, value in submissions:
         value["name"] = keys.get(value["key"], value["name"])
     _allow_refusals_while_records_are_full(events)
@@ -203,6 +207,31 @@ def impossible_jobs_are_refused(run: Run):
                 yield _said(probe)
 
 
+def scoring_jobs_finish_whole(run: Run) -> Iterator[str]:
+    """No fault fails a scoring job, and it leaves only its parts and `_SUCCESS`.
+
+    Its command may fail if it cannot reach the cluster. The answers are checked as any others are.
+    """
+    for event in run.of("answers"):
+        if event["besides_parts"] != ["_SUCCESS"]:
+            yield f"{event['folder']} had {event['besides_parts']} at {event['t']:.3f}"
+    for probe in _probes(run, "last list"):
+        if not probe["answer"]:
+            yield _said(probe)
+        for view in (probe["answer"] or {}).get("jobs", []):
+            if view["scoring"] and view["state"] != "done":
+                yield f"scoring job {view['job']} was left {view['state']}: {view['error']}"
+
+
+def archived_models_equal_the_reference(run: Run) -> Iterator[str]:
+    """Once `wait` has returned, the archive has the model, even after the job has been deleted."""
+    for event in run.of("archived"):
+        last_epoch, found = Spec.named(event["spec"]).last_epoch, event["model"]
+        reference = run.references[event["spec"], "export", None, last_epoch]
+        if not found or found["sha256"] != reference["sha256"]:
+            yield f"job {event['job']} had {found} in {event['address']} at {event['t']:.3f}"
+
+
 def probes_end_in_time(run: Run):
     for probe in run.of("probe"):
         seconds = probe["end"] - probe["t"]
@@ -220,6 +249,8 @@ CHECKS = [
     each_change_has_one_event,
     comparisons_and_audits_are_true,
     impossible_jobs_are_refused,
+    scoring_jobs_finish_whole,
+    archived_models_equal_the_reference,
     probes_end_in_time,
 ]
 

@@ -9,14 +9,16 @@ import random
 import shutil
 import threading
 import time
+import uuid
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
 from ..clients import Client, Job, Traffic
 from ..cluster import MULTI_SLICE
-from ..datasets import DENSE, FORM_NAMES, PRICED, QUERY_ROWS, SIGNED, TABLE, TEXT, Spec
+from ..datasets import DENSE, FORM_NAMES, PRICED, QUERY_ROWS, SIGNED, TABLE, TEXT, VECTORS, Spec
 from ..record import Recorder, spawn, wait_for
+from .archive import Archive
 
 USERS = ("ann", "bob", "eve")
 SMALL = Spec(rows=2000, features=1000, classes=64, epochs=4, block_width=8)
@@ -24,8 +26,12 @@ _SPECS = [
     SMALL,
     replace(SMALL, exact=1),
     replace(SMALL, part_rows=60),
-    *(replace(SMALL, form=form) for form in (SIGNED, PRICED, DENSE, TABLE, TEXT)),
+    replace(SMALL, part_rows=60, form=VECTORS),
+    *(replace(SMALL, form=form) for form in (SIGNED, PRICED, DENSE, TABLE, TEXT, VECTORS)),
 ]
+# These have several slices, so their class blocks are handed from node to node.
+LARGE = replace(MULTI_SLICE, epochs=8)
+LARGE_WITH_VECTORS = replace(LARGE, epochs=5, form=VECTORS, part_rows=0)
 # Each user goes through these again and again, each time in another order.
 KINDS_OF_JOB = ("upload", "shared", "data of", "warm from a job", "warm from a folder", "cancelled")
 _JOBS_KEPT = 3  # By each user. The oldest is deleted to make room.
@@ -75,6 +81,7 @@ class MixedLoad(Traffic):
         super().__init__(admin, seed)
         self.users: list[User] = []
         self.done = Counter()
+        self.archive = Archive(admin, scratch / "archive")
         self._scratch, self._borrows_three_copies = scratch, borrows_three_copies
         self._owners: dict[int, User] = {}
         self._borrowers = Counter()  # For each job, the submissions under way that name it.
@@ -86,18 +93,20 @@ class MixedLoad(Traffic):
             self._intrude,
             self._compare,
             self._audit,
+            self._predict_on_nodes,
+            self._evaluate_on_nodes,
             self._submit_too_much,
             self._submit_a_bad_line,
         ]
 
-    def begin(self, with_large_jobs: bool):
+    def begin(self, large_jobs: tuple[Spec, ...]):
         self._prepared(_SPECS, with_parents=True)
         self.users = [User(self.client, name) for name in USERS]
         self.start([], users=0, observers=self.users)
         self._users += [spawn(self._work, user) for user in self.users]
         self._users += [spawn(self._probe, user) for user in self.users]
-        if with_large_jobs:
-            self.add_user("spread", [replace(MULTI_SLICE, epochs=8)])
+        if large_jobs:
+            self.add_user("spread", list(large_jobs))
 
     def has_done_everything(self) -> bool:
         wanted = [*KINDS_OF_JOB, "deleted", *(probe.__name__ for probe in self._probes)]
@@ -108,6 +117,9 @@ class MixedLoad(Traffic):
         self._is_abandoned = True
         self._no_more_jobs.set()
         wait_for(lambda: not self._unanswered, 30)
+
+    def new_folder(self, purpose: str) -> Path:
+        return self._scratch / f"{purpose}-{uuid.uuid4().hex}"
 
     def submit_target(self, spec: Spec) -> tuple[Job, Path]:
         """Submits a `--shared` job for a fault to be aimed at. Returns it and its files' folder.
@@ -174,6 +186,8 @@ class MixedLoad(Traffic):
             with self._lock:
                 self._borrowers[lender.number] -= 1
         self.follow(job)
+        if job.state == "done" and self.archive.is_on:
+            self.archive.wait_for(user, job)
         if job.epoch:
             user.ask(rng.choice(["predict", "evaluate"]), job, rng.randrange(len(QUERY_ROWS)))
             if rng.random() < 0.3:
@@ -258,6 +272,21 @@ class MixedLoad(Traffic):
             data = user.datasets.data(job.spec if is_own else other) / "train"
             call = user.probe("audit", "audit", job.number, data, "--threads", 1, is_own=is_own)
             return call["exit"] in (0, 4)
+
+    def _predict_on_nodes(self, user: User, rng: random.Random, _: Job) -> bool:
+        return self._score_on_nodes(user, rng, "predict")
+
+    def _evaluate_on_nodes(self, user: User, rng: random.Random, _: Job) -> bool:
+        return self._score_on_nodes(user, rng, "evaluate")
+
+    def _score_on_nodes(self, user: User, rng: random.Random, op: str) -> bool:
+        """The model may be still training, so that its epoch is replaced while it is scored."""
+        if not (job := self._borrow(rng, lambda job: job.epoch)):
+            return False
+        call = user.score_on_nodes(op, job, self.new_folder("answers"))
+        with self._lock:
+            self._borrowers[job.number] -= 1
+        return bool(call["answer"])
 
     def _submit_too_much(self, user: User, *_):
         size = ["--rows", 4 * 10**9, "--features", 10**6, "--classes", 1000]

@@ -85,6 +85,27 @@ def a_bad_line_is_not_named(events):
     _probes(events, "bad line")[0].update(exit=2, error="bad input")
 
 
+@_caught_by(checks.scoring_jobs_finish_whole)
+def answers_lack_their_mark(events: list[dict]) -> None:
+    next(it for it in events if it["kind"] == "answers")["besides_parts"] = []
+
+
+@_caught_by(checks.scoring_jobs_finish_whole)
+def a_scoring_job_fails(events: list[dict]) -> None:
+    views = _probes(events, "last list")[0]["answer"]["jobs"]
+    next(view for view in views if view["scoring"])["state"] = "failed"
+
+
+@_caught_by(checks.archived_models_equal_the_reference)
+def an_archived_model_vanishes(events: list[dict]) -> None:
+    next(it for it in reversed(events) if it["kind"] == "archived")["model"] = None
+
+
+@_caught_by(checks.archived_models_equal_the_reference)
+def an_archived_model_has_another_byte(events: list[dict]) -> None:
+    next(it for it in events if it["kind"] == "archived")["model"]["sha256"] = "another"
+
+
 @_caught_by(checks.probes_end_in_time)
 def a_command_by_name_gives_up_late(events):
     _answered(events, "probe", "status")[0]["end"] += 40

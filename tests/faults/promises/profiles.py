@@ -5,8 +5,9 @@ import time
 from dataclasses import dataclass, replace
 
 from ..cluster import MIB, Cluster
+from ..datasets import Spec
 from . import rounds
-from .load import MixedLoad
+from .load import LARGE, LARGE_WITH_VECTORS, MixedLoad
 
 
 @dataclass(frozen=True)
@@ -16,7 +17,8 @@ class Profile:
     faults: tuple
     companions: tuple[int, ...] = (0, 0, 1)  # To draw how many more faults join one on one host.
     node_options: tuple[str, ...] = ()
-    has_large_jobs: bool = True  # Jobs with several slices, which take most of the processor time.
+    large_jobs: tuple[Spec, ...] = (LARGE,)  # They take most of the processor time.
+    archives_at_once: bool = False  # Otherwise the archive is turned on after the last fault.
     borrows_three_copies: bool = False  # `--replicas 3` with the data or the model of another job.
 
     def play(self, cluster: Cluster, seed: int, passes: int):
@@ -24,7 +26,9 @@ class Profile:
         load = MixedLoad(cluster.client, seed, cluster.scratch, self.borrows_three_copies)
         cluster.traffic, cluster.node_options = load, self.node_options
         cluster.start(memory_bytes=96 * MIB, link_rate="100Mbit")
-        load.begin(self.has_large_jobs)
+        if self.archives_at_once:
+            load.archive.turn_on()
+        load.begin(self.large_jobs)
         cluster.expect_progress("at first")
         orders = [cluster.rng.sample(self.faults, len(self.faults)) for _ in range(passes)]
         for fault in itertools.chain(*orders):
@@ -39,9 +43,11 @@ class Profile:
 
 
 def finish(cluster: Cluster):
-    """Lets the jobs end, and reads the audit log and every model."""
+    """Lets the jobs end, and reads the archive, the audit log and every model."""
     cluster.traffic.finish()
     rounds.delete_odd_jobs(cluster)
+    cluster.traffic.archive.read_out(cluster.traffic.jobs)
+    cluster.traffic.users[0].probe("last list", "jobs")
     cluster.traffic.users[0].probe("events", "events")
     cluster.finish()
 
@@ -70,28 +76,38 @@ _LOSSES = (
     # Whether the job gets as far as reading its files again is a matter of timing.
     *[rounds.lost_weights_and_data_with_changed_files] * 8,
 )
+_HAND_OFFS = (rounds.restless_leaders, rounds.broken_links_between_workers)
+_DRAINS = (rounds.reclaimed, rounds.drained_as_the_leader_fails, rounds.drain_is_cut_short)
 
 PROFILES = {
     "all": Profile(
-        _ORDINARY.faults + _OUTAGES + _LOSSES + (rounds.infinite_objective,),
+        _ORDINARY.faults + _OUTAGES + _LOSSES + _HAND_OFFS + _DRAINS + (rounds.infinite_objective,),
         node_options=rounds.SOON_FORGOTTEN,
         borrows_three_copies=True,
     ),
     "outages": Profile(_OUTAGES, node_options=rounds.SOON_FORGOTTEN),
     "rough": replace(_ORDINARY, companions=(3,)),
     "ordinary": _ORDINARY,
-    "records": Profile((rounds.large_records, "kill"), has_large_jobs=False),
+    "spot": Profile(
+        (*_DRAINS * 2, rounds.archive_is_away, rounds.blackout, "empty disk", "pause"),
+        archives_at_once=True,
+    ),
+    "vectors": Profile(
+        (*_HAND_OFFS, *rounds.ON_ONE_HOST, rounds.reclaimed), large_jobs=(LARGE_WITH_VECTORS,)
+    ),
+    "scoring": Profile((*[rounds.scoring_is_interrupted] * 6, rounds.blackout, rounds.reclaimed)),
+    "records": Profile((rounds.large_records, "kill"), large_jobs=()),
     "losses": Profile((*_LOSSES, "kill")),
     "copies": Profile(("kill", "pause", "empty disk"), borrows_three_copies=True),
-    "infinite": Profile((rounds.infinite_objective, "kill"), has_large_jobs=False),
+    "infinite": Profile((rounds.infinite_objective, "kill"), large_jobs=()),
     "calm": Profile(()),
-    "short": Profile(("pause", "cut off", rounds.blackout), (0,), has_large_jobs=False),
+    "short": Profile(("pause", "cut off", rounds.blackout), (0,), large_jobs=()),
 }
 
 # For each failpoint, the profile in which the checks that `FAILPOINTS` lists for it must catch it.
 FAILPOINT_PROFILES = {
-    "fencing-off": Profile((rounds.deposed_leader,) * 3, has_large_jobs=False),
-    "one-copy": Profile(("kill",), (0,), has_large_jobs=False),
-    "fsync-off": Profile((rounds.blackout,), has_large_jobs=False),
-    "mass-twice": Profile(("kill",), (0,), has_large_jobs=False),
+    "fencing-off": Profile((rounds.deposed_leader,) * 3, large_jobs=()),
+    "one-copy": Profile(("kill",), (0,), large_jobs=()),
+    "fsync-off": Profile((rounds.blackout,), large_jobs=()),
+    "mass-twice": Profile(("kill",), (0,), large_jobs=()),
 }

@@ -3,6 +3,7 @@
 The record gets a `round` for each, which lasts from its first fault until the cluster has mended.
 """
 
+import os
 import re
 import shutil
 import time
@@ -16,6 +17,7 @@ from ..cluster import Cluster
 from ..hosts import Host
 from ..record import spawn, wait_for
 from ..scenarios.common import expect_repair, victims
+from ..scenarios.drains import expect_drained, give_notice
 from .load import ODD, SMALL
 
 # The nodes' options in a profile with long outages, and how long such an outage lasts.
@@ -88,10 +90,14 @@ def deposed_leader(cluster: Cluster):
     cluster.network.cut([leader], cluster.members)
     time.sleep(1)
     with inject.pause(cluster, [leader]):
-        cluster.expect_soon(
-            "another node leads", lambda: cluster.history.leader() not in (None, leader.name)
-        )
+        _expect_another_leader(cluster, leader)
         cluster.network.heal()
+
+
+def _expect_another_leader(cluster: Cluster, leader: Host) -> None:
+    cluster.expect_soon(
+        "another node leads", lambda: cluster.history.leader() not in (None, leader.name)
+    )
 
 
 def blackout(cluster: Cluster):
@@ -108,6 +114,87 @@ def _start_in_any_order(cluster: Cluster, hosts: list[Host]):
     for host in cluster.rng.sample(hosts, len(hosts)):
         cluster.sleep(0, 0.5)
         host.start()
+
+
+def restless_leaders(cluster: Cluster) -> None:
+    """Three leaders in a row are killed, each just after it has adopted the last one's work."""
+    for _ in range(3):
+        with inject.kill(cluster, [leader := cluster.leader()]):
+            _expect_another_leader(cluster, leader)
+        cluster.sleep(0.1, 1.5)
+
+
+def broken_links_between_workers(cluster: Cluster) -> None:
+    """One node cannot hand class blocks to some others, although the leader hears them all."""
+    worker, leader = cluster.worker(), cluster.leader()
+    others = [node for node in cluster.nodes if node not in (worker, leader)]
+    ways = cluster.rng.choice(["in", "out", "both"])
+    with inject.partition(cluster, [worker], cluster.rng.sample(others, 2), ways):
+        cluster.sleep(4, 9)
+
+
+def scoring_is_interrupted(cluster: Cluster) -> None:
+    """Every user starts a scoring job, and a node fails as soon as the first has a file."""
+    job, _ = _target(cluster, epochs=3, committed=3)
+    folders = {user: cluster.traffic.new_folder("answers") for user in cluster.traffic.users}
+    calls = [spawn(user.score_on_nodes, "predict", job, out) for user, out in folders.items()]
+    (host,) = victims(cluster, cluster.rng.choice(["leader", "worker"]))
+    cluster.expect_soon(
+        "answers are written",
+        lambda: any(out.exists() and os.listdir(out) for out in folders.values()),
+        every=0.002,
+    )
+    with ON_ONE_HOST[cluster.rng.choice(_PASSING)](cluster, host):
+        cluster.sleep(1, 6)
+    for call in calls:
+        call.join()
+
+
+def archive_is_away(cluster: Cluster) -> None:
+    with cluster.traffic.archive.away():
+        cluster.note("archive away")
+        cluster.sleep(4, 9)
+
+
+# Machines that are taken back with notice, and replaced by empty ones.
+
+
+def _some_nodes(cluster: Cluster) -> list[Host]:
+    """Leaves at least three, which a job with `--replicas 3` needs."""
+    return cluster.rng.sample(cluster.nodes, cluster.rng.randint(1, len(cluster.nodes) - 3))
+
+
+def _replace_drained(cluster: Cluster, nodes: list[Host]) -> None:
+    with ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(inject.empty_disk(cluster, node, was_drained=True))
+        cluster.sleep(0, 4)
+
+
+def reclaimed(cluster: Cluster) -> None:
+    give_notice(cluster, going := _some_nodes(cluster))
+    expect_drained(cluster, going)
+    _replace_drained(cluster, going)
+
+
+def drained_as_the_leader_fails(cluster: Cluster) -> None:
+    leader, calls = cluster.leader(), []
+    going = cluster.rng.sample([node for node in cluster.nodes if node is not leader], 2)
+    cluster.note("drain", going)
+    drain = spawn(lambda: calls.append(cluster.client.attempt("cluster drain", *going)))
+    cluster.sleep(0.05, 0.5)
+    with inject.kill(cluster, [leader]):
+        cluster.sleep(0, 2)
+    drain.join()
+    assert calls[0]["exit"] == 0, f"the drain failed: {calls[0]['error']}"
+    _replace_drained(cluster, going)
+
+
+def drain_is_cut_short(cluster: Cluster) -> None:
+    give_notice(cluster, going := victims(cluster, cluster.rng.choice(["leader", "worker"])))
+    cluster.sleep(0, 0.6)
+    with inject.empty_disk(cluster, going[0]):
+        cluster.sleep(0, 4)
 
 
 # Faults that are aimed at both copies of something that a `--shared` job has stored.
