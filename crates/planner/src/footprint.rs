@@ -63,6 +63,20 @@ pub fn slice_budget_bytes(memory_bytes: u64) -> u64 {
     task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))
 }
 
+/// The most memory for which [`slice_budget_bytes`] is no more than `budget_bytes`.
+pub fn memory_for_slices(budget_bytes: u64) -> u64 {
+    least_memory_bytes(|memory_bytes| slice_budget_bytes(memory_bytes) > budget_bytes) - 1
+}
+
+pub(crate) fn least_memory_bytes(is_enough: impl Fn(u64) -> bool) -> u64 {
+    let (mut least, mut enough) = (0_u64, 1 << 50);
+    while least < enough {
+        let middle = least.midpoint(enough);
+        (least, enough) = if is_enough(middle) { (least, middle) } else { (middle + 1, enough) };
+    }
+    enough
+}
+
 /// How a replica divides the memory that its slice leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceBudget {

@@ -11,7 +11,12 @@ use rotamax_base::ByteSize;
 use rotamax_features::Pages;
 use rotamax_wire::{NodeSpec, record::LeaderMemory};
 
-use crate::{Needs, footprint::rounded_up, lack::Lack, task_budget_bytes};
+use crate::{
+    Needs,
+    footprint::{least_memory_bytes, rounded_up},
+    lack::Lack,
+    task_budget_bytes,
+};
 
 /// An epoch's list of at most this many class blocks stays after its weights are collected. It is
 /// about as large as the epoch's other records, and lets a rebuild check its every step.
@@ -328,15 +333,6 @@ fn leaders_memory_bytes(nodes: &[&NodeSpec]) -> u64 {
     let mut memories = Vec::from_iter(hosts.into_values());
     memories.sort_unstable_by(|a, b| b.cmp(a));
     memories.get(memories.len() / 2).copied().unwrap_or(0)
-}
-
-fn least_memory_bytes(is_enough: impl Fn(u64) -> bool) -> u64 {
-    let (mut least, mut enough) = (0_u64, 1 << 50);
-    while least < enough {
-        let middle = least.midpoint(enough);
-        (least, enough) = if is_enough(middle) { (least, middle) } else { (middle + 1, enough) };
-    }
-    enough
 }
 
 impl Needs {

@@ -147,6 +147,8 @@ pub struct Hold {
     pub in_memory_of: Vec<(Peer, BlockRun)>,
     /// The memory to set aside for stages and class blocks, besides that of the example blocks.
     pub working_bytes: u64,
+    /// Whether the job trains beside another. The node then offers a new leader only the other's work.
+    pub is_guest: bool,
 }
 
 /// Take part in a plan until this task is released, or until a later one carries on its epoch. The

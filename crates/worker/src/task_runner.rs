@@ -231,6 +231,7 @@ mod tests {
                 example_blocks: vec![node.put(block.as_bytes()).await],
                 in_memory_of: Vec::new(),
                 working_bytes: 0,
+                is_guest: false,
             };
             let open = Rotate {
                 hold: token(1),

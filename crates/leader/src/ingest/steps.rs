@@ -369,9 +369,9 @@ impl StepScheduler {
     fn is_free(&self, cluster: &Cluster, member: &Member, bytes: u64) -> bool {
         let has_spare_place =
             || self.makes_way && cluster.tasks.ingest_steps(member) < 2 * (member.spec.threads + 1);
-        cluster.now >= self.backoff_until
-            && (cluster.tasks.has_place_for_step(member) || has_spare_place())
-            && cluster.tasks.free_memory_bytes(member) >= bytes
+        let has_room = (cluster.tasks.has_place_for_step(member) || has_spare_place())
+            && cluster.tasks.free_memory_bytes(member) >= bytes;
+        cluster.now >= self.backoff_until && cluster.tasks.takes_turn(member, bytes, has_room)
     }
 
     /// Returns the free nodes that have the least load, best last.

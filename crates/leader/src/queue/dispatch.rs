@@ -19,10 +19,14 @@ impl JobQueue {
     /// Starts the work that every job should have now, on its share of the nodes.
     pub fn dispatch(&mut self, cluster: &mut Cluster) {
         self.for_each(|job| job.finish(cluster));
+        self.dismiss_guests(cluster);
         let shares = self.shares(cluster);
         self.share_nodes(cluster, &shares);
         self.dispatch_scoring(cluster);
         self.lend_nodes(cluster, &shares);
+        // A job that has just been placed may have been given a guest's memory.
+        self.dismiss_guests(cluster);
+        self.place_guests(cluster, &shares);
         self.for_each(|job| job.dispatch(cluster));
     }
 
@@ -146,7 +150,7 @@ impl JobQueue {
         let mut memories: Vec<u64> =
             cluster.members.staying().map(|member| member.memory_bytes).collect();
         memories.sort_unstable();
-        let running = self.in_order(|job| job.training().is_some());
+        let running = self.in_order(|job| job.training().is_some_and(|it| !it.is_guest()));
         let is_alone = running.len() == 1;
         let (mut shares, mut left) = (Vec::new(), memories.len());
         for id in running {
@@ -158,7 +162,9 @@ impl JobQueue {
             training.fit_into(&memories);
             let useful = if is_alone { left } else { training.useful_nodes(cluster, epochs) };
             let footprint = training.footprint();
-            let (least, waiting_for) = match footprint.length_from_any_of(&memories) {
+            let length = footprint.length_from_any_of(&memories);
+            let could_run = length.is_some() && missing_input.is_none();
+            let (least, waiting_for) = match length {
                 _ if missing_input.is_some() => (0, missing_input),
                 None => {
                     let (up, data) = (memories.len(), ByteSize(footprint.all_slices_bytes()));
@@ -172,7 +178,13 @@ impl JobQueue {
             };
             job.set_waiting_for(waiting_for);
             left -= least;
-            shares.push(Share { job: id, least, useful: useful.min(most), nodes: least });
+            shares.push(Share {
+                job: id,
+                least,
+                useful: useful.min(most),
+                nodes: least,
+                could_run,
+            });
         }
         share_out(&mut shares, left);
         shares
@@ -181,7 +193,8 @@ impl JobQueue {
     /// The nodes on which a job could put new slices. The first list has the sound ones, and the
     /// second has those that are to be used only as a last resort.
     fn free_nodes(&self, cluster: &Cluster, job: JobId) -> (Vec<NodeName>, Vec<NodeName>) {
-        let busy: BTreeSet<&NodeName> = self.trainings().flat_map(Training::nodes).collect();
+        let hosts = self.trainings().filter(|it| !it.is_guest());
+        let busy: BTreeSet<&NodeName> = hosts.flat_map(Training::nodes).collect();
         let free = cluster
             .members
             .staying()

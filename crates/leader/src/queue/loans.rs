@@ -16,6 +16,10 @@ use crate::{cluster::Cluster, ingest::BlockedStep, job::Job};
 pub(super) struct Loans(BTreeMap<NodeName, (JobId, Duration)>);
 
 impl Loans {
+    pub fn has(&self, node: &NodeName) -> bool {
+        self.0.contains_key(node)
+    }
+
     /// Whether this job may not put a slice on the node. Only jobs ahead of the borrower may.
     pub fn excludes(&self, jobs: &Jobs, job: JobId, node: &NodeName) -> bool {
         let borrower = self.0.get(node).and_then(|(borrower, _)| jobs.get(borrower));

@@ -7,11 +7,12 @@
 //! other modules only make decisions:
 //! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
 //! `shortage` says what to do about full disks, and `shares` divides the nodes. `loans` takes nodes
-//! away from slices, for steps that need their memory.
+//! away from slices, for steps that need their memory. `guests` puts short jobs beside others.
 
 mod admission;
 mod capacity;
 mod dispatch;
+mod guests;
 mod limits;
 mod loans;
 mod remedies;
@@ -273,6 +274,7 @@ impl JobQueue {
 
     /// Takes in what the nodes have finished for every job.
     pub fn collect(&mut self, cluster: &mut Cluster) {
+        cluster.tasks.begin_round();
         self.for_each(|job| collect_if_recorded(job, cluster));
     }
 

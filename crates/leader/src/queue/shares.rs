@@ -1,6 +1,6 @@
 //! Divides the nodes among the jobs that have laps to run.
 //!
-//! A node works for one job at a time. Each job first gets the fewest nodes that can hold its data,
+//! Guests aside, a node works for one job at a time. Each job first gets the fewest nodes that can hold its data,
 //! and no job is given more than would make it faster.
 
 use rotamax_wire::JobId;
@@ -16,6 +16,8 @@ pub(super) struct Share {
     /// The most nodes that would make it faster.
     pub useful: usize,
     pub nodes: usize,
+    /// Whether it could run now if there were no other job.
+    pub could_run: bool,
 }
 
 /// Gives the nodes that are `left` to whichever job has the fewest. They are given out first in
@@ -54,7 +56,13 @@ mod tests {
 
     /// Each job is given as its least and its most useful number of nodes.
     fn shared<const N: usize>(jobs: [(usize, usize); N], left: usize) -> [usize; N] {
-        let mut shares = jobs.map(|(least, useful)| Share { job: 0, least, useful, nodes: least });
+        let mut shares = jobs.map(|(least, useful)| Share {
+            job: 0,
+            least,
+            useful,
+            nodes: least,
+            could_run: true,
+        });
         share_out(&mut shares, left);
         shares.map(|share| share.nodes)
     }

@@ -16,7 +16,11 @@ pub(super) fn of_cluster(
 ) -> ClusterView {
     let (mut job_of_node, mut stragglers) = (BTreeMap::new(), BTreeSet::new());
     for training in jobs.trainings() {
-        job_of_node.extend(training.nodes().map(|node| (node, training.job())));
+        for node in training.nodes() {
+            if !(training.is_guest() && job_of_node.contains_key(node)) {
+                job_of_node.insert(node, training.job());
+            }
+        }
         stragglers.extend(training.stragglers(cluster));
     }
     let mut unreadable = BTreeMap::new();

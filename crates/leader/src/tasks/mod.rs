@@ -34,6 +34,7 @@
 //! A new leader accepts nothing under an earlier leader's tokens. To adopt an epoch, it gives the replicas new
 //! tasks, under which they report their results again (`training::epoch`).
 
+mod step_turns;
 #[cfg(test)]
 mod tests;
 
@@ -50,6 +51,7 @@ use rotamax_wire::{
     Orders, Outcome, Peer, Rotate, Task, Term, limits::MAX_MESSAGE_BYTES,
 };
 
+use self::step_turns::StepTurns;
 use crate::{
     Action, SessionId,
     membership::{Member, Membership},
@@ -135,6 +137,7 @@ pub(crate) struct Tasks {
     /// A handle cannot borrow this type when it is dropped, so it sends its token through a channel.
     dropped: (mpsc::Sender<FencingToken>, mpsc::Receiver<FencingToken>),
     rejections: u64,
+    step_turns: StepTurns,
 }
 
 impl Tasks {
@@ -145,6 +148,7 @@ impl Tasks {
             loads: BTreeMap::new(),
             dropped: mpsc::channel(),
             rejections: 0,
+            step_turns: StepTurns::default(),
         }
     }
 
@@ -171,6 +175,7 @@ impl Tasks {
         load.memory_bytes += memory_bytes;
         load.ingest_steps += u32::from(is_ingest);
         load.ingest_bytes += u64::from(is_ingest) * memory_bytes;
+        job.filter(|_| is_ingest).into_iter().for_each(|job| self.step_turns.note_start(job));
 
         self.last_token.serial += 1;
         let token = self.last_token;
@@ -355,6 +360,10 @@ impl Tasks {
         for token in self.dropped.1.try_iter() {
             let task =
                 self.live.remove(&token).expect("a token is live until its handle is dropped");
+            task.job
+                .filter(|_| task.is_ingest)
+                .into_iter()
+                .for_each(|it| self.step_turns.note_end(it));
             // If the session has ended, the node has released everything by itself.
             let Some(load) = self.loads.get_mut(&task.session) else { continue };
             load.memory_bytes -= task.memory_bytes;
@@ -420,6 +429,27 @@ impl Tasks {
         let reading = self.load(member).into_iter().flat_map(|load| load.reading_files.values());
         let of_others = reading.filter(|&&other| other != job).count() as u32;
         self.ingest_steps(member) - of_others + of_others.min(threads) <= threads
+    }
+
+    /// Whether the current [`JobScope`]'s job may start a step of `bytes` on a member. If that has no
+    /// room now, the job gets its next place ahead of the jobs that have more steps running.
+    pub fn takes_turn(&self, member: &Member, bytes: u64, has_room: bool) -> bool {
+        let (Some(job), Some(node)) = (JobScope::current().job(), member.session) else {
+            return has_room;
+        };
+        if !has_room
+            && self.step_turns.has_rival(job)
+            && self.ingest_memory_bytes(member) >= bytes
+            && self.memory_held_for_files(member, bytes).is_none()
+        {
+            self.step_turns.note_waiting(job, node);
+        }
+        has_room && !self.step_turns.must_give_way(job, node)
+    }
+
+    /// Call it before the jobs are advanced, so that those which no longer wait lose their turns.
+    pub fn begin_round(&mut self) {
+        self.step_turns.begin_round();
     }
 
     fn abandoned_bytes(&self, member: &Member) -> u64 {

@@ -91,7 +91,11 @@ impl Training {
 
     /// Whether this node is large enough to hold any of the job's example blocks.
     pub fn can_use(&self, member: &Member) -> bool {
-        slice_budget_bytes(member.memory_bytes) >= self.footprint.least_slice_budget_bytes()
+        self.can_use_memory(member.memory_bytes)
+    }
+
+    pub(super) fn can_use_memory(&self, memory_bytes: u64) -> bool {
+        slice_budget_bytes(memory_bytes) >= self.footprint.least_slice_budget_bytes()
     }
 
     /// Whether it would lose little work if it gave up a node now.
@@ -314,7 +318,7 @@ impl Training {
     }
 
     /// Describes the job to the planner.
-    fn problem(&self, committed_epochs: &CommittedEpochs) -> Problem<'_> {
+    pub(super) fn problem(&self, committed_epochs: &CommittedEpochs) -> Problem<'_> {
         let epochs_left =
             self.config.last_epoch().saturating_sub(committed_epochs.last_epoch()).max(1);
         let problem = Problem::new(
@@ -349,7 +353,7 @@ impl Training {
     }
 
     /// Describes these nodes to the planner, in the same order.
-    fn candidates(&self, cluster: &Cluster, nodes: &[NodeName]) -> Vec<Candidate> {
+    pub(super) fn candidates(&self, cluster: &Cluster, nodes: &[NodeName]) -> Vec<Candidate> {
         let members = Vec::from_iter(nodes.iter().map(|node| &cluster.members[node]));
         let moving_averages =
             Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));

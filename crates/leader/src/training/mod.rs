@@ -3,6 +3,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | [`choice`] | Asks the planner which nodes the job should use |
+//! | [`guest`] | Places a short job beside other jobs |
 //! | [`placement`] | Knows which nodes hold each slice, and has them load it |
 //! | [`epoch`] | Runs one epoch on those nodes. It shows why that counts all mass once and cannot deadlock |
 //! | [`remakes`] | Has lost normalizers cut into the shards that their epoch's record lists |
@@ -16,6 +17,7 @@ mod choice;
 mod costs;
 mod cut_backoff;
 mod epoch;
+mod guest;
 mod placement;
 mod remakes;
 mod stopwatch;
@@ -93,6 +95,8 @@ pub(super) struct Training {
     /// replicas that kept reporting a fault would never get the plan that mends it.
     is_backing_off: bool,
     cut_backoff: CutBackoff,
+    /// When it first became a [`guest`], if it has.
+    guest_since: Option<Duration>,
     /// The latest fault since a lap was last saved, for the job's status.
     last_fault: Option<String>,
     retries: RetryLimit,
@@ -126,6 +130,7 @@ impl Training {
             is_backing_off: false,
             backoff_until: Duration::ZERO,
             cut_backoff: CutBackoff::default(),
+            guest_since: None,
             last_fault: None,
             retries: RetryLimit::default(),
         }

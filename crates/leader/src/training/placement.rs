@@ -93,6 +93,8 @@ pub(super) struct SlicePlacement {
     /// The runs of the replicas that have been lost.
     vacancies: Vec<BlockRun>,
     replicas: BTreeMap<NodeName, SliceReplica>,
+    /// For a [guest](super::guest), the memory that each node is taken to have. It is empty otherwise.
+    guest_memory: BTreeMap<NodeName, u64>,
     /// Whether etcd has been told of the latest change.
     is_recorded: bool,
 }
@@ -105,8 +107,22 @@ impl SlicePlacement {
             example_blocks,
             vacancies: Vec::new(),
             replicas: BTreeMap::new(),
+            guest_memory: BTreeMap::new(),
             is_recorded: true,
         }
+    }
+
+    /// Makes the job a guest until the placement is next [cleared](Self::clear).
+    pub fn set_guest_memory(&mut self, memory: BTreeMap<NodeName, u64>) {
+        self.guest_memory = memory;
+    }
+
+    pub fn is_guest(&self) -> bool {
+        !self.guest_memory.is_empty()
+    }
+
+    pub fn memory_by_node(&self) -> impl Iterator<Item = (&NodeName, u64)> {
+        self.replicas.iter().map(|(node, it)| (node, it.slice_budget.memory_bytes))
     }
 
     pub fn cut(&self) -> &[Range<u32>] {
@@ -357,7 +373,8 @@ impl SlicePlacement {
 
     fn add(&mut self, member: &Member, footprint: &Footprint, run: BlockRun) {
         let spec = &member.spec;
-        let slice_budget = footprint.slice_budget(run, member.memory_bytes, spec.threads);
+        let memory_bytes = self.guest_memory.get(member.name()).unwrap_or(&member.memory_bytes);
+        let slice_budget = footprint.slice_budget(run, *memory_bytes, spec.threads);
         let replica = SliceReplica {
             peer: spec.peer.clone(),
             session: member.session.expect("only nodes that are up are given slices"),
@@ -396,6 +413,7 @@ impl SlicePlacement {
         self.is_recorded &= self.cut.is_empty();
         self.cut.clear();
         self.vacancies.clear();
+        self.guest_memory.clear();
     }
 
     /// Notes which replicas have finished loading. It removes those that have failed or are down,
@@ -417,7 +435,9 @@ impl SlicePlacement {
                         "job {job}: {node} holds slice {slice} (example blocks {blocks}) under \
                          token {token}"
                     );
-                    cluster.members.set_slice(node, schedule, Some(blocks));
+                    if self.guest_memory.is_empty() {
+                        cluster.members.set_slice(node, schedule, Some(blocks));
+                    }
                     replica.load = match std::mem::replace(&mut replica.load, Load::NotBegun) {
                         Load::Loading(handle) => Load::Loaded(handle),
                         other => other,
@@ -431,10 +451,12 @@ impl SlicePlacement {
     }
 
     /// Removes the replicas whose nodes have lost some of the memory that they were given, because
-    /// the metadata has grown.
+    /// the metadata has grown. The queue sees to a guest's.
     pub fn remove_crowded_replicas(&mut self, cluster: &Cluster) {
         let crowded = self.replicas.iter().filter(|(node, it)| {
-            it.slice_budget.memory_bytes > slice_budget_bytes(cluster.members[*node].memory_bytes)
+            !self.is_guest()
+                && it.slice_budget.memory_bytes
+                    > slice_budget_bytes(cluster.members[*node].memory_bytes)
         });
         for node in Vec::from_iter(crowded.map(|(node, _)| node.clone())) {
             self.remove(&node, "its memory is needed for the records and the lists of copies");
@@ -468,7 +490,7 @@ impl SlicePlacement {
     /// Tells each new replica to load its slices.
     pub fn start_loads(&mut self, cluster: &mut Cluster, slice_data: SliceData) {
         let are_many = self.replicas.len() > MAX_READERS_OF_THE_SCHEDULE;
-        let mut changing = Vec::new();
+        let (mut changing, is_guest) = (Vec::new(), self.is_guest());
         for (node, replica) in &mut self.replicas {
             if !matches!(replica.load, Load::NotBegun)
                 || (are_many && !cluster.spread(slice_data.schedule, node))
@@ -484,8 +506,9 @@ impl SlicePlacement {
                 in_memory_of: memory_sources(cluster, slice_data.schedule, slice, node),
                 working_bytes: replica.slice_budget.working_bytes,
                 slice,
+                is_guest,
             };
-            changing.push((node, slice));
+            changing.extend((!is_guest).then_some((node, slice)));
             replica.load =
                 Load::Loading(cluster.start(node, hold, replica.slice_budget.memory_bytes));
         }

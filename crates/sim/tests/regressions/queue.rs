@@ -142,3 +142,46 @@ fn a_job_that_needs_a_node_which_is_cut_off_from_the_leader_names_both_and_waits
         assert_finishes(&cluster, job).await;
     });
 }
+
+/// Returns a long job that needs all four nodes, and a short one that has been submitted behind it.
+async fn short_job_behind_a_long_one(short: JobPlan) -> (Cluster, JobId, JobId) {
+    let long = JobPlan { rows: 600, epochs: 400, ..JobPlan::default() };
+    let (cluster, long) = start_job(nodes_for_slices(4, &long, 4), long).await;
+    first_commit(long).await;
+    assert_eq!(replicas(long).len(), 4);
+    let short = cluster.submit(&JobPlan { data_seed: 1, ..short }.prepare()).await.unwrap();
+    (cluster, long, short)
+}
+
+#[test]
+fn a_short_job_trains_beside_one_that_needs_every_node_unless_its_priority_is_lower() {
+    for (seed, priority) in (0..4).zip([Priority::Normal, Priority::Low].into_iter().cycle()) {
+        let test = async move {
+            let (cluster, long, short) =
+                short_job_behind_a_long_one(JobPlan { priority, ..JobPlan::default() }).await;
+            let epochs = counter(long);
+            let (view, reason) = status_after(&cluster, short, seconds(5)).await;
+            assert_eq!(view.state == JobState::Done, priority == Priority::Normal, "{reason}");
+            assert!((epochs + 10..400).contains(&counter(long)), "the long job trains on");
+            assert_finishes(&cluster, long).await;
+            assert_finishes(&cluster, short).await;
+        };
+        simulate(seed, test).assert_clean();
+    }
+}
+
+#[test]
+fn both_jobs_finish_if_a_node_that_they_share_restarts() {
+    let test = || async {
+        let (cluster, long, short) =
+            short_job_behind_a_long_one(JobPlan { epochs: 20, ..JobPlan::default() }).await;
+        as_soon_as("the short job has nodes", async || counter(short) > 0).await;
+        let shared = replicas(short)[0];
+        assert!(replicas(long).contains(&shared));
+        cluster.crash(shared);
+        cluster.boot(shared);
+        assert_finishes(&cluster, long).await;
+        assert_finishes(&cluster, short).await;
+    };
+    (0..6).for_each(|seed| simulate(seed, test()).assert_clean());
+}

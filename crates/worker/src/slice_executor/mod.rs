@@ -88,7 +88,7 @@ impl SliceExecutor {
     /// Keeps the latest open epoch, with its slices, after its tasks have been released. Call it on
     /// joining a new leader, which may then have the node carry on with that epoch.
     pub fn keep_for_adoption(&self) {
-        let open = self.epochs.all().into_iter();
+        let open = self.epochs.all().into_iter().filter(|it| !it.slice().is_guest());
         let latest = self.unadopted().into_iter().chain(open).max_by_key(|it| it.number());
         let until = self.runtime.now() + self.timeouts.time_to_adopt();
         *self.unadopted.lock().unwrap() = latest.as_ref().map(|it| (Arc::downgrade(it), until));

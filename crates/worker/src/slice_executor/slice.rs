@@ -22,6 +22,7 @@ const EXTRA_FETCHES: usize = 2;
 /// The run of slices that this node holds for a job.
 pub(crate) struct HeldSlice {
     job: JobId,
+    is_guest: bool,
     schedule: Arc<Schedule>,
     blocks: BlockRun,
     keys: Vec<CachedBlockKey>,
@@ -36,6 +37,11 @@ pub(crate) struct HeldSlice {
 impl HeldSlice {
     pub fn job(&self) -> JobId {
         self.job
+    }
+
+    /// See [`Hold::is_guest`].
+    pub fn is_guest(&self) -> bool {
+        self.is_guest
     }
 
     pub fn schedule(&self) -> &Arc<Schedule> {
@@ -124,9 +130,12 @@ impl SliceExecutor {
         let loads = stream::iter(staggered(loads, token)).buffer_unordered(at_once);
         let loaded: BTreeMap<_, Arc<CachedBlock>> = loads.try_collect().await?;
 
-        *self.last_slice.lock().unwrap() = Some((hold.schedule.object.digest, hold.slice));
+        if !hold.is_guest {
+            *self.last_slice.lock().unwrap() = Some((hold.schedule.object.digest, hold.slice));
+        }
         let slice = HeldSlice {
             job: hold.job,
+            is_guest: hold.is_guest,
             schedule,
             blocks: hold.slice,
             keys,

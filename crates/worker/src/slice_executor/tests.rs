@@ -59,6 +59,7 @@ impl Replica {
             example_blocks: vec![node.put(block.as_bytes()).await],
             in_memory_of: Vec::new(),
             working_bytes: 1 << 20,
+            is_guest: false,
         };
         Self { node, executor, hold }
     }

@@ -91,7 +91,9 @@ impl SliceExecutor {
         reports: &Reports,
     ) -> Result<Infallible, Failure> {
         let slice = self.slices.get(task.hold)?;
-        self.note_epoch(slice.job(), task.epoch);
+        if !slice.is_guest() {
+            self.note_epoch(slice.job(), task.epoch);
+        }
         let is_this_epoch =
             |it: &Arc<OpenEpoch>| it.number() == task.epoch && Arc::ptr_eq(it.slice(), &slice);
         let earlier = task.carries_on.and_then(|work| match work {
