@@ -244,7 +244,7 @@ def report(args: argparse.Namespace) -> None:
         f"disk at first {first['disk_bytes'] / 1e9:.1f} GB",
         f"busy {last['busy_seconds'] - first['busy_seconds']:.0f} core-s",
         f"largest node {used(max(peaks, key=peaks.get))}",
-        *(f"LEADER {used(name)}" for name in leaders),
+        *(f"LEADER {used(name)}" for name in leaders if name in peaks),
         *([used("etcd")] if "etcd" in last["processes"] else []),
     ]
     print("; ".join(figures))
