@@ -78,6 +78,11 @@ impl RowCoding {
         }
     }
 
+    /// Whether values up to this size take at most two bytes each, once they are [rounded](Self::round).
+    pub fn rounds_to_two_bytes(largest: f32) -> bool {
+        largest * SCALES[4] + 1.0 < f32::from(i16::MAX)
+    }
+
     /// Like [`Self::write`], but [rounds](Self::round) the values. An eighth of them may be too small
     /// for a byte, as a number's share of its farther bin often is, since they add little to a score.
     #[inline(always)]

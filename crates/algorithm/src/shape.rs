@@ -102,7 +102,12 @@ impl Shape {
     /// An upper bound on the stored size of all example blocks together. They take less where the
     /// values of a row are equal or are short decimals.
     pub fn data_bytes(&self) -> u64 {
-        let nonzero_bytes = (feature_bytes(self.features) + size_of::<f32>()) as u64;
+        self.data_bytes_with(size_of::<f32>())
+    }
+
+    /// Like [`Self::data_bytes`], if no value takes more than `value_bytes`.
+    pub fn data_bytes_with(&self, value_bytes: usize) -> u64 {
+        let nonzero_bytes = (feature_bytes(self.features) + value_bytes) as u64;
         let vector_bytes = match self.vector_features {
             0 => 0,
             features => u64::from(features) + RowVector::HEADER_BYTES as u64,

@@ -9,7 +9,7 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::NodeSpec;
 
 use crate::{
-    Metadata, Needs, Overhead, Reservation, capacity_bytes, estimated_workload,
+    Concessions, Metadata, Needs, Overhead, Reservation, capacity_bytes, estimated_workload,
     footprint::{memory_for_task, rounded_up},
     lack::{CANNOT_FIT, Lack},
     slice_budget_bytes, task_budget_bytes,
@@ -55,20 +55,23 @@ pub enum Verdict {
 }
 
 impl Needs {
-    /// The verdict of `judge` on a cluster of this many nodes. Rather than be refused, the job is kept
-    /// to fewer, and their number is returned too.
-    pub fn verdict_on_most_nodes(
+    /// The verdict of `judge` on a cluster of this many nodes. Rather than be refused, the job makes
+    /// concessions, which are returned too.
+    pub fn verdict_with_concessions(
         &self,
         nodes: usize,
         judge: impl Fn(&Self) -> Verdict,
-    ) -> (Verdict, Option<u32>) {
-        let judge = |needs: &Self| (judge(needs), needs.most_nodes);
+    ) -> (Verdict, Concessions) {
+        let judge = |needs: &Self| (judge(needs), needs.concessions());
         let is_refusal = |judged: &(Verdict, _)| matches!(judged.0, Verdict::Never(_));
         let on_all = judge(self);
         if !is_refusal(&on_all) {
             return on_all;
         }
-        self.on_fewer_nodes(nodes).map(|it| judge(&it)).find(|it| !is_refusal(it)).unwrap_or(on_all)
+        self.with_concessions(nodes)
+            .map(|it| judge(&it))
+            .find(|it| !is_refusal(it))
+            .unwrap_or(on_all)
     }
 
     /// Refuses the job unless the nodes can hold its data and run each of its steps, in the memory

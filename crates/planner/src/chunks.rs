@@ -57,6 +57,7 @@ pub fn expected_sizes(shape: Shape, node: &NodeSpec, earlier: (Shape, Measured))
         largest_chunk_bytes,
         summary_bytes,
         chunk_limit_bytes: limit_bytes,
+        stored_bytes: None,
         ..measured
     }
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{ClassOrder, Normalizer, Sampler};
 use rotamax_base::Failpoint;
+use rotamax_ingest::{rank_bytes, term_list_bytes};
 use rotamax_wire::NodeSpec;
 
 use crate::{Needs, slice_budget_bytes};
@@ -92,70 +93,84 @@ impl Needs {
     pub fn reservation_for(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> Reservation {
         let loading = self.on_disk_with_data(self.upload_bytes);
         let held_out = self.on_disk(self.held_out_bytes);
-        Reservation {
-            retained_bytes: self
-                .finished_bytes(weights_bytes)
-                .saturating_add(held_out)
-                .max(loading),
-            working_bytes: self.working_bytes(weights_bytes, nodes),
-        }
+        let retained_bytes =
+            self.finished_bytes(weights_bytes).saturating_add(held_out).max(loading);
+        let block_bytes = self.largest_block_bytes();
+        let of_training = |node: &NodeSpec| self.largest_shard_bytes(node.memory_bytes);
+        let training = (self.training_bytes(weights_bytes))
+            .saturating_add(self.margins(nodes, |node| block_bytes.max(of_training(node))));
+        let ingest = self.ingest_bytes(retained_bytes, nodes.len() as u64)
+            + self.margins(nodes, |_| block_bytes);
+        Reservation { retained_bytes, working_bytes: training.max(ingest) }
     }
 
     /// Training needs space for a second epoch of weights and normalizers, and for the parts of its
-    /// split laps. Ingest uses the same space for its temporary files, and a rebuild uses it for one
-    /// copy of each of two old epochs.
-    fn working_bytes(&self, weights_bytes: u64, nodes: &[&NodeSpec]) -> u64 {
+    /// split laps. A rebuild uses it for one copy of each of two old epochs.
+    fn training_bytes(&self, weights_bytes: u64) -> u64 {
         let split = self.footprint.layout().blocks().iter().filter(|block| block.parts > 1);
         let parts: u64 = split.map(|block| u64::from(block.parts) * block.max_stored_bytes).sum();
         let has_every_epoch = self.keep_epochs && !self.warm_start;
         let second_epoch = if has_every_epoch { 0 } else { weights_bytes };
-        let training = self
-            .on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
-            .saturating_add((parts as f64 * DISK_SLACK) as u64);
-        let block_bytes = self.largest_block_bytes();
-        let margins = capacity_bytes(nodes, self.replicas)
-            - usable_bytes(nodes, self.replicas, |node| self.margin(node, block_bytes));
-        training.max(self.ingest_bytes(nodes.len() as u64)).saturating_add(margins)
+        self.on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
+            .saturating_add(one_copy(parts))
     }
 
-    /// The most that ingest's temporary files take. These are the parsed rows (chunks), the shuffled
-    /// rows (runs) and the terms' ranks.
-    ///
-    /// Chunks and runs have one copy, on any disk. But the runs are counted as if they were
-    /// replicated, because they may all be on a machine that must take every example block too.
-    fn ingest_bytes(&self, nodes: u64) -> u64 {
-        if !self.reads_files {
-            return 0;
-        }
+    /// The most that ingest takes beyond `retained_bytes`. Its temporary files are the parsed rows
+    /// (chunks) with their term lists, the terms' ranks, and the shuffled rows (runs). All but the ranks
+    /// have one copy, on any disk.
+    fn ingest_bytes(&self, retained_bytes: u64, nodes: u64) -> u64 {
         let (shape, measured) = (self.footprint.layout().shape, self.measured);
-        let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
-        let extras = indexes.max(shape.data_bytes() / 8) + Sampler::most_sample_bytes(shape);
+        let data_bytes = self.most_data_bytes();
+        let mut indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
+        let mut ranks = measured.rank_bytes;
+        if measured.chunks == 0 {
+            // `plan` has measured nothing, so it needs figures that are usually enough.
+            (indexes, ranks) = (data_bytes / 8, data_bytes / 8 + shape.rows * COUNTED_ROW_BYTES);
+        }
+        let rows = data_bytes + shape.rows * RUN_ROW_BYTES + indexes;
         let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
-        let runs = shape.data_bytes() + shape.rows * RUN_ROW_BYTES + names + extras;
+        let names_and_sample = names + Sampler::most_sample_bytes(shape);
+        let runs = rows + names_and_sample;
+
         // A run is never split, and can be several times as large as its chunk. The next run is
         // counted already, so with one to spare for each other node, some disk has space for it.
         let chunk_bytes = measured.parsed_bytes.saturating_sub(measured.summary_bytes);
         let growth = (runs as f64 / chunk_bytes.max(1) as f64).max(2.0);
-        let spare_bytes = (growth * measured.largest_chunk_bytes as f64) as u64;
-        let scattering = runs + measured.parsed_bytes + nodes.saturating_sub(1) * spare_bytes;
-        // Uploaded files are parsed only before the example blocks exist, so the space that is
-        // retained for those is free. Other files may be parsed again, to replace a lost block.
-        let is_uploaded = self.upload_bytes > self.held_out_bytes;
-        let unused = if is_uploaded { self.on_disk(shape.data_bytes()) } else { 0 };
-        let scattering = ((scattering as f64 * DISK_SLACK) as u64).saturating_sub(unused);
-        // `plan` has measured nothing, so it needs a figure for the ranks that is usually enough.
-        let ranks =
-            measured.rank_bytes.max(shape.data_bytes() / 8 + shape.rows * COUNTED_ROW_BYTES);
-        self.on_disk(runs).max(scattering) + self.on_disk(ranks)
+        let spare = nodes.saturating_sub(1) * (growth * measured.largest_chunk_bytes as f64) as u64;
+        // The term lists make way for the runs.
+        let lists = term_list_bytes(measured.rank_bytes / rank_bytes(term_list_bytes(1)));
+        let scattering = one_copy(measured.parsed_bytes + runs.saturating_sub(lists) + spare);
+        if self.may_read_again() {
+            // The runs may all be on a machine that must keep every example block too.
+            return self.on_disk(runs).max(scattering) + self.on_disk(ranks);
+        }
+        if !self.reads_files || measured.stored_bytes.is_some() {
+            return 0;
+        }
+
+        // If the disks are short, the example blocks get further copies only once the runs are gone.
+        let assembling = one_copy(rows + data_bytes) + self.on_disk(names_and_sample);
+        let beside = ranks + self.upload_bytes + self.data_set_bytes() - data_bytes;
+        (scattering.max(assembling) + self.on_disk(beside)).saturating_sub(retained_bytes)
     }
 
-    /// The part of a node's disk that cannot hold its share of the copies. Every node keeps the
+    /// The part of the nodes' disks that cannot hold their shares of the copies. Every node keeps the
     /// catalogue's header and the schedule. A copy is never split, so up to one object's worth of
     /// each disk is wasted, and as much again is needed to move a copy from a fuller disk.
-    fn margin(&self, node: &NodeSpec, largest_block_bytes: u64) -> u64 {
-        self.measured.header_bytes
-            + self.schedule_bytes()
-            + 2 * largest_block_bytes.max(self.largest_shard_bytes(node.memory_bytes))
+    fn margins(&self, nodes: &[&NodeSpec], object_bytes: impl Fn(&NodeSpec) -> u64) -> u64 {
+        let kept_bytes = self.measured.header_bytes + self.schedule_bytes();
+        capacity_bytes(nodes, self.replicas)
+            - usable_bytes(nodes, self.replicas, |node| kept_bytes + 2 * object_bytes(node))
+    }
+
+    /// The size of all example blocks, or a bound on it until they have been stored.
+    pub fn data_bytes(&self) -> u64 {
+        self.measured.stored_bytes.unwrap_or_else(|| self.most_data_bytes())
+    }
+
+    fn most_data_bytes(&self) -> u64 {
+        let shape = self.footprint.layout().shape;
+        if self.measured.has_short_values { shape.data_bytes_with(2) } else { shape.data_bytes() }
     }
 
     /// The size of the largest object that a node with this much memory may save for the job.
@@ -196,7 +211,7 @@ impl Needs {
 
     fn data_set_bytes(&self) -> u64 {
         let shape = self.footprint.layout().shape;
-        shape.data_bytes() + self.catalogue_bytes() + ClassOrder::most_vector_bytes(shape)
+        self.data_bytes() + self.catalogue_bytes() + ClassOrder::most_vector_bytes(shape)
     }
 
     /// The stored size of one `T` for each row, however the rows are cut into shards.
@@ -210,6 +225,11 @@ impl Needs {
     fn on_disk(&self, bytes: u64) -> u64 {
         (bytes as f64 * f64::from(self.replicas) * DISK_SLACK) as u64
     }
+}
+
+/// The disk that one copy of objects of this total size takes.
+fn one_copy(bytes: u64) -> u64 {
+    (bytes as f64 * DISK_SLACK) as u64
 }
 
 /// How many bytes the disks can hold if every object has this many copies, each on another machine.

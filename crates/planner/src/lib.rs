@@ -36,7 +36,7 @@ pub use metadata::{
     MAX_MERGES_PER_REPLICA, Metadata, Overhead, SHORT_LIST_BLOCKS, ample_copies, list_bytes,
     most_copies, overfull_bytes, overhead_bytes, room_bytes,
 };
-pub use needs::Needs;
+pub use needs::{Concessions, Needs};
 pub use placement::Placement;
 pub use problem::{Candidate, Problem, Throughput};
 pub use scoring::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, ScoringNeeds};

@@ -35,6 +35,8 @@ pub struct Needs {
     pub held_out_bytes: u64,
     /// Whether it still has to read its files, or may have to read them again if data is lost.
     pub reads_files: bool,
+    /// See [`Concessions::reads_once`].
+    pub reads_once: bool,
     /// If it takes the data that another job has stored, the disk that it needs for copies of that.
     /// Copies that are counted for other jobs may be left out.
     pub taken_data_bytes: Option<u64>,
@@ -42,6 +44,16 @@ pub struct Needs {
     pub measured: Measured,
     /// The memory of its steps that run on a single node.
     pub steps: StepMemory,
+}
+
+/// What a job does without, because it would otherwise be refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Concessions {
+    /// See [`Needs::most_nodes`].
+    pub most_nodes: Option<u32>,
+    /// No disk is reserved for reading its files again. If every copy of an example block is lost,
+    /// the files can then replace it only if the disks happen to have the room.
+    pub reads_once: bool,
 }
 
 impl Needs {
@@ -65,16 +77,37 @@ impl Needs {
             upload_bytes: 0,
             held_out_bytes: 0,
             reads_files: true,
+            reads_once: false,
             taken_data_bytes: None,
             measured,
         }
     }
 
-    /// The same job on fewer and fewer of this many nodes. Each that trains adds to the records of
-    /// every epoch, so a job of very many epochs may fit only if it leaves some alone.
-    pub(crate) fn on_fewer_nodes(&self, nodes: usize) -> impl Iterator<Item = Self> {
+    /// What the job does without.
+    pub fn concessions(&self) -> Concessions {
+        Concessions { most_nodes: self.most_nodes, reads_once: self.reads_once }
+    }
+
+    /// The same job with these concessions.
+    #[must_use]
+    pub fn with(&self, Concessions { most_nodes, reads_once }: Concessions) -> Self {
+        Self { most_nodes, reads_once, ..self.clone() }
+    }
+
+    /// The same job with more and more concessions, on a cluster of this many nodes. Each node that
+    /// trains adds to the records of every epoch, so a job of very many epochs may fit only on fewer.
+    pub(crate) fn with_concessions(&self, nodes: usize) -> impl Iterator<Item = Self> {
         let halve = |&count: &u32| (count > 1).then(|| count.div_ceil(2));
-        let counts = std::iter::successors(Some(nodes as u32), halve).skip(1);
-        counts.map(|count| Self { most_nodes: Some(count), ..self.clone() })
+        let fewer = std::iter::successors(Some(nodes as u32), halve).skip(1).map(Some);
+        let readings: &[bool] = if self.may_read_again() { &[false, true] } else { &[false] };
+        let all = [None].into_iter().chain(fewer).flat_map(move |most_nodes| {
+            readings.iter().map(move |&reads_once| Concessions { most_nodes, reads_once })
+        });
+        all.skip(1).map(|concessions| self.with(concessions))
+    }
+
+    /// Whether it reserves the disk to read its files while its data is stored. Uploads are gone by then.
+    pub(crate) fn may_read_again(&self) -> bool {
+        self.reads_files && !self.reads_once && self.upload_bytes <= self.held_out_bytes
     }
 }

@@ -312,6 +312,7 @@ impl JobPlan {
                 most_nodes: None,
                 held_out_bytes: 0,
                 reads_files: true,
+                reads_once: false,
                 taken_data_bytes: None,
                 measured,
             },

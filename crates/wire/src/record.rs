@@ -281,6 +281,9 @@ pub struct Progress {
     /// trains adds a shard of normalizers to every epoch.
     #[serde(default)]
     pub most_nodes: Option<u32>,
+    /// Whether it fits only because no disk is reserved for reading its files a second time.
+    #[serde(default)]
+    pub reads_once: bool,
     /// The `--memory` of the largest member when the job was admitted. A task that would fit on such
     /// a node waits for one, even if that member has been forgotten.
     #[serde(default)]

@@ -133,9 +133,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         ..Needs::expected(&config, shape, measured)
     };
     let judge = |needs: &Needs| admit(needs, &nodes, Taken::default());
-    if let (Verdict::Never(refusal), _) = needs.verdict_on_most_nodes(nodes.len(), judge) {
-        return Err(refusal);
-    }
+    let needs = match needs.verdict_with_concessions(nodes.len(), judge) {
+        (Verdict::Never(refusal), _) => return Err(refusal),
+        (_, concessions) => needs.with(concessions),
+    };
     let footprint = &needs.footprint;
     let new_problem = || Problem::new(footprint, replicas, needs.epochs, replicas_per_slice);
     let mut problem = new_problem();
@@ -271,7 +272,7 @@ impl Report {
             shape: layout.shape,
             class_blocks: layout.class_blocks(),
             block_width: layout.block_width,
-            data_bytes: layout.shape.data_bytes(),
+            data_bytes: needs.data_bytes(),
             weights_bytes: needs.stored_weights_bytes(),
             expected_weights_bytes: model_bytes,
             peak_disk_bytes: needs.reservation(nodes).bytes(),

@@ -178,6 +178,15 @@ impl FeatureGroups {
         values.map(|value| value * value).fold(self.typical_norm, f32::max)
     }
 
+    /// No value that [`Self::weigh`] gives is larger than this.
+    pub fn largest_value(&self) -> f32 {
+        let of_group = |group: usize| {
+            let dampings = self.damping.get(group).into_iter().flat_map(|it| it.values());
+            self.scale(group as u16) * dampings.copied().fold(1.0, f32::max)
+        };
+        (0..self.len()).map(of_group).fold(1.0, f32::max)
+    }
+
     /// Whether these are the groups that `featuriser` makes from a row.
     pub fn are_made_by(&self, featuriser: &Featuriser) -> bool {
         self.groups == featuriser.groups

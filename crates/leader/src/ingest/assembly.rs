@@ -2,6 +2,9 @@
 //!
 //! Each node assembles the sections whose home it is. Once it has, it helps the home that has the most
 //! left, so a slow or lost node holds up little.
+//!
+//! A job reserves disk for the runs and one copy of the blocks. So if the disks are short, the last
+//! blocks are saved once, and repair makes their other copies when the runs have been removed.
 
 use std::{
     collections::{BTreeSet, BinaryHeap},
@@ -28,12 +31,18 @@ use crate::{
 
 /// A step reads at most this much, which bounds what is read again if it fails.
 const MOST_STEP_BYTES: u64 = 128 << 20;
+/// But it may read this much from each run, because every run costs it two requests for a range.
+const BYTES_WORTH_A_RUN: u64 = 8 << 10;
+/// A second copy is put off if it would leave less than one part in this many of the disks free.
+const SPARE_PARTS_OF_THE_DISKS: u64 = 32;
 /// In a large cluster a step calls dozens of nodes, which is worth it only for this much.
 const LEAST_STEP_BYTES: u64 = 8 << 20;
 
 struct Running {
     sections: Range<u32>,
     slot: Slot<Assemble>,
+    /// How many copies of each section it saves.
+    copies: u8,
     /// The node that runs it, if that is the sections' home.
     at_home: Option<NodeName>,
 }
@@ -71,6 +80,8 @@ pub(super) struct Assembly {
     losses: u64,
     /// Whether a step has run out of memory for several sections, so that each gets a step of its own.
     assembles_singly: bool,
+    /// Whether the disks have lacked the room for every copy beside the runs.
+    saves_once: bool,
 }
 
 impl Assembly {
@@ -86,6 +97,7 @@ impl Assembly {
             missing: sections as usize,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
+            saves_once: false,
         }
     }
 
@@ -227,7 +239,9 @@ impl Assembly {
         let end = first.saturating_add(self.most_sections(cx.cluster, runs, &on.node));
         let sections = self.homes.take(first..end.min(runs.exchange.neighbours(first).end));
         on.memory_bytes = runs.memory_bytes(sections.len() as u64);
-        let (bytes, copies) = (runs.section_bytes, cx.submission.replicas);
+        self.saves_once = self.saves_once || !self.has_room_to_replicate(cx, runs, sections.len());
+        let (bytes, copies) =
+            (runs.section_bytes, if self.saves_once { 1 } else { cx.submission.replicas });
         let to =
             sections.clone().map(|_| self.homes.destination(cx.cluster, &on.node, bytes, copies));
         let step = Assemble {
@@ -240,7 +254,24 @@ impl Assembly {
         let name = StepName::of::<Assemble>(runs.digest, first as usize, self.assembled.len());
         let mut slot = Slot::default();
         cx.steps.start_named(cx.cluster, &mut slot, on, step, Some(name));
-        self.running.push(Running { sections, slot, at_home });
+        self.running.push(Running { sections, slot, copies, at_home });
+    }
+
+    /// Whether this many more sections can have all their copies, and each later one still has room for one.
+    fn has_room_to_replicate(&self, cx: &Context, runs: &Runs, sections: usize) -> bool {
+        let (data, replicas) = (runs.data, u64::from(cx.submission.replicas));
+        // Rescaling can make a block larger than its sections.
+        let rescaled_bytes = data.shape.data_bytes() / u64::from(self.example_blocks);
+        let bytes = runs.section_bytes.max(u64::from(data.scaled_columns > 0) * rescaled_bytes);
+        let further = |it: &Running| it.sections.len() * usize::from(it.copies - 1);
+        let copies = self.missing + self.running.iter().map(further).sum::<usize>();
+        let wanted_bytes = (copies as u64 + sections as u64 * (replicas - 1)) * bytes
+            + replicas * data.order.sample_bytes;
+        let room_bytes = cx.cluster.members.staying().map(|member| {
+            let margin_bytes = member.spec.disk_bytes / SPARE_PARTS_OF_THE_DISKS + bytes;
+            member.free_disk_bytes().saturating_sub(margin_bytes)
+        });
+        wanted_bytes <= room_bytes.fold(0, u64::saturating_add)
     }
 
     /// How many sections a step on this node may have. A home has several steps for each that it can run
@@ -257,12 +288,17 @@ impl Assembly {
         let memory_bytes = (cluster.tasks.ingest_memory_bytes(member) / (2 * at_once))
             .min(cluster.tasks.free_memory_bytes(member));
         let fitting = memory_bytes.saturating_sub(runs.memory_bytes(0)) / section_bytes;
-        even.max(worthwhile).min(MOST_STEP_BYTES / section_bytes).min(fitting).max(1) as u32
+        let most_bytes = MOST_STEP_BYTES.max(BYTES_WORTH_A_RUN * runs.exchange.count() as u64);
+        even.max(worthwhile).min(most_bytes / section_bytes).min(fitting).max(1) as u32
     }
 
     /// Adds its outputs to the objects that must be saved.
-    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
+    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8, needs_runs: bool) {
         let objects = self.assembled.iter().flatten().map(|it| &it.object);
+        if self.saves_once && needs_runs {
+            desired.add(objects.clone(), DesiredReplicas::KEPT);
+            return desired.add(objects, DesiredReplicas::urgently(1));
+        }
         desired.add(objects, DesiredReplicas::urgently(replicas));
     }
 }

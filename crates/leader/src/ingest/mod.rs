@@ -271,14 +271,12 @@ impl Ingest {
         let Some(pipeline) = self.pipeline() else { return Measured::default() };
         let parsed = pipeline.parsing.measured();
         let Some((data, _)) = pipeline.numbered() else { return parsed };
-        let NumberedData { scaled_columns, header, page_bytes, stats, .. } = *data;
+        let NumberedData { scaled_columns, header, page_bytes, stats, has_short_values, .. } =
+            *data;
         let (shuffle, terms_per_kib) =
             (Shuffle::sizes(&pipeline.parsing, data), Some(data.terms_per_kib));
-        Measured { scaled_columns, shuffle, terms_per_kib, ..parsed }.with_catalogue(
-            header.bytes,
-            page_bytes,
-            stats.bytes,
-        )
+        Measured { scaled_columns, shuffle, terms_per_kib, has_short_values, ..parsed }
+            .with_catalogue(header.bytes, page_bytes, stats.bytes)
     }
 
     /// Collects the steps that have ended and starts others. Returns the data set once all of it is

@@ -89,7 +89,7 @@ impl Pipeline {
             parsing.outputs().enumerate().filter(|it| keeps_rows && !self.has_runs_of(it.0));
         let chunks = unscattered.flat_map(|(_, parsed)| &parsed.chunks);
         desired.add(chunks.map(|chunk| &chunk.rows), DesiredReplicas::KEPT);
-        shuffle.iter().for_each(|shuffle| shuffle.add_desired(desired, replicas));
+        shuffle.iter().for_each(|shuffle| shuffle.add_desired(cluster, desired, replicas));
     }
 
     /// Collects the steps that have ended and starts others. Returns the data set once it is saved.

@@ -273,11 +273,19 @@ impl Shuffle {
         row_bytes / u64::from(data.shape.example_blocks)
     }
 
+    /// Whether everything has been made from the runs, though it may still lack copies.
+    fn is_complete(&self) -> bool {
+        self.assembly.missing() == 0 && self.ordering.order().is_some()
+    }
+
     /// Adds its outputs to the objects that must be kept.
-    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
-        desired.add(self.scatters.iter().flat_map(Slot::output).flatten(), DesiredReplicas::KEPT);
+    pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
+        if !self.is_complete() || cluster.members.has_disk_to_spare() {
+            let runs = self.scatters.iter().flat_map(Slot::output).flatten();
+            desired.add(runs, DesiredReplicas::KEPT);
+        }
         self.runs.add_desired(desired);
-        self.assembly.add_desired(desired, replicas);
+        self.assembly.add_desired(desired, replicas, !self.is_complete());
         self.ordering.add_desired(desired, replicas);
     }
 }

@@ -156,8 +156,9 @@ impl Job {
         if ingest.is_on_trial() {
             // Whichever leader admits the job needs these.
             self.progress.measured = ingest.measured();
-            self.save_progress(cluster);
         }
+        self.progress.measured.stored_bytes = Some(Object::total_bytes(&data.example_blocks));
+        self.save_progress(cluster);
         assert!(self.data.is_none(), "a job's stored data is never replaced");
         cluster.log.put(self.key(JobKey::Data), &data);
         cluster.log.announce(format!("job {} has stored data set {}", self.id, data.hash.short()));

@@ -447,9 +447,10 @@ impl Job {
         }
     }
 
-    /// Keeps it to this many nodes. Call it just before it is first admitted.
-    pub fn limit_nodes(&mut self, most: u32) {
-        self.progress.most_nodes = Some(most);
+    /// Notes what it does without. Call it just before it is admitted.
+    pub fn concede(&mut self, concessions: rotamax_planner::Concessions) {
+        self.progress.most_nodes = concessions.most_nodes;
+        self.progress.reads_once = concessions.reads_once;
     }
 
     /// Has its data stored before it is judged again. See [`crate::ingest::Ingest::put_on_trial`].

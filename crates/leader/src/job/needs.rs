@@ -63,6 +63,7 @@ impl Job {
             upload_bytes: self.uploads().map(|object| object.bytes).sum(),
             held_out_bytes: self.held_out().map(|object| object.bytes).sum(),
             reads_files: self.data.is_none() || self.files().is_some(),
+            reads_once: self.progress.reads_once,
             taken_data_bytes: self.taken_data_bytes(&Counted::default()),
             measured,
             steps,

@@ -158,6 +158,11 @@ impl Job {
         if let Loss::NotNeededYet(warning) = &self.loss {
             warnings.push(warning.clone());
         }
+        warnings.extend(self.progress.reads_once.then(|| {
+            "the disks have no room to read its files again beside its stored data, so add disk or \
+             nodes if every copy of some of that data is lost"
+                .to_owned()
+        }));
         warnings.extend(self.progress.most_nodes.map(|most| {
             format!(
                 "the job trains on at most {most} node(s), because the leader has no memory for the \

@@ -7,8 +7,8 @@ use std::cell::OnceCell;
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_ingest::LeastSize;
-use rotamax_planner::{Needs, Taken, Verdict, admit};
-use rotamax_wire::NodeSpec;
+use rotamax_planner::{Concessions, Needs, Taken, Verdict, admit};
+use rotamax_wire::{Measured, NodeSpec};
 
 use super::{
     Jobs,
@@ -22,12 +22,18 @@ use crate::{
 
 /// What is to be done with a job.
 pub(super) enum Judgement {
-    /// The verdict holds if the job is kept to this many nodes, or with `None` on any number.
-    Verdict(Verdict, Option<u32>),
+    /// The verdict holds if the job makes these concessions.
+    Verdict(Verdict, Concessions),
     /// Only the real sizes of its example blocks and pages can tell whether it fits, and there is
     /// disk to make them now. The error is its refusal if they were at their worst, unless it would
     /// then only wait.
     Trial(Option<Error>),
+}
+
+impl Judgement {
+    fn plain(verdict: Verdict) -> Self {
+        Self::Verdict(verdict, Concessions::default())
+    }
 }
 
 /// Judges jobs. It remembers what the other jobs take, so make a new one whenever that has changed.
@@ -50,18 +56,18 @@ impl Judge {
         if !job.is_admitted()
             && let Err(error) = limits::check_shape(cluster, job, shape)
         {
-            return Some(Judgement::Verdict(Verdict::Never(error), None));
+            return Some(Judgement::plain(Verdict::Never(error)));
         }
         let needs = job.needs(shape);
-        let judge = |needs| self.verdict_on_most_nodes(jobs, cluster, job, needs);
+        let judge = |needs| self.verdict_with_concessions(jobs, cluster, job, needs);
         let worst = job.worst_needs(&needs);
         let judgement = match judge(worst.as_ref().unwrap_or(&needs)) {
             // The advice of the worst case is given, because only that is sure to be enough.
             (Verdict::Never(refusal), _) if worst.is_some() => match judge(&needs).0 {
-                Verdict::Never(_) => Judgement::Verdict(Verdict::Never(refusal), None),
+                Verdict::Never(_) => Judgement::plain(Verdict::Never(refusal)),
                 Verdict::Fits => Judgement::Trial(Some(refusal)),
                 Verdict::Later(why) | Verdict::Undecided(why) => {
-                    Judgement::Verdict(Verdict::Undecided(why), None)
+                    Judgement::plain(Verdict::Undecided(why))
                 }
             },
             // It may not need the members that are down, although its worst case does.
@@ -81,30 +87,30 @@ impl Judge {
         let is_refused = matches!(judgement, Judgement::Verdict(Verdict::Never(_), _));
         match quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it)) {
             Some(Verdict::Undecided(_)) if is_refused => Some(judgement),
-            Some(verdict) => Some(Judgement::Verdict(verdict, None)),
+            Some(verdict) => Some(Judgement::plain(verdict)),
             None => Some(judgement),
         }
     }
 
-    /// The verdict on a job with these needs. Rather than be refused, it is kept to fewer nodes.
-    fn verdict_on_most_nodes(
+    /// The verdict on a job with these needs. Rather than be refused, it makes concessions.
+    fn verdict_with_concessions(
         &self,
         jobs: &Jobs,
         cluster: &Cluster,
         job: &Job,
         needs: &Needs,
-    ) -> (Verdict, Option<u32>) {
+    ) -> (Verdict, Concessions) {
         let judge = |needs: &Needs| self.verdict_for_needs(jobs, cluster, job, needs.clone());
         match job.is_admitted() {
-            true => (judge(needs), needs.most_nodes),
-            false => needs.verdict_on_most_nodes(cluster.members.len(), judge),
+            true => (judge(needs), needs.concessions()),
+            false => needs.verdict_with_concessions(cluster.members.len(), judge),
         }
     }
 
     /// Whether a job that was refused for the size of its data would be refused again now.
     pub fn refuses_again(&self, jobs: &Jobs, cluster: &Cluster, job: &Job) -> bool {
         job.progress().refused_shape.is_some_and(|shape| {
-            let verdict = || self.verdict_on_most_nodes(jobs, cluster, job, &job.needs(shape)).0;
+            let verdict = || self.verdict_with_concessions(jobs, cluster, job, &job.needs(shape)).0;
             limits::check_shape(cluster, job, shape).is_err()
                 || matches!(verdict(), Verdict::Never(_))
         })
@@ -123,8 +129,9 @@ impl Judge {
     ) -> Option<Error> {
         let shape = size.shape(&job.submission().bounds);
         let error = limits::check_shape(cluster, job, shape).err().or_else(|| {
-            let needs = Needs { upload_bytes, measured: Default::default(), ..job.needs(shape) };
-            match self.verdict_on_most_nodes(jobs, cluster, job, &needs).0 {
+            let measured = Measured { has_short_values: true, ..Measured::default() };
+            let needs = Needs { upload_bytes, measured, ..job.needs(shape) };
+            match self.verdict_with_concessions(jobs, cluster, job, &needs).0 {
                 Verdict::Never(error) => Some(error),
                 _ => None,
             }

@@ -329,11 +329,11 @@ impl JobQueue {
             let quota_bytes = quota_bytes(&job.submission().user);
             let judgement =
                 JobScope::enter(Some(id), || judge.verdict(&self.jobs, cluster, job, quota_bytes));
-            let (verdict, most_nodes) = match judgement {
+            let (verdict, concessions) = match judgement {
                 None => continue,
-                Some(Judgement::Verdict(verdict, most_nodes)) => (verdict, most_nodes),
+                Some(Judgement::Verdict(verdict, concessions)) => (verdict, concessions),
                 Some(Judgement::Trial(_)) if is_blocked => {
-                    (Verdict::Undecided("its turn".to_owned()), None)
+                    (Verdict::Undecided("its turn".to_owned()), Default::default())
                 }
                 Some(Judgement::Trial(refusal)) => {
                     self.job_mut(id).put_on_trial(refusal);
@@ -375,7 +375,7 @@ impl JobQueue {
                 }
                 Verdict::Fits => is_blocked.then(|| "its turn".to_owned()),
             };
-            most_nodes.into_iter().for_each(|most| job.limit_nodes(most));
+            job.concede(concessions);
             job.admit(cluster, waiting_for);
             if job.progress().started {
                 // No task of the job is running, so no report would come to set it going.

@@ -96,6 +96,11 @@ impl Exchange {
         }
     }
 
+    /// How many sources there are.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     /// Drops the grid. The few steps that must later be run again read from the sources themselves.
     pub fn close(&mut self) {
         self.route = Route::Direct;
