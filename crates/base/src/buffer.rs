@@ -50,6 +50,14 @@ impl Buffer {
         Self { start, len, capacity, heap }
     }
 
+    /// Like [`Self::zeroed`], but takes every page fault now, so that whoever fills the buffer has none.
+    pub fn resident(len: usize) -> Self {
+        const SMALLEST_PAGE_BYTES: usize = 4096;
+        let mut buffer = Self::zeroed(len);
+        buffer.iter_mut().step_by(SMALLEST_PAGE_BYTES).for_each(|it| *it = std::hint::black_box(0));
+        buffer
+    }
+
     /// Allocates a buffer and copies `bytes` into it.
     pub fn copy_of(bytes: &[u8]) -> Self {
         let mut buffer = Self::zeroed(bytes.len());

@@ -11,7 +11,8 @@ use rotamax_wire::{Measured, ShuffleSizes};
 pub struct IngestScale {
     /// A step calls up to this many nodes, even if it wants little from each.
     pub most_peers: usize,
-    /// Example blocks are indexed as they arrive if each node has this much of the data.
+    /// Example blocks are assembled on each node that keeps them, and indexed as they arrive,
+    /// if each node has this much of the data.
     pub least_preloaded_bytes: u64,
     /// Several nodes put the classes in order if each of their threads then has this many.
     pub least_branch_classes: u32,

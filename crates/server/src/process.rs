@@ -47,7 +47,8 @@ pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
             builder
         }
     };
-    builder.enable_all().max_blocking_threads(threads + DISK_THREADS);
+    // For each thread, ingest may be saving two example blocks and indexing a third.
+    builder.enable_all().max_blocking_threads(3 * (threads - 1) + 1 + DISK_THREADS);
     // A thread that has ended may not be startable again once the budget is nearly used.
     builder.thread_stack_size(STACK_BYTES).thread_keep_alive(Duration::from_secs(24 * 3600));
     Ok(builder.build()?)

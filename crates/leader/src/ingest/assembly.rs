@@ -3,8 +3,8 @@
 //! Each node assembles the sections whose home it is. Once it has, it helps the home that has the most
 //! left, so a slow or lost node holds up little.
 //!
-//! A job reserves disk for the runs and one copy of the blocks. So if the disks are short, the last
-//! blocks are saved once, and repair makes their other copies when the runs have been removed.
+//! A job reserves disk for the runs and one copy of the blocks. So if the disks are short, the other
+//! copies are left to [`Mirrors`], which wait for room, and then to repair, once the runs are gone.
 
 use std::{
     collections::{BTreeSet, BinaryHeap},
@@ -14,14 +14,14 @@ use std::{
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Result};
 use rotamax_ingest::Run;
-use rotamax_planner::STATS_MEMORY_FACTOR;
-use rotamax_wire::{Assemble, Assembled, NodeName, NumberedData, Object, StepName};
+use rotamax_wire::{Assemble, Assembled, NodeName, Object, StepName};
 
 use super::{
     Context,
-    exchange::Exchange,
     homes::Homes,
+    mirrors::Mirrors,
     reach::is_large,
+    runs::Runs,
     steps::{Picked, Slot},
 };
 use crate::{
@@ -47,28 +47,11 @@ struct Running {
     at_home: Option<NodeName>,
 }
 
-/// What the steps read.
-pub(super) struct Runs<'a> {
-    pub exchange: &'a mut Exchange,
-    pub data: &'a NumberedData,
-    /// See [`super::parsing::Parsing::digest`].
-    pub digest: Digest,
-    /// About how large one section is, once it is joined over all the runs.
-    pub section_bytes: u64,
-}
-
-impl Runs<'_> {
-    /// The memory to assemble this many sections. A step with several builds two at once.
-    fn memory_bytes(&self, sections: u64) -> u64 {
-        let building = if sections == 1 { 2 } else { 4 };
-        STATS_MEMORY_FACTOR * self.data.row_stats.bytes + (sections + building) * self.section_bytes
-    }
-}
-
 /// The steps that assemble one data set.
 pub(super) struct Assembly {
     homes: Homes,
     running: Vec<Running>,
+    mirrors: Mirrors,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
     example_blocks: u32,
@@ -80,8 +63,6 @@ pub(super) struct Assembly {
     losses: u64,
     /// Whether a step has run out of memory for several sections, so that each gets a step of its own.
     assembles_singly: bool,
-    /// Whether the disks have lacked the room for every copy beside the runs.
-    saves_once: bool,
 }
 
 impl Assembly {
@@ -91,19 +72,38 @@ impl Assembly {
         Self {
             homes,
             running: Vec::new(),
+            mirrors: Mirrors::default(),
             assembled: vec![None; sections as usize],
             example_blocks: shape.example_blocks,
             arrivals: Vec::new(),
             missing: sections as usize,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
-            saves_once: false,
         }
     }
 
-    /// All that has been assembled, once nothing is missing.
+    /// Whether every section has been assembled, and no mirror is left.
+    pub fn is_complete(&self) -> bool {
+        self.missing == 0 && self.mirrors.is_empty()
+    }
+
+    /// Call it if runs have been lost. They are not worth making again for mirrors alone.
+    pub fn note_lost_runs(&mut self) {
+        if self.missing == 0 {
+            self.mirrors = Mirrors::default();
+        }
+    }
+
+    /// Leaves the mirrors that cannot start to repair, if nothing else is left.
+    pub fn give_up_idle_mirrors(&mut self) {
+        if self.missing == 0 && !self.mirrors.is_running() {
+            self.mirrors = Mirrors::default();
+        }
+    }
+
+    /// All that has been assembled, once it is complete.
     pub fn result(&self) -> Option<Vec<Assembled>> {
-        (self.missing == 0).then(|| self.assembled.iter().flatten().copied().collect())
+        self.is_complete().then(|| self.assembled.iter().flatten().copied().collect())
     }
 
     /// The pages of the catalogue, if they have all been assembled.
@@ -124,7 +124,7 @@ impl Assembly {
     }
 
     pub fn is_running(&self) -> bool {
-        !self.running.is_empty()
+        !self.running.is_empty() || self.mirrors.is_running()
     }
 
     /// Takes the outputs of earlier sessions' steps, for the sections that no step has been started for.
@@ -173,16 +173,18 @@ impl Assembly {
                 }
             }
         }
-        Ok(())
+        self.mirrors.collect(cx)
     }
 
     /// Stops every step.
     pub fn cancel(&mut self) {
+        self.mirrors = Mirrors::default();
         self.running.drain(..).flat_map(|it| it.sections).for_each(|it| self.homes.want(it));
     }
 
     /// Starts steps for the sections that are neither assembled nor being assembled.
     pub fn start_steps(&mut self, cx: &mut Context, runs: &mut Runs) {
+        let spare = &mut self.spare_copies(cx, runs);
         let (least_bytes, mut behind) = (runs.memory_bytes(1), BinaryHeap::new());
         for home in 0..self.homes.nodes().len() {
             while self.can_start(home, runs) {
@@ -192,13 +194,14 @@ impl Assembly {
                     behind.push((self.homes.backlog(home), home));
                     break;
                 };
-                self.start_step(cx, runs, home, on);
+                self.start_step(cx, runs, (home, on), spare);
             }
         }
-        if behind.is_empty() {
-            return;
-        }
+        self.mirrors.start_steps(cx, runs, spare);
         let mut helpers = self.helpers(cx.cluster);
+        if behind.is_empty() {
+            self.mirrors.give_to(cx, runs, &helpers, spare);
+        }
         while let Some((_, home)) = behind.pop() {
             let mut picked = None;
             while picked.is_none()
@@ -211,7 +214,7 @@ impl Assembly {
                 || self.running.is_empty().then(|| cx.steps.pick_any(cx.cluster, least_bytes))?;
             let Some(on) = picked.or_else(last_resort) else { return };
             helpers.insert(0, on.node.clone());
-            self.start_step(cx, runs, home, on);
+            self.start_step(cx, runs, (home, on), spare);
             behind.extend(self.can_start(home, runs).then(|| (self.homes.backlog(home), home)));
         }
     }
@@ -228,28 +231,39 @@ impl Assembly {
 
     /// The nodes that have assembled all their own sections.
     fn helpers(&self, cluster: &Cluster) -> Vec<NodeName> {
-        let busy = BTreeSet::from_iter(
-            self.busy_homes().chain(self.running.iter().flat_map(|it| &it.at_home)),
-        );
+        let at_home = self.running.iter().flat_map(|it| &it.at_home);
+        let busy =
+            BTreeSet::from_iter(self.busy_homes().chain(at_home).chain(self.mirrors.nodes()));
         cluster.members.hash_ring().iter().filter(|node| !busy.contains(node)).cloned().collect()
     }
 
-    fn start_step(&mut self, cx: &mut Context, runs: &mut Runs, home: usize, mut on: Picked) {
+    /// `spare` is the number of [spare copies](Self::spare_copies), which it keeps up to date.
+    fn start_step(
+        &mut self,
+        cx: &mut Context,
+        runs: &mut Runs,
+        (home, mut on): (usize, Picked),
+        spare: &mut usize,
+    ) {
         let first = self.homes.next_section(home).expect("a section is wanted");
         let end = first.saturating_add(self.most_sections(cx.cluster, runs, &on.node));
         let sections = self.homes.take(first..end.min(runs.exchange.neighbours(first).end));
         on.memory_bytes = runs.memory_bytes(sections.len() as u64);
-        self.saves_once = self.saves_once || !self.has_room_to_replicate(cx, runs, sections.len());
-        let (bytes, copies) =
-            (runs.section_bytes, if self.saves_once { 1 } else { cx.submission.replicas });
-        let to =
-            sections.clone().map(|_| self.homes.destination(cx.cluster, &on.node, bytes, copies));
-        let step = Assemble {
-            to: to.collect(),
-            sections: sections.clone(),
-            runs: runs.exchange.sources(cx.cluster, &on.node, first),
-            stats: cx.cluster.locate(runs.data.row_stats),
+        let (bytes, copies) = (runs.section_bytes, cx.submission.replicas);
+        let further_copies = sections.len() * usize::from(copies - 1);
+        let share_bytes = runs.data.shape.data_bytes() / self.homes.nodes().len() as u64;
+        let least_mirrored_bytes = cx.cluster.scale.least_preloaded_bytes;
+        let mut destination = || self.homes.destination(cx.cluster, &on.node, bytes, copies);
+        let to = if share_bytes >= least_mirrored_bytes || further_copies > *spare {
+            let mut to = destination();
+            self.mirrors.take_over(cx, sections.clone(), &mut to);
+            vec![to; sections.len()]
+        } else {
+            *spare -= further_copies;
+            sections.clone().map(|_| destination()).collect()
         };
+        let copies = to[0].copies;
+        let step = runs.step(cx.cluster, &on.node, sections.clone(), to);
         let at_home = Some(on.node.clone()).filter(|node| *node == self.homes.nodes()[home]);
         let name = StepName::of::<Assemble>(runs.digest, first as usize, self.assembled.len());
         let mut slot = Slot::default();
@@ -257,21 +271,22 @@ impl Assembly {
         self.running.push(Running { sections, slot, copies, at_home });
     }
 
-    /// Whether this many more sections can have all their copies, and each later one still has room for one.
-    fn has_room_to_replicate(&self, cx: &Context, runs: &Runs, sections: usize) -> bool {
-        let (data, replicas) = (runs.data, u64::from(cx.submission.replicas));
+    /// How many copies of sections the disks have room for, beside the first copy of each and those that
+    /// are being made.
+    fn spare_copies(&self, cx: &Context, runs: &Runs) -> usize {
+        let data = runs.data;
         // Rescaling can make a block larger than its sections.
         let rescaled_bytes = data.shape.data_bytes() / u64::from(self.example_blocks);
         let bytes = runs.section_bytes.max(u64::from(data.scaled_columns > 0) * rescaled_bytes);
-        let further = |it: &Running| it.sections.len() * usize::from(it.copies - 1);
-        let copies = self.missing + self.running.iter().map(further).sum::<usize>();
-        let wanted_bytes = (copies as u64 + sections as u64 * (replicas - 1)) * bytes
-            + replicas * data.order.sample_bytes;
         let room_bytes = cx.cluster.members.staying().map(|member| {
             let margin_bytes = member.spec.disk_bytes / SPARE_PARTS_OF_THE_DISKS + bytes;
             member.free_disk_bytes().saturating_sub(margin_bytes)
         });
-        wanted_bytes <= room_bytes.fold(0, u64::saturating_add)
+        let order_bytes = u64::from(cx.submission.replicas) * data.order.sample_bytes;
+        let room_bytes = room_bytes.fold(0, u64::saturating_add).saturating_sub(order_bytes);
+        let further = self.running.iter().map(|it| it.sections.len() * usize::from(it.copies - 1));
+        let taken = self.missing + further.sum::<usize>() + self.mirrors.running_sections();
+        ((room_bytes / bytes.max(1)) as usize).saturating_sub(taken)
     }
 
     /// How many sections a step on this node may have. A home has several steps for each that it can run
@@ -293,12 +308,13 @@ impl Assembly {
     }
 
     /// Adds its outputs to the objects that must be saved.
-    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8, needs_runs: bool) {
-        let objects = self.assembled.iter().flatten().map(|it| &it.object);
-        if self.saves_once && needs_runs {
-            desired.add(objects.clone(), DesiredReplicas::KEPT);
-            return desired.add(objects, DesiredReplicas::urgently(1));
+    pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
+        let mut has_later_copy = vec![false; self.assembled.len()];
+        self.mirrors.sections().flatten().for_each(|it| has_later_copy[it as usize] = true);
+        for (assembled, has_later_copy) in self.assembled.iter().zip(has_later_copy) {
+            let object = assembled.as_ref().map(|it| &it.object);
+            let all = DesiredReplicas::urgently(replicas);
+            desired.add(object, if has_later_copy { DesiredReplicas::KEPT } else { all });
         }
-        desired.add(objects, DesiredReplicas::urgently(replicas));
     }
 }

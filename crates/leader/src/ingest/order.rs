@@ -14,8 +14,8 @@ use rotamax_wire::{
 
 use super::{
     Context,
-    assembly::Runs,
     exchange::Unit,
+    runs::Runs,
     steps::{Slot, even_share, part_bytes},
 };
 use crate::{

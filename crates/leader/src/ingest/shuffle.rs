@@ -14,13 +14,14 @@ use rotamax_wire::{
 
 use super::{
     Context,
-    assembly::{Assembly, Runs},
+    assembly::Assembly,
     backlog::{Backlog, Standing},
     counting::Counting,
     exchange::{Exchange, Unit},
     order::ClassOrdering,
     parsing::{Parsing, Product},
     reach::{has_at_hand, is_hard_to_reach},
+    runs::Runs,
     steps::{Picked, Slot},
 };
 use crate::{
@@ -147,7 +148,7 @@ impl Shuffle {
         (parsing, counting): (&mut Parsing, &mut Counting),
         data: &NumberedData,
     ) -> Result<Option<Shuffled>> {
-        cx.ended.extend((self.assembly.missing() == 0).then_some(IngestPhase::Assemble));
+        cx.ended.extend(self.assembly.is_complete().then_some(IngestPhase::Assemble));
         cx.ended.extend(self.ordering.order().map(|_| IngestPhase::Order));
         if let Some((assembled, order)) = self.assembly.result().zip(self.ordering.order()) {
             self.runs.close();
@@ -174,6 +175,9 @@ impl Shuffle {
             // The order's last step runs on one node, so its first steps must start before the rest.
             self.ordering.start_steps(cx, runs);
             self.assembly.start_steps(cx, runs);
+            if self.ordering.order().is_some() {
+                self.assembly.give_up_idle_mirrors();
+            }
         }
         Ok(None)
     }
@@ -191,7 +195,10 @@ impl Shuffle {
             cx.making_way(self.runs.has_grid(), |cx| self.scatter(cx, parsing, counting, data))?;
         if standing == Standing::Done {
             counting.ranks().close();
-        } else if standing == Standing::Waiting && !has_readers && !self.runs.has_grid() {
+        } else {
+            self.assembly.note_lost_runs();
+        }
+        if standing == Standing::Waiting && !has_readers && !self.runs.has_grid() {
             return Ok(false);
         }
         let pieces = self.scatters.iter().zip(&self.starts);
@@ -275,7 +282,7 @@ impl Shuffle {
 
     /// Whether everything has been made from the runs, though it may still lack copies.
     fn is_complete(&self) -> bool {
-        self.assembly.missing() == 0 && self.ordering.order().is_some()
+        self.assembly.is_complete() && self.ordering.order().is_some()
     }
 
     /// Adds its outputs to the objects that must be kept.
@@ -285,7 +292,7 @@ impl Shuffle {
             desired.add(runs, DesiredReplicas::KEPT);
         }
         self.runs.add_desired(desired);
-        self.assembly.add_desired(desired, replicas, !self.is_complete());
+        self.assembly.add_desired(desired, replicas);
         self.ordering.add_desired(desired, replicas);
     }
 }

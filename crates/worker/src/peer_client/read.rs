@@ -15,6 +15,10 @@ use crate::{
     store::{Ranges, Traffic, split_objects},
 };
 
+/// A read of this much has its pages faulted in on another thread. On a virtual machine that can take
+/// over a second for each GB, and the few threads that serve all connections have no time for it.
+const LARGE_READ_BYTES: usize = 2 * PIECE_BYTES;
+
 impl PeerClient {
     /// Reads these ranges from one storage node, and returns their bytes end to end.
     pub async fn read_ranges(
@@ -33,7 +37,10 @@ impl PeerClient {
 
     async fn read_remote(&self, storage_node: &Peer, ranges: Ranges) -> Result<Buffer> {
         let length: u64 = ranges.iter().map(|(_, range)| range.end - range.start).sum();
-        let mut bytes = Buffer::zeroed(length as usize);
+        let mut bytes = match length as usize {
+            length @ ..LARGE_READ_BYTES => Buffer::zeroed(length),
+            length => self.runtime.blocking(move || Buffer::resident(length)).await,
+        };
         let (mut call, ()) = self.dialer.open(&storage_node.address, ReadRanges { ranges }).await?;
         for piece in bytes.chunks_mut(PIECE_BYTES) {
             call.next_reply().await?;
