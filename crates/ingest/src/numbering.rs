@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_algorithm::{ClassStats, DataStats, Limit, RowCoding, Shape, VectorBasis};
+use rotamax_algorithm::{ClassStats, DataStats, Limit, Shape, VectorBasis};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -46,13 +46,6 @@ impl Numbering {
     /// What training needs to know about the data.
     pub fn stats(&self) -> &DataStats {
         &self.stats
-    }
-
-    /// Whether no value takes more than two bytes in a run or an example block. That holds for the
-    /// rounded values of text and of tables.
-    pub fn has_short_values(&self) -> bool {
-        let is_short = |it: &FeatureGroups| RowCoding::rounds_to_two_bytes(it.largest_value());
-        self.stats.columns.is_empty() && self.groups.as_ref().is_some_and(is_short)
     }
 
     /// The stored form.

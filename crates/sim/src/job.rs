@@ -274,8 +274,12 @@ impl JobPlan {
 
         let stats_bytes = postcard::to_stdvec(&stats).expect("stats are plain data").len() as u64;
         let scaled_columns = stats.columns.len() as u32;
-        let measured = Measured { scaled_columns, ..measure(&parts, catalogue.options())? }
-            .with_catalogue(header_bytes, page_bytes, stats_bytes);
+        let measured = Measured {
+            scaled_columns,
+            has_short_values: catalogue.header().has_short_values(),
+            ..measure(&parts, catalogue.options())?
+        }
+        .with_catalogue(header_bytes, page_bytes, stats_bytes);
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
         let admitted =
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);

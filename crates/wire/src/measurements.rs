@@ -67,7 +67,7 @@ pub struct Measured {
     /// The memory at which the chunks were ended.
     #[serde(default)]
     pub chunk_limit_bytes: u64,
-    /// See [`rotamax_ingest::Numbering::has_short_values`].
+    /// See [`rotamax_features::CatalogueHeader::has_short_values`].
     #[serde(default)]
     pub has_short_values: bool,
     /// The size of all the example blocks, once they have been stored.

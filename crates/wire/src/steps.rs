@@ -266,7 +266,7 @@ pub struct NumberedData {
     pub row_spread: u64,
     /// See [`rotamax_features::ReadingNeeds::terms_per_kib`].
     pub terms_per_kib: u64,
-    /// See [`rotamax_ingest::Numbering::has_short_values`].
+    /// See [`rotamax_features::CatalogueHeader::has_short_values`].
     pub has_short_values: bool,
 }
 

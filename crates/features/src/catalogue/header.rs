@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, SeenSpread, Shape, VectorBasis,
+    MutedColumns, RowCoding, SeenSpread, Shape, VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -167,6 +167,13 @@ impl CatalogueHeader {
     /// which its labels and the names of its indices are looked up.
     pub fn most_memory_bytes(classes: u32, stored_bytes: u64) -> u64 {
         4 * stored_bytes + 96 * u64::from(classes)
+    }
+
+    /// Whether no value takes more than two bytes in a run or an example block. That holds for the
+    /// rounded values of text and of tables.
+    pub fn has_short_values(&self) -> bool {
+        let is_short = |it: &FeatureGroups| RowCoding::rounds_to_two_bytes(it.largest_value());
+        self.stats().columns.is_empty() && self.contents.groups.as_ref().is_some_and(is_short)
     }
 
     /// See [`crate::Catalogue::is_text`].

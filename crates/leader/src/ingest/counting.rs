@@ -47,9 +47,17 @@ pub(super) struct Counting {
 impl Counting {
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
     pub fn collect(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
+        let mut has_lists = None;
         for slot in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
-            slot.keep_output_if(|ranks| has_at_hand(cx.cluster, [ranks]));
+            // Reading through a slow link is quicker than parsing everything again.
+            let (replicas, lists) =
+                (&cx.cluster.replicas, parsing.chunks().map(|it| &it.term_list));
+            slot.keep_output_if(|ranks| {
+                has_at_hand(cx.cluster, [ranks])
+                    || (replicas.has(ranks)
+                        && !*has_lists.get_or_insert_with(|| replicas.has_all(lists)))
+            });
         }
         if self.is_counted() {
             self.term_lists.close();

@@ -317,7 +317,7 @@ fn pick_scatterer(cx: &mut Context, parsed: &Parsed, data: &NumberedData) -> Opt
     let memory_bytes = Scatterer::memory_bytes(data.numbering_bytes, largest_chunk_bytes(parsed));
     let suits = |node: &&NodeName| {
         let member = &cluster.members[*node];
-        !cluster.members.is_quarantined(member)
+        !cluster.members.is_unreliable(member)
             && !is_hard_to_reach(cluster, member)
             && !steps.outgrows(cluster, node, memory_bytes)
     };

@@ -35,6 +35,8 @@ pub(crate) struct Member {
     pub cleared_at: Option<Duration>,
     /// Until this time, the node gets work only if no other node can do it.
     pub(super) quarantined_until: Duration,
+    /// The end of a quarantine that is only for being slow.
+    pub(super) lags_until: Duration,
     /// The totals in the node's latest heartbeat, and when it arrived.
     pub metrics: Option<(NodeMetrics, Duration)>,
     /// The node's recent throughput, derived from its heartbeats.
@@ -76,6 +78,7 @@ impl Member {
             suspected_since: None,
             cleared_at: None,
             quarantined_until: Duration::ZERO,
+            lags_until: Duration::ZERO,
             metrics: None,
             moving_average: MovingAverage::default(),
             has_slow_link: false,

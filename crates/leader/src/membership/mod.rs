@@ -506,6 +506,16 @@ impl Membership {
 
     /// Whether the member should get work only if no other node can do it.
     pub fn is_quarantined(&self, member: &Member) -> bool {
+        self.is_unreliable(member) || member.lags_until > self.now
+    }
+
+    /// Quarantines a node that is sound, but much slower than the others.
+    pub fn note_laggard(&mut self, node: &NodeName, time: Duration) {
+        self.members.get_mut(node).into_iter().for_each(|it| it.lags_until = self.now + time);
+    }
+
+    /// Whether the member is quarantined for more than being slow.
+    pub fn is_unreliable(&self, member: &Member) -> bool {
         member.quarantined_until > self.now || member.is_suspected() || member.leaving.is_some()
     }
 

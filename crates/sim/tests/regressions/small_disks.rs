@@ -140,6 +140,7 @@ fn admission_measures_what_the_simulator_expects() {
             let id = cluster.submit(&job).await.unwrap();
             assert_finishes(&cluster, id).await;
             let measured = records(id).unwrap().progress.measured;
+            assert!(measured.stored_bytes.unwrap() <= job.needs.data_bytes());
             // With more shards, fewer of the terms that tie for the last place count towards the pages.
             let catalogue_bytes = measured.catalogue_bytes.max(job.needs.measured.catalogue_bytes);
             // The sizes that are left out bound the memory of steps, which tiny jobs never lack.
@@ -147,6 +148,7 @@ fn admission_measures_what_the_simulator_expects() {
                 chunk_limit_bytes: 0,
                 shuffle: Default::default(),
                 terms_per_kib: None,
+                stored_bytes: None,
                 catalogue_bytes,
                 ..measured
             };

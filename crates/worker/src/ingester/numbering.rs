@@ -97,7 +97,7 @@ async fn save_numbered(
         header, page_bytes, most_page_bytes, row_spread, terms_per_kib, numbering, ..
     } = numbered;
     let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
-    let has_short_values = numbering.has_short_values();
+    let has_short_values = header.has_short_values();
     let encode = move || {
         let stats = header.stats().to_bytes();
         let row_stats = DataStats { classes: Vec::new(), ..header.stats().clone() }.to_bytes();

@@ -1,6 +1,7 @@
 //! Parses a job's pieces, and parses one again whenever a later step needs something of it that has
 //! been lost.
 
+mod paces;
 mod summaries;
 #[cfg(test)]
 mod tests;
@@ -9,6 +10,7 @@ use std::{
     cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
@@ -20,7 +22,7 @@ use rotamax_wire::{
     StoredChunk, StoredSummary,
 };
 
-use self::summaries::SummaryTree;
+use self::{paces::Paces, summaries::SummaryTree};
 use super::{
     Context,
     advice::TooLarge,
@@ -30,6 +32,9 @@ use super::{
     steps::{Slot, part_bytes},
 };
 use crate::{SessionId, cluster::Cluster, repair::DesiredObjects};
+
+/// The rest of ingest usually takes less than this many times as long as a slow node's parsing.
+const PARSINGS_OF_A_QUARANTINE: u32 = 5;
 
 /// What parsing a piece saves.
 #[derive(Clone, Copy)]
@@ -60,8 +65,10 @@ pub(super) struct Parsing {
     /// The pieces that may lack their term lists, and those that may never have been parsed.
     backlog: Backlog,
     unparsed: Backlog,
-    /// The pieces that are being parsed.
-    running: BTreeSet<usize>,
+    /// The pieces that are being parsed, each with its node and the time at which that began.
+    running: BTreeMap<usize, (NodeName, Duration)>,
+    /// It is used up once every piece has been parsed.
+    paces: Option<Paces>,
     /// The first piece that has not been parsed.
     first_unparsed: usize,
     plan: ReadingPlan,
@@ -104,7 +111,8 @@ impl Parsing {
             lanes: lanes.into_values().collect(),
             backlog: Backlog::default(),
             unparsed: Backlog::default(),
-            running: BTreeSet::new(),
+            running: BTreeMap::new(),
+            paces: Some(Paces::default()),
             first_unparsed: 0,
             summaries: SummaryTree::new(pieces.len()),
             buckets: bucket_count(pieces.iter().map(Input::bytes).sum()),
@@ -261,7 +269,7 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for &index in &self.running {
+        for (&index, (node, began)) in &self.running {
             let PieceState { input, slot, first_chunks, rows_hash, is_too_large, .. } =
                 &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
@@ -281,6 +289,12 @@ impl Parsing {
                 }
                 Ok(is_new) => is_new,
             };
+            if is_new
+                && let Some((paces, member)) = self.paces.as_mut().zip(cx.cluster.members.get(node))
+            {
+                let node = (node.clone(), member.spec.threads);
+                paces.add(node, input.bytes(), [*began, cx.cluster.now]);
+            }
             *rows_hash = rows_hash.or(slot.output().map(|parsed| parsed.rows_hash));
             if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
                 self.touched_files.extend(input.pieces().map(|piece| piece.name.clone()));
@@ -294,8 +308,16 @@ impl Parsing {
                 );
             }
         }
-        self.running.retain(|&index| self.pieces[index].slot.task().is_some());
+        self.running.retain(|&index, _| self.pieces[index].slot.task().is_some());
         self.skip_parsed();
+        if self.is_complete() {
+            for (node, time) in self.paces.take().map(Paces::laggards).unwrap_or_default() {
+                tracing::info!(
+                    "{node} has parsed slowly, so it gets other work only as a last resort"
+                );
+                cx.cluster.members.note_laggard(&node, PARSINGS_OF_A_QUARANTINE * time);
+            }
+        }
         if let Some((bad, error)) = &self.first_bad_piece
             && self.pieces[self.first_unparsed.min(*bad)..*bad].iter().all(PieceState::is_tried)
         {
@@ -408,8 +430,8 @@ impl Parsing {
             let note = IngestNote::Plan(Box::new(self.plan.clone()));
             cx.cluster.actions.push(cx.cluster.ingest_notes.tell(session, note));
         }
+        self.running.insert(piece, (on.node.clone(), cx.cluster.now));
         cx.steps.start_named(cx.cluster, &mut state.slot, on, step, name);
-        self.running.insert(piece);
         Ok(())
     }
 

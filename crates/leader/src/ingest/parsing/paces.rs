@@ -1,0 +1,94 @@
+//! Finds the nodes of a large cluster that parse much more slowly than the others.
+//!
+//! Each phase of ingest ends when its slowest node does, and parsing is the first that shows which
+//! those are. They are quarantined for a while, so that they count, assemble and store nothing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rotamax_wire::NodeName;
+
+/// A node lags if a byte takes it this many times as long as it takes the median node.
+const SLOWNESS: f64 = 2.0;
+/// It must also have lost this many seconds by that, or it may only have been unlucky.
+const LEAST_LOST_SECONDS: f64 = 1.0;
+/// At most one node in this many is said to lag, so a wrong guess costs little.
+const NODES_FOR_A_LAGGARD: usize = 12;
+
+/// What one node has parsed.
+#[derive(Default)]
+struct Pace {
+    threads: u32,
+    bytes: u64,
+    /// The times of its steps, added up.
+    step_time: Duration,
+    /// When its first step began, and when its last ended.
+    began: Duration,
+    ended: Duration,
+}
+
+impl Pace {
+    /// About how long its cores were busy. It may have run more steps at once than it has, or fewer.
+    fn core_seconds(&self) -> f64 {
+        self.step_time.min((self.ended - self.began) * self.threads).as_secs_f64()
+    }
+
+    fn seconds_per_byte(&self) -> f64 {
+        self.core_seconds() / self.bytes.max(1) as f64
+    }
+}
+
+/// How fast each node has parsed.
+#[derive(Default)]
+pub(super) struct Paces(BTreeMap<NodeName, Pace>);
+
+impl Paces {
+    /// Notes that a node with this many threads has parsed a piece of `bytes` between these times.
+    pub fn add(
+        &mut self,
+        (node, threads): (NodeName, u32),
+        bytes: u64,
+        [began, ended]: [Duration; 2],
+    ) {
+        let pace = self.0.entry(node).or_insert(Pace { threads, began, ..Pace::default() });
+        (pace.began, pace.ended) = (pace.began.min(began), ended);
+        pace.bytes += bytes;
+        pace.step_time += ended - began;
+    }
+
+    /// The nodes that lag, slowest first, each with the time that its parsing took.
+    pub fn laggards(self) -> Vec<(NodeName, Duration)> {
+        let mut nodes = Vec::from_iter(self.0);
+        nodes.sort_by(|a, b| b.1.seconds_per_byte().total_cmp(&a.1.seconds_per_byte()));
+        let usual = nodes.get(nodes.len() / 2).map_or(0.0, |(_, it)| it.seconds_per_byte());
+        nodes.truncate(nodes.len() / NODES_FOR_A_LAGGARD);
+        nodes.retain(|(_, pace)| {
+            let (seconds, usual_seconds) = (pace.core_seconds(), usual * pace.bytes as f64);
+            seconds >= SLOWNESS * usual_seconds
+                && seconds - usual_seconds >= LEAST_LOST_SECONDS * f64::from(pace.threads)
+        });
+        nodes.into_iter().map(|(node, pace)| (node, pace.ended - pace.began)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The laggards among nodes that take these seconds for equal pieces.
+    fn laggards(seconds: &[&[f64]]) -> Vec<String> {
+        let mut paces = Paces::default();
+        for (node, seconds) in seconds.concat().into_iter().enumerate() {
+            let times = [Duration::ZERO, Duration::from_secs_f64(seconds)];
+            paces.add((node.to_string().as_str().into(), 8), 1000, times);
+        }
+        paces.laggards().into_iter().map(|(node, _)| node.to_string()).collect()
+    }
+
+    #[test]
+    fn only_a_few_nodes_lag_and_only_if_they_have_lost_much_time() {
+        assert_eq!(laggards(&[&[19.0, 30.0], &[10.0; 22]]), ["1"]);
+        assert_eq!(laggards(&[&[25.0, 40.0, 30.0], &[10.0; 21]]), ["1", "2"]);
+        assert!(laggards(&[&[3.0], &[1.0; 23]]).is_empty());
+        assert!(laggards(&[&[90.0], &[10.0; 7]]).is_empty());
+    }
+}
