@@ -3,3 +3,4 @@
 ## Questions for separate machines
 
 1. With the full job's load on each machine (15.6 million rows), how fast are the disks, how much of them is free, and which step of ingest takes longest? Four machines answer that.
+2. Among dozens of uneven machines, what do mirrors and the sparing of slow nodes each gain? One machine has neither slow neighbours nor a limit on each pair's link, and a slow machine is about one in sixteen, so this takes 32.
