@@ -62,16 +62,19 @@ impl Needs {
         nodes: usize,
         judge: impl Fn(&Self) -> Verdict,
     ) -> (Verdict, Concessions) {
-        let judge = |needs: &Self| (judge(needs), needs.concessions());
+        let judged = |needs: &Self| (judge(needs), needs.concessions());
         let is_refusal = |judged: &(Verdict, _)| matches!(judged.0, Verdict::Never(_));
-        let on_all = judge(self);
+        let on_all = judged(self);
         if !is_refusal(&on_all) {
             return on_all;
         }
-        self.with_concessions(nodes)
-            .map(|it| judge(&it))
-            .find(|it| !is_refusal(it))
-            .unwrap_or(on_all)
+        let on_fewer = self.on_fewer_nodes(nodes).map(|it| judged(&it)).find(|it| !is_refusal(it));
+        match on_fewer {
+            None if self.may_read_again() => {
+                Self { reads_once: true, ..self.clone() }.verdict_with_concessions(nodes, judge)
+            }
+            _ => on_fewer.unwrap_or(on_all),
+        }
     }
 
     /// Refuses the job unless the nodes can hold its data and run each of its steps, in the memory

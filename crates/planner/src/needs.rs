@@ -59,6 +59,7 @@ pub struct Concessions {
 impl Needs {
     /// What admission is expected to find for a job whose files have not been read. `known` is what an
     /// earlier job has shown of their sizes, if anything. The options for placement have their defaults.
+    /// It is the least with which the job is admitted.
     pub fn expected(config: &Config, shape: Shape, known: Measured) -> Self {
         let measured = ingest::with_usual_sizes(shape, known);
         let layout = Layout::worst_case(config, shape, measured.scaled_columns, &[]);
@@ -77,7 +78,7 @@ impl Needs {
             upload_bytes: 0,
             held_out_bytes: 0,
             reads_files: true,
-            reads_once: false,
+            reads_once: true,
             taken_data_bytes: None,
             measured,
         }
@@ -88,22 +89,12 @@ impl Needs {
         Concessions { most_nodes: self.most_nodes, reads_once: self.reads_once }
     }
 
-    /// The same job with these concessions.
-    #[must_use]
-    pub fn with(&self, Concessions { most_nodes, reads_once }: Concessions) -> Self {
-        Self { most_nodes, reads_once, ..self.clone() }
-    }
-
-    /// The same job with more and more concessions, on a cluster of this many nodes. Each node that
-    /// trains adds to the records of every epoch, so a job of very many epochs may fit only on fewer.
-    pub(crate) fn with_concessions(&self, nodes: usize) -> impl Iterator<Item = Self> {
+    /// The same job on fewer and fewer of this many nodes. Each that trains adds to the records of
+    /// every epoch, so a job of very many epochs may fit only if it leaves some alone.
+    pub(crate) fn on_fewer_nodes(&self, nodes: usize) -> impl Iterator<Item = Self> {
         let halve = |&count: &u32| (count > 1).then(|| count.div_ceil(2));
-        let fewer = std::iter::successors(Some(nodes as u32), halve).skip(1).map(Some);
-        let readings: &[bool] = if self.may_read_again() { &[false, true] } else { &[false] };
-        let all = [None].into_iter().chain(fewer).flat_map(move |most_nodes| {
-            readings.iter().map(move |&reads_once| Concessions { most_nodes, reads_once })
-        });
-        all.skip(1).map(|concessions| self.with(concessions))
+        let counts = std::iter::successors(Some(nodes as u32), halve).skip(1);
+        counts.map(|count| Self { most_nodes: Some(count), ..self.clone() })
     }
 
     /// Whether it reserves the disk to read its files while its data is stored. Uploads are gone by then.

@@ -133,10 +133,9 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         ..Needs::expected(&config, shape, measured)
     };
     let judge = |needs: &Needs| admit(needs, &nodes, Taken::default());
-    let needs = match needs.verdict_with_concessions(nodes.len(), judge) {
-        (Verdict::Never(refusal), _) => return Err(refusal),
-        (_, concessions) => needs.with(concessions),
-    };
+    if let (Verdict::Never(refusal), _) = needs.verdict_with_concessions(nodes.len(), judge) {
+        return Err(refusal);
+    }
     let footprint = &needs.footprint;
     let new_problem = || Problem::new(footprint, replicas, needs.epochs, replicas_per_slice);
     let mut problem = new_problem();

@@ -52,6 +52,8 @@ pub(super) struct Assembly {
     homes: Homes,
     running: Vec<Running>,
     mirrors: Mirrors,
+    /// Whether mirrors make the further copies even if the disks have room for them at once.
+    prefers_mirrors: bool,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
     example_blocks: u32,
@@ -69,7 +71,11 @@ impl Assembly {
     pub fn new(cluster: &Cluster, shape: Shape) -> Self {
         let (mut homes, sections) = (Homes::new(cluster, shape), Run::first_sample_section(shape));
         (0..sections).for_each(|section| homes.want(section));
+        let share_bytes = shape.data_bytes() / homes.nodes().len() as u64;
         Self {
+            // A slow node would have to send its runs twice.
+            prefers_mirrors: share_bytes >= cluster.scale.least_preloaded_bytes
+                && !cluster.members.up().any(|it| cluster.members.lags(it)),
             homes,
             running: Vec::new(),
             mirrors: Mirrors::default(),
@@ -251,10 +257,9 @@ impl Assembly {
         on.memory_bytes = runs.memory_bytes(sections.len() as u64);
         let (bytes, copies) = (runs.section_bytes, cx.submission.replicas);
         let further_copies = sections.len() * usize::from(copies - 1);
-        let share_bytes = runs.data.shape.data_bytes() / self.homes.nodes().len() as u64;
-        let least_mirrored_bytes = cx.cluster.scale.least_preloaded_bytes;
+        let is_mirrored = further_copies > *spare || self.prefers_mirrors;
         let mut destination = || self.homes.destination(cx.cluster, &on.node, bytes, copies);
-        let to = if share_bytes >= least_mirrored_bytes || further_copies > *spare {
+        let to = if is_mirrored {
             let mut to = destination();
             self.mirrors.take_over(cx, sections.clone(), &mut to);
             vec![to; sections.len()]

@@ -28,10 +28,7 @@ impl Homes {
         let members = &cluster.members;
         let mut nodes = members.hash_ring().to_vec();
         nodes.retain(|node| !members.is_full_time_leader(node) && members[node].leaving.is_none());
-        // Any other quarantine will probably have ended before the job trains.
-        nodes.retain(|it| {
-            !members.is_quarantined(&members[it]) || members.is_unreliable(&members[it])
-        });
+        nodes.retain(|node| !members.lags(&members[node]));
         nodes.extend(nodes.is_empty().then(|| members.leader().clone()));
         let pages = Run::first_sample_section(shape) - shape.example_blocks;
         Self::of_nodes(nodes, shape.example_blocks as usize, pages as usize)

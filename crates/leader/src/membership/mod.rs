@@ -506,7 +506,12 @@ impl Membership {
 
     /// Whether the member should get work only if no other node can do it.
     pub fn is_quarantined(&self, member: &Member) -> bool {
-        self.is_unreliable(member) || member.lags_until > self.now
+        self.is_unreliable(member) || self.lags(member)
+    }
+
+    /// See [`Self::note_laggard`].
+    pub fn lags(&self, member: &Member) -> bool {
+        member.lags_until > self.now
     }
 
     /// Quarantines a node that is sound, but much slower than the others.
