@@ -129,7 +129,7 @@ fn a_job_that_fits_only_later_is_queued() {
     // The disks have a little more than the first job needs, and too little for both.
     let shape = "--rows 60000 --features 4000 --classes 600 --nnz 20";
     let plan = Scratch::new().json(&format!("plan {shape} --nodes 2 --memory 96MiB --epochs 200"));
-    let disk = plan["peak_disk_bytes"].as_u64().unwrap() / 2 + (4 << 20);
+    let disk = plan["peak_disk_bytes"].as_u64().unwrap() / 2 + (12 << 20);
     let cluster = Cluster::start(MEDIUM, 2, &format!("--memory 96MiB --disk {disk}"));
     let first = cluster.submit("data/train --epochs 200");
     cluster.committed(first, 1);
