@@ -53,7 +53,7 @@ impl Archiver {
     /// Tells the new jobs of the archive. Call it before they can commit an epoch.
     pub fn greet_jobs(&self, jobs: &mut JobQueue) {
         if self.archive.is_some() {
-            jobs.iter_mut().for_each(|job| job.want_archive(self.archive.as_deref()));
+            jobs.for_each(|job| job.want_archive(self.archive.as_deref()));
         }
     }
 
@@ -68,7 +68,7 @@ impl Archiver {
         let mut busy = Vec::from_iter(running.filter_map(|it| it.last_node.clone()));
         let not_before = |job: &Job| self.attempts.get(&job.id()).map(|it| it.not_before);
         // Jobs that have not been tried go first, and the newest of them, which someone waits for.
-        let mut due = Vec::from_iter(jobs.iter().filter(|job| job.is_unarchived()));
+        let mut due = Vec::from_iter(jobs.awake().filter(|job| job.is_unarchived()));
         due.sort_by_key(|job| (not_before(job), std::cmp::Reverse(job.id())));
         for job in due {
             if busy.len() >= MOST_AT_ONCE {

@@ -50,6 +50,8 @@ pub(crate) struct Cluster {
     pub other_metadata: Metadata,
     /// The part of it that is old audit events, which are dropped rather than a job be refused.
     pub spare_metadata: Metadata,
+    /// Whether [`Self::without_spare_metadata`] is running, which leaves out the jobs' caches too.
+    pub ignores_caches: bool,
     /// The metadata that the jobs have or have been promised, as of the last review or admission.
     pub jobs_metadata: Metadata,
     pub term: Term,
@@ -74,6 +76,7 @@ impl Cluster {
             actions: Vec::new(),
             other_metadata: Metadata::default(),
             spare_metadata: Metadata::default(),
+            ignores_caches: false,
             jobs_metadata: Metadata::default(),
             term,
             timeouts,
@@ -120,9 +123,9 @@ impl Cluster {
     /// Returns what `judge` would if the [spare metadata](Self::spare_metadata) had been dropped.
     pub fn without_spare_metadata<T>(&mut self, judge: impl FnOnce(&Self) -> T) -> T {
         let all = self.other_metadata;
-        self.other_metadata = all.without(self.spare_metadata);
+        (self.other_metadata, self.ignores_caches) = (all.without(self.spare_metadata), true);
         let judgement = judge(self);
-        self.other_metadata = all;
+        (self.other_metadata, self.ignores_caches) = (all, false);
         judgement
     }
 

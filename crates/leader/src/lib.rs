@@ -313,6 +313,7 @@ impl Leader {
         let totals = review_is_due.then(|| self.set_overhead());
         if let Some(totals) = totals {
             self.memory.review(&mut self.cluster, totals);
+            self.jobs.wake_all();
         }
         self.archiver.greet_jobs(&mut self.jobs);
         self.jobs.collect(&mut self.cluster);
@@ -320,7 +321,8 @@ impl Leader {
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if self.jobs.take_need_of_spare_metadata() {
-            self.dirty |= self.accounts.drop_spare_events(&mut self.cluster);
+            self.dirty |= self.jobs.drop_oldest_cache(&mut self.cluster)
+                || self.accounts.drop_spare_events(&mut self.cluster);
         }
         if let Some(totals) = totals {
             self.review(totals);
@@ -333,6 +335,7 @@ impl Leader {
         if review_is_due {
             self.jobs.find_stalled(&mut self.cluster);
         }
+        self.jobs.let_idle_jobs_sleep();
     }
 
     /// Does the periodic work that looks at every node, job or object. It runs twice in each

@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditEvent, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
-    record::{AbsentNode, ClusterRecord, JobKey, Key, Progress, StoredRecord},
+    record::{AbsentNode, ClusterRecord, Dropped, JobKey, Key, Progress, StoredRecord},
 };
 use serde::de::DeserializeOwned;
 
@@ -87,9 +87,18 @@ impl StoredJob {
     fn read_all(&mut self) -> Result<JobRecords> {
         let submission = self.require(JobKey::Submission)?;
         let mut job = JobRecords::new(submission, self.require(JobKey::Progress)?);
+        job.files = self.get(JobKey::Files)?;
+        if let Some(dropped) = job.progress.dropped {
+            job.data =
+                (dropped == Dropped::Model).then(|| self.require(JobKey::Data)).transpose()?;
+            for epoch in 1..=job.progress.committed_epoch {
+                let view = self.require(JobKey::Epoch(epoch))?;
+                job.epochs.push(Committed::new(view, Vec::new(), Vec::new()));
+            }
+            return Ok(job);
+        }
         job.data = self.get(JobKey::Data)?;
         job.scoring = self.get(JobKey::Scoring)?;
-        job.files = self.get(JobKey::Files)?;
         job.schedule = self.get(JobKey::Schedule)?;
         job.parent = self.get(JobKey::Parent)?;
         for epoch in 1..=job.progress.committed_epoch {

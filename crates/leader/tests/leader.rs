@@ -1,6 +1,7 @@
 //! The leader alone, given records and events that a simulated cluster would take too long to reach.
 
 mod accounts;
+mod caches;
 mod clones;
 mod lists;
 mod outages;

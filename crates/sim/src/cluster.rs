@@ -8,11 +8,12 @@ use std::{
 };
 
 use futures::channel::oneshot;
+use futures::future::BoxFuture;
 use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
 use rotamax_planner::{IngestScale, slice_budget_bytes};
 use rotamax_runtime::{Connection, Dialer};
-use rotamax_wire::{NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
+use rotamax_wire::{Archive, NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
 use rotamax_worker::{Host, Machine, Node};
 use tempfile::TempDir;
 
@@ -22,6 +23,7 @@ use crate::{
     trace,
     wait::eventually,
     world::{
+        archive,
         disk::{self, Folder},
         etcd::{self, Session},
         executor::{self, Process},
@@ -119,6 +121,10 @@ impl Machine for Unmetered {
 
     fn ingest_scale(&self) -> IngestScale {
         self.0.scale
+    }
+
+    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<()>> {
+        Box::pin(archive::write(task))
     }
 
     fn cores(&self) -> u32 {

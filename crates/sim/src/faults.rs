@@ -14,6 +14,7 @@ use crate::{
     random::{self, below, chance, pick},
     trace::{self, require},
     world::{
+        archive,
         disk::{self, Image, ReadFault},
         etcd,
         executor::{sleep, within},
@@ -58,10 +59,11 @@ pub enum Fault {
     DamagedRecord,
     Notice,
     Drain,
+    ArchiveFails,
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 33] = [
+pub const FAULTS: [(Fault, &str); 34] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -95,6 +97,7 @@ pub const FAULTS: [(Fault, &str); 33] = [
     (Fault::DamagedRecord, "fault: damaged record of a job"),
     (Fault::Notice, "fault: machines taken with notice"),
     (Fault::Drain, "fault: nodes drained"),
+    (Fault::ArchiveFails, "fault: the archive fails"),
 ];
 
 /// Waits for a random time or for a random trigger, and returns the node to inject a fault into.
@@ -247,6 +250,12 @@ impl Fault {
             Self::ChangedFiles => change_files(cluster),
             Self::DamagedRecord => damage_a_record(healed).await,
             Self::Notice | Self::Drain => self.take_away(cluster, node, healed).await,
+            Self::ArchiveFails => {
+                use archive::ArchiveFault::{Hangs, LosesReplies, Refuses};
+                archive::set_fault(Some(pick(&[Refuses, Hangs, LosesReplies])));
+                healed.await;
+                archive::set_fault(None);
+            }
         }
     }
 

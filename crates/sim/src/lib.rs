@@ -39,7 +39,7 @@ pub use trace::{Counts, Run, count_of};
 pub use triggers::Trigger;
 pub use wait::eventually;
 pub use world::{
-    FaultRates, disk, etcd,
+    FaultRates, archive, disk, etcd,
     executor::{now, sleep},
     network, set_latency,
 };

@@ -4,7 +4,7 @@ use std::{cell::RefCell, time::Duration};
 
 use rotamax_base::{ErrorKind, Result};
 use rotamax_client::{Data, ModelName, NewJob};
-use rotamax_wire::{JobId, JobState, JobView, Source};
+use rotamax_wire::{AdminChange, JobId, JobState, JobView, Source};
 
 use crate::{
     Cluster, TinyJob,
@@ -39,6 +39,11 @@ impl Cluster {
         let view = self.client.submit(&job, &data, &|_| {}).await?;
         promises::check_view(&view, 0);
         Ok(view.job)
+    }
+
+    /// Gives the cluster the [simulated archive](crate::archive).
+    pub async fn set_archive(&self) -> Result<()> {
+        self.client.ask(AdminChange::SetArchive(Some("/archive".into()))).await.map(drop)
     }
 
     /// Asks for the job's status.
@@ -175,6 +180,11 @@ impl Cluster {
         let records = records(job)?;
         let may_have_error = records.has_lost_input() || records.progress.failure.is_some();
         match (status.ok().and_then(|view| view.error), answer) {
+            (None, Err(error))
+                if error.kind == ErrorKind::NotFound && records.progress.dropped.is_some() =>
+            {
+                None
+            }
             // A model that cannot answer is excused only if the job's status says why.
             (Some(_), _) if may_have_error => None,
             (Some(error), _) => Some(format!("job {job} has lost nothing, and shows: {error}")),

@@ -537,10 +537,12 @@ pub struct ModelView {
     /// Where that data was read.
     pub sources: Vec<rotamax_sources::DataSource>,
     /// The parts of the catalogue, which are read end to end.
+    #[serde(with = "crate::located_list")]
     pub catalogue: Vec<Located>,
     /// The job's schedule, which says which classes each class block has.
     pub schedule: Located,
     /// The class blocks, in order. A block whose every copy is down or lost has no storage nodes.
+    #[serde(with = "crate::located_list")]
     pub blocks: Vec<Located>,
     /// The job's epochs from the first up to this one.
     pub epochs: Vec<EpochView>,

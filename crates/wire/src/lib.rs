@@ -20,6 +20,7 @@ mod block_run;
 mod drain;
 mod keys;
 pub mod limits;
+mod located_list;
 mod log_position;
 mod measurements;
 pub mod migration;

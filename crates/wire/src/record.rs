@@ -363,9 +363,22 @@ pub struct Progress {
     /// Where its finished model has been archived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_address: Option<String>,
+    /// What the nodes have given up since the model was archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped: Option<Dropped>,
     /// How far a scoring job has got. No other job has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring: Option<crate::ScoringProgress>,
+}
+
+/// Which objects of an archived job the nodes no longer have. The records that listed them are gone too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dropped {
+    /// Its class blocks, its normalizers, its schedule and its parent.
+    Model,
+    /// Those, and the data set that the nodes had read from its files.
+    ModelAndData,
 }
 
 impl Progress {

@@ -41,8 +41,10 @@ pub enum FolderAction {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ModelObjects {
     /// The catalogue's header, and then its pages.
+    #[serde(with = "crate::located_list")]
     pub catalogue: Vec<Located>,
     /// The class blocks, in order.
+    #[serde(with = "crate::located_list")]
     pub blocks: Vec<Located>,
     /// Whether the limits in the header apply to the model.
     pub has_limits: bool,

@@ -67,6 +67,7 @@ pub struct Validate {
     /// How the pieces are to be read.
     pub format: rotamax_sources::Format,
     /// The model's catalogue: its header, and then its pages.
+    #[serde(with = "crate::located_list")]
     pub catalogue: Vec<Located>,
     /// The memory for everything except the rows, the piece that they are read from, and the
     /// weights.
@@ -76,6 +77,7 @@ pub struct Validate {
     /// The memory that reading the pieces takes.
     pub reading: rotamax_features::ReadingNeeds,
     /// The model's class blocks, in order.
+    #[serde(with = "crate::located_list")]
     pub blocks: Vec<Located>,
     /// The uploaded rows, in order.
     pub pieces: Vec<(Piece, Located)>,
@@ -90,8 +92,11 @@ pub struct MakeSchedule {
     pub stats: Located,
     /// The order of the data set's classes.
     pub order: Located,
-    /// For a warm start, the model to start from, and all its class blocks in order.
-    pub parent: Option<(ParentModel, Vec<Located>)>,
+    /// For a warm start, the model to start from.
+    pub parent: Option<ParentModel>,
+    /// All the class blocks of that model, in order.
+    #[serde(with = "crate::located_list")]
+    pub parent_blocks: Vec<Located>,
     /// The job's [`crate::record::Progress::model_columns`] if it has any, and its data's catalogue.
     pub columns: Option<(rotamax_sources::ModelColumns, Vec<Located>)>,
     /// Where to save the schedule.
@@ -105,10 +110,12 @@ pub struct ParentModel {
     pub ignores_limits: bool,
     /// The catalogue of the job that is starting. The parent's labels and features are matched
     /// against it.
+    #[serde(with = "crate::located_list")]
     pub child_catalogue: Vec<Located>,
     /// That job's options which its data's catalogue lacks.
     pub child_options: rotamax_sources::ParentOptions,
     /// The parent's catalogue: its header, and then its pages.
+    #[serde(with = "crate::located_list")]
     pub catalogue: Vec<Located>,
     /// The parent's schedule, which says which classes each of its blocks has.
     pub schedule: Located,
@@ -141,6 +148,7 @@ pub struct Hold {
     /// The example blocks of those slices.
     pub slice: BlockRun,
     /// The stored object of each of those example blocks, in the same order.
+    #[serde(with = "crate::located_list")]
     pub example_blocks: Vec<Located>,
     /// Other nodes, and the example blocks that each has in memory. They are asked if no stored
     /// copy can be read.

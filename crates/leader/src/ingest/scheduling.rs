@@ -123,9 +123,9 @@ impl Scheduling {
             stats: cluster.locate(data.stats),
             order: cluster.locate(data.order),
             parent: parent.map(|parent| {
-                let model = inherit::locate_parent(cluster, submission, data, parent, self.memory);
-                (model, cluster.locate_all(&parent.blocks))
+                inherit::locate_parent(cluster, submission, data, parent, self.memory)
             }),
+            parent_blocks: cluster.locate_all(parent.map_or(&[], |parent| &parent.blocks)),
             columns: columns.map(|it| (it.clone(), cluster.locate_all(&data.catalogue))),
             to: cluster.destination(&on.node, bytes, submission.replicas, Durability::Fsynced),
         };

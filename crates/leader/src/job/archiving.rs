@@ -33,11 +33,17 @@ impl Job {
         }
     }
 
-    /// Whether it has a finished model that belongs in the archive, and is not there yet. A copy in a
-    /// former archive does not count.
-    pub fn is_unarchived(&self) -> bool {
+    /// Whether its model is in the archive. A copy in a former archive does not count.
+    pub(super) fn is_archived(&self) -> bool {
         let address = self.progress.archive_address.as_deref().unwrap_or_default();
-        self.archiving.root.as_ref().is_some_and(|root| !address.starts_with(root))
+        self.archiving.root.as_ref().is_some_and(|root| address.starts_with(root))
+    }
+
+    /// Whether the nodes have a finished model of it that belongs in the archive, and is not there yet.
+    pub fn is_unarchived(&self) -> bool {
+        self.archiving.root.is_some()
+            && self.progress.dropped.is_none()
+            && !self.is_archived()
             && !self.is_damaged()
             && !self.is_scoring()
             && self.state() == JobState::Done

@@ -33,6 +33,10 @@ impl Comparisons {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
         self.readings().for_each(|ingest| ingest.add_desired(cluster, desired, replicas));
     }

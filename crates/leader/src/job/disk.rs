@@ -154,6 +154,10 @@ impl Job {
     /// The objects that it would keep if it ended now, and the working space to rebuild them. A
     /// deferred job also has its uploaded files, so that their disk is promised to no other job.
     pub fn stored(&self, nodes: &[&NodeSpec], counted: &mut Counted) -> Reservation {
+        if self.has_cache() || self.progress.dropped.is_some() {
+            let retained_bytes = self.uncounted_bytes(self.uploaded_data(), counted);
+            return Reservation { retained_bytes, working_bytes: 0 };
+        }
         let objects = (self.committed_epochs.kept_objects())
             .chain(self.data.iter().flat_map(|data| data.objects()))
             .chain(self.scheduled_objects())

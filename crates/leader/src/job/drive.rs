@@ -460,6 +460,9 @@ impl Job {
         rebuilds: &mut Rebuilds,
     ) {
         self.resume();
+        if self.needs_no_model_on_nodes() {
+            self.review_cache(cluster);
+        }
         self.hold_readers_pins(cluster);
         self.record_readers(cluster);
         // A node that restarts reports its uploads as pinned again, but the job has taken them over.
@@ -472,7 +475,7 @@ impl Job {
         if let Some(scoring) = &self.scoring {
             return scoring.driver.add_desired(desired, replicas);
         }
-        if self.is_halted() || self.is_preempted() {
+        if self.is_halted() || self.is_preempted() || self.needs_no_model_on_nodes() {
             self.loss = Loss::None;
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
             return self.drop_old_lists(cluster);

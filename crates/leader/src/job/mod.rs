@@ -6,10 +6,11 @@
 //! and `loss` says how their absence affects the job meanwhile. `damage` sets aside a job whose records
 //! cannot be read. `readers` keeps old epochs for clients that are paused. `comparison` tells whether
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
-//! `archiving` says where its model belongs in the archive, and whether it is there. `scoring` has all
-//! that is different about a job that scores rows.
+//! `archiving` says where its model belongs in the archive, and whether it is there. `cache` then gives up
+//! the nodes' copies. `scoring` has all that is different about a job that scores rows.
 
 mod archiving;
+mod cache;
 mod comparison;
 mod damage;
 mod disk;
@@ -124,6 +125,8 @@ pub(crate) struct Job {
     readers: Readers,
     comparisons: Comparisons,
     archiving: Archiving,
+    /// Whether a job that is active uses its model, as of the last review.
+    is_lent: bool,
     work: Work,
     /// Present if it is a scoring job, which has no data, no epochs and no other work.
     scoring: Option<Box<ScoringState>>,
@@ -183,6 +186,7 @@ impl Job {
             readers,
             comparisons: Comparisons::default(),
             archiving: Archiving::default(),
+            is_lent: false,
             work: Work::default(),
             scoring: scoring.map(ScoringState::new),
             loss: Loss::None,
@@ -284,6 +288,17 @@ impl Job {
             && self.progress.failure.is_none()
             && (self.progress.committed_epoch < self.planned_epochs()
                 || self.progress.scoring.as_ref().is_some_and(|it| !it.is_settled))
+    }
+
+    /// Whether only a review or a request can give it anything to do.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.work.phase, Phase::Ended)
+            && self.progress.ended_at.is_some()
+            && self.comparisons.is_empty()
+            && !(self.is_scoring()
+                || self.has_steps()
+                || self.has_laps_to_run()
+                || self.is_unarchived())
     }
 
     /// Whether nothing is run for it any more, not even to rebuild what it has lost.
@@ -392,7 +407,7 @@ impl Job {
 
     /// Its model with this fingerprint, as the parent of a warm start.
     pub fn model_as_parent(&self, cluster: &Cluster, fingerprint: Digest) -> Result<ParentRecord> {
-        self.check_undamaged()?;
+        self.check_model_is_on_nodes()?;
         let is_stored = |model: &&Committed| {
             self.committed_epochs.keeps(model.view.epoch)
                 || (model.is_listed()

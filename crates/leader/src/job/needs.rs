@@ -128,6 +128,9 @@ impl Job {
 
     /// How many blocks [`Self::needs`] goes through, which is a measure of the time that it takes.
     pub fn blocks(&self) -> u64 {
+        if self.progress.dropped.is_some() {
+            return 0;
+        }
         let example_blocks = self.shape().map_or(0, |shape| shape.example_blocks);
         u64::from(self.class_blocks()) + u64::from(example_blocks)
     }

@@ -104,7 +104,7 @@ impl Job {
             let (blocks, replicas) = (&data.example_blocks, self.submission.replicas);
             rebuilds.promised.extend(self.rescue.review(cluster, schedule, blocks, replicas));
         }
-        if self.is_halted() || self.has_other_recipe() {
+        if self.is_halted() || self.has_other_recipe() || self.needs_no_model_on_nodes() {
             return;
         }
         self.give_files_a_last_chance(cluster);
@@ -177,6 +177,9 @@ impl Job {
         }
         if self.uploads().any(would_go) {
             return Some("an uploaded file".to_owned());
+        }
+        if self.needs_no_model_on_nodes() {
+            return self.uploaded_data().any(would_go).then(|| "the uploaded data".to_owned());
         }
         let lost = Vec::from_iter(self.parts().filter(|(_, object)| is_out_of_reach(object)));
         // Files may have changed or gone. Only a job that needs nothing of them now relies on them.
@@ -300,6 +303,7 @@ impl Job {
         let is_lost = self.scheduled_objects().any(|it| cluster.replicas.is_lost(it));
         let lacks_layout = self.has_laps_to_run() && self.layout.is_none();
         let is_needed = (is_lost || lacks_layout)
+            && !self.needs_no_model_on_nodes()
             && !self.is_halted()
             && !self.has_other_recipe()
             && self.computing_attempts.is_due(cluster.now)

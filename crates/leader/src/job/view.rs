@@ -241,7 +241,7 @@ impl Job {
     ///
     /// This keeps promise 4, because it reads only `committed_epochs`, to which only a commit adds.
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
-        self.check_undamaged()?;
+        self.check_model_is_on_nodes()?;
         let (id, config, committed_epochs) = (self.id, self.config(), &mut self.committed_epochs);
         let epoch = epoch.unwrap_or(committed_epochs.last_epoch());
         let (Some(committed), Some(data), Some(schedule)) =
@@ -286,7 +286,7 @@ impl Job {
         cluster: &mut Cluster,
         epoch: u32,
     ) -> Result<Vec<NormalizerShard<Located>>> {
-        self.check_undamaged()?;
+        self.check_model_is_on_nodes()?;
         let committed =
             self.committed_epochs.epoch(epoch).ok_or_else(|| self.uncommitted(epoch))?;
         Ok(cluster.locate_shards(&committed.normalizers))

@@ -33,9 +33,8 @@ impl JobQueue {
     /// Frees memory for the steps that slices keep from starting.
     fn lend_nodes(&mut self, cluster: &mut Cluster, shares: &[Share]) {
         self.loans.expire(&self.jobs, cluster);
-        let blocked =
-            self.jobs.values_mut().filter_map(|job| Some((job.id(), job.take_blocked_step()?)));
-        let mut blocked = Vec::from_iter(blocked);
+        let mut blocked = Vec::new();
+        self.for_each(|job| blocked.extend(job.take_blocked_step().map(|step| (job.id(), step))));
         blocked.sort_by_key(|(id, _)| place_in_queue(&self.jobs[id]));
         for (id, step) in blocked {
             self.loans.lend(&mut self.jobs, cluster, shares, id, &step);
@@ -60,8 +59,10 @@ impl JobQueue {
             let (training, epochs) = job.training_mut()?;
             training.is_at_rest(cluster, epochs).then(|| training.job())
         };
-        let at_rest = self.jobs.values_mut().filter(|_| !starved.is_empty()).filter_map(is_at_rest);
-        let at_rest = BTreeSet::from_iter(at_rest);
+        let mut at_rest = BTreeSet::new();
+        if !starved.is_empty() {
+            self.for_each(|job| at_rest.extend(is_at_rest(job)));
+        }
         // The jobs behind a starved one must leave it the free nodes, while it waits for more.
         let mut claimant: Option<usize> = None;
         for (place, share) in shares.iter().enumerate() {
@@ -154,7 +155,7 @@ impl JobQueue {
         let is_alone = running.len() == 1;
         let (mut shares, mut left) = (Vec::new(), memories.len());
         for id in running {
-            let most = memories.len() / shares::rivals(&self.jobs, &self.jobs[&id]);
+            let most = memories.len() / shares::rivals(self.awake(), &self.jobs[&id]);
             let job = self.job_mut(id);
             let most = job.progress().most_nodes.map_or(most, |limit| most.min(limit as usize));
             let missing_input = job.missing_input(cluster);

@@ -14,6 +14,8 @@ use crate::{cluster::Cluster, job::Job};
 const MAX_JOBS: usize = 4000;
 const MAX_SUBMISSIONS_BYTES: usize = 64 << 20;
 const USERS_TO_FILL: usize = 4;
+/// A user may also have this many jobs whose models are only in the archive.
+pub(super) const MAX_DROPPED_JOBS: usize = 2000;
 
 /// The metadata of all the jobs together, with the cluster's other records.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +49,12 @@ impl MetadataTotals {
             let working = if job.progress().started { working } else { Metadata::default() };
             all.now = all.now + fixed + reserved + working;
             all.pinned = all.pinned + job.pinned_metadata();
+        }
+        if cluster.ignores_caches {
+            let caches = jobs.values().map(Job::cache_metadata).sum();
+            for total in [&mut all.stored, &mut all.reserved, &mut all.now] {
+                *total = total.without(caches);
+            }
         }
         all
     }
@@ -113,9 +121,11 @@ pub(super) fn check_number_of_jobs(jobs: &Jobs, submission: &Submission) -> Resu
     for (owner, divisor) in [(Some(&submission.user), USERS_TO_FILL), (None, 1)] {
         let owned = |job: &&Job| owner.is_none_or(|owner| job.submission().user == *owner);
         let jobs = jobs.values().filter(owned);
+        let dropped = jobs.clone().filter(|job| job.progress().dropped.is_some()).count();
         let (count, bytes) =
             (jobs.clone().count(), jobs.map(|job| job.submission_bytes()).sum::<usize>());
-        let (most_jobs, most_bytes) = (MAX_JOBS / divisor, MAX_SUBMISSIONS_BYTES / divisor);
+        let most_jobs = MAX_JOBS.min(MAX_JOBS / divisor + dropped.min(MAX_DROPPED_JOBS));
+        let most_bytes = MAX_SUBMISSIONS_BYTES / divisor;
         if count >= most_jobs || bytes >= most_bytes {
             return Err(Error::no_capacity(format!(
                 "{} has {count} jobs, whose options and lists of files take {}. The limits are \

@@ -7,9 +7,11 @@
 //! other modules only make decisions:
 //! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
 //! `shortage` says what to do about full disks, and `shares` divides the nodes. `loans` takes nodes
-//! away from slices, for steps that need their memory. `guests` puts short jobs beside others.
+//! away from slices, for steps that need their memory. `guests` puts short jobs beside others,
+//! and `caches` drops archived models from the nodes.
 
 mod admission;
+mod caches;
 mod capacity;
 mod dispatch;
 mod guests;
@@ -23,7 +25,10 @@ mod shortage;
 mod tests;
 mod uncounted;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rotamax_base::{Error, ErrorKind, Failpoint, JobScope, RELEASE, Result};
 use rotamax_ingest::LeastSize;
@@ -75,6 +80,9 @@ type Jobs = BTreeMap<JobId, Job>;
 #[derive(Default)]
 pub(crate) struct JobQueue {
     jobs: Jobs,
+    /// The jobs that may have something to do before the next review. No other is advanced, so old jobs
+    /// add nothing to the cost of an event.
+    awake: BTreeSet<JobId>,
     /// Present from when the disks are found full until the first job has made progress.
     shortage: Option<Shortage>,
     /// The jobs that went first in a shortage and could not use their turn, each with when that was
@@ -96,7 +104,7 @@ impl JobQueue {
     }
 
     pub fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
-        self.jobs.get_mut(&id)
+        self.jobs.get_mut(&id).inspect(|_| _ = self.awake.insert(id))
     }
 
     /// Every job, the oldest first.
@@ -105,21 +113,41 @@ impl JobQueue {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Job> {
+        self.wake_all();
         self.jobs.values_mut()
     }
 
+    /// Every job that is not [idle](Job::is_idle), and perhaps others.
+    pub fn awake(&self) -> impl Iterator<Item = &Job> + Clone {
+        self.awake.iter().map(|id| &self.jobs[id])
+    }
+
+    /// Call it before a round that has a review.
+    pub fn wake_all(&mut self) {
+        if self.awake.len() < self.jobs.len() {
+            self.awake = self.jobs.keys().copied().collect();
+        }
+    }
+
+    /// Call it after each round.
+    pub fn let_idle_jobs_sleep(&mut self) {
+        self.awake.retain(|id| !self.jobs[id].is_idle());
+    }
+
     pub fn insert(&mut self, job: Job) {
+        self.awake.insert(job.id());
         self.jobs.insert(job.id(), job);
     }
 
     /// Takes a job out of the queue. The caller then calls [`Job::delete`] on it.
     pub fn remove(&mut self, id: JobId) -> Option<Job> {
+        self.awake.remove(&id);
         self.jobs.remove(&id)
     }
 
     /// The drivers of all the jobs that are running laps.
     pub fn trainings(&self) -> impl Iterator<Item = &Training> {
-        self.iter().filter_map(Job::training)
+        self.awake().filter_map(Job::training)
     }
 
     /// The status of every job. It is shortened if it would not fit in one message, or be too large
@@ -152,9 +180,9 @@ impl JobQueue {
         own.map(|job| job.progress().turn + 1).max().unwrap_or(front)
     }
 
-    /// The jobs that pass the filter, in the order in which they are served.
+    /// The jobs that are awake and pass the filter, in the order in which they are served.
     fn in_order(&self, include: impl Fn(&Job) -> bool) -> Vec<JobId> {
-        let mut jobs: Vec<&Job> = self.iter().filter(|job| include(job)).collect();
+        let mut jobs: Vec<&Job> = self.awake().filter(|job| include(job)).collect();
         jobs.sort_by_key(|job| place_in_queue(job));
         jobs.into_iter().map(Job::id).collect()
     }
@@ -163,9 +191,10 @@ impl JobQueue {
         self.get_mut(id).expect("the number was taken from the queue")
     }
 
-    /// Runs one step for each job. The tasks that it starts, and any crash, are charged to that job.
-    fn for_each(&mut self, mut step: impl FnMut(&mut Job)) {
-        for job in self.jobs.values_mut() {
+    /// Runs one step for each job that is awake. Its tasks, and any crash, are charged to that job.
+    pub fn for_each(&mut self, mut step: impl FnMut(&mut Job)) {
+        for id in &self.awake {
+            let job = self.jobs.get_mut(id).expect("a job that is removed is not awake");
             JobScope::enter(Some(job.id()), || {
                 let is_faulty = Failpoint::FaultyJobs.is_on() && job.id() == 3 && job.is_active();
                 assert!(!(is_faulty && job.data().is_some()), "the failpoint of job 3");
@@ -387,7 +416,7 @@ impl JobQueue {
         false
     }
 
-    /// Whether a job that is about to be refused would not be, if the audit log gave way to it.
+    /// Whether a job that is about to be refused would not be, if the audit log and the caches gave way to it.
     fn fits_without_spare_metadata(
         &self,
         cluster: &mut Cluster,
@@ -401,7 +430,7 @@ impl JobQueue {
             })
         };
         !job.is_admitted()
-            && cluster.spare_metadata != Metadata::default()
+            && (cluster.spare_metadata != Metadata::default() || self.iter().any(Job::has_cache))
             && !matches!(
                 cluster.without_spare_metadata(judge),
                 Some(Judgement::Verdict(Verdict::Never(_), _))
@@ -446,6 +475,7 @@ impl JobQueue {
         cluster
             .members
             .set_largest_object_bytes(capacity::largest_object_bytes(&self.jobs, cluster));
+        self.review_caches(cluster);
         self.handle_shortage(cluster);
         let (mut desired, mut rebuilds) = (DesiredObjects::default(), Rebuilds::default());
         self.for_each(|job| job.promise_rebuilds(cluster, &mut rebuilds));

@@ -5,7 +5,6 @@
 
 use rotamax_wire::JobId;
 
-use super::Jobs;
 use crate::job::Job;
 
 /// How many nodes one job gets.
@@ -42,11 +41,10 @@ pub(super) fn share_out(shares: &mut [Share], mut left: usize) {
 /// Jobs that are submitted together have their data stored one after another. If the first took
 /// every node that it could use, it would soon have to cut its data into new slices, while the last
 /// waited for that.
-pub(super) fn rivals(jobs: &Jobs, job: &Job) -> usize {
+pub(super) fn rivals<'a>(jobs: impl Iterator<Item = &'a Job> + Clone, job: &Job) -> usize {
     let size = |job: &Job| job.progress().shape.map_or(0, |shape| shape.data_bytes());
     let is_similar = |other: &&Job| (size(job) / 2..=2 * size(job)).contains(&size(other));
-    let similar =
-        jobs.values().filter(|it| it.is_active() && it.progress().started).filter(is_similar);
+    let similar = jobs.filter(|it| it.is_active() && it.progress().started).filter(is_similar);
     if similar.clone().any(Job::is_storing_data) { similar.count() } else { 1 }
 }
 

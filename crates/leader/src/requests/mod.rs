@@ -260,7 +260,10 @@ impl RequestHandler<'_> {
         let job = Job::submitted(self.record.next_job, records, self.cluster);
         let check = |cluster: &Cluster| self.jobs.check_first_records(cluster, &job);
         self.cluster.without_spare_metadata(check)?;
-        while check(self.cluster).is_err() && self.accounts.drop_spare_events(self.cluster) {}
+        while self.jobs.check_first_records(self.cluster, &job).is_err()
+            && (self.jobs.drop_oldest_cache(self.cluster)
+                || self.accounts.drop_spare_events(self.cluster))
+        {}
         self.record.next_job += 1;
         let mut writes = vec![put(Key::Cluster, self.record)];
         writes.extend(job.first_writes());
@@ -389,9 +392,6 @@ impl RequestHandler<'_> {
     /// still to be archived.
     pub fn expire_jobs(&mut self) {
         self.accounts.date_recovery(self.cluster);
-        if self.accounts.policy().expire_after_seconds.is_none() {
-            return;
-        }
         let (policy, [now, _]) = (self.accounts.policy(), self.cluster.unix_seconds_bounds());
         let expiry = |job: &Job| policy.expiry_of(job.progress().ended_at?);
         let is_old = |job: &Job| expiry(job).is_some_and(|at| now > at);
@@ -399,7 +399,8 @@ impl RequestHandler<'_> {
             .jobs
             .iter()
             .filter(|job| is_old(job) && !job.progress().kept && !job.is_unarchived());
-        for id in Vec::from_iter(expired.map(Job::id).take(MAX_EXPIRIES_PER_REVIEW)) {
+        let expired = expired.map(Job::id).chain(self.jobs.surplus_dropped_jobs());
+        for id in Vec::from_iter(expired.take(MAX_EXPIRIES_PER_REVIEW)) {
             self.delete(id, None, AuditAction::Expire);
         }
     }

@@ -5,7 +5,7 @@ use rotamax_sources::NumberedTable;
 use rotamax_wire::{
     JobId, ModelId, Object, ScoringRequest, Source, Submission,
     record::ScoringRecord,
-    record::{ParentRecord, Progress},
+    record::{Dropped, ParentRecord, Progress},
 };
 
 use super::no_such_job;
@@ -123,6 +123,11 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
     }
     let job = jobs.get(id).ok_or_else(|| no_such_job(id))?;
     job.check_undamaged()?;
+    if job.progress().dropped == Some(Dropped::ModelAndData) {
+        return Err(Error::not_found(format!(
+            "the nodes have dropped the data of job {id} since it was archived. Submit its files again"
+        )));
+    }
     if !job.is_active() && (job.data().is_none() || !job.is_admitted()) {
         return Err(Error::bad_input(format!(
             "job {id} has no data, because it was refused or ended before it had stored any. Submit \

@@ -24,7 +24,7 @@ pub(crate) use decisions::see_log_line;
 use rotamax_base::Digest;
 use rotamax_wire::{
     JobId, NormalizerShard, Object, SavedBlock,
-    record::{DataRecord, Key, Progress},
+    record::{DataRecord, Dropped, Key, Progress},
 };
 pub(crate) use settled::{leaked_record, missing_or_leaked_copy, unfinished_job};
 
@@ -91,6 +91,13 @@ impl JobRecords {
         !self.is_active() && self.progress.shape.is_none()
     }
 
+    /// Forgets the lists whose records are about to be deleted, if the job has dropped its copies.
+    fn forget_dropped(&mut self) {
+        let Some(dropped) = self.progress.dropped else { return };
+        (self.pages, self.normalizers, self.schedule, self.parent) = Default::default();
+        self.data.take_if(|_| dropped == Dropped::ModelAndData);
+    }
+
     /// Returns the saved class blocks of an epoch, in order.
     pub fn blocks(&self, epoch: u32) -> impl Iterator<Item = &SavedBlock> {
         self.pages.range((epoch, 0)..=(epoch, u32::MAX)).flat_map(|(_, page)| page)
@@ -116,7 +123,7 @@ impl JobRecords {
         let epochs = if self.job.plan.keep_epochs { 1..=last } else { last..=last };
         let mut kept = self.inputs();
         kept.extend(self.schedule);
-        kept.extend(self.progress.model_header.map(|header| header.object));
+        kept.extend(self.schedule.and(self.progress.model_header).map(|header| header.object));
         kept.extend(epochs.flat_map(|epoch| self.blocks(epoch)).map(|block| block.object));
         kept.extend(self.normalizers.values().flatten().map(|shard| shard.object));
         kept

@@ -8,7 +8,7 @@ use std::{
 use rotamax_base::ErrorKind;
 use rotamax_wire::{
     EpochView, JobId, NodeName, Object, Source, Submission, Term,
-    record::{DataRecord, JobKey, Key, ParentRecord, PlacementRecord, Progress},
+    record::{DataRecord, Dropped, JobKey, Key, ParentRecord, PlacementRecord, Progress},
 };
 use serde::de::DeserializeOwned;
 
@@ -16,7 +16,7 @@ use super::{CHECKER, Checker, JobRecords, decisions::Decisions, sessions::Writer
 use crate::{
     TinyJob, Trigger,
     trace::{self, require},
-    world::disk,
+    world::{archive, disk},
 };
 
 type Changes = Vec<(JobKey, Option<Vec<u8>>)>;
@@ -97,6 +97,7 @@ impl Step {
             require!(given_up || !progress.cancelled, "job {id} was cancelled unasked");
             self.check_progress(records, &progress, changes, &checker.writers, &checker.decisions);
             records.progress = progress;
+            records.forget_dropped();
         }
         for (key, _) in changes.iter().filter(|(_, value)| value.is_none()) {
             match key {
@@ -109,6 +110,9 @@ impl Step {
                     records.pages.remove(&(*epoch, *page));
                     trace::count("lists of old epochs dropped");
                 }
+                JobKey::Blocks(..) | JobKey::Normalizers(_) | JobKey::Schedule | JobKey::Parent
+                    if records.progress.dropped.is_some() => {}
+                JobKey::Data if records.progress.dropped == Some(Dropped::ModelAndData) => {}
                 JobKey::Data if records.has_ended_unadmitted() => records.data = None,
                 JobKey::Files if records.has_ended_unadmitted() => {}
                 JobKey::Parent if records.has_ended_unadmitted() => records.parent.clear(),
@@ -243,6 +247,7 @@ impl Step {
             epoch == was || epoch == was + 1,
             "promise 1: the counter of job {id} went from {was} to {epoch}"
         );
+        self.check_archive(records, new);
         if new.model_header != old.model_header {
             let header = new.model_header.map(|header| header.object);
             require!(
@@ -293,6 +298,26 @@ impl Step {
                 "job {id} failed, though nothing that it needs was lost: {error}"
             );
             trace::count(if refused { "jobs: refused" } else { "jobs: failed, data destroyed" });
+        }
+    }
+
+    /// Checks that the nodes give up only what the archive or the job's files have.
+    fn check_archive(&self, records: &JobRecords, new: &Progress) {
+        let (id, job) = (self.id, &records.job);
+        if new.archive_address.is_none() && new.dropped.is_none() {
+            return;
+        }
+        let archived = new.archive_address.as_deref().and_then(archive::model_at);
+        require!(
+            archived == job.oracle(job.epochs()).map(|it| it.fingerprint),
+            "promise 1: job {id} counts as archived, and the archive lacks its model"
+        );
+        if let Some(dropped) = new.dropped.filter(|_| records.progress.dropped.is_none()) {
+            require!(
+                !job.plan.keep_epochs && (dropped == Dropped::Model || records.folder.is_some()),
+                "promise 1: job {id} has dropped what cannot be replaced"
+            );
+            trace::count("jobs: dropped from the nodes");
         }
     }
 

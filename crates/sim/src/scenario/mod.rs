@@ -144,6 +144,9 @@ async fn play(scenario: Scenario) {
         timeouts.forget = Duration::from_secs(pick(&[5, 10]));
     }
     let cluster = Cluster::start_with(plans, timeouts).await;
+    if chance(0.25) {
+        require!(cluster.set_archive().await.is_ok(), "the archive could not be set");
+    }
     let workload = Workload::new(&cluster, jobs, kind == ScenarioKind::NoFaults, has_shared_folder);
     match kind {
         ScenarioKind::NoFaults | ScenarioKind::TooSmall => workload.run().await,

@@ -1,6 +1,7 @@
 //! The simulated implementations of the traits of `rotamax-runtime`, and the functions that inject
 //! faults into them.
 
+pub mod archive;
 pub mod disk;
 pub mod etcd;
 pub mod executor;
@@ -68,6 +69,7 @@ pub fn reset(observer: &'static Observer) {
     observer::set(observer);
     FaultRates::default().begin();
     set_latency(Duration::from_millis(2));
+    archive::reset();
     disk::reset();
     etcd::reset();
     network::reset();

@@ -5,6 +5,7 @@
 //! change to the leader or the worker changes the order of events in a seed.
 
 mod absences;
+mod archives;
 mod capacity;
 mod churn;
 mod clocks;

@@ -19,7 +19,7 @@ use super::StepContext;
 /// columns or limits, this also returns the correspondence that gives them.
 pub(super) async fn read_parent(
     cx: &StepContext<'_>,
-    (parent, blocks): &(ParentModel, Vec<Located>),
+    (parent, blocks): (&ParentModel, &[Located]),
     (has_limits, stats): (bool, &DataStats),
 ) -> Result<(Vec<ParentBlock>, Option<Inheritance>), Failure> {
     let (mut inheritance, _) = match_classes(cx, parent).await?;

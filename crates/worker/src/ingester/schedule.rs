@@ -21,7 +21,9 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let stats = cx.compute(read).await?;
     let classes = stats.shape.classes;
     let (parent, inheritance) = match &step.parent {
-        Some(parent) => read_parent(cx, parent, (has_limits, &stats)).await?,
+        Some(parent) => {
+            read_parent(cx, (parent, &step.parent_blocks), (has_limits, &stats)).await?
+        }
         None => (Vec::new(), None),
     };
     let (order, config) = (cx.fetch(&step.order).await?, step.config.clone());
@@ -37,7 +39,7 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     drop(schedule);
     let header = match (&step.parent, &step.columns) {
         (None, None) => None,
-        (Some((parent, _)), remembered) => {
+        (Some(parent), remembered) => {
             let remembered = remembered.as_ref().map(|(remembered, _)| remembered);
             save_model_header(cx, parent, (has_limits, &columns), remembered, &step.to).await?
         }

@@ -1,0 +1,119 @@
+//! Once a job's model is in the archive, its copies on the nodes are only a cache.
+//!
+//! Dropping the cache deletes the job's lists of objects from etcd and from the leader's memory, and its
+//! copies then go as garbage. What is left is as small for a huge job as for a tiny one. Uploaded data
+//! is no part of the cache, because the archive does not have it. `queue::caches` decides when room is needed.
+
+use rotamax_base::{Error, Result};
+use rotamax_planner::Metadata;
+use rotamax_wire::{
+    JobId, Object,
+    record::{Dropped, JobKey, ParentRecord},
+};
+
+use super::Job;
+use crate::{cluster::Cluster, committed_epochs::DELAYS_BEFORE_AN_UNHURRIED_REBUILD};
+
+impl Job {
+    /// Whether the archive has every model that the job keeps, and no work needs the nodes' copies.
+    fn relies_on_archive(&self) -> bool {
+        self.is_archived()
+            && !self.submission.keep_epochs
+            && !self.awaits_validation()
+            && !self.is_lent
+    }
+
+    /// Whether nothing of its model is made again if it is lost.
+    pub(super) fn needs_no_model_on_nodes(&self) -> bool {
+        self.progress.dropped.is_some() || self.relies_on_archive()
+    }
+
+    /// Whether it has a cache that gives way to other jobs. No disk is reserved for that.
+    pub fn has_cache(&self) -> bool {
+        self.progress.dropped.is_none() && !self.progress.kept && self.relies_on_archive()
+    }
+
+    /// Whether a client is reading one of its models.
+    pub fn is_being_read(&self) -> bool {
+        !self.committed_epochs.read_pins.is_empty()
+    }
+
+    /// The jobs whose models it is using.
+    pub fn lenders(&self) -> impl Iterator<Item = JobId> {
+        let scored = self.scoring.iter().flat_map(|it| &it.record.request.models).map(|it| it.job);
+        self.submission.parent.into_iter().chain(scored).filter(|_| self.is_active())
+    }
+
+    /// Says whether it is among any job's [`lenders`](Self::lenders).
+    pub fn set_lent(&mut self, is_lent: bool) {
+        self.is_lent = is_lent;
+    }
+
+    /// Its data set, unless the nodes could read that again.
+    pub(super) fn uploaded_data(&self) -> impl Iterator<Item = &Object> {
+        self.data.iter().filter(|_| self.files().is_none()).flat_map(|data| data.objects())
+    }
+
+    /// The objects that it no longer keeps once its cache is dropped.
+    pub fn cached_objects(&self) -> impl Iterator<Item = &Object> {
+        let data = self.data.iter().filter(|_| self.files().is_some());
+        (self.committed_epochs.kept_objects().chain(self.scheduled_objects()))
+            .chain(self.parent.iter().flat_map(ParentRecord::objects))
+            .chain(data.flat_map(|data| data.objects()))
+    }
+
+    /// The least metadata that dropping its cache would free.
+    pub fn cache_metadata(&self) -> Metadata {
+        let objects = if self.has_cache() { self.cached_objects().count() } else { 0 };
+        Metadata::of_objects(objects as u64, self.submission.replicas)
+    }
+
+    /// Takes the place of `recover`, if the job [needs no model](Self::needs_no_model_on_nodes).
+    pub(super) fn review_cache(&mut self, cluster: &mut Cluster) {
+        self.stop(cluster);
+        let is_lost = |object| {
+            cluster.is_missing(object)
+                || cluster.replicas.is_lost_for(object, DELAYS_BEFORE_AN_UNHURRIED_REBUILD)
+        };
+        let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
+        if self.progress.dropped.is_none()
+            && cluster.replicas.shortages().len() > 0
+            && self.cached_objects().chain(catalogue).any(is_lost)
+        {
+            self.drop_cache(cluster, "some of them were lost");
+        }
+    }
+
+    /// Gives up the [cached objects](Self::cached_objects) for good.
+    pub fn drop_cache(&mut self, cluster: &mut Cluster, why: &str) {
+        let has_files = self.files().is_some();
+        // This goes first, and a new leader then takes the other records to be stale.
+        self.progress.dropped =
+            Some(if has_files { Dropped::ModelAndData } else { Dropped::Model });
+        self.save_progress(cluster);
+        let mut keys = vec![JobKey::Schedule];
+        keys.extend(self.parent.take().map(|_| JobKey::Parent));
+        keys.extend(self.data.take_if(|_| has_files).map(|_| JobKey::Data));
+        for committed in &mut self.committed_epochs.epochs {
+            keys.extend(committed.list_keys().chain([JobKey::Normalizers(committed.view.epoch)]));
+            (committed.blocks, committed.normalizers, committed.rebuilt) = Default::default();
+        }
+        keys.into_iter().for_each(|key| cluster.log.delete(self.key(key)));
+        (self.schedule, self.layout, self.parent_blocks, self.sizes) = Default::default();
+        (self.readers, self.committed_epochs.read_pins) = Default::default();
+        let id = self.id;
+        cluster.log.announce(format!("job {id} is archived, and drops its copies: {why}"));
+    }
+
+    /// Fails if its model cannot be read from the nodes any more.
+    pub(super) fn check_model_is_on_nodes(&self) -> Result<()> {
+        self.check_undamaged()?;
+        match self.progress.dropped.and(self.progress.archive_address.as_ref()) {
+            None => Ok(()),
+            Some(address) => Err(Error::not_found(format!(
+                "the nodes no longer have the model of job {}. It is in the archive, at {address}",
+                self.id
+            ))),
+        }
+    }
+}

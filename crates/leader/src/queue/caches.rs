@@ -1,0 +1,95 @@
+//! Drops archived models from the nodes, oldest first, when their disk or their metadata is needed.
+//!
+//! Admission takes all that room to be free, so it has to be made before any job runs short of it.
+
+use std::collections::BTreeSet;
+
+use rotamax_planner::{Metadata, capacity_bytes};
+use rotamax_wire::{JobId, record::Dropped};
+
+use super::{JobQueue, capacity::nodes_up, limits::MAX_DROPPED_JOBS};
+use crate::{
+    cluster::Cluster,
+    job::{Counted, Job},
+    membership::Member,
+};
+
+/// Every review visits every object, so the caches but for the newest have at most this many.
+const MAX_CACHED_OBJECTS: usize = 50_000;
+/// Until its cache is dropped, a job counts towards its owner's limit of jobs.
+const MAX_CACHES: usize = 250;
+/// The caches may have this share of the metadata that admission allows.
+const MAX_SHARE_OF_METADATA: f64 = 0.125;
+/// A disk is wanted back once less than one part in this many of it is free.
+const LEAST_FREE_DISK_PARTS: i128 = 4;
+
+impl JobQueue {
+    /// Call it at each review, before the jobs list the objects that they want.
+    pub(super) fn review_caches(&mut self, cluster: &mut Cluster) {
+        let lenders = BTreeSet::from_iter(self.iter().flat_map(Job::lenders));
+        self.iter_mut().for_each(|job| job.set_lent(lenders.contains(&job.id())));
+        if !self.iter().any(Job::has_cache) {
+            return;
+        }
+        while self.caches_burden_the_leader(cluster) && self.drop_oldest_cache(cluster) {}
+        if !self.reservations_fit(cluster) {
+            self.drop_oldest_cache(cluster);
+        }
+        let is_short = |it: &Member| {
+            cluster.members.is_crowded(it)
+                || it.expected_free_bytes() * LEAST_FREE_DISK_PARTS < it.spec.disk_bytes.into()
+        };
+        let short = cluster.members.staying().filter(|it| is_short(it));
+        let short = BTreeSet::from_iter(short.map(|it| it.name().clone()));
+        if !short.is_empty() {
+            self.drop_oldest_cache_if(cluster, |job, Cluster { replicas, .. }| {
+                let mut nodes = job.cached_objects().flat_map(|it| replicas.storage_nodes(it));
+                nodes.any(|node| short.contains(node))
+            });
+        }
+    }
+
+    fn caches_burden_the_leader(&self, cluster: &Cluster) -> bool {
+        let caches = self.jobs.values().filter(|job| job.has_cache());
+        let objects = caches.clone().rev().skip(1).map(|job| job.cached_objects().count());
+        let metadata: Metadata = caches.clone().map(Job::cache_metadata).sum();
+        let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
+        objects.sum::<usize>() > MAX_CACHED_OBJECTS
+            || caches.count() > MAX_CACHES
+            || metadata.share_of_limit(&nodes) > MAX_SHARE_OF_METADATA
+    }
+
+    /// Whether the disks have room for all that the running jobs have reserved, beside what is stored.
+    fn reservations_fit(&self, cluster: &Cluster) -> bool {
+        let nodes = nodes_up(cluster);
+        let mut bytes: u64 = cluster.members.up().map(|member| member.stored_bytes).sum();
+        self.iter().filter(|job| job.is_active() && job.progress().started).all(|job| {
+            bytes = bytes.saturating_add(job.reservation(&nodes, &mut Counted::default()).bytes());
+            bytes <= capacity_bytes(&nodes, job.submission().replicas)
+        })
+    }
+
+    /// Drops the oldest cache that nobody is reading, and returns whether there was one.
+    pub fn drop_oldest_cache(&mut self, cluster: &mut Cluster) -> bool {
+        self.drop_oldest_cache_if(cluster, |_, _| true)
+    }
+
+    fn drop_oldest_cache_if(
+        &mut self,
+        cluster: &mut Cluster,
+        helps: impl Fn(&Job, &Cluster) -> bool,
+    ) -> bool {
+        let oldest =
+            self.iter_mut().find(|it| it.has_cache() && !it.is_being_read() && helps(it, cluster));
+        oldest.map(|job| job.drop_cache(cluster, "their room is needed")).is_some()
+    }
+
+    /// The jobs to delete because there are too many of which the nodes have nothing. Their models can
+    /// still be found in the archive by name.
+    pub fn surplus_dropped_jobs(&self) -> impl Iterator<Item = JobId> {
+        let has_nothing = |job: &&Job| {
+            job.progress().dropped == Some(Dropped::ModelAndData) && !job.progress().kept
+        };
+        self.jobs.values().rev().filter(has_nothing).skip(MAX_DROPPED_JOBS).map(Job::id)
+    }
+}

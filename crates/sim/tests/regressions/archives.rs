@@ -1,0 +1,115 @@
+//! The archive's faults, and the nodes' copies of archived models as a cache.
+
+use rotamax_base::ErrorKind;
+use rotamax_sim::archive::{self, ArchiveFault};
+use rotamax_wire::{JobState, KeepJob, Source, record::Dropped};
+
+use crate::{
+    capacity::{least_nodes, with_disks},
+    *,
+};
+
+fn dropped(job: JobId) -> Option<Dropped> {
+    records(job).unwrap().progress.dropped
+}
+
+fn is_archived(job: JobId) -> bool {
+    records(job).unwrap().progress.archive_address.is_some()
+}
+
+fn destroy_a_class_block(job: JobId) {
+    damage_every_copy(records(job).unwrap().blocks(counter(job)).next().unwrap().object.digest);
+}
+
+async fn archived_job(cluster: &Cluster, plan: JobPlan, is_shared: bool) -> JobId {
+    let plan = plan.prepare();
+    let source = is_shared.then(|| cluster.share(&plan));
+    let job = cluster.submit_with(&plan, source, None).await.unwrap();
+    assert_finishes(cluster, job).await;
+    eventually("it is archived", async || is_archived(job)).await;
+    job
+}
+
+async fn start_with_archive(nodes: Vec<NodePlan>) -> Cluster {
+    let cluster = Cluster::start(nodes).await;
+    cluster.set_archive().await.unwrap();
+    cluster
+}
+
+#[test]
+fn a_model_is_rebuilt_while_the_archive_fails_and_is_archived_once_that_works() {
+    use ArchiveFault::{Hangs, LosesReplies, Refuses};
+    for (seed, fault) in (0..).zip([Refuses, Hangs, LosesReplies]) {
+        let test = async move {
+            let cluster = start_with_archive(NodePlan::large(3)).await;
+            archive::set_fault(Some(fault));
+            let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+            assert_finishes(&cluster, job).await;
+            destroy_a_class_block(job);
+            cluster.settle().await;
+            assert!(cluster.status(job).await.unwrap().waiting_for.unwrap().contains("archive"));
+            assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+            archive::set_fault(None);
+            sleep(seconds(if fault == Hangs { 620 } else { 20 })).await;
+            assert!(is_archived(job));
+        };
+        simulate(seed, test).assert_clean();
+    }
+}
+
+#[test]
+fn losing_an_archived_models_copies_is_no_loss_and_its_uploaded_data_stays() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let job = archived_job(&cluster, JobPlan::default(), false).await;
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        let view = cluster.status(job).await.unwrap();
+        assert_eq!((view.state, view.error, view.waiting_for), (JobState::Done, None, None));
+        assert_eq!(dropped(job), Some(Dropped::Model));
+        let error = query(&cluster, job).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::NotFound);
+        assert!(error.message.contains(&view.archive_address.unwrap()), "{error}");
+
+        let again = JobPlan { seed: 9, ..JobPlan::default() }.prepare();
+        let again = cluster.submit_with(&again, Some(Source::SameAs(job)), None).await.unwrap();
+        assert_finishes(&cluster, again).await;
+    });
+}
+
+#[test]
+fn disks_that_admit_only_one_job_take_any_number_in_turn() {
+    let test = || async {
+        let plan = |seed| JobPlan { seed, ..JobPlan::default() };
+        let needs = &plan(99).prepare().needs;
+        let nodes = least_nodes(needs, with_disks(3, 0), |node| node.disk_bytes += 100);
+        // Data that the nodes read themselves is cut otherwise, and needs a little more.
+        let roomier = |it: NodePlan| NodePlan { disk_bytes: it.disk_bytes * 9 / 8, ..it };
+        let cluster = start_with_archive(nodes.into_iter().map(roomier).collect()).await;
+        for seed in 0..12 {
+            archived_job(&cluster, plan(seed), true).await;
+        }
+        assert_eq!(dropped(1), Some(Dropped::ModelAndData));
+        cluster.settle().await;
+    };
+    (0..4).for_each(|seed| simulate(seed, test()).assert_clean());
+}
+
+#[test]
+fn the_oldest_caches_go_unless_their_jobs_are_kept_or_have_other_epochs() {
+    let test = async {
+        let cluster = start_with_archive(NodePlan::large(2)).await;
+        for seed in 1..=260 {
+            let plan = JobPlan { seed, epochs: 1, keep_epochs: seed == 2, ..JobPlan::default() };
+            let job = archived_job(&cluster, plan, true).await;
+            cluster.client.ask(KeepJob { job, kept: job == 1 }).await.unwrap();
+        }
+        sleep(seconds(5)).await;
+        let gone = Vec::from_iter((1..=260).filter(|&job| dropped(job).is_some()));
+        assert!((8..200).contains(&gone.len()), "{gone:?}");
+        assert_eq!(gone, Vec::from_iter((3..).take(gone.len())));
+    };
+    simulate(0, test).assert_clean();
+}
