@@ -14,7 +14,7 @@ impl SliceExecutor {
     /// its trips to a disk or a thread. So a lap of small blocks is read at once, and added at once.
     pub async fn combine(&self, token: FencingToken, combine: Combine) -> Result<Object, Failure> {
         let Combine { accumulator, class_block, start, parts, to } = combine;
-        let epoch = self.epochs.get(accumulator)?;
+        let (epoch, began) = (self.epochs.get(accumulator)?, self.runtime.now());
         let schedule = epoch.slice().schedule().clone();
         let _room = epoch.slice().buffer().take(schedule.layout().combine_bytes(class_block)).await;
         let has_start = start.is_some();
@@ -43,6 +43,8 @@ impl SliceExecutor {
         let block = self.runtime.blocking(move || add(combiner, fetched)?.finish()).await?;
         let object = self.peers.save(Arc::new(block.into_buffer()), &to, token).await?;
         epoch.note_saved(LapResult { class_block, part: None, object });
+        let (inputs, took) = (inputs.len(), self.runtime.now() - began);
+        tracing::debug!(target: "stages", inputs, ?took, "combined block={class_block}");
         Ok(object)
     }
 }

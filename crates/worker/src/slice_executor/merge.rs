@@ -22,7 +22,7 @@ impl SliceExecutor {
     pub async fn merge(&self, token: FencingToken, merge: Merge) -> Result<MergeEnd, Failure> {
         let Merge { accumulator, blocks, sources, to } = merge;
         let epoch = self.epochs.get(accumulator)?;
-        let own = epoch.accumulator().await?;
+        let (own, began) = (epoch.accumulator().await?, self.runtime.now());
         let (held, run) = (own.clone(), blocks.clone());
         let copy = move || Vec::from_iter(run.map(|block| held.sum(block)));
         let totals = Mutex::new(self.runtime.blocking(copy).await);
@@ -32,6 +32,7 @@ impl SliceExecutor {
         let pulls =
             stream::iter(staggered(pulls, token)).buffer_unordered(self.peers.calls_at_once());
         pulls.try_collect::<()>().await?;
+        let pulled = self.runtime.now() - began;
 
         // The next epoch is waiting, so every thread takes some of the example blocks.
         let share = blocks.len().div_ceil(self.threads as usize);
@@ -54,11 +55,11 @@ impl SliceExecutor {
             }
         }
         let shard = self.runtime.blocking(move || rotamax_ingest::sections::join(packed)).await;
-        Ok(MergeEnd::Merged {
-            normalizers: self.peers.save(Arc::new(shard), &to, token).await?,
-            loss,
-            output_bytes: epoch.output_bytes(),
-        })
+        let finished = self.runtime.now() - began;
+        let normalizers = self.peers.save(Arc::new(shard), &to, token).await?;
+        let saved = self.runtime.now() - began;
+        tracing::debug!(target: "stages", ?pulled, ?finished, ?saved, "merged");
+        Ok(MergeEnd::Merged { normalizers, loss, output_bytes: epoch.output_bytes() })
     }
 
     /// Adds one other replica's sums to `totals`, which has an entry for each of `blocks`.

@@ -1,6 +1,6 @@
 //! Legs that are on this node, and that run and travel together.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use rotamax_base::Buffer;
 use rotamax_wire::Leg;
@@ -86,6 +86,16 @@ impl Batch {
                 self.epoch.slice().buffer().keep(worth, self.epoch.id(), leg.at, block);
             }
         }
+    }
+}
+
+/// Describes it in the log of stages, by its first leg.
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(Leg { at, end, .. }) = self.legs().next() {
+            write!(f, "block={} part={} tile={} end={end} ", at.class_block, at.part, at.tile)?;
+        }
+        write!(f, "legs={} bytes={}", self.laps.len(), self.bytes())
     }
 }
 

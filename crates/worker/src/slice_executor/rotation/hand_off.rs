@@ -32,6 +32,7 @@ impl Rotation {
             tiles: batch.legs().map(Leg::tiles_left).max().expect("a batch has a leg"),
             tile_seconds: batch.legs().map(|leg| f64::from(leg.tile_seconds)).sum(),
         };
+        let ready_at = self.runtime.now();
         let _place = self.offers.acquire().await;
         loop {
             let (serial, now) = (self.standing.lock().serial, self.runtime.now());
@@ -49,6 +50,9 @@ impl Rotation {
             self.router.lock().unwrap().note_reply(peer, reply.clone().ok(), during.clone());
             match reply {
                 Ok(HandOffReply::Accepted { .. }) => {
+                    let (queued, offered) = (now - ready_at, during.start - now);
+                    let (sent, to) = (during.end - during.start, &peer.name);
+                    tracing::debug!(target: "stages", ?queued, ?offered, ?sent, %to, "handed on {batch}");
                     self.counters.count_transfer(Direction::Out, batch.bytes(), during);
                     return batch.leave();
                 }

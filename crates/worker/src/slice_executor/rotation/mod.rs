@@ -152,9 +152,11 @@ impl SliceExecutor {
         });
         let open = async {
             if !epoch.has_accumulator() {
-                let slice = epoch.slice().clone();
+                let (slice, began) = (epoch.slice().clone(), self.runtime.now());
                 let made = self.new_accumulator(token, slice, task.epoch, &task.normalizers);
                 epoch.set_accumulator(made.await?);
+                let took = self.runtime.now() - began;
+                tracing::debug!(target: "stages", ?took, "opened epoch {}", task.epoch);
             }
             Ok(rotation.outbox.send_now_and_then(&*self.runtime, self.timeouts).await)
         };

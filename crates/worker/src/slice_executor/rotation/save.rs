@@ -14,7 +14,9 @@ impl Rotation {
             if batch.laps.is_empty() {
                 continue;
             }
+            let began = self.runtime.now();
             let objects = self.save_until_stored(&batch, are_parts).await;
+            tracing::debug!(target: "stages", took = ?self.runtime.now() - began, "saved {batch}");
             for (lap, object) in batch.laps.drain(..).zip(objects) {
                 let (class_block, part) = (lap.leg.at.class_block, lap.leg.at.part);
                 let result = LapResult { class_block, part: are_parts.then_some(part), object };

@@ -48,7 +48,7 @@ impl Rotation {
         let hops = f64::from(tiles_left / self.epoch.slice().blocks().count());
         let seconds_left = batch.legs().map(Leg::seconds_left).sum::<f64>() + hops * HOP_SECONDS;
         self.router.lock().unwrap().add_backlog(expected_seconds);
-        let this = self.clone();
+        let (this, queued_at) = (self.clone(), self.runtime.now());
         async move {
             if batch.legs().all(|leg| this.tiles_here(leg) == 0) {
                 return Ok(batch);
@@ -60,6 +60,8 @@ impl Rotation {
                     |runner: &mut _| rotation.run_laps(runner, &accumulator, &mut batch, began);
                 let ran = accumulator.slice().with_runner(run);
                 let during = began..rotation.runtime.now();
+                let (queued, ran_for) = (began.saturating_sub(queued_at), during.end - began);
+                tracing::debug!(target: "stages", ?queued, ?ran_for, expected_seconds, "ran {batch}");
                 rotation.router.lock().unwrap().note_stage(expected_seconds, during);
                 // The batch is dropped first, so its checkpoints exist when the next plan gets its turn.
                 ran.map(|()| (batch, rotation))

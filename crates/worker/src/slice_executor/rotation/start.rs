@@ -59,6 +59,7 @@ impl Rotation {
             LegInput::Stored(located) => Some(located),
             LegInput::Initial | LegInput::Checkpoint => None,
         }));
+        let began = self.runtime.now();
         let mut blocks = match self.peers.fetch_many(&stored).await {
             Ok(blocks) => blocks.into_iter().map(Arc::new),
             Err(failure) => {
@@ -67,7 +68,9 @@ impl Rotation {
             }
         };
         let laps = legs.into_iter().map(|leg| Lap { leg, block: blocks.next() }).collect();
-        let batch = self.run_stage(Batch::new(laps, room, &self.epoch)).await?;
+        let (batch, took) = (Batch::new(laps, room, &self.epoch), self.runtime.now() - began);
+        tracing::debug!(target: "stages", ?took, "read {batch}");
+        let batch = self.run_stage(batch).await?;
         drop((place, starting));
         self.see_off(batch, staging).await;
         Ok(())
