@@ -84,7 +84,10 @@ def show_epoch(events: list[Event]) -> None:
     for kind, field in [*PARTS_OF_A_LAP, ("combined", "took")]:
         times = (it.fields[field] for it in events if it.kind == kind)
         print(f"  {kind + ', ' + field:32}", spread(times))
-    for name, kind, field, unit in [("s run", "ran", "ran_for", 1), ("MB", "handed on", "bytes", 1e6)]:
+    for name, kind, field, unit in [
+        ("s run", "ran", "ran_for", 1),
+        ("MB", "handed on", "bytes", 1e6),
+    ]:
         totals = defaultdict(float)
         for event in events:
             totals[event.node] += event.fields[field] / unit if event.kind == kind else 0

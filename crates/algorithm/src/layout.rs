@@ -292,6 +292,13 @@ impl Layout {
         (cut(part)..cut(part + 1)).map(move |tile| ((start + u64::from(tile)) % count) as u32)
     }
 
+    /// The example block that has this `number` among [`Self::tiles`]. It takes constant time, which their `nth` does not.
+    pub fn tile(&self, class_block: u32, part: u32, number: u32) -> Option<u32> {
+        let mut tiles = self.tiles(class_block, part);
+        let (count, first) = (tiles.len() as u32, tiles.next()?);
+        (number < count).then(|| (first + number) % self.shape.example_blocks)
+    }
+
     /// The most bytes that all class blocks together have at the end of an epoch.
     pub fn max_model_bytes(&self) -> u64 {
         self.blocks.iter().map(|block| block.max_stored_bytes).fold(0, u64::saturating_add)

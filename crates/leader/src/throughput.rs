@@ -74,7 +74,9 @@ pub(crate) fn throughputs(nodes: &[(&MovingAverage, u32)]) -> Vec<(Throughput, b
             let ratio = speeds[kind].zip(medians[kind]).map_or(1.0, |(own, median)| own / median);
             if (1.0 / NOISE_RATIO..NOISE_RATIO).contains(&ratio) { 1.0 } else { ratio }
         });
-        let usual_link = medians[1].unwrap_or(Throughput::assumed(threads).link_bytes_per_second);
+        // Transfers seldom fill a link, so their times say which links are slow, but understate the others.
+        let assumed = Throughput::assumed(threads).link_bytes_per_second;
+        let usual_link = medians[1].map_or(assumed, |median| median.max(assumed / 2.0));
         (
             Throughput { speed, link_bytes_per_second: link * usual_link },
             speed.min(link) < STRAGGLER_BELOW,

@@ -38,6 +38,8 @@ const REPLICA_SECONDS_PER_STAGE: f64 = 200e-6;
 /// A slow node's work spreads over this many runs of slices, divided by the share of all work that
 /// goes on hops. See journal/overlapping-slices.md.
 const RUNS_THAT_SHARE_WORK: f64 = 0.3;
+/// The chance that a node is several times slower than the rest in some epoch. See journal/rotation.md.
+const CHANCE_OF_A_SLOW_NODE: f64 = 0.03;
 /// From the end of one stage to the start of the next, besides the transfer itself.
 const HOP_SECONDS: f64 = 2e-3;
 /// Saving the last objects of an epoch, and opening the next epoch.
@@ -112,12 +114,21 @@ fn hop_seconds_workload(workload: Workload, layout: &Layout) -> f64 {
     workload.model_bytes * (seconds_per_opened_byte(layout) + CORE_SECONDS_PER_TRANSFERRED_BYTE)
 }
 
+/// What a stage costs a usual thread besides its tiles, if its class blocks have this size.
+pub fn hop_core_seconds(bytes: u64) -> f64 {
+    bytes as f64 * (CORE_SECONDS_PER_OPENED_BYTE + CORE_SECONDS_PER_TRANSFERRED_BYTE)
+        + REPLICA_SECONDS_PER_STAGE
+}
+
 /// A class block's share of the arithmetic, in units of which an epoch has some for each row.
 pub fn lap_cost(layout: &Layout, class_block: u32) -> u64 {
-    // Screening costs the same for every block, and a block scores about as many other rows as
-    // the mean block does. Only its own rows differ.
+    // Screening costs the same for every block. The rows that it scores grow with its own.
     let mean_rows = layout.shape.rows.div_ceil(layout.class_blocks().into());
-    if layout.screened { mean_rows + layout.block(class_block).own_rows } else { mean_rows }
+    if layout.screened {
+        mean_rows.div_ceil(2) + layout.block(class_block).own_rows
+    } else {
+        mean_rows
+    }
 }
 
 /// The most work for a batch of several laps, in an epoch of `all_seconds` of which `queued_seconds` have yet
@@ -201,6 +212,10 @@ impl Problem<'_> {
             slowest = slowest.max(window.0 / window.1);
             window = (window.0 + joins.0 - leaves.0, window.1 + joins.1 - leaves.1);
         }
+        // Some node is likely to be slow, and the other replicas of its slices then share most of its hops and tiles.
+        let nodes = replicas().count() as f64;
+        let chance = 1.0 - (1.0 - CHANCE_OF_A_SLOW_NODE).powf(nodes);
+        slowest *= 1.0 + chance * (stages - 1.0) / nodes * (3.0 * hop_share).clamp(0.5, 1.0);
         let usual_lap = lap_seconds / batches + stages * HOP_SECONDS;
         let longest_lap = lap_seconds * self.longest_lap_share + stages * HOP_SECONDS;
         // Replicas are partly idle while the first laps set out and the last ones come in.
@@ -264,7 +279,9 @@ impl Problem<'_> {
         };
         // A slice can begin once its first replica is ready, and runs slowly until the last is.
         let delay = |(_, replicas): &HeldSlice| {
-            replicas.iter().map(seconds).sum::<f64>() / replicas.len() as f64
+            let are_all_slow = replicas.iter().all(|it| it.0.straggler);
+            let awaited = replicas.iter().filter(|it| are_all_slow || !it.0.straggler);
+            awaited.clone().map(seconds).sum::<f64>() / awaited.count() as f64
         };
         slices.iter().map(delay).fold(0.0, f64::max)
     }

@@ -21,8 +21,8 @@ mod steps;
 pub use admission::{Taken, Verdict, admit, admit_to_disks};
 pub use chunks::{CHUNK_MEMORY_FACTOR, expected_sizes, fitting_chunk_bytes, small_chunk_bytes};
 pub use cost::{
-    batch_seconds, estimated_workload, lap_cost, measured_workload, plausible_workloads,
-    rescaled_workload,
+    batch_seconds, estimated_workload, hop_core_seconds, lap_cost, measured_workload,
+    plausible_workloads, rescaled_workload,
 };
 pub use disk::{Reservation, capacity_bytes};
 pub use footprint::{

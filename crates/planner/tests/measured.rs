@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_planner::{Candidate, Footprint, Placement, Problem, Throughput};
-use rotamax_wire::Workload;
+use rotamax_wire::{BlockRun, Workload};
 
 /// The rows, non-zeros, features and classes of a data set.
 type Data = (u64, u64, u32, u32);
@@ -38,32 +38,46 @@ const MEASURED: [(Data, Machines, Work, &[Run]); 8] = [
 
 /// The planner's placement. Without `work`, it goes by the shape of the data alone.
 fn place(data: Data, machines: Machines, work: Option<Work>, copies: Option<u32>) -> Placement {
+    place_for(10, data, machines, work, copies)
+}
+
+/// The same for a job of this many epochs. Ingest has left two copies of the data on the nodes' disks.
+fn place_for(
+    epochs: u32,
+    data: Data,
+    machines: Machines,
+    work: Option<Work>,
+    copies: Option<u32>,
+) -> Placement {
     let ((rows, nonzeros, features, classes), (count, threads)) = (data, machines);
     let shape = Shape::new(rows, nonzeros, features, classes);
     let footprint = Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)));
-    let mut problem = Problem::new(&footprint, 2, 10, copies);
+    let mut problem = Problem::new(&footprint, 2, epochs, copies);
     if let Some((core_seconds, megabytes)) = work {
         problem = problem.with_workload(Workload { core_seconds, model_bytes: 1e6 * megabytes });
     }
     let memory_bytes = u64::from(threads) * (3400 << 20);
     let throughput = Throughput::assumed(threads);
-    let node =
-        Candidate { memory_bytes, threads, throughput, straggler: false, held: None, stored: None };
-    problem.place(&vec![node; count]).expect("the job has run there")
+    let start = |node: usize| (node * shape.example_blocks as usize / count) as u32;
+    let node = |node: usize| {
+        let stored = Some(BlockRun::new(start(node)..start(node + 2), shape.example_blocks));
+        Candidate { memory_bytes, threads, throughput, straggler: false, held: None, stored }
+    };
+    problem.place(&Vec::from_iter((0..count).map(node))).expect("the job has run there")
 }
 
-/// The constants were fitted to most of these runs, so this only guards against drift. On 64 machines a
-/// leader that ordered every stage took up to half of the time, so those epochs should now be shorter.
+/// The constants were fitted to most of these runs, so this only guards against drift.
 #[test]
 fn given_the_work_an_epoch_is_predicted_within_30_percent() {
+    let mut ratios = Vec::new();
     for (data, machines, work, runs) in MEASURED {
         for &(copies, seconds) in runs {
             let ratio = place(data, machines, Some(work), Some(copies)).epoch_seconds / seconds;
             println!("{data:?} on {machines:?} with {copies} copies: {ratio:.2} of {seconds} s");
-            let least = if machines.0 == 64 { 0.5 } else { 0.7 };
-            assert!((least..1.3).contains(&ratio));
+            ratios.push(ratio);
         }
     }
+    assert!(ratios.iter().all(|ratio| (0.7..1.3).contains(ratio)), "{ratios:.2?}");
 }
 
 /// With two copies, these epochs took twice as long as with four.
@@ -76,4 +90,10 @@ fn nodes_of_one_core_get_short_laps_from_the_first_epoch_on() {
 #[test]
 fn large_machines_do_not_load_more_copies_than_pay() {
     assert!(place(ALL_LISTINGS, (64, 8), None, None).copies() <= 4);
+}
+
+/// With two copies, the only other replica of a slow machine's slice had to pass on the whole model.
+#[test]
+fn a_short_job_on_many_machines_has_a_third_copy() {
+    assert_eq!(place_for(3, ALL_LISTINGS, (64, 8), None, None).copies(), 3);
 }

@@ -95,6 +95,8 @@ pub struct Orders {
     pub to: Vec<Destination>,
     /// The speed of one of this node's threads, where a usual thread has a speed of 1.
     pub speed: f32,
+    /// The expected time of all the plan's legs, divided by the number of its threads.
+    pub thread_seconds: f32,
     /// The most room that the legs of one batch may take together.
     pub most_batch_bytes: u64,
     /// The tasks of the plan's first replicas. The node need not report their copies while it is busy.
@@ -110,8 +112,10 @@ pub struct Orders {
 pub struct Successor {
     /// The replica's node.
     pub peer: Peer,
-    /// How many example blocks a lap could meet there before it had to move again.
+    /// How many example blocks it has after the end of the sender's run.
     pub reach: u32,
+    /// How many of the last example blocks of the sender's run it has too.
+    pub overlap: u32,
 }
 
 /// Where the node on which a leg begins gets the class block.
@@ -186,16 +190,22 @@ pub struct HandOff {
     pub waits: bool,
 }
 
+/// How busy a replica is in the present plan.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Load {
+    /// How long each of its threads has spent on stages.
+    pub done_seconds: f32,
+    /// How long it will need for the batches that it has.
+    pub wait_seconds: f32,
+    /// How many times as long as expected its stages have lately taken.
+    pub pace: f32,
+}
+
 /// The reply to [`HandOff`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum HandOffReply {
     /// The node has set room aside for the batch.
-    Accepted {
-        /// How long a further batch would wait for a thread there.
-        wait_seconds: f32,
-        /// How many times as long as expected its stages have lately taken.
-        pace: f32,
-    },
+    Accepted(Load),
     /// The node has no room for the batch, or has had no orders yet.
     Full {
         /// How long nothing has moved on the node, or on the full nodes that it is waiting for.

@@ -184,17 +184,11 @@ impl PeerClient {
         Err(failure)
     }
 
-    /// Reads some byte strings from a slice replica's memory, and gives each to `take` as it
-    /// arrives.
-    pub async fn pull(
-        &self,
-        peer: &Peer,
-        what: Pull,
-        mut take: impl FnMut(Buffer) -> Result<()>,
-    ) -> Result<(), Failure> {
+    /// Reads some byte strings from a slice replica's memory.
+    pub async fn pull(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
         let transfer = async {
             let (mut call, lengths) = self.dialer.open(&peer.address, what).await?;
-            let began = self.runtime.now();
+            let (began, mut all) = (self.runtime.now(), Vec::new());
             for &length in &lengths {
                 if length > self.spec.memory_bytes {
                     return Err(Error::damaged(format!(
@@ -203,25 +197,14 @@ impl PeerClient {
                 }
                 let mut bytes = Buffer::zeroed(length as usize);
                 call.receiver.receive_bytes(&mut bytes).await?;
-                take(bytes)?;
+                all.push(bytes);
             }
             let during = began..self.runtime.now();
             self.counters.count_transfer(Direction::In, lengths.iter().sum(), during);
             call.sender.send(&()).await?;
             call.end();
-            Ok(())
+            Ok(all)
         };
         self.unless_suspected(peer, transfer).await.map_err(|error| blame(peer, error))
-    }
-
-    /// Does what [`pull`](Self::pull) does, and returns all the byte strings together.
-    pub async fn pull_all(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
-        let mut all = Vec::new();
-        let keep = |bytes| {
-            all.push(bytes);
-            Ok(())
-        };
-        self.pull(peer, what, keep).await?;
-        Ok(all)
     }
 }

@@ -117,7 +117,7 @@ fn bytes_that_a_link_or_a_disk_has_changed_are_not_the_fault_of_the_job() {
         let mass = Pull::Mass { accumulator: token(1), blocks: 0..1 };
         let failures = [
             node.peers.save(Arc::new(vec![7]), &to, token(1)).await.err(),
-            node.peers.pull_all(&noisy, mass).await.err(),
+            node.peers.pull(&noisy, mass).await.err(),
             node.peers.read_ranges(&noisy, vec![(Digest::of(b""), 0..1)]).await.err(),
         ];
         for Failure { error, .. } in failures.map(Option::unwrap) {

@@ -1,20 +1,14 @@
 //! Ends an epoch for some example blocks: adds up the mass that all the slice's replicas have for
 //! them, and turns it into their next normalizers.
 
-use std::{
-    ops::Range,
-    sync::{Arc, Mutex},
-};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rotamax_algorithm::{LossSum, pack_normalizers};
-use rotamax_base::{Buffer, Error};
-use rotamax_wire::{Failure, FencingToken, Merge, MergeEnd, Peer, Pull};
+use rotamax_base::Buffer;
+use rotamax_wire::{Failure, FencingToken, Merge, MergeEnd, Pull};
 
-use super::{
-    SliceExecutor,
-    accumulator::{Accumulator, Sum},
-};
+use super::{SliceExecutor, accumulator::Accumulator};
 use crate::peer_client::staggered;
 
 impl SliceExecutor {
@@ -23,22 +17,22 @@ impl SliceExecutor {
         let Merge { accumulator, blocks, sources, to } = merge;
         let epoch = self.epochs.get(accumulator)?;
         let (own, began) = (epoch.accumulator().await?, self.runtime.now());
-        let (held, run) = (own.clone(), blocks.clone());
-        let copy = move || Vec::from_iter(run.map(|block| held.sum(block)));
-        let totals = Mutex::new(self.runtime.blocking(copy).await);
         let others = sources.iter().filter(|(_, source)| *source != accumulator);
-        let pulls =
-            others.map(|(peer, source)| self.add_mass(peer, *source, blocks.clone(), &totals));
+        let pulls = others.map(|&(ref peer, accumulator)| {
+            self.peers.pull(peer, Pull::Mass { accumulator, blocks: blocks.clone() })
+        });
         let pulls =
             stream::iter(staggered(pulls, token)).buffer_unordered(self.peers.calls_at_once());
-        pulls.try_collect::<()>().await?;
+        let by_source: Vec<Vec<Buffer>> = pulls.try_collect().await?;
         let pulled = self.runtime.now() - began;
 
         // The next epoch is waiting, so every thread takes some of the example blocks.
         let share = blocks.len().div_ceil(self.threads as usize);
-        let mut totals = blocks.zip(totals.into_inner().unwrap());
-        let runs = std::iter::repeat_with(|| Vec::from_iter(totals.by_ref().take(share)));
-        let finish_run = |run: Vec<(u32, Sum)>| {
+        let mut by_source = Vec::from_iter(by_source.into_iter().map(Vec::into_iter));
+        let mut by_block =
+            blocks.map(|block| (block, by_source.iter_mut().filter_map(Iterator::next).collect()));
+        let runs = std::iter::repeat_with(|| Vec::from_iter(by_block.by_ref().take(share)));
+        let finish_run = |run: Vec<(u32, Vec<Buffer>)>| {
             let own = own.clone();
             self.runtime
                 .blocking(move || Vec::from_iter(run.into_iter().map(|it| finish(&own, it))))
@@ -61,31 +55,19 @@ impl SliceExecutor {
         tracing::debug!(target: "stages", ?pulled, ?finished, ?saved, "merged");
         Ok(MergeEnd::Merged { normalizers, loss, output_bytes: epoch.output_bytes() })
     }
-
-    /// Adds one other replica's sums to `totals`, which has an entry for each of `blocks`.
-    async fn add_mass(
-        &self,
-        peer: &Peer,
-        accumulator: FencingToken,
-        blocks: Range<u32>,
-        totals: &Mutex<Vec<Sum>>,
-    ) -> Result<(), Failure> {
-        let mut places = 0..blocks.len();
-        let take = |packed: Buffer| {
-            let place = places.next().ok_or_else(|| {
-                Error::damaged("the replica sent mass for more example blocks than were asked for")
-            })?;
-            totals.lock().unwrap()[place].add_packed(&packed)
-        };
-        self.peers.pull(peer, Pull::Mass { accumulator, blocks }, take).await
-    }
 }
 
-/// Turns an example block's total into its next normalizers, packed, and its loss. The error says
-/// what was miscounted.
-fn finish(own: &Accumulator, (block, total): (u32, Sum)) -> Result<(Vec<u8>, LossSum), String> {
-    let (slice, epoch) = (own.slice(), own.epoch());
+/// Adds the other replicas' packed sums for an example block to this one's. Returns its next normalizers, packed,
+/// and its loss. The error says what was miscounted.
+fn finish(
+    own: &Accumulator,
+    (block, others): (u32, Vec<Buffer>),
+) -> Result<(Vec<u8>, LossSum), String> {
+    let (slice, epoch, mut total) = (own.slice(), own.epoch(), own.sum(block));
     let miscounted = |problem| format!("{problem} for example block {block} in epoch {epoch}");
+    for packed in others {
+        total.add_packed(&packed).map_err(|error| miscounted(error.to_string()))?;
+    }
     let (old, partial_sums) =
         (own.normalizers(block).values(), total.complete_partial_sums().map_err(miscounted)?);
     let (new, loss) =

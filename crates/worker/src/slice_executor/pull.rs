@@ -1,5 +1,6 @@
 //! Serves what this node has in memory to other slice replicas.
 
+use futures::future::join_all;
 use rotamax_base::Error;
 use rotamax_runtime::Responder;
 use rotamax_wire::Pull;
@@ -24,9 +25,14 @@ impl SliceExecutor {
                     .filter(|held| blocks.clone().all(|it| held.slice().blocks().contains(it)))
                     .ok_or_else(|| reject(format!("the mass of accumulator {accumulator}")))?;
                 let held = wait_for(&mut connection, held.accumulator()).await?;
-                let pack = self.runtime.blocking(move || held.packed_sums(blocks));
-                let sums = connection.keep_waiting(pack).await?;
-                self.send(connection, sums.iter().map(Vec::as_slice).collect()).await
+                let share = blocks.len().div_ceil(self.threads as usize).max(1);
+                let pack = |first: u32| {
+                    let (held, end) = (held.clone(), blocks.end.min(first + share as u32));
+                    self.runtime.blocking(move || held.packed_sums(first..end))
+                };
+                let packs = join_all(blocks.clone().step_by(share).map(pack));
+                let sums = connection.keep_waiting(packs).await?;
+                self.send(connection, sums.iter().flatten().map(Vec::as_slice).collect()).await
             }
             Pull::Examples { schedule, number, example_block } => {
                 let key = CachedBlockKey { schedule, number, example_block };

@@ -10,14 +10,10 @@ use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
 use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull, SaveFromMemory};
 
 use super::{Held, SliceExecutor, buffer::BlockBuffer};
-use crate::{
-    memory::{CachedBlock, CachedBlockKey, MemoryPermit},
-    peer_client::staggered,
-};
+use crate::memory::{CachedBlock, CachedBlockKey, MemoryPermit};
 
-/// This many example blocks are fetched beyond one for each thread, so that the link is busy while
-/// the threads are indexing.
-const EXTRA_FETCHES: usize = 2;
+/// This many example blocks are loaded at once for each thread, so that the link is busy while the threads are indexing.
+const LOADS_PER_THREAD: usize = 2;
 
 /// The run of slices that this node holds for a job.
 pub(crate) struct HeldSlice {
@@ -123,11 +119,13 @@ impl SliceExecutor {
         // While they are being indexed, the fetched blocks use the working memory, which is idle.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
         let at_once = (hold.working_bytes / (3 * largest)) as usize;
-        let at_once = at_once.clamp(1, self.threads as usize + EXTRA_FETCHES);
+        let at_once = at_once.clamp(1, LOADS_PER_THREAD * self.threads as usize + 1);
         let permit = self.memory.permit(hold.working_bytes).await?;
-        // The order is staggered, because other replicas are loading the same blocks from the same
-        // disks.
-        let loads = stream::iter(staggered(loads, token)).buffer_unordered(at_once);
+        // The blocks that are on other nodes' disks lie together. Mixed with the rest, they arrive while those are indexed.
+        let mut loads = Vec::from_iter((0..).zip(loads));
+        loads.sort_by_cached_key(|&(place, _)| token.serial.wrapping_add(place).reverse_bits());
+        let loads = Vec::from_iter(loads.into_iter().map(|(_, load)| load));
+        let loads = stream::iter(loads).buffer_unordered(at_once);
         let loaded: BTreeMap<_, Arc<CachedBlock>> = loads.try_collect().await?;
 
         if !hold.is_guest {
@@ -191,7 +189,7 @@ impl SliceExecutor {
         let CachedBlockKey { schedule, number, example_block } = key;
         for (peer, _) in hold.in_memory_of.iter().filter(|(_, held)| held.contains(number)) {
             let what = Pull::Examples { schedule, number, example_block };
-            if let Ok(mut found) = self.peers.pull_all(peer, what).await
+            if let Ok(mut found) = self.peers.pull(peer, what).await
                 && let Ok(examples) = Examples::from_buffer(found.pop()?)
             {
                 return Some(examples);

@@ -114,6 +114,7 @@ impl Task {
             successors: Vec::new(),
             to: vec![self.to.clone()],
             speed: 1.0,
+            thread_seconds: 1.0,
             most_batch_bytes: 1 << 20,
             writers: OPEN..OPEN,
             has_more: false,
@@ -177,7 +178,7 @@ fn what_a_released_task_has_made_can_be_neither_read_nor_added_to() {
         task.run_lap(0).await;
         let refusals = async || {
             let mass = Pull::Mass { accumulator: OPEN, blocks: 0..1 };
-            let pulled = other.peers.pull_all(&peer("a"), mass).await.err().map(|it| it.error);
+            let pulled = other.peers.pull(&peer("a"), mass).await.err().map(|it| it.error);
             let offer = HandOff { plan: OPEN, legs: Vec::new(), waits: false };
             let offered = other.peers.dialer().open(&peer("a").address, offer).await.err();
             [pulled, offered].map(|error| error.map(|it| it.kind))

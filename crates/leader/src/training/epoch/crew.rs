@@ -98,11 +98,12 @@ impl Member {
     }
 }
 
-/// For each of these runs, the runs that a lap may go to next, each by its position and with its reach.
+/// For each of these runs, the runs that a lap may go to next, each by its position and with its reach
+/// and its overlap. See [`Successor`].
 ///
 /// Replicas that have the same run take their successors from different places in the list, so that each
 /// replica is the successor of about as many as any other.
-pub(super) fn successors(runs: &[BlockRun], cut: &[Range<u32>]) -> Vec<Vec<(usize, u32)>> {
+pub(super) fn successors(runs: &[BlockRun], cut: &[Range<u32>]) -> Vec<Vec<(usize, u32, u32)>> {
     let mut by_run: BTreeMap<BlockRun, Vec<usize>> = BTreeMap::new();
     runs.iter().enumerate().for_each(|(index, &run)| by_run.entry(run).or_default().push(index));
     let mut holders: Vec<Vec<BlockRun>> = vec![Vec::new(); cut.len()];
@@ -113,12 +114,16 @@ pub(super) fn successors(runs: &[BlockRun], cut: &[Range<u32>]) -> Vec<Vec<(usiz
     for (run, senders) in by_run.iter().filter(|(run, _)| !run.contains(run.end())) {
         for next in &holders[cut.partition_point(|slice| slice.end <= run.end())] {
             let place = next.place_of(run.end()).expect("it holds that slice");
-            let reach = next.count() - if next.contains(next.end()) { 0 } else { place };
+            let (reach, overlap) = match next.contains(next.end()) {
+                true => (next.count(), run.count()),
+                false => (next.count() - place, place.min(run.count())),
+            };
             let takers = &by_run[next];
             let count = SUCCESSORS_PER_RUN.max(takers.len().div_ceil(senders.len()));
             for (turn, &sender) in senders.iter().enumerate() {
                 let chosen = takers.iter().cycle().skip(turn * takers.len() / senders.len());
-                found[sender].extend(chosen.take(count.min(takers.len())).map(|&it| (it, reach)));
+                let chosen = chosen.take(count.min(takers.len()));
+                found[sender].extend(chosen.map(|&it| (it, reach, overlap)));
             }
         }
     }
@@ -130,7 +135,7 @@ pub(super) fn successors(runs: &[BlockRun], cut: &[Range<u32>]) -> Vec<Vec<(usiz
 mod tests {
     use super::*;
 
-    fn successors_of(runs: &[Range<u32>]) -> Vec<Vec<(usize, u32)>> {
+    fn successors_of(runs: &[Range<u32>]) -> Vec<Vec<(usize, u32, u32)>> {
         let runs = Vec::from_iter(runs.iter().map(|it| BlockRun::new(it.clone(), 4)));
         successors(&runs, &BlockRun::cut(runs.clone(), 4))
     }
@@ -138,8 +143,8 @@ mod tests {
     #[test]
     fn every_holder_of_the_next_example_block_is_a_successor_and_the_furthest_is_first() {
         let found = successors_of(&[0..2, 1..3, 2..4, 0..4]);
-        assert_eq!(found[0], [(3, 4), (2, 2), (1, 1)]);
-        assert_eq!(found[2], [(3, 4), (0, 2)]);
+        assert_eq!(found[0], [(3, 4, 2), (2, 2, 0), (1, 1, 1)]);
+        assert_eq!(found[2], [(3, 4, 2), (0, 2, 0)]);
         assert_eq!(found[3], []);
     }
 

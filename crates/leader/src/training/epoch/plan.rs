@@ -30,6 +30,8 @@ pub(super) struct Plan {
     /// See [`Orders::writers`].
     writers: Range<FencingToken>,
     pub dealer: Dealer,
+    /// The expected time of all its legs.
+    seconds: f64,
     /// The legs that begin at checkpoints, until they are sent to the replicas that have those.
     resumed: BTreeMap<ReplicaId, Vec<Leg>>,
     /// How many replicas there were when their successors were worked out. None leaves a plan.
@@ -46,12 +48,14 @@ impl Plan {
         costs: &LapCosts,
     ) -> Self {
         let (dealer, resumed) = (Dealer::new(cut.len()), BTreeMap::new());
-        let mut plan = Self { layout, cut, writers, dealer, resumed, linked_members: 0 };
+        let mut plan =
+            Self { layout, cut, writers, dealer, seconds: 0.0, resumed, linked_members: 0 };
         for (number, Stretch { from: at, holder, end, counts, saves }) in (1..).zip(stretches) {
             let room_bytes = costs.room_bytes(&plan.layout, at.class_block);
             let tile_seconds = costs.tile_seconds(at.class_block);
             let spent = Spent::default();
             let leg = Leg { number, at, end, counts, saves, room_bytes, tile_seconds, spent };
+            plan.seconds += leg.seconds_left();
             if Failpoint::PartTwice.is_on() && number == 1 {
                 plan.queue(Leg { number: 0, ..leg.clone() });
             }
@@ -121,6 +125,7 @@ impl Plan {
                 successors: member.successors.clone(),
                 to: cluster.destinations(node, &sizes, copies, Durability::Fsynced),
                 speed: placement.throughput_of(node).speed as f32,
+                thread_seconds: (self.seconds / f64::from(capacity.threads.max(1))) as f32,
                 most_batch_bytes: least_buffer_bytes / 4,
                 writers: self.writers.clone(),
                 has_more,
@@ -145,8 +150,11 @@ impl Plan {
         let (peers, runs): (Vec<_>, Vec<_>) =
             members.values().map(|it| (it.peer.clone(), it.run)).unzip();
         for (member, found) in members.values_mut().zip(successors(&runs, &self.cut)) {
-            let successor =
-                |(index, reach): (usize, u32)| Successor { peer: peers[index].clone(), reach };
+            let successor = |(index, reach, overlap): (usize, _, _)| Successor {
+                peer: peers[index].clone(),
+                reach,
+                overlap,
+            };
             let found = Vec::from_iter(found.into_iter().map(successor));
             member.needs_orders |= member.successors != found;
             member.successors = found;

@@ -3,8 +3,10 @@
 use std::{fmt, sync::Arc};
 
 use rotamax_base::Buffer;
+use rotamax_planner::hop_core_seconds;
 use rotamax_wire::Leg;
 
+use super::router::Demand;
 use crate::slice_executor::{
     buffer::{Room, Worth},
     epoch::OpenEpoch,
@@ -48,6 +50,16 @@ impl Batch {
     /// The size of its class blocks.
     pub fn bytes(&self) -> u64 {
         self.laps.iter().map(Lap::bytes).sum()
+    }
+
+    /// What it has yet to do, if it is this many example blocks from the end of the node's run.
+    pub fn demand(&self, blocks_ahead: u32) -> Demand {
+        Demand {
+            blocks_ahead,
+            tiles: self.legs().map(Leg::tiles_left).max().unwrap_or(0),
+            tile_seconds: self.legs().map(|leg| f64::from(leg.tile_seconds)).sum(),
+            hop_seconds: hop_core_seconds(self.bytes()),
+        }
     }
 
     /// Makes a batch of the chosen laps, with just the room that their class blocks take now.

@@ -5,7 +5,7 @@
 //! tells the leader, which finds out where they are by making a new plan. If the network
 //! delivers a hand-off twice, the receiver refuses the second.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use rotamax_base::{Buffer, Error, Result};
@@ -16,7 +16,7 @@ use super::{
     Rotation,
     batch::{Batch, Lap},
     outbox::Doing,
-    router::{Choice, Demand},
+    router::Choice,
 };
 use crate::{
     call::{CallError, Served},
@@ -25,15 +25,32 @@ use crate::{
     slice_executor::{SliceExecutor, buffer::Room},
 };
 
+/// The batches that wait to be offered, by their urgency and their first leg, each with the time that it was ready.
+pub(super) type Unsent = BTreeMap<(u64, u32), (Batch, Duration)>;
+
 impl Rotation {
-    /// Offers a batch to one successor after another, until it has left this node.
-    pub(super) async fn hand_on(&self, mut batch: Batch) {
-        let demand = Demand {
-            tiles: batch.legs().map(Leg::tiles_left).max().expect("a batch has a leg"),
-            tile_seconds: batch.legs().map(|leg| f64::from(leg.tile_seconds)).sum(),
-        };
-        let ready_at = self.runtime.now();
+    /// Has a batch wait for a turn to be offered, and uses that turn for the most urgent batch that is waiting.
+    pub(super) async fn hand_on(&self, batch: Batch) {
+        let number = batch.legs().next().expect("a batch has a leg").number;
+        let key = (self.urgency(&batch), number);
+        self.change_unsent(|it| it.insert(key, (batch, self.runtime.now())));
         let _place = self.offers.acquire().await;
+        let most_urgent = self.change_unsent(Unsent::pop_last);
+        let (_, (batch, ready_at)) = most_urgent.expect("each turn has added a batch");
+        self.offer_until_gone(batch, ready_at).await;
+    }
+
+    fn change_unsent<T>(&self, change: impl FnOnce(&mut Unsent) -> T) -> T {
+        let unsent = &mut self.unsent.lock().unwrap();
+        let result = change(unsent);
+        self.router.lock().unwrap().set_unsent_batches(unsent.len());
+        result
+    }
+
+    /// Offers a batch to one successor after another, until it has left this node.
+    async fn offer_until_gone(&self, mut batch: Batch, ready_at: Duration) {
+        let blocks_ahead = batch.legs().map(|leg| self.blocks_ahead(leg)).max();
+        let demand = batch.demand(blocks_ahead.unwrap_or(0));
         loop {
             let (serial, now) = (self.standing.lock().serial, self.runtime.now());
             let is_suspected = |peer: &_| self.peers.is_suspected(peer);
@@ -47,9 +64,9 @@ impl Rotation {
             let offer = self.offer(&choice, &batch, &mut sent_at);
             let reply = self.peers.unless_suspected(peer, offer).await;
             let during = sent_at.unwrap_or(now)..self.runtime.now();
-            self.router.lock().unwrap().note_reply(peer, reply.clone().ok(), during.clone());
+            self.router.lock().unwrap().note_reply(peer, reply.clone().ok(), now..during.end);
             match reply {
-                Ok(HandOffReply::Accepted { .. }) => {
+                Ok(HandOffReply::Accepted(_)) => {
                     let (queued, offered) = (now - ready_at, during.start - now);
                     let (sent, to) = (during.end - during.start, &peer.name);
                     tracing::debug!(target: "stages", ?queued, ?offered, ?sent, %to, "handed on {batch}");
@@ -97,7 +114,7 @@ impl Rotation {
         let legs = batch.laps.iter().map(|lap| (lap.leg.clone(), lap.bytes())).collect();
         let request = HandOff { plan: self.plan, legs, waits };
         let (mut call, mut reply) = self.peers.dialer().open(&peer.address, request).await?;
-        if matches!(reply, HandOffReply::Accepted { .. }) {
+        if matches!(reply, HandOffReply::Accepted(_)) {
             *sent_at = Some(self.runtime.now());
             let blocks = batch.laps.iter().flat_map(|lap| &lap.block).map(|block| &block[..]);
             call.sender.send_byte_strings(&Vec::from_iter(blocks)).await?;
@@ -153,7 +170,7 @@ impl Rotation {
         room: Room,
     ) -> Result<()> {
         let _staging = self.outbox.begin(Doing::Staging);
-        let acceptance = || Ok(self.router.lock().unwrap().acceptance());
+        let acceptance = || Ok(HandOffReply::Accepted(self.router.lock().unwrap().load()));
         connection.reply(acceptance()).await?;
         let (mut laps, began) = (Vec::new(), self.runtime.now());
         for (leg, bytes) in legs {

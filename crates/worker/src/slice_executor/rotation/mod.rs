@@ -1,8 +1,8 @@
 //! One replica's part in one plan: it runs stages, and hands class blocks on, without the leader.
 //!
 //! A batch of legs comes from the leader's orders (`start`) or from another replica (`hand_off`). It runs
-//! all the tiles that this node has the example blocks for (`stage`). The legs that have then ended are
-//! saved (`save`), and the others go to the successor that should get them furthest soonest (`router`).
+//! the tiles that this node has the example blocks for (`stage`). The legs that have then ended are
+//! saved (`save`), and the others go to a successor. The `router` shares the work evenly between neighbours.
 //! The leader hears of ends and results only now and then (`outbox`).
 //!
 //! `leader/src/training/epoch/mod.rs` shows why this counts each tile's mass once, and cannot deadlock.
@@ -34,7 +34,13 @@ use rotamax_wire::{Destination, EarlierWork, Failure, FencingToken, Orders, Rota
 use tokio::sync::{Semaphore, mpsc};
 
 pub(super) use self::plans::Plans;
-use self::{batch::Batch, outbox::Outbox, plans::Presence, router::Router};
+use self::{
+    batch::Batch,
+    hand_off::Unsent,
+    outbox::Outbox,
+    plans::Presence,
+    router::{OFFERS_PER_THREAD, Router},
+};
 use super::{
     SliceExecutor,
     epoch::{OpenEpoch, Turn},
@@ -69,6 +75,7 @@ struct Rotation {
     cores: Cores,
     /// Limits the batches that are being offered at once, because each takes a connection.
     offers: Semaphore,
+    unsent: Mutex<Unsent>,
     /// Limits the batches that have begun here, and have not had their first stage.
     starts: Semaphore,
     router: Mutex<Router>,
@@ -140,7 +147,8 @@ impl SliceExecutor {
             peers: self.peers.clone(),
             epoch: epoch.clone(),
             cores: Cores::new(self.runtime.clone(), threads),
-            offers: Semaphore::new(threads as usize + 2),
+            offers: Semaphore::new((OFFERS_PER_THREAD * threads) as usize),
+            unsent: Mutex::default(),
             starts: Semaphore::new(threads as usize + 1),
             router: Mutex::new(Router::new(threads, self.timeouts, self.runtime.now())),
             arrivals: Mutex::default(),
@@ -207,9 +215,18 @@ impl Rotation {
     }
 
     fn take_orders(self: &Arc<Self>, orders: Orders) {
-        let Orders { successors, to, speed, most_batch_bytes, writers, has_more, batches } = orders;
+        let Orders {
+            successors,
+            to,
+            speed,
+            thread_seconds,
+            most_batch_bytes,
+            writers,
+            has_more,
+            batches,
+        } = orders;
         self.epoch.note_plan(self.plan);
-        self.router.lock().unwrap().set_successors(successors);
+        self.router.lock().unwrap().note_orders(successors, thread_seconds);
         self.outbox.note_orders(writers, has_more);
         self.standing
             .change(|it| *it = Standing { serial: it.serial + 1, to, speed, most_batch_bytes });

@@ -1,30 +1,50 @@
-//! Chooses the replica to which a batch goes next. It does no I/O, and is given the time.
+//! Chooses where a stage ends, and the replica to which its batch goes next. It does no I/O, and is given the time.
 //!
-//! The successor that reaches furthest saves hops. But every reply to a hand-off says how long its
-//! sender's queue is, and how slowly its stages run. A batch goes where it should take the least time for
-//! each tile. So the neighbours of a slow or lost node get its work, their queues grow, and some of their own
-//! work passes to their other neighbours in turn.
+//! Every lap passes every slice, so the busiest node sets the pace of the whole epoch. Each node therefore has a
+//! **price**, which rises steeply with the work that it has done and has waiting, and a batch takes the cheapest
+//! way. Where two runs overlap, either node can run those tiles. So a dear node gets few batches, and ends its
+//! stages early. Its neighbours then become dearer, and pass work to their other neighbours in turn.
+//! `journal/rotation.md` has the measurements behind the constants.
 
 use std::{ops::Range, time::Duration};
 
-use rotamax_wire::{HandOffReply, Peer, Successor, Timeouts};
+use rotamax_wire::{HandOffReply, Load, Peer, Successor, Timeouts};
 
 /// Each stage's weight in a node's pace falls by this factor with every later stage.
-const PACE_MEMORY: f64 = 0.95;
-/// A successor that reaches only half as far as another must be 2 to this power times as quick to be chosen,
-/// because the extra hops take processor time from other batches too.
-const PRICE_OF_HOPS: f64 = 0.75;
-/// What is heard of a successor is forgotten after this many times as long as a stage there would take.
-/// So a slow one is tried again now and then.
-const STAGES_REMEMBERED: f64 = 16.0;
+const PACE_MEMORY: f64 = 0.98;
+/// A price grows with this power of the node's work.
+const STEEPNESS: i32 = 4;
+/// Work that is waiting counts this many times, because a queue shows that the node has no time to spare.
+const WEIGHT_OF_A_QUEUE: f64 = 2.0;
+/// Idle time cannot be made up for. So a node counts as having done at least this share of what any neighbour has.
+const LEAST_SHARE_DONE: f64 = 0.8;
+/// Every node counts as having run this many more stages, so that the first few do not move its price much.
+const HEAD_START_STAGES: f64 = 4.0;
+/// A hop counts as this many times its processor time, because it also takes two links and delays its laps.
+const WEIGHT_OF_A_HOP: f64 = 6.0;
+/// Where hops are much of the work, detours would fill the links. So a detour pays for its extra hop again, this
+/// many times the share of a stage that a hop takes.
+const TOLL_ON_DETOURS: f64 = 12.0;
+/// A batch is critical if it alone needs this share of the time that a thread's work should still take. That
+/// time counts as at least [`LEAST_SHARE_LEFT`] of the whole.
+const CRITICAL_SHARE: f64 = 0.5;
+const LEAST_SHARE_LEFT: f64 = 0.4;
+/// The time of a hand-off is forgotten after this many times as long. So a slow link is tried again.
+const TRANSFERS_REMEMBERED: f64 = 2.0;
+/// So many batches may be on their way out at once, for each thread.
+pub(super) const OFFERS_PER_THREAD: u32 = 3;
 
-/// What a batch needs of the next node.
+/// What a batch has yet to do.
 #[derive(Clone, Copy)]
 pub(super) struct Demand {
+    /// How many example blocks lie between it and the end of this node's run.
+    pub blocks_ahead: u32,
     /// The most tiles that any of its legs has left.
     pub tiles: u32,
     /// The expected time of one tile of each of its legs, added up.
     pub tile_seconds: f64,
+    /// The expected processor time of one more stage that has no tiles.
+    pub hop_seconds: f64,
 }
 
 /// Where to offer a batch.
@@ -47,33 +67,45 @@ struct Link {
 #[derive(Clone, Copy)]
 struct Heard {
     at: Duration,
-    wait_seconds: f64,
-    pace: f64,
+    load: Load,
     /// How long the hand-off took.
     transfer_seconds: f64,
 }
 
+/// What an expected second of work costs on this node, and on each successor.
+struct Prices {
+    own: f64,
+    of_links: Vec<f64>,
+}
+
 /// This node's own load, and what it knows of its successors' loads.
+#[derive(Default)]
 pub(super) struct Router {
-    threads: u32,
+    threads: f64,
     timeouts: Timeouts,
     links: Vec<Link>,
-    /// The expected time of the stages that are running here or waiting to.
+    /// See [`rotamax_wire::Orders::thread_seconds`].
+    thread_seconds: f64,
+    /// The real time of the stages that have run here, with their transfers.
+    done_seconds: f64,
+    /// The expected time of those that are running or waiting to.
     backlog_seconds: f64,
     /// The real and the expected time of the recent stages.
     recent_seconds: [f64; 2],
+    /// How many batches are waiting for their turn to be offered.
+    unsent_batches: usize,
     /// When a batch last moved, here or on a full node that this one is waiting for.
     moved_at: Duration,
 }
 
 impl Router {
     pub fn new(threads: u32, timeouts: Timeouts, now: Duration) -> Self {
-        let (links, backlog_seconds, recent_seconds) = Default::default();
-        Self { threads, timeouts, links, backlog_seconds, recent_seconds, moved_at: now }
+        Self { threads: threads.into(), timeouts, moved_at: now, ..Self::default() }
     }
 
     /// Replaces the successors, and keeps what is known of those that stay.
-    pub fn set_successors(&mut self, successors: Vec<Successor>) {
+    pub fn note_orders(&mut self, successors: Vec<Successor>, thread_seconds: f32) {
+        self.thread_seconds = thread_seconds.into();
         self.links.retain(|link| successors.contains(&link.successor));
         for successor in successors {
             if self.link(&successor.peer).is_none() {
@@ -87,35 +119,40 @@ impl Router {
         self.links.iter_mut().find(|link| link.successor.peer == *peer)
     }
 
-    /// Notes that a stage is waiting to run here.
+    /// Changes the expected time of the stages that are running here or waiting to.
     pub fn add_backlog(&mut self, expected_seconds: f64) {
-        self.backlog_seconds += expected_seconds;
+        self.backlog_seconds = (self.backlog_seconds + expected_seconds).max(0.0);
     }
 
-    /// Notes that it has run.
-    pub fn note_stage(&mut self, expected_seconds: f64, during: Range<Duration>) {
-        self.backlog_seconds = (self.backlog_seconds - expected_seconds).max(0.0);
+    /// Notes that a stage has run. Its transfers take `hop_seconds` of other threads.
+    pub fn note_stage(&mut self, expected_seconds: f64, hop_seconds: f64, during: Range<Duration>) {
         let [real, expected] = self.recent_seconds.map(|seconds| PACE_MEMORY * seconds);
         let real_seconds = during.end.saturating_sub(during.start).as_secs_f64();
         self.recent_seconds = [real + real_seconds, expected + expected_seconds];
+        self.done_seconds += real_seconds + hop_seconds;
         self.note_movement(during.end);
     }
 
-    fn pace(&self) -> f64 {
-        let [real, expected] = self.recent_seconds;
-        if real > 0.0 && expected > 0.0 { real / expected } else { 1.0 }
-    }
-
-    fn wait_seconds(&self) -> f64 {
-        self.backlog_seconds * self.pace() / f64::from(self.threads)
+    pub fn set_unsent_batches(&mut self, batches: usize) {
+        self.unsent_batches = batches;
     }
 
     /// What this node tells another whose batch it accepts.
-    pub fn acceptance(&self) -> HandOffReply {
-        HandOffReply::Accepted {
-            wait_seconds: self.wait_seconds() as f32,
-            pace: self.pace() as f32,
+    pub fn load(&self) -> Load {
+        let [real, expected] = self.recent_seconds;
+        let pace = if real > 0.0 && expected > 0.0 { real / expected } else { 1.0 };
+        let turns = self.unsent_batches as f64 / f64::from(OFFERS_PER_THREAD);
+        let waiting_seconds = self.backlog_seconds * pace + turns * self.quickest_transfer();
+        Load {
+            done_seconds: (self.done_seconds / self.threads) as f32,
+            wait_seconds: (waiting_seconds / self.threads) as f32,
+            pace: pace as f32,
         }
+    }
+
+    fn quickest_transfer(&self) -> f64 {
+        let transfers = self.links.iter().filter_map(|it| Some(it.heard?.transfer_seconds));
+        transfers.reduce(f64::min).unwrap_or(0.0)
     }
 
     pub fn note_movement(&mut self, at: Duration) {
@@ -127,49 +164,106 @@ impl Router {
         now.saturating_sub(self.moved_at)
     }
 
-    /// Chooses a successor, unless all are suspected. Pass the outcome to [`Self::note_reply`].
+    /// How many of the last example blocks of this node's run a stage should leave to a successor. It always runs some.
+    pub fn blocks_to_leave(
+        &self,
+        demand: Demand,
+        now: Duration,
+        is_suspected: impl Fn(&Peer) -> bool,
+    ) -> u32 {
+        let prices = self.prices(demand, now);
+        let mut best = (f64::INFINITY, 0);
+        for (place, link) in self.links.iter().enumerate() {
+            if now < link.failed_until.max(link.full_until) || is_suspected(&link.successor.peer) {
+                continue;
+            }
+            for left in [0, link.successor.overlap] {
+                let run = demand.blocks_ahead.saturating_sub(left);
+                if run > 0 && run < demand.tiles {
+                    let rest = Demand { blocks_ahead: left, tiles: demand.tiles - run, ..demand };
+                    let cost = prices.own * f64::from(run) * demand.tile_seconds
+                        + self.cost_through(place, rest, &prices);
+                    best = if cost < best.0 { (cost, left) } else { best };
+                }
+            }
+        }
+        best.1
+    }
+
+    /// Chooses a successor that has the batch's next example blocks, unless all those are suspected. Pass the
+    /// outcome to [`Self::note_reply`].
     pub fn choose(
         &mut self,
         demand: Demand,
         now: Duration,
         is_suspected: impl Fn(&Peer) -> bool,
     ) -> Option<Choice> {
-        let furthest = self.links.iter().map(|it| it.successor.reach).max()?.min(demand.tiles);
-        let rank = |link: &Link| {
-            let tiles = link.successor.reach.min(demand.tiles);
-            let bias = (f64::from(furthest) / f64::from(tiles)).powf(PRICE_OF_HOPS);
-            let seconds = self.seconds_on(link, f64::from(tiles) * demand.tile_seconds, now);
+        let prices = self.prices(demand, now);
+        let rank = |(place, link): (usize, &Link)| {
             let is_unwilling = (now < link.failed_until, now < link.full_until);
             // Of those that have failed, the one that did so longest ago is tried again first.
             let failed_until = link.failed_until.max(now);
-            (is_unwilling, failed_until, bias * seconds / f64::from(tiles))
+            (is_unwilling, failed_until, self.cost_through(place, demand, &prices), place)
         };
-        let links = self.links.iter().enumerate();
-        let links = links.filter(|(_, link)| !is_suspected(&link.successor.peer));
-        let ranked = links.map(|(place, link)| (rank(link), place));
-        let (_, best) = ranked.min_by(|a, b| a.partial_cmp(b).expect("times are numbers"))?;
+        let links = self.links.iter().enumerate().filter(|(_, Link { successor, .. })| {
+            successor.overlap >= demand.blocks_ahead && !is_suspected(&successor.peer)
+        });
+        let (.., best) = links.map(rank).reduce(|a, b| if b < a { b } else { a })?;
         let link = &mut self.links[best];
         link.offers += 1;
         Some(Choice { peer: link.successor.peer.clone(), waits: now < link.full_until })
     }
 
-    /// How long a successor should take to receive and run a stage. One of which nothing recent is known
-    /// is taken to be like this node.
-    fn seconds_on(&self, link: &Link, expected_seconds: f64, now: Duration) -> f64 {
-        let ahead = f64::from(link.offers);
-        let seconds = |wait_seconds: f64, pace: f64, transfer_seconds: f64| {
-            let stages = 1.0 + ahead / f64::from(self.threads);
-            wait_seconds + stages * pace * expected_seconds + (1.0 + ahead) * transfer_seconds
+    /// What it costs to take a batch through one successor, and then as far as any successor would take it.
+    fn cost_through(&self, place: usize, demand: Demand, prices: &Prices) -> f64 {
+        let tiles = |it: &Link| demand.tiles.min(demand.blocks_ahead + it.successor.reach);
+        let furthest = self.links.iter().map(tiles).max().unwrap_or(0);
+        let run = tiles(&self.links[place]);
+        // Nobody knows who will run the rest, but cheap nodes get the most work.
+        let usual_price =
+            self.links.len() as f64 / prices.of_links.iter().map(|it| 1.0 / it).sum::<f64>();
+        let hop_seconds = WEIGHT_OF_A_HOP * demand.hop_seconds;
+        let (price, reach) = (prices.of_links[place], self.longest_reach());
+        let hop_share = demand.hop_seconds / (demand.hop_seconds + reach * demand.tile_seconds);
+        let toll = TOLL_ON_DETOURS * hop_share * (usual_price * price.max(prices.own)).sqrt();
+        let later_tile =
+            usual_price * demand.tile_seconds + (usual_price + toll) * hop_seconds / reach;
+        price * (hop_seconds + f64::from(run) * demand.tile_seconds)
+            + f64::from(furthest - run) * later_tile
+    }
+
+    fn longest_reach(&self) -> f64 {
+        self.links.iter().map(|it| it.successor.reach).max().unwrap_or(1).into()
+    }
+
+    fn prices(&self, demand: Demand, now: Duration) -> Prices {
+        let (load, quickest) = (self.load(), self.quickest_transfer());
+        let loads = self.links.iter().filter_map(|it| Some(it.heard?.load)).chain([load]);
+        let most_done = f64::from(loads.map(|it| it.done_seconds).fold(0.0, f32::max));
+        let tiles = self.longest_reach().min(demand.tiles.into());
+        let stage = f64::from(load.pace) * (demand.hop_seconds + tiles * demand.tile_seconds);
+        // A critical batch is first in every queue, so it should rather go where its own stage is quickest.
+        let left = self.thread_seconds - f64::from(load.done_seconds / load.pace);
+        let left = left.max(LEAST_SHARE_LEFT * self.thread_seconds);
+        let is_critical = f64::from(demand.tiles) * demand.tile_seconds > CRITICAL_SHARE * left;
+        let steepness = if is_critical { 1 } else { STEEPNESS };
+        let price = |Heard { at, load, transfer_seconds }: Heard, offers: f64| {
+            let (age, wait) = (now.saturating_sub(at).as_secs_f64(), f64::from(load.wait_seconds));
+            let is_remembered = offers > 0.0 || age <= TRANSFERS_REMEMBERED * transfer_seconds;
+            let transfer = if is_remembered { transfer_seconds } else { quickest };
+            let work = f64::from(load.done_seconds).max(LEAST_SHARE_DONE * most_done)
+                + wait.min(age)
+                + WEIGHT_OF_A_QUEUE * (wait - age).max(0.0)
+                + (HEAD_START_STAGES + offers / self.threads) * stage
+                + (1.0 + offers) * transfer / 2.0;
+            let link_slowness = (transfer / (quickest + stage)).max(1.0);
+            f64::from(load.pace) * work.powi(steepness) * link_slowness.powi(2)
         };
-        let transfers = self.links.iter().filter_map(|it| Some(it.heard?.transfer_seconds));
-        let usual_transfer = transfers.reduce(f64::min).unwrap_or(0.0);
-        let usual = seconds(self.wait_seconds(), self.pace(), usual_transfer);
-        let Some(Heard { at, wait_seconds, pace, transfer_seconds }) = link.heard else {
-            return usual;
-        };
-        let heard = seconds(wait_seconds, pace, transfer_seconds);
-        let age_seconds = now.saturating_sub(at).as_secs_f64();
-        if age_seconds > STAGES_REMEMBERED * heard { usual } else { heard }
+        let own = Heard { at: now, load, transfer_seconds: 0.0 };
+        let idle = Load { done_seconds: 0.0, wait_seconds: 0.0, ..load };
+        let unheard = Heard { load: idle, transfer_seconds: quickest, ..own };
+        let of_link = |it: &Link| price(it.heard.unwrap_or(unheard), it.offers.into());
+        Prices { own: price(own, 0.0), of_links: self.links.iter().map(of_link).collect() }
     }
 
     /// Notes how an offer has ended. `reply` is the last one, or `None` if the call has failed.
@@ -188,10 +282,9 @@ impl Router {
         let Some(link) = self.link(peer) else { return };
         link.offers = link.offers.saturating_sub(1);
         match reply {
-            Some(HandOffReply::Accepted { wait_seconds, pace }) => {
+            Some(HandOffReply::Accepted(load)) => {
                 let transfer_seconds = now.saturating_sub(during.start).as_secs_f64();
-                let (wait_seconds, pace) = (wait_seconds.into(), pace.into());
-                link.heard = Some(Heard { at: now, wait_seconds, pace, transfer_seconds });
+                link.heard = Some(Heard { at: now, load, transfer_seconds });
                 (link.full_until, link.failed_until) = Default::default();
             }
             Some(HandOffReply::Full { .. }) => link.full_until = now + timeouts.heartbeat() / 16,
@@ -205,14 +298,20 @@ mod tests {
     use super::*;
     use crate::testing::peer;
 
-    const DEMAND: Demand = Demand { tiles: 100, tile_seconds: 0.01 };
+    const DEMAND: Demand =
+        Demand { blocks_ahead: 0, tiles: 100, tile_seconds: 0.01, hop_seconds: 0.002 };
     const NOW: Duration = Duration::from_secs(100);
 
-    /// A router whose successors `far`, `middle` and `near` reach 3, 2 and 1 example blocks.
+    /// A router that has worked for 10 s, and whose successors `far`, `middle` and `near` have the runs of three
+    /// example blocks that begin 3, 2 and 1 after its own.
     fn router() -> Router {
         let mut router = Router::new(1, Timeouts::default(), Duration::ZERO);
-        let successor = |(name, reach)| Successor { peer: peer(name), reach };
-        router.set_successors([("near", 1), ("middle", 2), ("far", 3)].map(successor).into());
+        let successor = |(name, reach)| Successor { peer: peer(name), reach, overlap: 3 - reach };
+        router.note_orders([("near", 1), ("middle", 2), ("far", 3)].map(successor).into(), 20.0);
+        router.note_stage(10.0, 0.0, Duration::ZERO..Duration::from_secs(10));
+        for name in ["near", "middle", "far"] {
+            router.note_reply(&peer(name), accepted(10.0, 0.0, 1.0), Range::default());
+        }
         router
     }
 
@@ -223,21 +322,45 @@ mod tests {
         choice.peer.name.to_string()
     }
 
-    fn accepted(wait_seconds: f32, pace: f32) -> Option<HandOffReply> {
-        Some(HandOffReply::Accepted { wait_seconds, pace })
+    fn accepted(done_seconds: f32, wait_seconds: f32, pace: f32) -> Option<HandOffReply> {
+        Some(HandOffReply::Accepted(Load { done_seconds, wait_seconds, pace }))
     }
 
     #[test]
     fn a_batch_goes_furthest_unless_that_node_is_slow_busy_full_or_out_of_reach() {
         let full = Some(HandOffReply::Full { still_for: Duration::ZERO });
-        for trouble in [accepted(0.0, 3.0), accepted(0.1, 1.0), full, None] {
+        let loads = [accepted(10.0, 0.0, 3.0), accepted(10.0, 1.0, 1.0), accepted(12.0, 0.0, 1.0)];
+        for trouble in loads.into_iter().chain([full, None]) {
             let router = &mut router();
-            assert_eq!(offer(router, NOW, accepted(0.0, 1.2)), "far");
+            assert_eq!(offer(router, NOW, accepted(10.0, 0.0, 1.05)), "far");
             assert_eq!(offer(router, NOW, trouble), "far");
-            assert_eq!(offer(router, NOW, accepted(0.0, 1.0)), "middle");
-            assert_eq!(offer(router, 2 * NOW, accepted(0.0, 1.0)), "far", "it is tried again");
+            assert_eq!(offer(router, NOW, accepted(30.0, 10.0, 1.0)), "middle");
+            assert_eq!(offer(router, 2 * NOW, None), "far", "another has overtaken it");
         }
         assert!(router().choose(DEMAND, NOW, |_| true).is_none());
+    }
+
+    #[test]
+    fn a_slow_link_is_avoided_for_a_while() {
+        let router = &mut router();
+        router.note_reply(&peer("far"), accepted(5.0, 0.0, 1.0), NOW - NOW / 100..NOW);
+        assert_eq!(offer(router, NOW, accepted(10.0, 0.0, 1.0)), "middle");
+        assert_eq!(offer(router, 2 * NOW, None), "far");
+    }
+
+    #[test]
+    fn a_busy_node_leaves_tiles_only_to_a_successor_that_has_their_example_blocks() {
+        let (router, demand) = (&mut router(), Demand { blocks_ahead: 3, ..DEMAND });
+        assert_eq!(router.blocks_to_leave(demand, NOW, |_| false), 0);
+        router.add_backlog(5.0);
+        assert_eq!(router.blocks_to_leave(demand, NOW, |_| false), 2);
+        let is_near = |it: &Peer| *it == peer("near");
+        assert_eq!(router.blocks_to_leave(demand, NOW, is_near), 1);
+
+        let rest = Demand { blocks_ahead: 2, ..DEMAND };
+        assert_eq!(router.blocks_to_leave(rest, NOW, |_| false), 1, "a stage runs some tiles");
+        assert!(is_near(&router.choose(rest, NOW, |_| false).unwrap().peer));
+        assert!(router.choose(rest, NOW, is_near).is_none());
     }
 
     #[test]

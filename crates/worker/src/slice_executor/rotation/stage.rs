@@ -1,22 +1,26 @@
-//! Runs a stage: all the next tiles of a batch's legs for which this node has the example blocks.
+//! Runs a stage: the next tiles of a batch's legs for which this node has the example blocks.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use rotamax_algorithm::{ClassBlock, LapPart, LapRunner, MassList};
 use rotamax_base::{Error, Result};
+use rotamax_planner::hop_core_seconds;
 use rotamax_wire::{BlockRun, LapPosition, Leg, Spent};
 
 use super::{
     Rotation,
     batch::{Batch, Lap},
+    router::Demand,
 };
 use crate::slice_executor::accumulator::Accumulator;
 
 /// Scoring a row takes about this many times as long as deciding whether to score it.
 const SCREENINGS_PER_SCORED_ROW: u64 = 256;
 
-/// What a hop adds to the time of a lap, besides any wait for a thread.
+/// What a hop adds to the time of a lap, besides its processor time and any wait for a thread.
 const HOP_SECONDS: f64 = 1e-3;
+/// Combining a split lap takes about this share of the time of one of its parts.
+const COMBINING_SHARE: f64 = 0.5;
 
 impl Rotation {
     /// The example block of a leg's next tile.
@@ -26,47 +30,81 @@ impl Rotation {
         (first + tile) % layout.shape.example_blocks
     }
 
-    /// How many of a leg's next tiles this node can run.
-    fn tiles_here(&self, leg: &Leg) -> u32 {
+    /// How many example blocks of this node's run a leg would meet in a row, if it went on for ever.
+    pub(super) fn blocks_ahead(&self, leg: &Leg) -> u32 {
         let held = self.epoch.slice().blocks();
         if held.count() == self.layout().shape.example_blocks {
-            return leg.tiles_left();
+            return held.count();
         }
-        let place = held.place_of(self.next_example_block(leg));
-        place.map_or(0, |place| leg.tiles_left().min(held.count() - place))
+        held.place_of(self.next_example_block(leg)).map_or(0, |place| held.count() - place)
     }
 
-    /// Adds a batch to this node's backlog, and returns the future that runs its stage. Of the batches
-    /// that wait for a thread, the one with the longest way to go is first.
+    /// How many tiles a leg runs here. Unless it can end here, it leaves the run's last `left_blocks` to a successor.
+    fn tiles_here(&self, leg: &Leg, left_blocks: u32) -> u32 {
+        match self.blocks_ahead(leg) {
+            ahead if ahead >= leg.tiles_left() => leg.tiles_left(),
+            ahead => ahead.saturating_sub(left_blocks),
+        }
+    }
+
+    fn expected_seconds(&self, batch: &Batch, left_blocks: u32) -> f64 {
+        let seconds = |leg: &Leg| self.tiles_here(leg, left_blocks) as f32 * leg.tile_seconds;
+        f64::from(batch.legs().map(seconds).sum::<f32>()) + hop_core_seconds(batch.bytes()) / 2.0
+    }
+
+    /// How many nanoseconds the epoch must last for this batch alone. The most urgent is first in every queue.
+    pub(super) fn urgency(&self, batch: &Batch) -> u64 {
+        let combining = |leg: &Leg| match self.layout().block(leg.at.class_block).parts {
+            1 => 0.0,
+            _ => COMBINING_SHARE * f64::from(leg.end) * f64::from(leg.tile_seconds),
+        };
+        let Demand { tiles, hop_seconds, .. } = batch.demand(0);
+        let hops = f64::from(tiles / self.epoch.slice().blocks().count());
+        let seconds: f64 = batch.legs().map(|leg| leg.seconds_left() + combining(leg)).sum();
+        (1e9 * (seconds + hops * (HOP_SECONDS + hop_seconds))) as u64
+    }
+
+    /// How many of the run's last example blocks a batch should leave to a successor that is less busy.
+    fn blocks_to_leave(&self, batch: &Batch, now: Duration) -> u32 {
+        let passing = batch.legs().filter(|leg| self.blocks_ahead(leg) < leg.tiles_left());
+        let Some(ahead) = passing.map(|leg| self.blocks_ahead(leg)).min() else { return 0 };
+        let is_suspected = |peer: &_| self.peers.is_suspected(peer);
+        self.router.lock().unwrap().blocks_to_leave(batch.demand(ahead), now, is_suspected)
+    }
+
+    /// Adds a batch to this node's backlog, and returns the future that runs its stage.
     pub(super) fn run_stage(
         self: &Arc<Self>,
         batch: Batch,
     ) -> impl Future<Output = Result<Batch>> + use<> {
-        let seconds_here = |leg: &Leg| f64::from(self.tiles_here(leg) as f32 * leg.tile_seconds);
-        let expected_seconds: f64 = batch.legs().map(seconds_here).sum();
-        let tiles_left = batch.legs().map(Leg::tiles_left).max().unwrap_or(0);
-        let hops = f64::from(tiles_left / self.epoch.slice().blocks().count());
-        let seconds_left = batch.legs().map(Leg::seconds_left).sum::<f64>() + hops * HOP_SECONDS;
-        self.router.lock().unwrap().add_backlog(expected_seconds);
+        let (most_seconds, urgency) = (self.expected_seconds(&batch, 0), self.urgency(&batch));
+        self.router.lock().unwrap().add_backlog(most_seconds);
         let (this, queued_at) = (self.clone(), self.runtime.now());
         async move {
-            if batch.legs().all(|leg| this.tiles_here(leg) == 0) {
+            if batch.legs().all(|leg| this.tiles_here(leg, 0) == 0) {
+                this.router.lock().unwrap().add_backlog(-most_seconds);
                 return Ok(batch);
             }
             let (rotation, accumulator) = (this.clone(), this.epoch.accumulator().await?);
             let work = move || {
                 let (mut batch, began) = (batch, rotation.runtime.now());
-                let run =
-                    |runner: &mut _| rotation.run_laps(runner, &accumulator, &mut batch, began);
+                let left_blocks = rotation.blocks_to_leave(&batch, began);
+                let expected_seconds = rotation.expected_seconds(&batch, left_blocks);
+                let run = |runner: &mut _| {
+                    rotation.run_laps(runner, &accumulator, &mut batch, (left_blocks, began))
+                };
                 let ran = accumulator.slice().with_runner(run);
                 let during = began..rotation.runtime.now();
                 let (queued, ran_for) = (began.saturating_sub(queued_at), during.end - began);
                 tracing::debug!(target: "stages", ?queued, ?ran_for, expected_seconds, "ran {batch}");
-                rotation.router.lock().unwrap().note_stage(expected_seconds, during);
+                let mut router = rotation.router.lock().unwrap();
+                router.add_backlog(-most_seconds);
+                router.note_stage(expected_seconds, hop_core_seconds(batch.bytes()), during);
+                drop(router);
                 // The batch is dropped first, so its checkpoints exist when the next plan gets its turn.
                 ran.map(|()| (batch, rotation))
             };
-            Ok(this.cores.run_with_priority((seconds_left * 1e9) as u64, work).await?.0)
+            Ok(this.cores.run_with_priority(urgency, work).await?.0)
         }
     }
 
@@ -76,11 +114,17 @@ impl Rotation {
         runner: &mut LapRunner,
         accumulator: &Accumulator,
         batch: &mut Batch,
-        mut began: Duration,
+        (left_blocks, mut began): (u32, Duration),
     ) -> Result<()> {
         let (mut mass, mut place) = (MassList::default(), 0);
         while place < batch.laps.len() && !*self.is_stopped.lock() {
-            self.run_lap(runner, accumulator, &mut batch.laps[place], &mut mass, began)?;
+            self.run_lap(
+                runner,
+                accumulator,
+                &mut batch.laps[place],
+                &mut mass,
+                (left_blocks, began),
+            )?;
             began = self.runtime.now();
             if batch.room.grow_to(batch.bytes()) {
                 place += 1;
@@ -100,11 +144,12 @@ impl Rotation {
         accumulator: &Accumulator,
         Lap { leg, block }: &mut Lap,
         mass: &mut MassList,
-        began: Duration,
+        (left_blocks, began): (u32, Duration),
     ) -> Result<()> {
         let slice = accumulator.slice();
         let LapPosition { class_block, part, tile: first_tile } = leg.at;
-        let (first_block, count) = (self.next_example_block(leg), self.tiles_here(leg));
+        let (first_block, count) =
+            (self.next_example_block(leg), self.tiles_here(leg, left_blocks));
         if count == 0 {
             return Ok(());
         }
