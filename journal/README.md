@@ -36,6 +36,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |
 | [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |
 | [vector-learner.md](vector-learner.md) | Vectors are trained apart in 8-bit tiles, screened by class, and blended with the other columns. |
+| [vector-blend.md](vector-blend.md) | Each vector column gets a fitted weight, with any rows and epochs, and how whitening leaked the labels. |
 
 | The cluster | What it decides or measures |
 |---|---|

@@ -47,6 +47,27 @@ def test_numpy_alone_reads_a_model_of_dense_unscaled_columns(exact, tmp_path):
     np.testing.assert_array_equal(intercepts, fitted.intercept_)
 
 
+def test_numpy_alone_reads_a_model_of_vector_columns(tmp_path: Path) -> None:
+    random, file = np.random.default_rng(2), tmp_path / "rows.jsonl"
+    means = random.normal(size=(40, 9))
+    rows: list[dict[str, object]] = []
+    for number in range(2000):
+        numbers = (50 + np.arange(1, 10) * (means[number % 40] + random.normal(size=9))).tolist()
+        rare = None if number % 3 else numbers[5:]
+        rows.append({"label": f"c{number % 40}", "rare": rare, "photo": numbers[:5]})
+    file.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    folder = tmp_path / "model"
+    command("train", file, "--vector-column", "rare", "--vector-column", "photo", "--out", folder)
+    recipe: dict = {}
+    exec(examples("model-format.md")["Without rotamax"], recipe)
+    model = recipe["load"](folder)
+    printed = command("predict", folder, file, "--top", 3)["predictions"]
+    for row, top in zip(rows[:50], printed, strict=False):
+        expected = recipe["predict"](model, recipe["vector_features"](folder, row))
+        for best in top:
+            assert best["probability"] == pytest.approx(expected[best["label"]], abs=1e-5)
+
+
 @pytest.mark.parametrize("is_loaded", [False, True])
 def test_a_model_answers_after_its_folder_has_been_replaced(is_loaded, tmp_path):
     y = np.arange(400) % 40

@@ -1,11 +1,9 @@
-"""Cases in which a model with vector columns is, or was, far less accurate than it could be."""
+"""Cases in which a model with vector columns was far less accurate than it could be."""
 
 import json
 from pathlib import Path
 
 import numpy as np
-
-from known_issues import known_issue, symptom
 
 from .clusters import run
 
@@ -30,20 +28,18 @@ def top1(*options: object, out: str = "model") -> float:
     return float(run("evaluate", out, "test.jsonl")["top1"])
 
 
-@known_issue("few-rows-weigh-a-vector-wrongly")
-def test_text_spoils_a_vector_on_few_rows() -> None:
+def test_text_does_not_spoil_a_vector_on_few_rows() -> None:
     write_rows("train", 200, 10, apart=0.6)
     write_rows("test", 2000, 10, apart=0.6)
     alone, both = top1(*VECTOR), top1(*VECTOR, "--text-column", "text", "--ngrams", 1)
-    symptom(both < alone - 0.02, f"top-1 is {both} with the text, and {alone} without")
+    assert both >= alone - 0.02
 
 
-@known_issue("vector-columns-share-one-weight")
-def test_a_useless_second_vector_spoils_the_first() -> None:
+def test_a_useless_second_vector_does_not_spoil_the_first() -> None:
     write_rows("train", 4000, 50, apart=0.5)
     write_rows("test", 2000, 50, apart=0.5)
     alone, both = top1(*VECTOR), top1(*VECTOR, "--vector-column", "noise")
-    symptom(both < alone - 0.02, f"top-1 is {both} with the noise, and {alone} without")
+    assert both >= alone - 0.02
 
 
 def test_a_warm_start_learns_a_new_embedding() -> None:

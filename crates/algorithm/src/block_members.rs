@@ -16,8 +16,13 @@ pub struct ParentBlock {
     /// The block's [`crate::ClassBlock::calibration`], which is the same for all of a model's
     /// blocks.
     pub calibration: Calibration,
-    /// Likewise, the block's [`crate::ClassBlock::vector_weight`], unless the vector columns have changed.
-    pub vector_weight: Option<f32>,
+    /// Likewise, its [`crate::ClassBlock::vector_weights`], for each of the new data's vector columns. It
+    /// has none for a column that is new or has changed.
+    pub vector_weights: Vec<Option<f32>>,
+    /// Whether the new data has other vector columns than the parent's, or only one of them has any other column.
+    pub has_other_parts: bool,
+    /// Whether the parent had so few rows that most of the new data's must be new to it.
+    pub had_few_rows: bool,
 }
 
 /// The classes of one class block.

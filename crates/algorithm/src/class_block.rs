@@ -86,12 +86,20 @@ impl Header {
 }
 
 /// A feature whose weights in the model are `factor` times those in training. See
-/// [`crate::Column`].
+/// [`crate::Column`]. The last feature of each vector column but the first is listed too.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ScaledColumn {
     pub feature: u32,
     pub factor: f32,
+}
+
+/// What a class block stores of its vector columns. The default is for a block without any.
+#[derive(Default)]
+pub(crate) struct StoredVectors {
+    pub section: Vec<u8>,
+    /// The weights of the columns after the first, in a finished block.
+    pub columns: Vec<ScaledColumn>,
 }
 
 /// A class block. It never changes: a lap makes a new one.
@@ -242,10 +250,13 @@ impl ClassBlock {
         rows.map(|(feature, (unit, multiples))| FeatureWeights { feature, multiples, unit })
     }
 
-    /// The factor by which [`Self::vector_rows`] differ from training's weights, if there are any. It
-    /// is to them what the inverse of the temperature is to the other weights.
-    pub fn vector_weight(&self) -> Option<f32> {
-        self.vector_section().map(VectorSection::weight)
+    /// For each vector column, the factor by which its [`Self::vector_rows`] differ from training's
+    /// weights. It is to them what the inverse of the temperature is to the other weights. In release
+    /// 0.5.0 all columns shared the first.
+    pub fn vector_weights(&self) -> Vec<f32> {
+        let further = self.columns().iter().filter(|it| it.feature >= self.sparse_features());
+        let first = self.vector_section().map(VectorSection::weight);
+        first.into_iter().chain(further.map(|column| column.factor)).collect()
     }
 
     pub(crate) fn vector_section(&self) -> Option<VectorSection<'_>> {

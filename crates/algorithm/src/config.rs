@@ -121,9 +121,11 @@ impl Default for Config {
 }
 
 impl Config {
-    /// The `epochs` that were given, or else the default for data of this shape.
+    /// The `epochs` that were given, or else the default for data of this shape. A job that blends
+    /// several parts has at least two, because class blocks learn of each other only between epochs.
     pub fn epochs_for(&self, shape: Shape) -> u32 {
-        self.epochs.unwrap_or_else(|| self.default_epochs(shape))
+        let fewest = if !self.exact && shape.model_parts() > 1 { 2 } else { 1 };
+        self.epochs.unwrap_or_else(|| self.default_epochs(shape)).max(fewest)
     }
 
     /// The more rows there are, the more updates each weight gets in one pass. The exact recipe is to

@@ -13,10 +13,10 @@ use rotamax_kernel::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClassOrder, Config, Shape, changes,
+    ClassOrder, Config, Shape, blend, changes,
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
-    matrix::{has_matrix_shape, most_dense_features},
+    matrix::{has_matrix_shape, most_dense_columns, most_dense_features},
     vector_section::VectorSection,
 };
 
@@ -45,9 +45,8 @@ const ROWS_IN_A_PART: std::ops::RangeInclusive<u64> = 25_000..=500_000;
 const LEAST_ROWS_IN_A_SPARSE_PART: u64 = 80_000;
 const MAX_PARTS: u64 = 64;
 
-/// The [`Blend`] is fitted on about this many of the held-out rows, but on at most one row in this
-/// many of an example block.
-const BLEND_ROWS: u64 = 3072;
+/// The [`Blend`] is fitted on at most one row in [`ROWS_PER_BLEND_ROW`], within these limits.
+const BLEND_ROWS: std::ops::RangeInclusive<u64> = 512..=3072;
 const ROWS_PER_BLEND_ROW: u64 = 6;
 
 /// A job's class blocks and laps.
@@ -113,7 +112,7 @@ impl Layout {
     ) -> Self {
         let block_width = block_width(config, shape);
         let sparse = sparse_shape(config.exact, shape);
-        let vector_bytes = vector_bytes(shape.features - sparse.features);
+        let vector_bytes = vector_bytes(shape.features - sparse.features, shape);
         let (features, row_bytes) =
             (u64::from(sparse.features), max_row_bytes(block_width as usize));
         let most_features =
@@ -137,7 +136,8 @@ impl Layout {
                     (max_features * row_bytes).min(allowed.max(contents.inherited_bytes));
             }
             if !config.exact && has_matrix_shape(shape) {
-                weight_bytes = weight_bytes.max(VectorSection::bytes(shape.features, parts == 1));
+                weight_bytes = weight_bytes
+                    .max(VectorSection::bytes(shape.features, (parts > 1).then_some(1)));
             }
             let column_bytes = columns as u64 * size_of::<ScaledColumn>() as u64;
             BlockLayout {
@@ -235,29 +235,47 @@ impl Layout {
         if self.exact { 0 } else { most_dense_features(self.shape) }
     }
 
-    /// Whether the job trains vectors and other columns apart, and then blends their scores.
+    /// Whether the job trains several parts apart, and then [blends](crate::blend) their scores.
     pub(crate) fn blends(&self) -> bool {
-        self.vector_features() > 0 && self.shape.nonzeros > 0
+        !self.exact && self.shape.model_parts() > 1
+    }
+
+    /// Whether one of those parts has the sparse weights.
+    pub(crate) fn blends_sparse_part(&self) -> bool {
+        self.blends() && self.shape.nonzeros > 0
     }
 
     /// How many normalizers, and how many partial sums, an example block of this many rows has. See
     /// [`Examples::rows`].
     pub fn normalizers(&self, rows: u64) -> u64 {
-        let of_the_blend = self.blend_rows(rows) * Blend::NORMALIZERS_OF_A_ROW as u64;
-        if self.blends() { 2 * rows + of_the_blend } else { rows }
+        self.normalizers_with(rows, self.blend_rows(rows))
     }
 
     /// An upper bound on the [`Self::normalizers`] of all example blocks together.
     pub fn all_normalizers(&self) -> u64 {
-        let (rows, blocks) = (self.shape.rows, u64::from(self.shape.example_blocks.max(1)));
-        let of_a_block = self.normalizers(rows.div_ceil(blocks) + ROWS_PER_BLEND_ROW);
-        if self.blends() { blocks.saturating_mul(of_a_block) } else { rows }
+        let (rows, blocks) = (self.shape.rows, u64::from(self.shape.example_blocks));
+        self.normalizers_with(rows, rows.min(blocks * self.blend_rows(rows)))
+    }
+
+    fn normalizers_with(&self, rows: u64, blend_rows: u64) -> u64 {
+        let parts = if self.blends() { self.shape.model_parts() as u64 } else { 1 };
+        rows.saturating_mul(parts).saturating_add(blend_rows * self.sums_of_a_blend_row())
+    }
+
+    fn sums_of_a_blend_row(&self) -> u64 {
+        let candidates = blend::candidate_count(self.shape.model_parts());
+        Blend::sums_of_a_row(candidates, self.shape.vector_columns() as usize) as u64
     }
 
     /// The most rows of an example block of this size on which the blend is fitted.
     pub(crate) fn blend_rows(&self, rows: u64) -> u64 {
-        let share = BLEND_ROWS.div_ceil(self.shape.example_blocks.max(1).into());
-        if self.blends() { share.min(rows.div_ceil(ROWS_PER_BLEND_ROW)) } else { 0 }
+        let all =
+            (self.shape.rows / ROWS_PER_BLEND_ROW).clamp(*BLEND_ROWS.start(), *BLEND_ROWS.end());
+        if self.blends() {
+            all.div_ceil(self.shape.example_blocks.max(1).into()).min(rows)
+        } else {
+            0
+        }
     }
 
     /// How many class blocks there are.
@@ -308,7 +326,7 @@ impl Layout {
     pub fn max_transfer_bytes(&self, class_block: u32) -> u64 {
         let block = self.block(class_block);
         let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
-        let vectors = vector_bytes(self.most_dense_features())(false);
+        let vectors = vector_bytes(self.most_dense_features(), self.shape)(false);
         block.max_stored_bytes.max(HEADER_BYTES as u64 + vectors + rows)
     }
 
@@ -332,9 +350,10 @@ impl Layout {
     /// The most memory that a runner or a combiner takes for vectors: a few copies of the weights, the
     /// lists of rows, and that of the near classes.
     fn vector_state_bytes(&self) -> u64 {
-        let lists = VectorScratch::MEMORY_BYTES + 8 * u64::from(self.shape.classes);
-        let features = self.most_dense_features();
-        if features == 0 { 0 } else { 4 * VectorWeights::memory_bytes(features) + lists }
+        let (features, columns) = (self.most_dense_features(), most_dense_columns(self.shape));
+        let of_a_column = 8 * u64::from(self.shape.classes) + 64 * self.sums_of_a_blend_row();
+        let lists = VectorScratch::MEMORY_BYTES + u64::from(columns) * of_a_column;
+        if features == 0 { 0 } else { 4 * VectorWeights::memory_bytes((features, columns)) + lists }
     }
 
     /// The most memory that a [`crate::Combiner`] takes, with one part and its result.
@@ -348,14 +367,18 @@ impl Layout {
     /// The most memory that the [`crate::Examples`] of one example block of this size take.
     pub fn examples_bytes(&self, rows: u64, nonzeros: u64) -> u64 {
         let counts = (self.most_hinted_features(), self.class_blocks());
+        let columns = self.shape.vector_columns();
         let (nonzeros, vectors) = match self.vector_features() {
             0 => (nonzeros + rows * u64::from(self.shape.vector_features), 0),
-            features => (nonzeros, VectorRowsBuilder::max_bytes(features - 1, counts.1, rows)),
+            features => (
+                nonzeros,
+                VectorRowsBuilder::max_bytes((features - columns, columns), counts.1, rows),
+            ),
         };
         let bytes = |nonzeros| Examples::max_bytes(self.nonzero_format, counts, (rows, nonzeros));
         let as_a_matrix = match self.most_dense_features() - self.vector_features() {
             0 => 0,
-            features => bytes(0) + VectorRowsBuilder::max_bytes(features, counts.1, rows),
+            features => bytes(0) + VectorRowsBuilder::max_bytes((features, 1), counts.1, rows),
         };
         as_a_matrix.max(bytes(nonzeros) + vectors)
     }
@@ -392,8 +415,16 @@ fn sparse_shape(exact: bool, shape: Shape) -> Shape {
 }
 
 /// The bytes that a class block has for this many features of vectors, given whether it is finished.
-fn vector_bytes(features: u32) -> impl Fn(bool) -> u64 {
-    move |is_finished| if features == 0 { 0 } else { VectorSection::bytes(features, is_finished) }
+fn vector_bytes(features: u32, shape: Shape) -> impl Fn(bool) -> u64 {
+    let columns = most_dense_columns(shape);
+    move |is_finished| match (features, is_finished) {
+        (0, _) => 0,
+        (_, false) => VectorSection::bytes(features, Some(columns)),
+        (_, true) => {
+            VectorSection::bytes(features, None)
+                + u64::from(columns - 1) * size_of::<ScaledColumn>() as u64
+        }
+    }
 }
 
 /// A parent's block that is wider than this job's blocks is cut into at most this many.

@@ -17,6 +17,7 @@
 
 #![warn(missing_docs)]
 
+mod blend;
 mod block_members;
 mod block_stream;
 mod brevity;
@@ -47,6 +48,7 @@ mod vector_lap;
 mod vector_recipe;
 mod vector_rows;
 mod vector_section;
+mod vector_state;
 mod warm_start;
 
 pub use block_members::ParentBlock;

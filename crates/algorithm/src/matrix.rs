@@ -31,6 +31,11 @@ pub(crate) fn most_dense_features(shape: Shape) -> u32 {
     if has_matrix_shape(shape) { shape.features } else { shape.vector_features }
 }
 
+/// The most columns that those features can be in.
+pub(crate) fn most_dense_columns(shape: Shape) -> u32 {
+    if has_matrix_shape(shape) { 1 } else { shape.vector_columns() }
+}
+
 /// Whether a job with these options may train a matrix as vectors. A user's own `C` applies in the
 /// user's units, which whitening would not respect.
 pub(crate) fn is_allowed(config: &Config) -> bool {

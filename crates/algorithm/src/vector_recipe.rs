@@ -8,8 +8,12 @@ use rotamax_kernel::{LANES, VectorRule, Whitener, exp, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClassOrder, Config, DataStats, Layout, ParentBlock, VectorBasis, matrix, order::VectorSummary,
-    recipe::Recipe, varint,
+    Calibration, ClassOrder, Config, DataStats, Layout, ParentBlock, VectorBasis,
+    blend::{self, BlendFit, Part},
+    matrix,
+    order::VectorSummary,
+    recipe::Recipe,
+    varint,
 };
 
 /// The default `C`, and the share of a user's own that applies to vectors.
@@ -43,11 +47,18 @@ const MOST_SCORED: f64 = 32.0;
 /// every row. The rest is even.
 const SHARE_BY_PRIOR: f64 = 0.5;
 
-/// The usual fitted weights of the sparse scores and of the vectors', as shares of what each gets alone.
-/// The second pair is for vectors that say more than the other columns.
-const USUAL_BLENDS: [[f32; 2]; 2] = [[0.7, 0.65], [0.4, 0.85]];
+/// The weight with which a useful vector column starts in a blend, as a multiple of what it gets alone.
+/// The second is for one that says much more than the other columns. The third is for such a column that
+/// is new in a warm start, whose rows may not show how little the parent's parts are worth.
+const USUAL_WEIGHTS: [f32; 3] = [0.9, 1.5, 5.0];
 
-/// The settings of the vectors' tiles, which follow from a job's options and data.
+/// What a warm start's new column is taken to get alone, since it has no held-out rows.
+const WEIGHT_OF_A_NEW_COLUMN: f32 = 0.85;
+
+/// The blend is measured on held-out rows if there are this many, and otherwise in the first epoch.
+const FEWEST_HELD_OUT_ROWS: f64 = 24.0;
+
+/// The settings of one vector column's tiles, which follow from a job's options and data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VectorRecipe {
     /// The basis of the numbered features, if they are [trained as vectors](crate::matrix).
@@ -55,9 +66,9 @@ pub(crate) struct VectorRecipe {
     pub whitener: Whitener,
     /// The rule of the first tile, but with the logarithm of its decay.
     first_rule: VectorRule,
-    /// The factor on the scores of vectors in the model, until or unless one is fitted.
+    /// The factor on the column's scores in the model, until or unless one is fitted.
     pub first_weight: f32,
-    /// Whether a warm start takes its parent's weights for vectors.
+    /// Whether a warm start takes its parent's weights for the column.
     pub inherits: bool,
     /// For each class, the amount that training subtracts from its score when it is the true class.
     pub margins: Vec<f32>,
@@ -73,19 +84,19 @@ struct BlockScreen {
 }
 
 impl VectorRecipe {
-    /// Works out the recipe, if the job needs one. For each class, `positions` has its place in the
+    /// Works out each vector column's recipe. For each class, `positions` has its place in the
     /// class blocks, and `priors` its share of the `total_weight` of all rows.
-    pub fn new(
+    pub fn of_columns(
         (config, stats, layout): (&Config, &DataStats, &Layout),
         order: &ClassOrder,
         (positions, priors, total_weight): (&[u32], &[f32], f64),
-    ) -> Result<Option<Self>> {
+    ) -> Result<Vec<Self>> {
         let matrix = matrix::basis(stats).filter(|_| matrix::is_allowed(config));
         // A matrix that release 0.4.0 has stored has no summary.
-        let summary = match (order.vectors(stats), layout.vector_features()) {
-            (Ok(summary), _) if matrix.is_some() => summary,
-            (_, 0) => return Ok(None),
-            (summary, _) => summary?,
+        let summaries = match (order.vectors(stats), layout.vector_features()) {
+            (Ok(summaries), _) if matrix.is_some() => summaries,
+            (_, 0) => return Ok(Vec::new()),
+            (summaries, _) => summaries?,
         };
         let (shape, epochs) = (stats.shape, f64::from(config.epochs_for(stats.shape)));
         let rows_per_class = shape.rows as f64 / f64::from(shape.classes);
@@ -101,8 +112,8 @@ impl VectorRecipe {
         let size = MARGIN * competition;
         let margin =
             |rows: u64| (size * exp(-MARGIN_EXPONENT * ln((rows as f64 + 8.0) / 40.0))) as f32;
-        Ok(Some(Self {
-            matrix,
+        let of_column = |summary: &VectorSummary| Self {
+            matrix: matrix.clone(),
             first_weight: 1.0,
             inherits: false,
             whitener: summary.whitener.clone(),
@@ -117,34 +128,8 @@ impl VectorRecipe {
             },
             margins: stats.classes.iter().map(|class| margin(class.rows)).collect(),
             screens: screens((layout.class_blocks() as usize, scored), summary, positions, priors),
-        }))
-    }
-
-    /// Sets the blend that the model has until or unless one is fitted. That may change the
-    /// temperature of the sparse `recipe`. For a warm start, `parent` is any block of the parent model.
-    pub fn set_first_blend(
-        &mut self,
-        (layout, summary): (&Layout, &VectorSummary),
-        parent: Option<&ParentBlock>,
-        recipe: &mut Recipe,
-    ) {
-        let calibration = &mut recipe.calibration;
-        self.first_weight = 1.0 / calibration.temperature;
-        self.inherits =
-            parent.is_some_and(|it| it.vector_weight.is_some() || self.matrix.is_some());
-        if let Some(parent) = parent.filter(|_| self.inherits) {
-            self.first_weight = parent.vector_weight.unwrap_or(self.first_weight);
-        } else if layout.blends() {
-            let [sparse, vectors] = USUAL_BLENDS[usize::from(summary.say_most)];
-            let trust = (summary.signal * summary.signal).max(0.01);
-            self.first_weight *= trust * vectors;
-            if parent.is_some() {
-                // The parent's temperature is part of its own blend, and says nothing of these vectors.
-                self.first_weight = trust * vectors;
-            } else if recipe.hold_out.epochs == 0 {
-                calibration.temperature /= 1.0 + trust * (sparse - 1.0);
-            }
-        }
+        };
+        Ok(summaries.iter().map(of_column).collect())
     }
 
     /// The rule of a tile whose step is this share of the first.
@@ -175,6 +160,56 @@ impl VectorRecipe {
         let whitener = Whitener::memory_bytes(self.whitener.length() as u32) as usize;
         whitener + 8 * self.whitener.length() + size_of_val(&*self.margins) + screens.sum::<usize>()
     }
+}
+
+/// Sets the weights with which the vector `columns` start, which may change the temperature of the
+/// sparse `recipe`. Returns how the blend is fitted, unless the job has only one part or keeps its
+/// parent's blend. For a warm start, `parent` is any block of the parent model. `rows_to_spare` are
+/// those that may be held out.
+pub(crate) fn plan_blend(
+    columns: &mut [VectorRecipe],
+    (layout, summaries): (&Layout, &[VectorSummary]),
+    parent: Option<&ParentBlock>,
+    (recipe, rows_to_spare): (&mut Recipe, f32),
+) -> Option<BlendFit> {
+    let (has_sparse, alone) = (layout.blends_sparse_part(), 1.0 / recipe.calibration.temperature);
+    let inherited = parent.map_or(&[][..], |parent| &parent.vector_weights);
+    let largest = inherited.iter().flatten().fold(alone, |most, it| it.max(most));
+    let may_know_the_rows = parent.is_some_and(|it| !it.had_few_rows);
+    let usual = |weight: f32| Calibration { temperature: 1.0 / weight, ..recipe.calibration };
+    let sparse = Part { first_weight: alone, usual: usual(largest), trust: 1.0, may_know_the_rows };
+    let mut parts = Vec::from_iter(has_sparse.then_some(sparse));
+    for (number, (column, summary)) in columns.iter_mut().zip(summaries).enumerate() {
+        // A parent that had only sparse tiles has one temperature for all its weights.
+        let of_matrix = parent.and(column.matrix.as_ref()).map(|_| alone);
+        let weight = inherited.get(number).copied().flatten().or(of_matrix);
+        // A column that the parent left out, or that has become useless, starts afresh.
+        let trust = (summary.signal * summary.signal).max(0.01);
+        let weight =
+            weight.filter(|it| !layout.blends() || !blend::is_left_out(it * trust, largest));
+        let is_new = parent.is_some() && weight.is_none();
+        let by_itself = if is_new { WEIGHT_OF_A_NEW_COLUMN } else { largest };
+        let in_a_blend = trust * USUAL_WEIGHTS[usize::from(summary.say_most) << u8::from(is_new)];
+        let first_weight =
+            weight.unwrap_or(by_itself * if layout.blends() { in_a_blend } else { 1.0 });
+        (column.first_weight, column.inherits) = (first_weight, weight.is_some());
+        parts.push(Part {
+            first_weight,
+            usual: usual(by_itself),
+            trust,
+            may_know_the_rows: may_know_the_rows && column.inherits,
+        });
+    }
+    if !has_sparse && layout.vector_features() > 0 {
+        let weights = Vec::from_iter(parts.iter().map(|part| part.first_weight));
+        recipe.calibration.temperature = 1.0 / blend::with_weights(&weights, false).sparse;
+    }
+    let is_settled =
+        parent.is_some_and(|it| !it.has_other_parts) && parts.iter().all(|it| it.may_know_the_rows);
+    let on_held_out_rows = recipe.hold_out.share * f64::from(rows_to_spare) >= FEWEST_HELD_OUT_ROWS;
+    let epoch =
+        if on_held_out_rows { recipe.hold_out.epochs } else { 1 + u32::from(parent.is_some()) };
+    (layout.blends() && !is_settled).then_some(BlendFit { epoch, on_held_out_rows, parts })
 }
 
 /// Chooses each class block's near classes and the size of its window. Each class is `near` to that

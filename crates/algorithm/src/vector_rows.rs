@@ -10,21 +10,30 @@ const NUMBERS_AT_A_TIME: usize = 1 << 19;
 /// Whitens the vectors of all the rows of a `block`. For a matrix, `read` gives a row's non-zeros as a
 /// sparse tile would see them.
 pub(crate) fn whiten(
-    recipe: &VectorRecipe,
+    recipes: &[VectorRecipe],
     layout: &Layout,
-    block: &ExampleBlock,
+    (block, blend_rows): (&ExampleBlock, Vec<u16>),
     read: impl Fn(Row, &mut Vec<u32>, &mut Vec<f32>),
 ) -> VectorRowsBuilder {
-    let (length, rows) = (recipe.whitener.length(), block.rows() as u64);
-    let [normalizers, blend_rows] =
-        [layout.normalizers(rows), layout.blend_rows(rows)].map(|it| it as usize);
-    let mut out = VectorRowsBuilder::new(length, block.rows(), normalizers, blend_rows);
+    let lengths = Vec::from_iter(recipes.iter().map(|recipe| recipe.whitener.length()));
+    let normalizers = layout.normalizers(block.rows() as u64) as usize;
+    let mut out = VectorRowsBuilder::new(&lengths, block.rows(), normalizers, blend_rows);
+    let (recipe, length) = (&recipes[0], lengths[0]);
     let Some(basis) = &recipe.matrix else {
-        let missing = RowVector { present: 0, unit: 0.0, steps: &[] };
-        let vectors = block.iter().map(|row| row.vector.unwrap_or(missing));
-        recipe.whitener.whiten_into(vectors.map(|it| (it.present, it.unit, it.steps)), &mut out);
+        let mut start = 0;
+        for (column, (recipe, length)) in recipes.iter().zip(lengths).enumerate() {
+            let part = column + usize::from(layout.blends_sparse_part());
+            out.start_column(length, part * block.rows());
+            let vectors = block.iter().map(|row| match row.vector {
+                Some(it) if it.present >> column & 1 == 1 => (true, it.unit, &it.steps[start..]),
+                _ => (false, 0.0, &[][..]),
+            });
+            recipe.whitener.whiten_into(vectors, &mut out);
+            start += length;
+        }
         return out;
     };
+    out.start_column(length, 0);
     let (mut features, mut values, mut dense, mut steps) = Default::default();
     let mut rows = block.iter().peekable();
     while rows.peek().is_some() {
@@ -36,7 +45,7 @@ pub(crate) fn whiten(
             numbers.extend_from_slice(&steps);
         }
         let vectors = units.into_iter().zip(numbers.chunks(length));
-        recipe.whitener.whiten_into(vectors.map(|(unit, steps)| (1, unit, steps)), &mut out);
+        recipe.whitener.whiten_into(vectors.map(|(unit, steps)| (true, unit, steps)), &mut out);
     }
     out
 }

@@ -7,8 +7,12 @@
 //!
 //! Zeros fill the section up to a multiple of 8 bytes.
 
+use std::iter::repeat;
+
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
-use rotamax_kernel::{BlendSums, HeldOutSums, LANES, Lanes, ROUNDER};
+use rotamax_kernel::{HeldOutSums, LANES, Lanes, ROUNDER};
+
+use crate::{RowVector, blend};
 
 const HEADER_BYTES: usize = size_of::<SectionHeader>();
 const FINISHED_FEATURE_BYTES: usize = size_of::<f32>() + size_of::<[i16; LANES]>();
@@ -18,17 +22,20 @@ const FINISHED_FEATURE_BYTES: usize = size_of::<f32>() + size_of::<[i16; LANES]>
 struct SectionHeader {
     /// How many features the vector columns have. They are the model's last.
     features: u32,
-    /// The model's scores for vectors are training's times this.
-    weight: f32,
+    /// In a finished block, the bits of [`VectorSection::weight`]. During a lap, the number of columns.
+    weight_or_columns: u32,
 }
 
-/// What a feature stands for.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Kind {
-    /// One of a vector's numbers, which training has seen multiplied by `factor`.
-    Number { factor: f32 },
-    /// That a row has a vector in some column. These features have a unit of their own.
-    Presence,
+/// One vector column of a finished block.
+pub(crate) struct FinishedColumn<'a> {
+    /// The model's scores are training's times this.
+    pub weight: f32,
+    /// The weights of each of the vector's numbers, in training's scale.
+    pub numbers: &'a [Lanes],
+    /// For a matrix, the factor by which training has seen each number multiplied.
+    pub factors: &'a [f32],
+    /// The weights of the feature that says that a row has the vector. A matrix has none.
+    pub presence: Option<Lanes>,
 }
 
 /// A view of a class block's section, whose length has been checked.
@@ -39,11 +46,16 @@ pub(crate) struct VectorSection<'a> {
 }
 
 impl<'a> VectorSection<'a> {
-    /// The size of the section of this many features.
-    pub fn bytes(features: u32, is_finished: bool) -> u64 {
-        let (fixed, of_a_feature) = match is_finished {
-            true => (0, FINISHED_FEATURE_BYTES),
-            false => (size_of::<BlendSums>() + size_of::<HeldOutSums>(), size_of::<Lanes>()),
+    /// The size of the section of this many features. A block that is in a lap has `columns_in_lap`.
+    pub fn bytes(features: u32, columns_in_lap: Option<u32>) -> u64 {
+        let (fixed, of_a_feature) = match columns_in_lap.map(|it| it as usize) {
+            None => (0, FINISHED_FEATURE_BYTES),
+            Some(columns) => {
+                let candidates =
+                    blend::candidate_count(columns).max(blend::candidate_count(columns + 1));
+                let of_a_column = size_of::<HeldOutSums>() + size_of::<f32>();
+                (candidates * size_of::<u64>() + columns * of_a_column, size_of::<Lanes>())
+            }
         };
         ((HEADER_BYTES + fixed) as u64 + u64::from(features) * of_a_feature as u64)
             .next_multiple_of(8)
@@ -51,9 +63,14 @@ impl<'a> VectorSection<'a> {
 
     /// Checks the header at the start of `bytes`, and returns the size of its section.
     pub fn measure(bytes: &[u8], all_features: u32, is_finished: bool) -> Option<usize> {
-        let header: SectionHeader = pod_read_unaligned(bytes.get(..HEADER_BYTES)?);
-        let is_sound = header.features <= all_features && header.weight.is_normal();
-        is_sound.then(|| Self::bytes(header.features, is_finished) as usize)
+        let SectionHeader { features, weight_or_columns } =
+            pod_read_unaligned(bytes.get(..HEADER_BYTES)?);
+        let is_sound = match is_finished {
+            true => f32::from_bits(weight_or_columns).is_normal(),
+            false => (1..=RowVector::MOST_COLUMNS).contains(&(weight_or_columns as usize)),
+        };
+        (is_sound && features <= all_features)
+            .then(|| Self::bytes(features, (!is_finished).then_some(weight_or_columns)) as usize)
     }
 
     /// Takes a whole section, or returns `None` if `bytes` are empty.
@@ -62,30 +79,41 @@ impl<'a> VectorSection<'a> {
         Some(Self { header: pod_read_unaligned(header), body })
     }
 
-    /// Writes the section of a finished block. `rows` has each feature's weights in training's scale.
-    pub fn write_finished(weight: f32, rows: &[(Lanes, Kind)]) -> Vec<u8> {
-        let mut largest = [1e-6_f32; 2];
-        for &(Lanes(row), kind) in rows {
-            let largest = &mut largest[usize::from(kind == Kind::Presence)];
-            // The bits of magnitudes are in the same order as the magnitudes.
-            let bits = row.iter().fold(0, |most, weight| most.max(weight.abs().to_bits() as i32));
-            *largest = largest.max(f32::from_bits(bits as u32));
+    /// Writes the section of a finished block.
+    pub fn write_finished(columns: &[FinishedColumn]) -> Vec<u8> {
+        let (mut units, mut multiples) = (Vec::<f32>::new(), Vec::<[i16; LANES]>::new());
+        for column in columns {
+            // The presence has a unit of its own.
+            for rows in [column.numbers, column.presence.as_slice()] {
+                // The bits of magnitudes are in the same order as the magnitudes.
+                let magnitudes =
+                    cast_slice::<_, f32>(rows).iter().map(|it| it.abs().to_bits() as i32);
+                let largest = f32::from_bits(magnitudes.fold(0, i32::max) as u32).max(1e-6);
+                let per_unit = f32::from(i16::MAX) / largest;
+                for (row, factor) in rows.iter().zip(column.factors.iter().chain(repeat(&1.0))) {
+                    units.push(column.weight / per_unit * factor);
+                    multiples.push(row.0.map(|it| (it * per_unit + ROUNDER).to_bits() as i16));
+                }
+            }
         }
-        let round = |&(Lanes(row), kind): &(Lanes, Kind)| {
-            let per_unit = f32::from(i16::MAX) / largest[usize::from(kind == Kind::Presence)];
-            let factor = if let Kind::Number { factor } = kind { factor } else { 1.0 };
-            (weight / per_unit * factor, row.map(|it| (it * per_unit + ROUNDER).to_bits() as i16))
+        let header = SectionHeader {
+            features: units.len() as u32,
+            weight_or_columns: columns[0].weight.to_bits(),
         };
-        let (units, multiples): (Vec<f32>, Vec<[i16; LANES]>) = rows.iter().map(round).unzip();
-        Self::write(rows.len() as u32, weight, &[cast_slice(&units), cast_slice(&multiples)])
+        Self::write(header, None, &[cast_slice(&units), cast_slice(&multiples)])
     }
 
-    /// Writes a section whose body is these `parts`.
-    pub fn write(features: u32, weight: f32, parts: &[&[u8]]) -> Vec<u8> {
-        let mut bytes = bytes_of(&SectionHeader { features, weight }).to_vec();
-        bytes.reserve_exact(parts.iter().map(|part| part.len()).sum::<usize>() + 8);
+    /// Writes the section of a block in a lap, whose state is these `parts`.
+    pub fn write_in_lap(features: u32, columns: u32, parts: &[&[u8]]) -> Vec<u8> {
+        Self::write(SectionHeader { features, weight_or_columns: columns }, Some(columns), parts)
+    }
+
+    fn write(header: SectionHeader, columns_in_lap: Option<u32>, parts: &[&[u8]]) -> Vec<u8> {
+        let length = Self::bytes(header.features, columns_in_lap) as usize;
+        let mut bytes = Vec::with_capacity(length);
+        bytes.extend_from_slice(bytes_of(&header));
         parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        bytes.resize(bytes.len().next_multiple_of(8), 0);
+        bytes.resize(length, 0);
         bytes
     }
 
@@ -94,9 +122,9 @@ impl<'a> VectorSection<'a> {
         self.header.features
     }
 
-    /// The model's scores for vectors are training's times this.
+    /// The model's scores for the first vector column are training's times this.
     pub fn weight(self) -> f32 {
-        self.header.weight
+        f32::from_bits(self.header.weight_or_columns)
     }
 
     /// The state of a lap that is not finished.

@@ -2,7 +2,7 @@
 
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
-use crate::{ClassBlock, Column, Schedule, vector_lap::VectorState};
+use crate::{ClassBlock, Column, Schedule, vector_state::VectorState};
 
 /// An inherited block's unit is chosen so that its largest weight is at most this multiple of it.
 const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
@@ -34,11 +34,11 @@ impl Schedule {
     ///
     /// `intercepts` and each of `rows` have the parent model's numbers for [`Self::classes_of`],
     /// lane by lane. `rows` has this job's feature numbers, in any order. `calibration` is the
-    /// parent's, and so is `vector_weight`: see [`ClassBlock::vector_weight`].
+    /// parent's.
     pub fn inherited_block(
         &self,
         class_block: u32,
-        (calibration, vector_weight): (Calibration, Option<f32>),
+        calibration: Calibration,
         intercepts: &[f32],
         mut rows: Vec<(u32, [f32; LANES])>,
     ) -> ClassBlock {
@@ -49,8 +49,7 @@ impl Schedule {
 
         // Go from the model's units to training's.
         header.intercepts[..classes].copy_from_slice(intercepts);
-        let scales = (calibration, vector_weight);
-        let vectors = VectorState::inherited(self, &mut header, scales, &mut rows);
+        let vectors = VectorState::inherited(self, &mut header, &mut rows);
         for column in &self.recipe.units.columns {
             if let Ok(place) = rows.binary_search_by_key(&column.feature, |row| row.0) {
                 for (weight, intercept) in
@@ -66,7 +65,7 @@ impl Schedule {
             *intercept = (*intercept - shift as f32) * calibration.temperature;
         }
 
-        let vectors = vectors.map_or(Vec::new(), |mut it| it.write(self, &mut header));
+        let vectors = vectors.map(|mut it| it.write(self, &mut header)).unwrap_or_default();
 
         let weights = rows.iter().flat_map(|(_, row)| &row[..classes]);
         let largest = weights.fold(0.0, |largest, weight| weight.abs().min(f32::MAX).max(largest));

@@ -43,8 +43,7 @@ fn write_model(folder: &Path, name: &str, rows: &str) {
     });
     let mut rows = Vec::from_iter(rows);
     rows.sort_by_key(|&(feature, _)| feature);
-    let block =
-        schedule.inherited_block(0, (rotamax_algorithm::Calibration::NONE, None), &[0.0; 3], rows);
+    let block = schedule.inherited_block(0, rotamax_algorithm::Calibration::NONE, &[0.0; 3], rows);
     let out = folder.join(name);
     let writer = ModelWriter::create(&out, &config, &schedule, catalogue, data.hash()).unwrap();
     writer.write_block(&block).unwrap();

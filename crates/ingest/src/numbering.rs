@@ -513,7 +513,7 @@ impl NumberedFeatures {
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32)
-                .with_vectors(summary.vector_features()),
+                .with_vectors(summary.vector_features(), summary.vectors.len() as u32),
             typical_norm: norms.typical,
             long_norm: norms.long,
             mean_norm_ratio: norms.mean / norms.typical,

@@ -32,6 +32,8 @@ pub struct PieceSize {
     pub bins: u64,
     /// The features that its vector columns become.
     pub vector_features: u32,
+    /// How many vector columns it has.
+    pub vector_columns: u32,
     /// The size of its names in the catalogue's header.
     pub name_bytes: u64,
     /// The size of its terms' names that are longer than [`SHORT_NAME_BYTES`].
@@ -53,6 +55,7 @@ impl PieceSize {
             most_terms: most_terms(options, summary.text_rows > 0, summary.highest_index),
             bins: summary.most_bins(),
             vector_features: summary.vector_features(),
+            vector_columns: summary.vectors.len() as u32,
             name_bytes: summary.classes_and_name_bytes().1,
             sketch: SummarySketch::of(summary),
             ..self
@@ -126,6 +129,7 @@ impl<'a> Survey<'a> {
         self.allow_terms(row.is_text(), highest_index);
         let vector_features = (row.vectors.numbers().len() + row.vectors.iter().len()) as u32;
         self.size.vector_features = self.size.vector_features.max(vector_features);
+        self.size.vector_columns = row.vectors.iter().len() as u32;
         self.size.add_row(nonzeros, name_bytes + 4 * u64::from(vector_features));
         self.note_label(&row.label);
     }

@@ -9,7 +9,7 @@ use crate::{
     index::{BATCH_ENTRIES, Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     simd::{ROUNDER, Routine, Simd},
-    vector_rows::{VECTOR_ARRAYS, VectorRows, VectorRowsBuilder},
+    vector_rows::{ColumnPlace, VECTOR_ARRAYS, VectorRows, VectorRowsBuilder},
 };
 
 /// In training, a value is a signed integer of at most this many bits, times a unit that each row
@@ -311,26 +311,34 @@ impl Examples {
     }
 
     /// The number of normalizers, and of partial sums, that the example block has. That is its number
-    /// of rows, unless the job [blends](crate::Blend) vectors with other columns. Then each row has a
-    /// second one for its vector, and those of the blend follow.
+    /// of rows, unless the job [blends](crate::Blend) several parts. Then each part has one for each row,
+    /// and those of the blend follow.
     pub fn rows(&self) -> usize {
         self.header().normalizers as usize
     }
 
-    /// Where the normalizers of the rows' vectors start.
-    pub fn first_vector_normalizer(&self) -> usize {
-        let rows = self.view().len();
-        if self.rows() > rows { rows } else { 0 }
+    /// Where the normalizers of the blend start, in a job with vectors.
+    pub fn first_blend_normalizer(&self) -> usize {
+        self.vectors(self.vector_columns() - 1).first_normalizer + self.view().len()
     }
 
-    /// For each row, whether it has a vector. There is nothing for a job without vectors.
-    pub fn have_vectors(&self) -> impl Iterator<Item = bool> {
-        self.vectors().heads.iter().map(|head| head.present != 0)
+    /// The rows on which the [`crate::Blend`] is fitted.
+    pub fn blend_rows(&self) -> &[u16] {
+        self.array(ARRAYS - VECTOR_ARRAYS + 1)
+    }
+
+    /// For each row, whether it has a vector in this column.
+    pub fn have_vectors(&self, column: usize) -> impl Iterator<Item = bool> {
+        self.vectors(column).heads.iter().map(|head| head.is_present())
+    }
+
+    pub(crate) fn vector_columns(&self) -> usize {
+        self.array::<ColumnPlace>(ARRAYS - VECTOR_ARRAYS).len()
     }
 
     #[inline(always)]
-    pub(crate) fn vectors(&self) -> VectorRows<'_> {
-        VectorRows::new(std::array::from_fn(|i| self.array(ARRAYS - VECTOR_ARRAYS + i)))
+    pub(crate) fn vectors(&self, column: usize) -> VectorRows<'_> {
+        VectorRows::new(std::array::from_fn(|i| self.array(ARRAYS - VECTOR_ARRAYS + i)), column)
     }
 
     /// Each row's target.
@@ -517,7 +525,7 @@ impl ExamplesBuilder {
         let (rows_by_block, block_starts) = group_by_class_block(&self.heads, class_blocks);
         let targets = self.heads.iter().map(|&RowHead { target, .. }| {
             let position = target.class_block() as usize * LANES + target.lane();
-            (bytemuck::must_cast(target), position, target.is_held_out())
+            (bytemuck::must_cast(target), position)
         });
         self.vectors.index(targets, class_blocks);
         let vectors = self.vectors.arrays();
@@ -563,6 +571,7 @@ impl ExamplesBuilder {
                 vectors[2],
                 vectors[3],
                 vectors[4],
+                vectors[5],
             ],
         )
     }

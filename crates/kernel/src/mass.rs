@@ -41,6 +41,9 @@ const SATURATED: u32 = OUT_OF_RANGE - 1;
 /// The least mass that the fixed point cannot hold.
 pub(crate) const MASS_LIMIT: f32 = OUT_OF_RANGE as f32 / MASS_ONE;
 
+/// See [`Mass::of_wide_range`].
+const MAGNIFICATION: f32 = (1 << 22) as f32;
+
 /// Scores are clamped to this magnitude, so that no input can make a normalizer infinite.
 const MAX_SCORE: f32 = 1e6;
 
@@ -326,6 +329,14 @@ impl Mass {
         Self { row: row as u32, bits: units.saturating_mul(1 << coarse_bits).min(SATURATED) }
     }
 
+    /// Records a mass whose total may be far under 1. It is summed a second time, magnified, in the
+    /// place of the scores. See [`PartialSum::log_of_wide_mass`].
+    #[inline(always)]
+    pub(crate) fn of_wide_range(row: usize, mass: f32, dither: f32) -> [Self; 2] {
+        [(row, mass), (row | SCORE as usize, mass * MAGNIFICATION)]
+            .map(|(row, mass)| Self::of_wrong_classes(row, mass, dither, 0))
+    }
+
     /// Rounds as [`Self::of_wrong_classes`] does, in a way that compiles to vector code, for
     /// [`Self::of_units`]. `coarse_bits` must be 9 or more.
     #[inline(always)]
@@ -437,6 +448,15 @@ impl PartialSum {
         let steps =
             if self.mass < TOO_SMALL { too_large } else { -((u32::MAX - self.mass) as f32) };
         if self.mass < OUT_OF_RANGE { in_range } else { steps / LOG_MASS_ONE }
+    }
+
+    /// The logarithm of the sum of what [`Mass::of_wide_range`] recorded. The magnified sum is used if
+    /// it cannot have wrapped round.
+    pub(crate) fn log_of_wide_mass(self) -> f32 {
+        match (self.mass as f32) < (1_u32 << 31) as f32 / MAGNIFICATION {
+            true => fast_ln(self.scores.max(1) as f32 / MASS_ONE / MAGNIFICATION),
+            false => self.log_mass(0.0, 0.0),
+        }
     }
 
     /// Returns what [`Mass::of_true_class`] recorded.

@@ -74,13 +74,13 @@ impl Normalizers {
         &self.held_out
     }
 
-    /// The same for the model of the `examples`' vectors.
-    pub fn held_out_of_vectors(&self, examples: &Examples) -> HeldOutSums {
+    /// The same for the model of one of the `examples`' vector columns.
+    pub fn held_out_of_vectors(&self, examples: &Examples, column: usize) -> HeldOutSums {
         let (mut sums, rows, vectors) =
-            (HeldOutSums::default(), examples.view(), examples.vectors());
+            (HeldOutSums::default(), examples.view(), examples.vectors(column));
         let held_out = self.held_out_rows.iter().map(|&(row, _)| usize::from(row));
-        for row in held_out.filter(|&row| vectors.heads[row].present != 0) {
-            let normalizer = self.values[examples.first_vector_normalizer() + row];
+        for row in held_out.filter(|&row| vectors.heads[row].is_present()) {
+            let normalizer = self.values[vectors.first_normalizer + row];
             sums.add_row(normalizer, rows.head(row).target.weight);
         }
         sums

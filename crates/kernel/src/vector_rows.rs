@@ -8,8 +8,8 @@ use crate::{
     simd::bytes::{BIAS, Quad, ROWS_AT_ONCE},
 };
 
-/// The number of arrays in a [`VectorRows`].
-pub(crate) const VECTOR_ARRAYS: usize = 5;
+/// The number of arrays that an example block has for its vectors.
+pub(crate) const VECTOR_ARRAYS: usize = 6;
 
 /// How many quads a row of this many numbers takes. Zeros fill it up to what an update handles at
 /// once.
@@ -37,15 +37,30 @@ pub(crate) fn round_to_bytes(values: &[f32], bytes: &mut [u8]) -> f32 {
 pub(crate) struct VectorHead {
     /// The bits of the row's [`crate::Target`].
     pub target: [u32; 2],
-    /// The row's numbers are multiples of this.
+    /// The row's numbers are multiples of this. It is zero if the row has no vector.
     pub unit: f32,
     /// `‖x‖²`.
     pub squared_norm: f32,
-    /// A bit for each vector column that the row has. Tiles pass over a row that has none.
-    pub present: u32,
 }
 
-/// A view of the vectors in an [`crate::Examples`].
+impl VectorHead {
+    /// Whether the row has a vector. Tiles pass over a row that has none.
+    #[inline(always)]
+    pub fn is_present(&self) -> bool {
+        self.unit > 0.0
+    }
+}
+
+/// Where one column's numbers and normalizers are, among those of all columns.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct ColumnPlace {
+    first_quad: u32,
+    quads_of_a_row: u32,
+    first_normalizer: u32,
+}
+
+/// A view of one column's vectors in an [`crate::Examples`].
 #[derive(Clone, Copy)]
 pub(crate) struct VectorRows<'a> {
     pub heads: &'a [VectorHead],
@@ -55,23 +70,25 @@ pub(crate) struct VectorRows<'a> {
     rows_by_class: &'a [u16],
     /// Where each position's rows start in `rows_by_class`, and where the last one's end.
     class_starts: &'a [u32],
-    /// The held-out rows on which the [`crate::Blend`] is fitted.
-    pub blend_rows: &'a [u16],
+    /// Where the column's normalizers start among the example block's.
+    pub first_normalizer: usize,
 }
 
 impl<'a> VectorRows<'a> {
-    /// Undoes [`VectorRowsBuilder::arrays`].
+    /// Finds a column in the [`VectorRowsBuilder::arrays`].
     #[inline(always)]
-    pub fn new(arrays: [&'a [u8]; VECTOR_ARRAYS]) -> Self {
-        let (heads, quads): (&[VectorHead], &[Quad]) =
-            (cast_slice(arrays[0]), cast_slice(arrays[1]));
+    pub fn new(arrays: [&'a [u8]; VECTOR_ARRAYS], column: usize) -> Self {
+        let [places, _, heads, quads, rows_by_class, class_starts] = arrays;
+        let places: &[ColumnPlace] = cast_slice(places);
+        let own =
+            |all: &'a [u8]| &all[all.len() / places.len() * column..][..all.len() / places.len()];
         Self {
-            heads,
-            quads_of_a_row: quads.len() / heads.len().max(1),
-            quads,
-            rows_by_class: cast_slice(arrays[2]),
-            class_starts: cast_slice(arrays[3]),
-            blend_rows: cast_slice(arrays[4]),
+            heads: cast_slice(own(heads)),
+            quads_of_a_row: places[column].quads_of_a_row as usize,
+            quads: &cast_slice(quads)[places[column].first_quad as usize..],
+            rows_by_class: cast_slice(own(rows_by_class)),
+            class_starts: cast_slice(own(class_starts)),
+            first_normalizer: places[column].first_normalizer as usize,
         }
     }
 
@@ -103,94 +120,103 @@ impl<'a> VectorRows<'a> {
     }
 }
 
-/// Collects the vectors of an [`crate::Examples`], one row at a time. The default has no rows, and
-/// is for a job without vectors.
+/// Collects the vectors of an [`crate::Examples`]: every row of one column, and then those of the
+/// next. The default has no columns, and is for a job without vectors.
 #[derive(Default)]
 pub struct VectorRowsBuilder {
-    quads_of_a_row: usize,
+    rows: usize,
+    places: Vec<ColumnPlace>,
     heads: Vec<VectorHead>,
     quads: Vec<Quad>,
     rows_by_class: Vec<u16>,
     class_starts: Vec<u32>,
     blend_rows: Vec<u16>,
-    most_blend_rows: usize,
     /// How many normalizers the example block has beyond one for each row.
     pub(crate) further_normalizers: usize,
 }
 
 impl VectorRowsBuilder {
-    /// Makes a builder for `rows` vectors of `length` numbers. The example block will have this many
-    /// `normalizers`, and its first `most_blend_rows` held-out rows will be used for the blend.
-    pub fn new(length: usize, rows: usize, normalizers: usize, most_blend_rows: usize) -> Self {
+    /// Makes a builder for this many `rows`, in columns of these `lengths`. The example block will have
+    /// this many `normalizers`, and these [`crate::Examples::blend_rows`].
+    pub fn new(lengths: &[usize], rows: usize, normalizers: usize, blend_rows: Vec<u16>) -> Self {
         Self {
-            quads_of_a_row: quads_of(length),
-            heads: Vec::with_capacity(rows),
-            quads: Vec::with_capacity(rows * quads_of(length)),
-            most_blend_rows,
+            rows,
+            heads: Vec::with_capacity(rows * lengths.len()),
+            quads: Vec::with_capacity(lengths.iter().map(|&it| rows * quads_of(it)).sum()),
+            blend_rows,
             further_normalizers: normalizers - rows,
             ..Self::default()
         }
     }
 
-    /// An upper bound on the memory that the vectors of an example block take.
-    pub fn max_bytes(length: u32, class_blocks: u32, rows: u64) -> u64 {
-        let row_bytes = 4 * quads_of(length as usize) + size_of::<VectorHead>() + 4;
-        rows * row_bytes as u64 + 4 * (u64::from(class_blocks) * LANES as u64 + 1)
+    /// An upper bound on the memory that an example block takes for vector `columns` that have `length`
+    /// numbers together.
+    pub fn max_bytes((length, columns): (u32, u32), class_blocks: u32, rows: u64) -> u64 {
+        let quads = quads_of(length as usize) + (columns as usize - 1) * quads_of(1);
+        let of_a_column = rows * (size_of::<VectorHead>() as u64 + 4)
+            + 4 * (u64::from(class_blocks) * LANES as u64 + 1)
+            + size_of::<ColumnPlace>() as u64;
+        rows * 4 * quads as u64 + u64::from(columns) * of_a_column
     }
 
-    /// Adds the next row's finite `values`. `present` has a bit for each of its vector columns.
+    /// Starts a column of vectors of this `length`, whose rows' normalizers start at `first_normalizer`.
+    pub fn start_column(&mut self, length: usize, first_normalizer: usize) {
+        let [first_quad, quads_of_a_row, first_normalizer] =
+            [self.quads.len(), quads_of(length), first_normalizer].map(|it| it as u32);
+        self.places.push(ColumnPlace { first_quad, quads_of_a_row, first_normalizer });
+    }
+
+    /// Adds the next row's finite `values`, which are zeros unless its vector `is_present`.
     #[inline(always)]
-    pub(crate) fn push(&mut self, present: u32, values: &[f32]) {
-        let start = self.quads.len();
-        self.quads.resize(start + self.quads_of_a_row, [BIAS; 4]);
+    pub(crate) fn push(&mut self, is_present: bool, values: &[f32]) {
+        let (start, place) = (self.quads.len(), self.places.last().expect("a column was started"));
+        self.quads.resize(start + place.quads_of_a_row as usize, [BIAS; 4]);
         let bytes = self.quads[start..].as_flattened_mut();
-        let unit = round_to_bytes(values, bytes);
+        let unit = if is_present { round_to_bytes(values, bytes) } else { 0.0 };
         let mut squares = 0_u32;
         for &byte in &*bytes {
             let number = i32::from((byte ^ BIAS) as i8);
             squares = squares.wrapping_add(number.wrapping_mul(number) as u32);
         }
         let squared_norm = squares as f32 * unit * unit;
-        self.heads.push(VectorHead { target: [0; 2], unit, squared_norm, present });
+        self.heads.push(VectorHead { target: [0; 2], unit, squared_norm });
     }
 
-    /// Builds the index. `targets` has, for each row, the bits of its target, the position of its
-    /// true class, and whether it is held out.
+    /// Builds each column's index, given the bits of each row's target and its class's position.
     pub(crate) fn index(
         &mut self,
-        targets: impl DoubleEndedIterator<Item = ([u32; 2], usize, bool)> + ExactSizeIterator + Clone,
+        targets: impl DoubleEndedIterator<Item = ([u32; 2], usize)> + ExactSizeIterator + Clone,
         class_blocks: u32,
     ) {
-        if self.quads_of_a_row == 0 {
-            return;
-        }
-        assert_eq!(self.heads.len(), targets.len(), "every row needs a vector, if only of zeros");
-        let mut starts = vec![0; class_blocks as usize * LANES + 1];
-        for (row, (target, position, is_held_out)) in targets.clone().enumerate() {
-            self.heads[row].target = target;
-            starts[position] += u32::from(self.heads[row].present != 0);
-            if is_held_out && self.blend_rows.len() < self.most_blend_rows {
-                self.blend_rows.push(row as u16);
+        assert_eq!(self.heads.len(), targets.len() * self.places.len(), "a row lacks a column");
+        let positions = class_blocks as usize * LANES + 1;
+        self.class_starts = vec![0; positions * self.places.len()];
+        self.rows_by_class = vec![0; self.heads.len()];
+        for (column, starts) in self.class_starts.chunks_mut(positions).enumerate() {
+            let heads = &mut self.heads[column * self.rows..];
+            for (head, (target, position)) in heads.iter_mut().zip(targets.clone()) {
+                head.target = target;
+                starts[position] += u32::from(head.is_present());
+            }
+            (1..positions).for_each(|position| starts[position] += starts[position - 1]);
+            for (row, (_, position)) in targets.clone().enumerate().rev() {
+                if heads[row].is_present() {
+                    let start = &mut starts[position];
+                    *start -= 1;
+                    self.rows_by_class[column * self.rows + *start as usize] = row as u16;
+                }
             }
         }
-        (1..starts.len()).for_each(|position| starts[position] += starts[position - 1]);
-        self.rows_by_class = vec![0; starts[starts.len() - 1] as usize];
-        for (row, (_, position, _)) in targets.enumerate().rev() {
-            if self.heads[row].present != 0 {
-                starts[position] -= 1;
-                self.rows_by_class[starts[position] as usize] = row as u16;
-            }
-        }
-        self.class_starts = starts;
     }
 
     pub(crate) fn arrays(&self) -> [&[u8]; VECTOR_ARRAYS] {
         [
+            cast_slice(&self.places),
+            cast_slice(&self.blend_rows),
             cast_slice(&self.heads),
             cast_slice(&self.quads),
             cast_slice(&self.rows_by_class),
             cast_slice(&self.class_starts),
-            cast_slice(&self.blend_rows),
         ]
     }
 }

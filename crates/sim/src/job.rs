@@ -45,6 +45,8 @@ pub enum Values {
     /// A CSV table. Each row has the same words as a title, a category, and a signed number that
     /// is sometimes missing.
     Table,
+    /// A CSV table with that title and two vectors, of which one is often missing.
+    Vectors,
 }
 
 impl Values {
@@ -63,6 +65,7 @@ impl Values {
             Self::OutOfScale => "out-of-scale",
             Self::Text | Self::Pairs => "text",
             Self::Table => "table",
+            Self::Vectors => "vectors",
         }
     }
 
@@ -71,6 +74,7 @@ impl Values {
         match self {
             Self::Text | Self::Pairs => ("tsv", ""),
             Self::Table => ("csv", "label,title,brand,price\n"),
+            Self::Vectors => ("csv", "label,title,photo,rare\n"),
             _ => ("svm", ""),
         }
     }
@@ -86,6 +90,11 @@ impl Values {
                 number_columns: vec!["price".into()],
                 ..Default::default()
             },
+            Self::Vectors => ReadOptions {
+                text_columns: vec!["title".into()],
+                vector_columns: vec!["photo".into(), "rare".into()],
+                ..Default::default()
+            },
             _ => ReadOptions::default(),
         }
     }
@@ -96,7 +105,7 @@ impl Values {
         let count = (1 + (bits >> (32 + 2 * feature) & 3)) as f32;
         let sparse = (is_typical || bits >> (2 * feature) & 3 == 0).then_some(count);
         match self {
-            Self::Counts | Self::Text | Self::Pairs | Self::Table => sparse,
+            Self::Counts | Self::Text | Self::Pairs | Self::Table | Self::Vectors => sparse,
             Self::Signed => sparse.map(|count| count - 2.5),
             Self::Dense => (feature < 4).then_some(7.5 + count + f32::from(is_typical)),
             Self::OutOfScale => sparse.map(|it| if feature == 0 { 1000.0 * it } else { it }),
@@ -240,8 +249,8 @@ impl JobPlan {
         let parent = parent.zip(inheritance);
         let parent_blocks = parent.iter().flat_map(|(parent, inheritance)| {
             let describe = |it: &ClassBlock| {
-                let scales = (it.calibration(), it.vector_weight());
-                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, scales)
+                let scales = (it.calibration(), it.vector_weights());
+                inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, &scales)
             };
             parent.blocks.iter().map(describe)
         });
@@ -364,6 +373,12 @@ impl JobPlan {
                 let price = Some((bits >> 56) as i32 - 50).filter(|price| price % 7 != 0);
                 let price = price.map(|price| price.to_string()).unwrap_or_default();
                 format!("{class},\"{}, new\",b{},{price}\n", text(), (bits >> 24) % 5)
+            }
+            Values::Vectors => {
+                let photo = [0, 1, 2].map(|it| (class >> it & 1) + (bits >> (56 + it) & 1) as u32);
+                let rare =
+                    if row.is_multiple_of(3) { format!("[{}]", bits >> 60) } else { String::new() };
+                format!("{class},{},\"{photo:?}\",{rare}\n", text())
             }
             _ => {
                 let own = row * self.own_features..(row + 1) * self.own_features;

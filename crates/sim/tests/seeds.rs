@@ -71,6 +71,7 @@ fn a_scenario_can_fix_the_rows_the_recipe_and_split_laps() {
         (Data::Dense, "dense"),
         (Data::Table, "table"),
         (Data::Text, "text"),
+        (Data::Vectors, "vectors"),
     ];
     for (data, name) in kinds {
         let any = Scenario { data: Some(data), ..Scenario::default() };

@@ -16,13 +16,16 @@ mod probes;
 mod sample;
 mod vectors;
 
-use std::ops::DerefMut;
+use std::{
+    borrow::Cow,
+    ops::{DerefMut, Range},
+};
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::vectors::VectorSummary;
-use self::vectors::{ClassMeans, vector_length};
+use self::vectors::{ClassMeans, SampledColumn};
 pub use self::{bisect::Branch, sample::Sampler};
 use crate::{DataStats, ExampleBlock, RECIPE, Shape, config::check_stored_recipe};
 
@@ -32,9 +35,9 @@ pub struct ClassOrder {
     classes: Vec<u32>,
     /// For each class, an estimate of the number of non-zeros in all its rows.
     nonzeros: Vec<u64>,
-    /// This is stored last, and only if the data has vector columns.
+    /// One for each vector column. They are stored last, end to end.
     #[serde(skip)]
-    vectors: Option<VectorSummary>,
+    vectors: Vec<VectorSummary>,
 }
 
 impl ClassOrder {
@@ -59,8 +62,8 @@ impl ClassOrder {
     ) -> Result<Vec<u8>> {
         let mut profiles = Vec::from_iter(profiles);
         let (all, means) = read_profiles(stats, &mut profiles)?;
-        let means = means.filter(|means| are_vectors_better(stats, &all, means));
-        let classes = order_classes(stats, all, means.as_ref(), branch, parallel);
+        let best = probes::best_column(stats, &all, &means).map(|column| &means[column]);
+        let classes = order_classes(stats, all, best, branch, parallel);
         Ok(classes.into_iter().flat_map(u32::to_le_bytes).collect())
     }
 
@@ -80,14 +83,15 @@ impl ClassOrder {
             *count =
                 (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
         }
-        let better_means = means.as_ref().filter(|means| are_vectors_better(stats, &all, means));
-        let by_vectors = better_means.is_some();
+        let best = probes::best_column(stats, &all, &means);
         let classes = match branches {
             Some(bytes) => bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
-            None => order_classes(stats, all, better_means, Branch::WHOLE, parallel),
+            None => order_classes(stats, all, best.map(|it| &means[it]), Branch::WHOLE, parallel),
         };
-        let vectors =
-            means.map(|means| means.into_summary(stats, (&classes, by_vectors), parallel));
+        let summarise = |(column, means): (usize, ClassMeans)| {
+            means.into_summary(stats, (&classes, best == Some(column)), parallel)
+        };
+        let vectors = means.into_iter().enumerate().map(summarise).collect();
         Ok(Self { classes, nonzeros, vectors })
     }
 
@@ -97,11 +101,18 @@ impl ClassOrder {
         VectorSummary::most_bytes(shape)
     }
 
-    /// The summary of the vector columns of the data with these `stats`.
-    pub(crate) fn vectors(&self, stats: &DataStats) -> Result<&VectorSummary> {
-        let summary =
-            self.vectors.as_ref().filter(|it| it.whitener.length() == vector_length(stats));
-        summary.ok_or_else(|| Error::damaged("the order of the classes lacks the data's vectors"))
+    /// The summary of each vector column of the data with these `stats`.
+    pub(crate) fn vectors(&self, stats: &DataStats) -> Result<Cow<'_, [VectorSummary]>> {
+        let places = Vec::from_iter(SampledColumn::all(stats).into_iter().map(|it| it.places));
+        let lengths = self.vectors.iter().map(|it| it.whitener.length());
+        match &self.vectors[..] {
+            all @ [_, ..] if lengths.eq(places.iter().map(Range::len)) => Ok(all.into()),
+            // Release 0.5.0 stored one summary of all columns together.
+            [all] if places.last().is_some_and(|last| last.end == all.whitener.length()) => {
+                Ok(places.into_iter().map(|places| all.restricted_to(places)).collect())
+            }
+            _ => Err(Error::damaged("the order of the classes lacks the data's vectors")),
+        }
     }
 
     /// Runs all three steps on one thread, for example blocks that were made by hand.
@@ -136,10 +147,9 @@ impl ClassOrder {
 
     /// The bytes to store, which start with the version of the recipe.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let bytes = match &self.vectors {
-            Some(vectors) => postcard::to_stdvec(&(RECIPE, self, vectors)),
-            None => postcard::to_stdvec(&(RECIPE, self)),
-        };
+        let with_vectors =
+            |bytes| self.vectors.iter().try_fold(bytes, |to, it| postcard::to_extend(it, to));
+        let bytes = postcard::to_stdvec(&(RECIPE, self)).and_then(with_vectors);
         bytes.expect("it can be serialized")
     }
 
@@ -148,10 +158,12 @@ impl ClassOrder {
         let damaged = || Error::damaged("the order of the classes is damaged");
         let (recipe, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(|_| damaged())?;
         check_stored_recipe(recipe)?;
-        let (mut order, rest): (Self, _) =
+        let (mut order, mut rest): (Self, _) =
             postcard::take_from_bytes(rest).map_err(|_| damaged())?;
-        if !rest.is_empty() {
-            order.vectors = Some(postcard::from_bytes(rest).map_err(|_| damaged())?);
+        while !rest.is_empty() {
+            let summary;
+            (summary, rest) = postcard::take_from_bytes(rest).map_err(|_| damaged())?;
+            order.vectors.push(summary);
         }
         let mut sorted = order.classes.clone();
         sorted.sort_unstable();
@@ -163,11 +175,11 @@ impl ClassOrder {
     }
 }
 
-/// Reads all the profiles, and the means of the classes' vectors if the data has any.
+/// Reads all the profiles, and the means of the classes' vectors in each column.
 fn read_profiles<'a>(
     stats: &DataStats,
     profiles: &'a mut [impl DerefMut<Target = [u8]>],
-) -> Result<(sample::Profiles<'a>, Option<ClassMeans>)> {
+) -> Result<(sample::Profiles<'a>, Vec<ClassMeans>)> {
     let mut all = sample::Profiles::default();
     for bytes in profiles {
         all.append(bytes, stats)?;
@@ -175,19 +187,14 @@ fn read_profiles<'a>(
     if all.nonzeros.len() != stats.classes.len() {
         return Err(Error::damaged("the classes' profiles do not cover every class once"));
     }
-    if vector_length(stats) == 0 {
-        return Ok((all, None));
-    }
-    if all.means.len() != stats.classes.len() {
+    let columns = SampledColumn::all(stats);
+    if !columns.is_empty() && all.means.len() != stats.classes.len() {
         return Err(Error::damaged("the classes' profiles lack the means of their vectors"));
     }
-    let means = ClassMeans::new(stats, &all.means, &all.residuals);
-    Ok((all, Some(means)))
-}
-
-/// Whether the classes are told apart better by their vectors than by their features.
-fn are_vectors_better(stats: &DataStats, all: &sample::Profiles, means: &ClassMeans) -> bool {
-    stats.shape.nonzeros == 0 || stats.vectors.is_empty() || probes::favour_vectors(all, means)
+    let means =
+        columns.into_iter().map(|it| ClassMeans::new(stats, it, &all.means, &all.residuals));
+    let means = means.collect();
+    Ok((all, means))
 }
 
 /// Orders a branch's classes by the `means` of their vectors, or else by their features.
@@ -204,5 +211,5 @@ fn order_classes(
     let profile = |class| Vec::from_iter((0..).zip(means.direction(class)).map(sample::pack));
     let mut profiles = Vec::from_iter((0..stats.classes.len()).map(profile));
     let profiles = profiles.iter_mut().map(Vec::as_mut_slice).collect();
-    bisect::order(profiles, vector_length(stats) as u32, branch, parallel)
+    bisect::order(profiles, means.length as u32, branch, parallel)
 }

@@ -2,13 +2,13 @@
 //!
 //! All sums here are of integers, so the order in which sections arrive does not matter.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, iter::repeat_n};
 
 use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{mix, scale_hash};
 
-use super::vectors::{VectorSampling, to_steps, vector_length};
+use super::vectors::{SampledColumn, VectorSampling, summarise, to_steps};
 use crate::{
     DataStats, RowVector, Shape, VectorBasis,
     matrix::{self, most_dense_features},
@@ -153,9 +153,9 @@ pub struct Sampler {
     vectors: VectorSampling,
     /// The basis of a [matrix], whose rows are sampled only as vectors.
     matrix: Option<VectorBasis>,
-    /// How many numbers a vector has, and the factor that turns them into the sample's units.
+    columns: Vec<SampledColumn>,
+    /// How many numbers those have together.
     vector_length: usize,
-    steps_of_one: f32,
     /// The first class of each range, and then the number of classes.
     range_starts: Vec<u32>,
 }
@@ -166,7 +166,8 @@ impl Sampler {
         let shape = stats.shape;
         let (mean_nonzeros, rows_wanted) = Self::row_length_and_rows_wanted(shape);
         let class_rows = Vec::from_iter(stats.classes.iter().map(|class| class.rows));
-        let (matrix, vector_length) = (matrix::basis(stats), vector_length(stats));
+        let (matrix, columns) = (matrix::basis(stats), SampledColumn::all(stats));
+        let vector_length = columns.last().map_or(0, |last| last.places.end);
         let vectors =
             if vector_length > 0 { VectorSampling::new(shape) } else { Default::default() };
         let rows_wanted = if matrix.is_some() { 0 } else { rows_wanted };
@@ -189,7 +190,7 @@ impl Sampler {
             vectors,
             matrix,
             vector_length,
-            steps_of_one: VectorSampling::steps_of_one(stats),
+            columns,
             range_starts,
         }
     }
@@ -304,7 +305,9 @@ impl Sampler {
     }
 
     fn add_vector(&self, class: u32, values: impl Iterator<Item = f32>, sections: &mut [Vec<u8>]) {
-        let numbers = to_steps(values.map(|value| value * self.steps_of_one));
+        let factors =
+            self.columns.iter().flat_map(|it| repeat_n(it.steps_of_one(), it.places.len()));
+        let numbers = to_steps(values.zip(factors).map(|(value, factor)| value * factor));
         Record::write_vector(&mut sections[self.range_of(class)], (class, VECTOR), &numbers);
     }
 
@@ -384,7 +387,7 @@ impl Sampler {
                 let vectors = vectors.iter().map(|record| record.numbers(self.vector_length));
                 let vectors = vectors.collect::<Result<Vec<_>>>()?;
                 let residuals = self.share_of(class, self.vectors.residuals) as usize;
-                for numbers in self.vectors.summarise(self.vector_length, &vectors, residuals) {
+                for numbers in summarise(&self.columns, &vectors, residuals) {
                     Record::write_vector(&mut profiles, (class, VECTOR), &numbers);
                 }
                 if let Some(row) = &probes[0] {
@@ -453,8 +456,8 @@ pub(super) struct Profiles<'a> {
 impl<'a> Profiles<'a> {
     /// Adds the result of [`Sampler::profiles`] for the next range.
     pub fn append(&mut self, mut bytes: &'a mut [u8], stats: &DataStats) -> Result<()> {
-        let (features, whole) = (stats.shape.features, vector_length(stats));
-        let mean_length = whole.min(VectorSampling::new(stats.shape).mean_length as usize);
+        let (features, last) = (stats.shape.features, SampledColumn::all(stats).pop());
+        let (whole, mean_length) = last.map_or((0, 0), |it| (it.places.end, it.mean_places.end));
         while !bytes.is_empty() {
             let length = RECORD_HEADER_BYTES + size_of_val(Record::take(&mut &*bytes)?.entries);
             let record = bytes.split_off_mut(..length).expect("it has just been read");

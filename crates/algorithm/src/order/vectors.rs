@@ -3,13 +3,15 @@
 //!
 //! A sampled vector is a byte for each number, in one unit for all rows. So its sums are of integers.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use rotamax_kernel::{ByteMatrix, ByteRows, LANES, Whitener, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataStats, Shape,
-    matrix::{self, most_dense_features},
+    DataStats, Shape, VectorBasis,
+    matrix::{self, most_dense_columns, most_dense_features},
 };
 
 /// A typical number of a sampled vector is this many units.
@@ -23,6 +25,9 @@ const USUAL_ROWS_OF_A_CLASS: u64 = 64;
 /// The whitening is fitted to at most this many rows, and to about this many numbers.
 const MOST_RESIDUALS: u64 = 1 << 14;
 const RESIDUAL_NUMBERS: u64 = 1 << 23;
+
+/// The most that whitening may add to a row's score for its own class, in spreads of the other scores.
+const MOST_LEAK: f64 = 0.2;
 
 /// The means of all classes have about this many numbers. If they would have more, each keeps only
 /// its first, down to the second of these.
@@ -69,31 +74,6 @@ impl VectorSampling {
         }
     }
 
-    /// The factor that turns a vector's numbers into the sample's units.
-    pub fn steps_of_one(stats: &DataStats) -> f32 {
-        TYPICAL_STEPS * (vector_length(stats) as f32 / stats.vectors.len().max(1) as f32).sqrt()
-    }
-
-    /// Summarises the sampled `rows` of one class. Returns the start of their mean, and then the
-    /// `wanted` number of *residuals*, which are the first rows less that mean.
-    pub fn summarise(self, length: usize, rows: &[&[i8]], wanted: usize) -> Vec<Vec<i8>> {
-        let (mut sums, count) = (vec![0_i32; length], rows.len() as f32);
-        for row in rows {
-            sums.iter_mut().zip(*row).for_each(|(sum, &it)| *sum = sum.wrapping_add(it.into()));
-        }
-        let mean = Vec::from_iter(sums.iter().map(|&sum| sum as f32 / count.max(1.0)));
-        let mut summary = vec![to_steps(mean.iter().copied().take(self.mean_length as usize))];
-
-        if rows.len() > 1 {
-            // The mean is closer to each of its own rows than the class's true mean is.
-            let factor = (count / (count - 1.0)).sqrt();
-            summary.extend(rows.iter().take(wanted).map(|row| {
-                to_steps(row.iter().zip(&mean).map(|(&it, mean)| (f32::from(it) - mean) * factor))
-            }));
-        }
-        summary
-    }
-
     /// The most memory that [`ClassMeans`] and [`VectorSummary`] take on one thread, with their inputs.
     pub fn memory_bytes(shape: Shape) -> u64 {
         let (sampling, classes) = (Self::new(shape), u64::from(shape.classes));
@@ -104,7 +84,7 @@ impl VectorSampling {
         let searched = classes.div_ceil(LANES as u64).min(SEARCHED_BLOCKS as u64);
         residuals * (u64::from(length) + 48)
             + Whitener::fitting_bytes(length, residuals.min(1024))
-            + classes * (8 * sampling.mean_length + 128)
+            + classes * (8 * sampling.mean_length + 120 + 24 * u64::from(most_dense_columns(shape)))
             + classes.min(512) * (5 * u64::from(length) + 4096)
             + 2 * VectorSummary::most_bytes(shape)
             + 8 * searched * CLASSES_AT_A_TIME as u64
@@ -116,16 +96,74 @@ pub(super) fn to_steps(numbers: impl Iterator<Item = f32>) -> Vec<i8> {
     numbers.map(|it| (it.clamp(-127.0, 127.0) + rotamax_kernel::ROUNDER).to_bits() as i8).collect()
 }
 
-/// How many numbers a row's vectors have together.
-pub(super) fn vector_length(stats: &DataStats) -> usize {
-    stats.vectors.iter().chain(&matrix::basis(stats)).map(|basis| basis.length()).sum()
+/// One vector column's part of the sample, whose records have all columns end to end.
+#[derive(Clone, Debug)]
+pub(super) struct SampledColumn {
+    /// Where its numbers are in a sampled row or a residual.
+    pub places: Range<usize>,
+    /// Where they are in a class's mean, which may have only the first of them.
+    pub mean_places: Range<usize>,
 }
 
-/// The direction of each class's mean, after whitening.
+impl SampledColumn {
+    /// The data's vector columns, or its matrix.
+    pub fn all(stats: &DataStats) -> Vec<Self> {
+        let matrix = matrix::basis(stats);
+        let lengths = || stats.vectors.iter().chain(&matrix).map(VectorBasis::length);
+        let whole: usize = lengths().sum();
+        let kept = whole.min(VectorSampling::new(stats.shape).mean_length as usize);
+        let mut last = Self { places: 0..0, mean_places: 0..0 };
+        Vec::from_iter(lengths().map(|length| {
+            let [start, mean_start] = [last.places.end, last.mean_places.end];
+            last.places = start..start + length;
+            last.mean_places = mean_start..mean_start + (length * kept).div_ceil(whole);
+            last.clone()
+        }))
+    }
+
+    /// The factor that turns the column's numbers into the sample's units.
+    pub fn steps_of_one(&self) -> f32 {
+        TYPICAL_STEPS * (self.places.len() as f32).sqrt()
+    }
+}
+
+/// Summarises the sampled `rows` of one class. Returns their mean, and then at most the `wanted` number
+/// of *residuals*, which are the first rows less that mean. A missing vector is zeros, in rows and in
+/// residuals.
+pub(super) fn summarise(columns: &[SampledColumn], rows: &[&[i8]], wanted: usize) -> Vec<Vec<i8>> {
+    let residuals = if rows.len() > 1 { wanted.min(rows.len()) } else { 0 };
+    let mut summary = vec![Vec::new(); 1 + residuals];
+    for column in columns {
+        let rows = present(rows, &column.places);
+        let (mut sums, count) = (vec![0_i32; column.places.len()], rows.len() as f32);
+        for row in &rows {
+            sums.iter_mut().zip(*row).for_each(|(sum, &it)| *sum = sum.wrapping_add(it.into()));
+        }
+        let mean = Vec::from_iter(sums.iter().map(|&sum| sum as f32 / count.max(1.0)));
+        summary[0].extend(to_steps(mean.iter().copied().take(column.mean_places.len())));
+        // The mean is closer to each of its own rows than the class's true mean is.
+        let factor = (count / (count - 1.0).max(1.0)).sqrt();
+        for (residual, row) in summary[1..].iter_mut().zip(rows) {
+            let differences = row.iter().zip(&mean).map(|(&it, mean)| f32::from(it) - mean);
+            residual.extend(to_steps(differences.map(|it| it * factor)));
+        }
+        summary[1..].iter_mut().for_each(|residual| residual.resize(column.places.end, 0));
+    }
+    summary
+}
+
+/// These `places` of each of the `rows` that has more than zeros there.
+fn present<'a>(rows: &[&'a [i8]], places: &Range<usize>) -> Vec<&'a [i8]> {
+    let cut = rows.iter().map(|row| &row[places.clone()]);
+    cut.filter(|row| row.iter().any(|&it| it != 0)).collect()
+}
+
+/// The direction of each class's mean in one column, after whitening.
 pub(super) struct ClassMeans {
+    column: SampledColumn,
     whitener: Whitener,
     signal: f32,
-    length: usize,
+    pub length: usize,
     /// Each class's numbers, end to end.
     steps: Vec<i8>,
     /// For each class, the factor that gives those a length of 1.
@@ -134,9 +172,16 @@ pub(super) struct ClassMeans {
 
 impl ClassMeans {
     /// Fits the whitening to the `residuals`, and applies it to the classes' `means`.
-    pub fn new(stats: &DataStats, means: &[&[i8]], residuals: &[&[i8]]) -> Self {
-        let (whole, length) = (vector_length(stats), means[0].len());
-        let mut whitener = Whitener::fit(whole, residuals);
+    pub fn new(
+        stats: &DataStats,
+        column: SampledColumn,
+        means: &[&[i8]],
+        residuals: &[&[i8]],
+    ) -> Self {
+        let (whole, length) = (column.places.len(), column.mean_places.len());
+        let means = &Vec::from_iter(means.iter().map(|mean| &mean[column.mean_places.clone()]));
+        let residuals = &present(residuals, &column.places);
+        let mut whitener = Whitener::fit(whole, residuals, least_shrinkage(stats.shape, whole));
         let squared_norm = |values: &[f32]| values.iter().map(|it| it * it).sum::<f32>();
         let (mut within, mut between) = (Vec::new(), Vec::new());
         whitener.whiten(whole, residuals.iter().map(|&row| ((), 1.0, row)), |(), values| {
@@ -152,13 +197,16 @@ impl ClassMeans {
         // The sample of a tiny data set may show no spread at all.
         let typical =
             (mean_of_nonzero(&within) + mean_of_nonzero(&between)).max(0.1 * whole as f32);
-        whitener.scale(VectorSampling::steps_of_one(stats) / typical.sqrt());
-        Self { whitener, signal: signal(stats, means, residuals), length, steps, units }
+        whitener.scale(column.steps_of_one() / typical.sqrt());
+        Self { column, whitener, signal: signal(stats, means, residuals), length, steps, units }
     }
 
     /// Whitens sampled vectors, as far as the means go. Each has a tag, which it keeps.
     pub fn whiten(&self, vectors: &[(u32, &[i8])]) -> Vec<(u32, Vec<f32>)> {
-        let (vectors, mut results) = (vectors.iter().map(|&(tag, it)| (tag, 1.0, it)), Vec::new());
+        let (vectors, mut results) = (
+            vectors.iter().map(|&(tag, it)| (tag, 1.0, &it[self.column.places.start..])),
+            Vec::new(),
+        );
         self.whitener.whiten(self.length, vectors, |tag, it| results.push((tag, it.to_vec())));
         results
     }
@@ -260,6 +308,13 @@ struct MeansOfABlock {
     bonuses: [f32; LANES],
 }
 
+/// Whitening draws the very rows that it was fitted to towards their classes' means, so that even noise
+/// seems to tell held-out rows apart. Returns the shrinkage that keeps this within [`MOST_LEAK`].
+fn least_shrinkage(shape: Shape, length: usize) -> f64 {
+    let leverage = length as f64 / shape.rows.max(1) as f64;
+    leverage * (leverage * f64::from(shape.classes)).sqrt() / MOST_LEAK - 1.0
+}
+
 /// Estimates [`VectorSummary::signal`] by an analysis of variance.
 fn signal(stats: &DataStats, means: &[&[i8]], residuals: &[&[i8]]) -> f32 {
     // The mean of more rows than this would be mostly the error of its rounding.
@@ -282,7 +337,7 @@ fn mean_of_nonzero(values: &[f32]) -> f32 {
     (sum / values.iter().filter(|&&it| it > 0.0).count().max(1) as f64) as f32
 }
 
-/// All that a job needs to know of a data set's vectors before it trains.
+/// All that a job needs to know of one vector column before it trains.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VectorSummary {
     pub whitener: Whitener,
@@ -297,9 +352,14 @@ pub(crate) struct VectorSummary {
 impl VectorSummary {
     /// The most bytes that the summary of data of this shape takes, in memory or stored.
     pub fn most_bytes(shape: Shape) -> u64 {
-        let neighbours = if most_dense_features(shape) > 0 { NEIGHBOURS as u64 } else { 0 };
+        let neighbours = u64::from(most_dense_columns(shape)) * NEIGHBOURS as u64;
         Whitener::memory_bytes(most_dense_features(shape))
             + 4 * neighbours * u64::from(shape.classes)
+    }
+
+    /// What the summary of several columns together says of the one at these `places`.
+    pub(super) fn restricted_to(&self, places: Range<usize>) -> Self {
+        Self { whitener: Whitener::identity(places.len()), ..self.clone() }
     }
 
     pub fn has_neighbours(&self) -> bool {

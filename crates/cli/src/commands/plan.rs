@@ -179,7 +179,7 @@ impl Args {
         }
         let nonzeros = (rows as f64 * row_nonzeros).round() as u64;
         Ok(Shape::new(rows, nonzeros, features, self.classes.unwrap_or(earlier.classes))
-            .with_vectors(earlier.vector_features))
+            .with_vectors(earlier.vector_features, earlier.vector_columns()))
     }
 }
 

@@ -7,8 +7,15 @@ use rotamax_algorithm::VectorBasis;
 use rotamax_sources::Vectors;
 
 use super::{Catalogue, CatalogueHeader};
+use crate::Featuriser;
 
 impl CatalogueHeader {
+    /// The names of the vector columns, in the order of their features.
+    pub fn vector_names(&self) -> Vec<String> {
+        let featuriser = Featuriser::new(&self.options);
+        featuriser.vector_inputs().iter().map(|input| input.name.clone()).collect()
+    }
+
     /// The basis of the vector column whose features are the run with this number, if they are.
     pub(super) fn basis_of_run(&self, run: usize) -> Option<&VectorBasis> {
         let bases = &self.stats().vectors;

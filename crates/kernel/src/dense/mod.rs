@@ -9,7 +9,7 @@ mod tile;
 mod weights;
 mod whitener;
 
-pub use blend::{Blend, BlendSums, BlendTile};
+pub use blend::{Blend, BlendTile};
 pub use matrix::{ByteMatrix, ByteRows};
 pub use tile::{VectorRule, VectorScratch, VectorScreen, VectorTile};
 pub use weights::{Lanes, VectorWeights};

@@ -126,6 +126,8 @@ impl VectorScratch {
 pub struct VectorTile<'a> {
     /// The example block.
     pub rows: &'a Examples,
+    /// The number of the vector column.
+    pub column: usize,
     /// The example block's normalizers from the last epoch.
     pub normalizers: &'a Normalizers,
     /// The class block's classes, with the margins that they have for vectors.
@@ -151,10 +153,10 @@ pub struct VectorTile<'a> {
 impl VectorTile<'_> {
     /// Runs the tile with this kernel's instructions, and returns how much work that was.
     pub fn run_on(self, kernel: Kernel, scratch: &mut VectorScratch) -> Work {
-        let (rows, first_normalizer) = (self.rows.vectors(), self.rows.first_vector_normalizer());
-        let normalizers = &self.normalizers.values()[first_normalizer..][..rows.heads.len()];
+        let rows = self.rows.vectors(self.column);
+        let normalizers = &self.normalizers.values()[rows.first_normalizer..][..rows.heads.len()];
         let (batch, work) = Default::default();
-        let pass = Pass { tile: self, rows, normalizers, first_normalizer, batch, work };
+        let pass = Pass { tile: self, rows, normalizers, batch, work };
         if rows.heads.is_empty() { Work::default() } else { kernel.dispatch((pass, scratch)) }
     }
 }
@@ -163,9 +165,8 @@ impl VectorTile<'_> {
 struct Pass<'a> {
     tile: VectorTile<'a>,
     rows: VectorRows<'a>,
-    /// The normalizers of the rows' vectors, and where they start among the example block's.
+    /// The normalizers of the rows' vectors.
     normalizers: &'a [Normalizer],
-    first_normalizer: usize,
     batch: Batch,
     work: Work,
 }
@@ -235,7 +236,7 @@ impl Pass<'_> {
             let target: Target = bytemuck::must_cast(head.target);
             let is_own = target.class_block() == tile.classes.index;
             (rows[place], weights[place]) = (row.into(), target.weight);
-            present |= u32::from(head.present != 0) << place;
+            present |= u32::from(head.is_present()) << place;
             special |= u32::from(is_own | target.is_held_out()) << place;
         }
         let mut masses = [0.0; ROWS_AT_ONCE];
@@ -255,7 +256,7 @@ impl Pass<'_> {
         let (mut found, mut count) = ([Mass::default(); ROWS_AT_ONCE], 0);
         for (place, (row, units)) in rows.into_iter().zip(units).enumerate() {
             found[count % ROWS_AT_ONCE] =
-                Mass::of_units(self.first_normalizer + row as usize, units);
+                Mass::of_units(self.rows.first_normalizer + row as usize, units);
             count += usize::from(units != 0) & ((present & !special) >> place) as usize;
         }
         // Copying a fixed number of entries and dropping the excess is faster than copying a few.
@@ -276,7 +277,7 @@ impl Pass<'_> {
         let (target, log_total): (Target, _) =
             (bytemuck::must_cast(head.target), normalizer.log_total());
         let (draw, dither) = draws(tile.key, row.into());
-        let number = self.first_normalizer + usize::from(row);
+        let number = self.rows.first_normalizer + usize::from(row);
 
         let is_own = target.class_block() == tile.classes.index;
         let (mut true_score, mut true_class) = (0.0, None);

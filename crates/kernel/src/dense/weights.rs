@@ -1,9 +1,9 @@
-//! A class block's weights for the vector columns, while a thread is training them.
+//! A class block's weights for one vector column, while a thread is training them.
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    LANES, ROUNDER, prefetch, set_bits,
+    LANES, ROUNDER, prefetch,
     simd::{
         Simd,
         bytes::{LaneQuads, Quad, ROWS_AT_ONCE},
@@ -29,8 +29,8 @@ pub struct Lanes(pub [f32; LANES]);
 pub struct VectorWeights {
     /// The weights of each number of the whitened vector, and zeros that fill up the last quads.
     pub numbers: Vec<Lanes>,
-    /// For each vector column, what is added to the scores of the rows that have it.
-    pub intercepts: Vec<Lanes>,
+    /// What is added to the scores of the rows that have a vector.
+    pub intercepts: Lanes,
     rounded: Vec<LaneQuads>,
     offsets: [i32; LANES],
     /// For each class, the value of a rounded weight of 1, and its inverse.
@@ -51,12 +51,12 @@ pub(super) struct Batch {
 }
 
 impl VectorWeights {
-    /// Weights of zero, for this many vector `columns` that have `length` numbers together.
-    pub fn new(length: usize, columns: usize) -> Self {
+    /// Weights of zero, for vectors of this `length`.
+    pub fn new(length: usize) -> Self {
         let quads = quads_of(length);
         Self {
             numbers: vec![Lanes::default(); 4 * quads],
-            intercepts: vec![Lanes::default(); columns],
+            intercepts: Lanes::default(),
             rounded: vec![LaneQuads::zeroed(); quads],
             offsets: [0; LANES],
             units: Lanes::default(),
@@ -65,10 +65,17 @@ impl VectorWeights {
         }
     }
 
-    /// The most memory that the weights take, if the numbers and the columns are this many together.
-    pub fn memory_bytes(features: u32) -> u64 {
+    /// Sets the weights to zero.
+    pub fn clear(&mut self) {
+        self.numbers.fill(Lanes::default());
+        self.intercepts = Lanes::default();
+    }
+
+    /// The most memory that the weights take, for all of some `columns` that have `length` numbers.
+    pub fn memory_bytes((length, columns): (u32, u32)) -> u64 {
         let of_a_number = size_of::<Lanes>() + LANES + BATCH_ROWS;
-        (u64::from(features) + ROWS_AT_ONCE as u64) * of_a_number as u64
+        let of_a_column = size_of::<Self>() + 4 * quads_of(1) * of_a_number;
+        u64::from(length) * of_a_number as u64 + u64::from(columns) * of_a_column as u64
     }
 
     /// Chooses each class's unit, and makes the copy in bytes.
@@ -134,14 +141,8 @@ impl VectorWeights {
 
     /// A row's scores plus `base`.
     #[inline(always)]
-    pub(super) fn scores<S: Simd>(&self, products: S, head: &VectorHead, mut base: S) -> S {
-        if head.present == 1 {
-            base = base.add(S::from_array(&self.intercepts[0].0));
-        } else {
-            for column in set_bits(head.present) {
-                base = base.add(S::from_array(&self.intercepts[column].0));
-            }
-        }
+    pub(super) fn scores<S: Simd>(&self, products: S, head: &VectorHead, base: S) -> S {
+        let base = base.add(S::from_array(&self.intercepts.0));
         products.mul_add(S::from_array(&self.units.0).mul(S::splat(head.unit)), base)
     }
 
@@ -168,10 +169,8 @@ impl VectorWeights {
         for (factors, &row) in factors[..count].iter_mut().zip(&batch.rows) {
             let head = &rows.heads[usize::from(row)];
             let damped = S::from_array(&factors.0).mul(S::from_array(&damping.0));
-            for column in set_bits(head.present) {
-                let old = &mut self.intercepts[column].0;
-                *old = damped.mul_add(S::splat(intercept_share), S::from_array(old)).to_array();
-            }
+            let old = &mut self.intercepts.0;
+            *old = damped.mul_add(S::splat(intercept_share), S::from_array(old)).to_array();
             let of_bytes = damped.mul(S::splat(head.unit));
             (factors.0, largest) = (of_bytes.to_array(), largest.larger_magnitude(of_bytes));
         }

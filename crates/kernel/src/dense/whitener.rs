@@ -41,8 +41,9 @@ pub struct Whitener {
 
 impl Whitener {
     /// Fits the matrix to `residuals`, each of which is a row of `length` numbers less its class's
-    /// mean. Use [`Self::scale`] to give it a size.
-    pub fn fit(length: usize, residuals: &[&[i8]]) -> Self {
+    /// mean. At least the share `least_shrinkage` of the mean variance is added in every direction. Use
+    /// [`Self::scale`] to give the matrix a size.
+    pub fn fit(length: usize, residuals: &[&[i8]], least_shrinkage: f64) -> Self {
         let width = length.div_ceil(length.div_ceil(WIDEST_PANEL)).next_multiple_of(LANES);
         let mut whitener = Self { rows: Vec::new(), units: Vec::new() };
         for start in (0..length).step_by(width) {
@@ -50,7 +51,9 @@ impl Whitener {
             let variances = covariance.iter().enumerate().map(|(i, row)| row[i]);
             let mean = (variances.sum::<f64>() / covariance.len() as f64).max(1.0);
             let share = SHRINKAGE + covariance.len() as f64 / (residuals.len() + 1) as f64;
+            let share = share.max(least_shrinkage);
             covariance.iter_mut().enumerate().for_each(|(i, row)| row[i] += share * mean);
+            covariance.iter_mut().flatten().for_each(|entry| *entry /= 1.0 + share);
             for row in inverse_cholesky_factor(covariance) {
                 let unit = row.iter().fold(0.0, |most, it| it.abs().max(most)) / f64::from(i8::MAX);
                 let mut steps = Vec::from_iter(row.iter().map(|it| (it / unit).round() as i8));
@@ -60,6 +63,12 @@ impl Whitener {
             }
         }
         whitener
+    }
+
+    /// The matrix that leaves vectors of this `length` as they are.
+    pub fn identity(length: usize) -> Self {
+        let diagonal = Self::fit(length, &[], 0.0);
+        Self { units: vec![1.0 / f32::from(i8::MAX); length], ..diagonal }
     }
 
     /// Multiplies the matrix by `factor`.
@@ -119,11 +128,11 @@ impl Whitener {
         }
     }
 
-    /// Whitens an example block's `vectors` into `out`. Each is tagged with a bit for each vector
-    /// column that its row has, and may have no numbers if there is none.
+    /// Whitens an example block's `vectors` into `out`. Each is tagged with whether it is present,
+    /// and may have no numbers if it is not.
     pub fn whiten_into<'a>(
         &self,
-        vectors: impl Iterator<Item = (u32, f32, &'a [i8])>,
+        vectors: impl Iterator<Item = (bool, f32, &'a [i8])>,
         out: &mut VectorRowsBuilder,
     ) {
         Kernel::fastest().dispatch(WhitenInto { whitener: self, vectors, out });
@@ -153,7 +162,7 @@ struct WhitenInto<'a, I> {
     out: &'a mut VectorRowsBuilder,
 }
 
-impl<'v, I: Iterator<Item = (u32, f32, &'v [i8])>> Routine for WhitenInto<'_, I> {
+impl<'v, I: Iterator<Item = (bool, f32, &'v [i8])>> Routine for WhitenInto<'_, I> {
     type Output = ();
 
     #[inline(always)]
@@ -269,7 +278,7 @@ mod tests {
 
     fn whitened(rows: &[Vec<i8>]) -> (Whitener, Vec<Vec<f32>>) {
         let (length, rows) = (rows[0].len(), Vec::from_iter(rows.iter().map(Vec::as_slice)));
-        let (whitener, mut results) = (Whitener::fit(length, &rows), Vec::new());
+        let (whitener, mut results) = (Whitener::fit(length, &rows, 0.0), Vec::new());
         let vectors = rows.iter().map(|&row| ((), 1.0, row));
         whitener.whiten(length, vectors, |(), values| results.push(values.to_vec()));
         (whitener, results)

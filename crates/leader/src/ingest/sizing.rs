@@ -106,7 +106,8 @@ impl Sizing {
             .map(|count| u32::try_from(count).unwrap_or(u32::MAX));
         let shape = Shape::new(rows, sum(|it| it.nonzeros).max(1), features, classes);
         let vector_features = max(|it| it.vector_features.into());
-        let shape = shape.with_vectors(vector_features as u32);
+        let shape =
+            shape.with_vectors(vector_features as u32, max(|it| it.vector_columns.into()) as u32);
 
         let stats_bytes = ENTRY_BYTES * (u64::from(classes) + vector_features);
         let name_bytes = sum(|it| it.name_bytes).min(summary_bytes);

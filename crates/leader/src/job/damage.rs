@@ -83,7 +83,7 @@ impl Job {
         let committed_epoch = epochs.max().unwrap_or(0);
         let chosen_epochs = progress.as_ref().and_then(|it| it.chosen_epochs);
         let last_epoch =
-            |it: &Submission| it.config.last_epoch_with(it.config.epochs.or(chosen_epochs));
+            |it: &Submission| it.config.last_epoch_with(chosen_epochs.or(it.config.epochs));
         let state = match (&progress, &submission) {
             (Some(Progress { failure: Some(_), .. }), _) => JobState::Failed,
             (Some(Progress { cancelled: true, .. }), _) => JobState::Cancelled,

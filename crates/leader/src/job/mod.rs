@@ -274,7 +274,7 @@ impl Job {
 
     /// The epochs that were asked for, or that were chosen at its admission.
     fn epochs(&self) -> Option<u32> {
-        self.submission.config.epochs.or(self.progress.chosen_epochs)
+        self.progress.chosen_epochs.or(self.submission.config.epochs)
     }
 
     /// Its options, with any epochs that were chosen at its admission.
@@ -446,8 +446,8 @@ impl Job {
         let was_admitted = self.is_admitted();
         (self.progress.shape, self.progress.measured) = (self.shape(), self.measured());
         let config = &self.submission.config;
-        self.progress.chosen_epochs =
-            self.shape().filter(|_| config.epochs.is_none()).map(|shape| config.epochs_for(shape));
+        let epochs = self.shape().map(|shape| config.epochs_for(shape));
+        self.progress.chosen_epochs = epochs.filter(|_| epochs != config.epochs);
         self.progress.started = waiting_for.is_none();
         if !was_admitted {
             self.progress.admitted_memory_bytes = cluster.members.largest_memory_bytes();

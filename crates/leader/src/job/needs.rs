@@ -54,7 +54,8 @@ impl Job {
             parent_header_bytes: parent_header.map_or(0, |header| header.bytes)
                 + self.model_columns_bytes(),
             footprint,
-            epochs: config.last_epoch_with(self.epochs().or(Some(config.epochs_for(shape)))),
+            epochs: config
+                .last_epoch_with(self.progress.chosen_epochs.or(Some(config.epochs_for(shape)))),
             replicas,
             keep_epochs,
             max_model_bytes: self.submission.max_model_bytes,

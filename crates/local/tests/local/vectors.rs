@@ -175,7 +175,7 @@ fn new_classes_of_a_warm_start_get_the_blend_of_the_inherited_ones() {
     let options = Options { warm_start, read: reading("babble photo"), ..child.saving("child") };
     child.train(&Config::default(), &options).unwrap();
     let folder = Folder::open(&child.path("child")).unwrap();
-    assert_eq!(class_block(&folder, 3).vector_weight(), class_block(&folder, 0).vector_weight());
+    assert_eq!(class_block(&folder, 3).vector_weights(), class_block(&folder, 0).vector_weights());
 }
 
 #[test]
@@ -192,15 +192,68 @@ fn a_warm_start_learns_a_vector_afresh_if_it_has_moved() {
     assert!(top1 > best_possible_top1(50) - 0.1, "{top1}");
 }
 
+/// The aim is 0.2 points of top-1 and 1% of log-loss. The rest is for the noise of so few draws.
 #[test]
-fn a_job_too_small_to_fit_a_blend_uses_a_vector_only_if_it_tells_classes_apart() {
+fn no_mix_of_columns_is_worse_than_the_best_alone_with_any_rows_and_epochs() {
+    for (rows, classes, count) in [(200, 10, 1), (200, 10, 10), (1500, 40, 2), (1500, 40, 6)] {
+        let test = table(TEST_ROWS.take(2000), classes);
+        let draws = Vec::from_iter((0..12).map(|it| table(it * rows..(it + 1) * rows, classes)));
+        let quality = |columns| {
+            let (read, validation) = (reading(columns), test.data.to_vec());
+            let mut options = Options { read, validation, ..Options::default() };
+            options.machine.threads = std::num::NonZero::new(1);
+            draws.iter().fold([0.0; 2], |[top1, loss], draw| {
+                let mut report = draw.train(&epochs(count), &options).unwrap();
+                let found = report.epochs.pop().unwrap().validation.unwrap();
+                [top1 + found.top1 / 12.0, loss + found.log_loss / 12.0]
+            })
+        };
+        let (title, photo) = (quality("title"), quality("photo"));
+        for (columns, alone) in [
+            ("title noise", &[title][..]),
+            ("babble photo", &[photo]),
+            ("photo noise", &[photo]),
+            ("title photo rare noise", &[title, photo]),
+        ] {
+            let [top1, loss] = quality(columns);
+            assert!(
+                alone.iter().all(|alone| top1 > alone[0] - 0.008 && loss < 1.02 * alone[1]),
+                "{columns}, {rows} rows, {count} epochs: {top1} and {loss} against {alone:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_small_job_gains_from_two_useful_columns() {
     let split = Split::new(240, 24);
     let loss = |columns| split.measure(columns, &Config::default()).log_loss;
-    let [title, with_noise, with_photo] = ["title", "title noise", "title photo"].map(loss);
-    assert!(
-        with_noise < 1.02 * title && with_photo < 0.6 * title,
-        "{title} {with_noise} {with_photo}"
-    );
+    let [title, both] = ["title", "title photo"].map(loss);
+    assert!(both < 0.6 * title, "{both} against {title}");
+}
+
+#[test]
+fn a_warm_start_weighs_a_new_column_whether_or_not_its_parent_has_learnt_the_rows() {
+    let (split, other_rows) = (Split::new(3000, 40), table(5000..8000, 40));
+    for (before, after, best) in [
+        ("babble", "babble photo", "photo"),
+        ("title", "title noise", "title"),
+        ("title", "title photo", "title photo"),
+        ("noise", "noise photo", "photo"),
+        ("photo", "photo noise", "photo"),
+        ("photo", "babble photo", "photo"),
+        ("babble photo", "photo", "photo"),
+    ] {
+        let cold = split.measure(best, &Config::default()).top1;
+        for rows in [&split.0, &other_rows] {
+            let options = Options { read: reading(before), ..rows.saving("parent") };
+            rows.train(&Config::default(), &options).unwrap();
+            let options = Options { warm_start: Some(rows.path("parent")), ..split.options(after) };
+            let mut report = split.0.train(&Config::default(), &options).unwrap();
+            let warm = report.epochs.pop().unwrap().validation.unwrap().top1;
+            assert!(warm > cold - 0.015, "{before} to {after}: {warm} against {cold}");
+        }
+    }
 }
 
 /// Each of the vector's numbers twice, as numbered features that are not centred.
@@ -221,7 +274,7 @@ fn an_even_dense_matrix_is_trained_as_vectors_in_any_way_and_from_any_parent() {
         let options = Options { validation, warm_start, ..train.saving(name) };
         let epochs = train.train(config, &options).unwrap().epochs;
         let block = class_block(&Folder::open(&train.path(name)).unwrap(), 0);
-        assert_eq!(block.vector_weight().is_none(), config.exact || config.c.is_some());
+        assert_eq!(block.vector_weights().is_empty(), config.exact || config.c.is_some());
         [&epochs[0], &epochs[epochs.len() - 1]].map(|epoch| epoch.validation.unwrap())
     };
     let (split_laps, own_c) =

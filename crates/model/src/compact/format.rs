@@ -16,9 +16,9 @@ use zstd::bulk::Compressor;
 use crate::Provenance;
 
 pub(super) const MAGIC: [u8; 8] = *b"ROTAMAXC";
-/// The version that this build writes. It also reads the earlier ones. Versions 2 and 3 differ only in
+/// The version that this build writes. It also reads the earlier ones. Versions 2 to 4 differ only in
 /// the version of their catalogue.
-pub(super) const VERSION: u32 = 4;
+pub(super) const VERSION: u32 = 5;
 
 /// An entry of a sparse list is a `u16`. Its low bits are a signed weight, and the others are the
 /// step from the previous position. If the weight is zero, the step is in units of [`LONG_STEP`].

@@ -90,10 +90,10 @@ impl Weights for StoredBlock {
         }
     }
 
-    fn vector_weight(&self) -> Option<f32> {
+    fn vector_weights(&self) -> Vec<f32> {
         match self {
-            Self::Sparse(block) => block.vector_weight(),
-            Self::Dense(_) => None,
+            Self::Sparse(block) => block.vector_weights(),
+            Self::Dense(_) => Vec::new(),
         }
     }
 

@@ -5,7 +5,7 @@ use rotamax_base::Result;
 use rotamax_features::{CatalogueHeader, CataloguePages};
 use safetensors::Dtype;
 
-use super::{FEATURES, LABELS, WORDS, json, tensors};
+use super::{FEATURES, LABELS, VECTORS, WORDS, json, tensors};
 
 /// One of the files that follow from the catalogue.
 #[derive(Clone, Copy, Debug)]
@@ -13,22 +13,28 @@ pub(super) enum CatalogueCopy {
     Labels,
     Features,
     Words,
+    Vectors,
 }
 
 impl CatalogueCopy {
-    pub const ALL: [Self; 3] = [Self::Labels, Self::Features, Self::Words];
+    pub const ALL: [Self; 4] = [Self::Labels, Self::Features, Self::Words, Self::Vectors];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Labels => LABELS,
             Self::Features => FEATURES,
             Self::Words => WORDS,
+            Self::Vectors => VECTORS,
         }
     }
 
     /// Whether a model with this catalogue has the file.
     pub fn exists_for(self, catalogue: &CatalogueHeader) -> bool {
-        !matches!(self, Self::Words) || catalogue.is_text() || catalogue.has_index_names()
+        match self {
+            Self::Labels | Self::Features => true,
+            Self::Words => catalogue.is_text() || catalogue.has_index_names(),
+            Self::Vectors => !catalogue.stats().vectors.is_empty(),
+        }
     }
 
     /// Passes the file's bytes to `write`, a piece at a time.
@@ -61,6 +67,11 @@ impl CatalogueCopy {
                 limits.iter().try_for_each(|limit| write(&limit.feature.to_le_bytes()))?;
                 let mut ends = limits.iter().flat_map(|limit| [limit.low, limit.high]);
                 ends.try_for_each(|end| write(&end.to_le_bytes()))
+            }
+            Self::Vectors => {
+                let columns = header.vector_names().into_iter().zip(&header.stats().vectors);
+                write(&json(&Vec::from_iter(columns)))?;
+                write(b"\n")
             }
             Self::Words => {
                 write(b"[")?;

@@ -31,6 +31,7 @@ const CATALOGUE: &str = "catalogue.bin";
 const LABELS: &str = "labels.json";
 const FEATURES: &str = "features.safetensors";
 const WORDS: &str = "words.json";
+const VECTORS: &str = "vectors.json";
 const SCHEDULE: &str = "schedule.bin";
 const WEIGHTS: &str = "weights";
 const NORMALIZERS: &str = "normalizers";
@@ -49,7 +50,8 @@ fn is_model_file(name: &str) -> bool {
         (NORMALIZERS, "epoch-", ".bin"),
         (NORMALIZERS, "epoch-", ".safetensors"),
     ];
-    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, SCHEDULE, PROGRESS].contains(&name)
+    [MANIFEST, CHECKSUMS, CATALOGUE, LABELS, FEATURES, WORDS, VECTORS, SCHEDULE, PROGRESS]
+        .contains(&name)
         || numbered.into_iter().any(is_numbered)
 }
 

@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use super::{
-    CATALOGUE, CHECKSUMS, FEATURES, LABELS, MANIFEST, Manifest, NORMALIZERS, SCHEDULE, WEIGHTS,
-    WORDS, checksums::Checksums, dense_block_name, is_model_file, normalizers_name, weights_name,
+    CATALOGUE, CHECKSUMS, FEATURES, LABELS, MANIFEST, Manifest, NORMALIZERS, SCHEDULE, VECTORS,
+    WEIGHTS, WORDS, checksums::Checksums, dense_block_name, is_model_file, normalizers_name,
+    weights_name,
 };
 
 /// Returns the paths of the files that were written with the model in `folder`. They are those in
@@ -39,7 +40,7 @@ fn files_of(manifest: &Manifest) -> BTreeSet<String> {
         true => format!("{NORMALIZERS}/epoch-{epoch:04}.safetensors"),
         false => normalizers_name(epoch),
     });
-    let others = [MANIFEST, CATALOGUE, LABELS, FEATURES, WORDS].into_iter();
+    let others = [MANIFEST, CATALOGUE, LABELS, FEATURES, WORDS, VECTORS].into_iter();
     let others = others.chain((!manifest.is_dense()).then_some(SCHEDULE)).map(str::to_owned);
     weights_of(manifest).into_iter().chain(normalizers).chain(others).collect()
 }

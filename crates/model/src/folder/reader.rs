@@ -155,8 +155,8 @@ impl Folder {
     ) -> Result<Vec<ParentBlock>> {
         let describe = |(index, entry): (usize, &super::BlockEntry)| {
             let block = self.block(index as u32)?;
-            let scales = (block.calibration(), block.vector_weight());
-            Ok(inheritance.parent_block(block.classes(), entry.bytes, scales))
+            let scales = (block.calibration(), block.vector_weights());
+            Ok(inheritance.parent_block(block.classes(), entry.bytes, &scales))
         };
         let blocks = &self.saved.manifest.class_blocks;
         let in_a_row = blocks.len().div_ceil(at_once.max(1));

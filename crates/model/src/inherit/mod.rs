@@ -45,7 +45,7 @@ impl Inheritance {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
         let columns = ColumnChanges::new(child, parent);
-        let vectors = VectorChanges::new(child.stats(), parent.stats());
+        let vectors = VectorChanges::new(child, parent);
         Ok(Self { child_classes, child_features: Vec::new(), columns, vectors })
     }
 
@@ -60,11 +60,17 @@ impl Inheritance {
         &self,
         classes: &[u32],
         bytes: u64,
-        (calibration, vector_weight): (Calibration, Option<f32>),
+        (calibration, vector_weights): &(Calibration, Vec<f32>),
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
-        let vector_weight = vector_weight.filter(|_| self.vectors.are_known());
-        ParentBlock { classes: classes.collect(), bytes, calibration, vector_weight }
+        ParentBlock {
+            classes: classes.collect(),
+            bytes,
+            calibration: *calibration,
+            vector_weights: self.vectors.weights_in_child(vector_weights),
+            has_other_parts: self.vectors.has_other_parts,
+            had_few_rows: self.vectors.had_few_rows,
+        }
     }
 
     /// Whether [`Self::columns`] may find any, for a child with these `stats`.
@@ -113,8 +119,7 @@ impl Inheritance {
                 }
             }
         })?;
-        let scales = (parent.calibration(), parent.vector_weight());
-        Ok(schedule.inherited_block(class_block, scales, &intercepts, rows))
+        Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
     }
 
     /// Returns the most memory that [`Self::inherit`] uses for a parent block with this many rows.

@@ -1,11 +1,15 @@
 //! Converts a parent's weights for vector columns to the child's units. Each data set centres and
 //! scales its vectors by its own [`VectorBasis`].
 
-use rotamax_algorithm::{DataStats, LANES, VectorBasis};
+use rotamax_algorithm::{LANES, VectorBasis};
+use rotamax_features::CatalogueHeader;
 
 /// The most that the mean square of the changes of a column's centres, in spreads, and of its spreads'
 /// relative changes can be together.
 const LARGEST_CHANGE: f32 = 0.1;
+
+/// A child with this many times its parent's rows fits its own blend.
+const FAR_MORE_ROWS: u64 = 8;
 
 fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
     let length = child.length() as f32;
@@ -23,24 +27,44 @@ fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
 pub(super) struct VectorChanges {
     child: Vec<(u32, VectorBasis)>,
     parent: Vec<(u32, VectorBasis)>,
+    /// For each of the child's columns, the number of the parent's that has its name and looks like it.
+    /// Any other is new, or comes from another embedding model, and is learnt afresh.
+    known: Vec<Option<usize>>,
+    /// See [`rotamax_algorithm::ParentBlock`] for these two.
+    pub has_other_parts: bool,
+    pub had_few_rows: bool,
 }
 
 impl VectorChanges {
-    pub fn new(child: &DataStats, parent: &DataStats) -> Self {
-        let [child, parent] = [child, parent].map(|stats| {
+    pub fn new(child: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
+        let (names, parent_names) = (child.vector_names(), parent.vector_names());
+        let (shape, parent_shape) = (child.stats().shape, parent.stats().shape);
+        let has_other_parts =
+            names != parent_names || (shape.nonzeros > 0) != (parent_shape.nonzeros > 0);
+        let had_few_rows = shape.rows / FAR_MORE_ROWS >= parent_shape.rows;
+        let [child, parent] = [child.stats(), parent.stats()].map(|stats| {
             let mut end = stats.shape.sparse_features();
             Vec::from_iter(stats.vectors.iter().map(|basis| {
                 end += basis.features();
                 (end - basis.features(), basis.clone())
             }))
         });
-        Self { child, parent }
+        let find = |(name, (_, basis)): (&String, &(u32, VectorBasis))| {
+            let column = parent_names.iter().position(|it| it == name)?;
+            are_alike(&parent[column].1, basis).then_some(column)
+        };
+        let known = names.iter().zip(&child).map(find).collect();
+        Self { child, parent, known, has_other_parts, had_few_rows }
     }
 
-    /// Whether each of the child's vector columns looks like one of the parent's. Otherwise it is new, or
-    /// comes from another embedding model, and the vectors are learnt afresh.
-    pub fn are_known(&self) -> bool {
-        self.child.iter().all(|(_, child)| self.parent.iter().any(|(_, it)| are_alike(it, child)))
+    /// Turns a parent block's `vector_weights` into [`rotamax_algorithm::ParentBlock::vector_weights`].
+    pub fn weights_in_child(&self, weights: &[f32]) -> Vec<Option<f32>> {
+        let of_column = |column: usize| weights.get(column).or(weights.first()).copied();
+        match self.child.is_empty() && self.parent.is_empty() {
+            // A matrix is trained as one vector column.
+            true => weights.iter().copied().map(Some).collect(),
+            false => self.known.iter().map(|column| column.and_then(of_column)).collect(),
+        }
     }
 
     /// Converts the `weights` of the parent's feature `from`, which is the child's feature `to`, if it

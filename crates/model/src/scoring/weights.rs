@@ -23,9 +23,9 @@ pub trait Weights {
     /// Returns the model's calibration, whose temperature is already part of the weights and
     /// intercepts.
     fn calibration(&self) -> Calibration;
-    /// Returns the block's [`ClassBlock::vector_weight`].
-    fn vector_weight(&self) -> Option<f32> {
-        None
+    /// Returns the block's [`ClassBlock::vector_weights`].
+    fn vector_weights(&self) -> Vec<f32> {
+        Vec::new()
     }
     /// Calls `visit` for each feature that has weights here, in rising order.
     fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
@@ -83,8 +83,8 @@ impl Weights for ClassBlock {
         self.calibration()
     }
 
-    fn vector_weight(&self) -> Option<f32> {
-        self.vector_weight()
+    fn vector_weights(&self) -> Vec<f32> {
+        self.vector_weights()
     }
 
     #[inline]

@@ -44,7 +44,7 @@ impl Fixture {
             });
             schedule.inherited_block(
                 index,
-                (rotamax_algorithm::Calibration::NONE, None),
+                rotamax_algorithm::Calibration::NONE,
                 &intercepts,
                 rows.collect(),
             )

@@ -222,7 +222,7 @@ fn no_nan_reaches_a_model() {
     let mut fixture = Fixture::random(10, 20, 4, 1);
     fixture.blocks[1] = fixture.schedule.inherited_block(
         1,
-        (rotamax_algorithm::Calibration::NONE, None),
+        rotamax_algorithm::Calibration::NONE,
         &[0.0, 1.0, f32::NAN, 0.0],
         vec![],
     );

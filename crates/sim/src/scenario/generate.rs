@@ -26,6 +26,7 @@ pub fn draw_jobs(
         Data::OutOfScale => Values::OutOfScale,
         Data::Table => Values::Table,
         Data::Text => pick(&[Values::Text, Values::Pairs]),
+        Data::Vectors => Values::Vectors,
     });
     let draw = || JobPlan {
         values: Values::Counts,

@@ -63,6 +63,8 @@ pub enum Data {
     Table,
     /// Raw text, whose features are chosen from the data
     Text,
+    /// A CSV table with a text and two vectors in each row
+    Vectors,
 }
 
 /// The arithmetic that a scenario's jobs use.

@@ -36,7 +36,7 @@ pub(super) async fn read_parent(
         smallest.ok_or_else(|| Error::damaged("the parent model has no class blocks"))?;
     cx.reserve(held_bytes + smallest.object.bytes)?;
     let scales = ClassBlock::from_buffer(cx.fetch(smallest).await?)
-        .map(|block| (block.calibration(), block.vector_weight()))?;
+        .map(|block| (block.calibration(), block.vector_weights()))?;
     let schedule = cx.fetch(&parent.schedule).await?;
     let sizes = Vec::from_iter(blocks.iter().map(|block| block.object.bytes));
     let describe = move || {
@@ -45,7 +45,7 @@ pub(super) async fn read_parent(
             return Err(Error::damaged("the parent's class blocks do not match its schedule"));
         }
         let block =
-            |(classes, bytes): (Vec<u32>, _)| inheritance.parent_block(&classes, bytes, scales);
+            |(classes, bytes): (Vec<u32>, _)| inheritance.parent_block(&classes, bytes, &scales);
         let blocks = classes.into_iter().zip(sizes).map(block).collect();
         Ok((blocks, inherits_columns.then_some(inheritance)))
     };

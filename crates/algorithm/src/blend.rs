@@ -1,0 +1,269 @@
+//! Chooses how much each *part* of a model counts. Each vector column is a part, and all other columns
+//! together are one more, which comes first. The parts are trained apart, and the model's scores are
+//!
+//! ```text
+//! s = Σ w[p] · scores[p] − (Σw − max w) / 2 · ln prior
+//! ```
+//!
+//! A [`rotamax_kernel::BlendTile`] measures the loss in some *directions* of `w`, at several scales.
+//! Each part alone is one of them. The model gets the mean of the directions, weighted by how likely
+//! each is to be the best. The loss is convex in `w`, so that mean is no worse than its members are on
+//! average. `journal/vector-blend.md` has the measurements.
+
+use rotamax_kernel::{Blend, Calibration, exp, ln};
+use serde::{Deserialize, Serialize};
+
+/// The directions' shares are multiples of one over this, or coarser if that would make more directions
+/// than the second.
+const FINEST_STEPS: usize = 8;
+const MOST_IN_THE_LATTICE: usize = 36;
+
+/// With more parts than this the lattice is coarse, so there are also directions near the first blend.
+const FEW_PARTS: usize = 4;
+
+/// The candidates' scales start at the first of these, and rise by the second as a factor.
+const LEAST_SCALE: f64 = 0.32;
+const SCALE_RATIO: f64 = 1.65;
+const SCALES: usize = 5;
+
+/// No weight is under this share of the largest, because training goes on from the model's weights.
+const LEAST_SHARE: f64 = 0.002;
+
+/// A part whose weight is under this share of the largest counts as left out.
+const NEGLIGIBLE_SHARE: f32 = 0.03;
+
+/// A further part counts only as far as it lowers the loss by over this share. It is measured before it
+/// has finished fitting its noise, so a smaller gain tends to be a loss in the end.
+const LEAST_GAIN: f64 = 0.01;
+
+/// The rows count as at most so many that their loss is this. The mean then spans the directions that
+/// are nearest to the best one, and so lies between them.
+const MOST_EVIDENCE: f64 = 300.0;
+
+/// A parent has evidently learnt the rows if a part fits them best at this many times its own scale. A
+/// weak part does not show it, so one that starts with under the second of these is not believed either.
+const SCALE_OF_LEARNT_ROWS: f64 = 1.2;
+const MINOR_SHARE: f64 = 0.25;
+
+/// The blend that has these `weights`, of which the first is the sparse part's if the job `has_sparse`.
+pub(crate) fn with_weights(weights: &[f32], has_sparse: bool) -> Blend {
+    let (sum, of_columns) = (weights.iter().sum::<f32>(), &weights[usize::from(has_sparse)..]);
+    // Every part holds the classes' log priors, though margins leave each only about half of them.
+    let repeated = 0.5 * (sum - weights.iter().fold(0.0, |most, it| it.max(most)));
+    let kept =
+        if has_sparse { 1.0 - repeated / of_columns.iter().sum::<f32>().max(1e-30) } else { 0.0 };
+    Blend {
+        sparse: if has_sparse { weights[0] } else { sum - repeated },
+        columns: of_columns.iter().map(|&weight| [weight, kept * weight]).collect(),
+    }
+}
+
+/// Whether a part with this weight hardly counts beside one with the `largest`.
+pub(crate) fn is_left_out(weight: f32, largest: f32) -> bool {
+    weight < NEGLIGIBLE_SHARE * largest
+}
+
+/// How many candidates a job with this many parts measures.
+pub(crate) fn candidate_count(parts: usize) -> usize {
+    let near_the_first = if parts > FEW_PARTS { 2 * parts } else { 0 };
+    SCALES * (lattice_size(parts, lattice_steps(parts)) + 1 + near_the_first)
+}
+
+fn lattice_steps(parts: usize) -> usize {
+    let fits = |&steps: &usize| lattice_size(parts, steps) <= MOST_IN_THE_LATTICE;
+    (2..=FINEST_STEPS).take_while(fits).last().unwrap_or(1)
+}
+
+fn lattice_size(parts: usize, steps: usize) -> usize {
+    (1..=steps).fold(1, |count, step| count * (parts - 1 + step) / step)
+}
+
+/// Every way of dealing this many steps to this many parts.
+fn lattice(parts: usize, steps: usize) -> Vec<Vec<f64>> {
+    if parts == 1 {
+        return vec![vec![steps as f64]];
+    }
+    let ending_with = |last: usize| {
+        let starts = lattice(parts - 1, steps - last).into_iter();
+        starts.map(move |start| [&start[..], &[last as f64]].concat())
+    };
+    (0..=steps).flat_map(ending_with).collect()
+}
+
+fn length(weights: &[f64]) -> f64 {
+    weights.iter().map(|it| it * it).sum::<f64>().sqrt()
+}
+
+/// How and when a job fits its blend.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BlendFit {
+    /// The epoch that measures the candidates. The model has the result from the end of the next.
+    pub epoch: u32,
+    /// Whether it measures held-out rows. Otherwise it is the first epoch that learns, and measures
+    /// ordinary rows just before they are learnt.
+    pub on_held_out_rows: bool,
+    pub parts: Vec<Part>,
+}
+
+/// What is known of one part before the blend is measured.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// Its weight until then.
+    pub first_weight: f32,
+    /// The calibration that it is taken to have alone, unless held-out rows say otherwise.
+    pub usual: Calibration,
+    /// A factor on the prior probability of every direction that uses it. It is under 1 for a vector
+    /// whose classes' means are hardly further apart than chance would put them.
+    pub trust: f32,
+    /// Whether it comes from a parent model, which may have learnt the rows.
+    pub may_know_the_rows: bool,
+}
+
+impl BlendFit {
+    /// The directions, each of length 1. The first is that of the first weights.
+    fn directions(&self) -> Vec<Vec<f64>> {
+        let first = Vec::from_iter(self.parts.iter().map(|it| f64::from(it.first_weight)));
+        let (parts, mut all) = (first.len(), vec![first.clone()]);
+        all.extend(lattice(parts, lattice_steps(parts)));
+        for part in (0..parts).filter(|_| parts > FEW_PARTS) {
+            for weight in [0.0, first[part] + length(&first)] {
+                all.push([&first[..part], &[weight], &first[part + 1..]].concat());
+            }
+        }
+        all.iter().map(|it| it.iter().map(|weight| weight / length(it)).collect()).collect()
+    }
+
+    /// The blends to measure: each direction at each scale.
+    pub fn candidates(&self, has_sparse: bool) -> Vec<Blend> {
+        let at_each_scale = |direction: Vec<f64>| {
+            (0..SCALES).map(move |steps| {
+                let weights = direction.iter().map(|it| (it * scale_at(steps as f64)) as f32);
+                with_weights(&Vec::from_iter(weights), has_sparse)
+            })
+        };
+        self.directions().into_iter().flat_map(at_each_scale).collect()
+    }
+
+    /// Returns each part's weight and the odds compression, given the candidates' `losses` and the
+    /// calibration that each part would have `alone`.
+    ///
+    /// The losses are those of a plain softmax, of parts that were still learning. So they give only the
+    /// ratio of the blend's scale to that of its parts. A part that counts alone keeps its own calibration.
+    pub fn fit(&self, losses: &[f64], alone: &[Calibration]) -> (Vec<f32>, f32) {
+        let directions = self.directions();
+        let (scales, losses): (Vec<f64>, Vec<f64>) =
+            losses.as_chunks().0.iter().map(best_scale).unzip();
+        let scale_alone = |part: usize| {
+            let vertex = directions[1..].iter().position(|it| it[part] == 1.0);
+            scales[1 + vertex.expect("the lattice has each part alone")]
+        };
+        let corrections = Vec::from_iter(
+            (0..alone.len()).map(|it| 1.0 / f64::from(alone[it].temperature) / scale_alone(it)),
+        );
+        // Rows that a part has learnt flatter it, so they cannot earn it a larger share.
+        let is_flattered = |part: usize| {
+            let is_minor = directions[0][part] < MINOR_SHARE;
+            self.parts[part].may_know_the_rows
+                && (is_minor || corrections[part] * SCALE_OF_LEARNT_ROWS < 1.0)
+        };
+        let allowed = Vec::from_iter((0..directions.len()).filter(|&it| {
+            (0..alone.len()).all(|p| !is_flattered(p) || directions[it][p] <= directions[0][p])
+        }));
+
+        let parts_in = |it: usize| directions[it].iter().filter(|&&weight| weight > 0.0).count();
+        let charged = |it: usize| losses[it] * (1.0 + LEAST_GAIN * parts_in(it) as f64);
+        let least = allowed.iter().fold(f64::MAX, |least, &it| least.min(charged(it)));
+        let evidence = 1.0 / (1.0 / least + 1.0 / MOST_EVIDENCE);
+        let (mut weights, mut total) = (vec![0.0; alone.len()], 0.0);
+        for it in allowed {
+            // Beforehand, each part alone is as likely as all blends together.
+            let prior = if parts_in(it) == 1 { directions.len() as f64 } else { 1.0 };
+            let used = self.parts.iter().zip(&directions[it]).filter(|&(_, &weight)| weight > 0.0);
+            let prior = used.fold(prior, |prior, (part, _)| prior * f64::from(part.trust));
+            let likelihood = prior * exp(evidence * ln(least / charged(it)));
+            let sums = weights.iter_mut().zip(&directions[it]);
+            sums.for_each(|(sum, weight)| *sum += likelihood * scales[it] * weight);
+            total += likelihood;
+        }
+
+        let shares = Vec::from_iter(weights.iter().map(|it| it / length(&weights)));
+        let mean = |of_part: &dyn Fn(usize) -> f64| {
+            exp(shares.iter().enumerate().map(|(part, it)| it * it * ln(of_part(part))).sum())
+        };
+        let scale = length(&weights) / total * mean(&|part| corrections[part]);
+        let compression = mean(&|part| f64::from(alone[part].odds_compression) + 0.125) - 0.125;
+        let weights = shares.iter().map(|share| (scale * share.max(LEAST_SHARE)) as f32);
+        (weights.collect(), compression.max(0.0) as f32)
+    }
+}
+
+/// The scale that is this many steps up from the least.
+fn scale_at(steps: f64) -> f64 {
+    LEAST_SCALE * exp(steps * ln(SCALE_RATIO))
+}
+
+/// One direction's best scale and the loss there, from a parabola through its lowest `losses`. The
+/// loss counts as 2 more, so that rows which are all predicted well are no strong evidence.
+fn best_scale(losses: &[f64; SCALES]) -> (f64, f64) {
+    let lowest = (1..SCALES - 1).min_by(|&a, &b| losses[a].total_cmp(&losses[b])).unwrap_or(1);
+    let [before, middle, after] = [lowest - 1, lowest, lowest + 1].map(|it| ln(losses[it] + 2.0));
+    let (slope, curvature) = ((after - before) / 2.0, after + before - 2.0 * middle);
+    let step = (-slope / curvature.max(1e-9)).clamp(-1.0, 1.0);
+    (scale_at(lowest as f64 + step), exp(middle + step * (slope + step * curvature / 2.0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan(parts: usize) -> BlendFit {
+        let part = Part {
+            first_weight: 0.5,
+            usual: Calibration::NONE,
+            trust: 1.0,
+            may_know_the_rows: false,
+        };
+        BlendFit { epoch: 1, on_held_out_rows: false, parts: vec![part; parts] }
+    }
+
+    /// Fits a loss that is lowest at `best`. Each part alone is calibrated as that loss says.
+    fn fit(plan: &BlendFit, best: &[f64]) -> Vec<f32> {
+        let loss = |blend: Blend| {
+            let weights = [blend.sparse].into_iter().chain(blend.columns.iter().map(|it| it[0]));
+            let errors = weights.zip(best).map(|(weight, best)| f64::from(weight) - best);
+            2000.0 * (1.0 + errors.map(|it| it * it).sum::<f64>())
+        };
+        let alone = |&it: &f64| Calibration {
+            temperature: 1.0 / it.clamp(LEAST_SCALE, 1.0) as f32,
+            ..Calibration::NONE
+        };
+        let losses = Vec::from_iter(plan.candidates(true).into_iter().map(loss));
+        plan.fit(&losses, &Vec::from_iter(best.iter().map(alone))).0
+    }
+
+    #[test]
+    fn the_fit_finds_the_lowest_point_between_the_candidates() {
+        for best in [&[0.9, 0.0][..], &[0.8, 0.5], &[0.3, 0.7], &[0.6, 0.0, 0.9], &[0.5; 4]] {
+            let found = fit(&plan(best.len()), best);
+            let is_near = |(&found, best): (&f32, &f64)| (f64::from(found) - best).abs() < 0.08;
+            assert!(found.iter().zip(best).all(is_near), "{found:?} against {best:?}");
+        }
+    }
+
+    #[test]
+    fn any_number_of_useless_parts_are_left_out() {
+        for parts in 2..=33 {
+            assert_eq!(plan(parts).candidates(false).len(), candidate_count(parts));
+            let found = fit(&plan(parts), &[vec![0.8], vec![0.0; parts - 1]].concat());
+            assert!(found[1..].iter().all(|&it| it < 0.01 * found[0]), "{found:?}");
+        }
+    }
+
+    #[test]
+    fn a_part_that_has_learnt_the_rows_gets_no_larger_share() {
+        let mut inherited = plan(2);
+        inherited.parts[0].may_know_the_rows = true;
+        let [learnt, new] = [2.0, 0.9].map(|scale| fit(&inherited, &[scale, 0.0]));
+        assert!(learnt[0] <= learnt[1] && new[0] > 10.0 * new[1], "{learnt:?} {new:?}");
+    }
+}
