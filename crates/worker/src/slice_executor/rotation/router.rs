@@ -31,6 +31,8 @@ const CRITICAL_SHARE: f64 = 0.5;
 const LEAST_SHARE_LEFT: f64 = 0.4;
 /// The time of a hand-off is forgotten after this many times as long. So a slow link is tried again.
 const TRANSFERS_REMEMBERED: f64 = 2.0;
+/// A successor's slowness is forgotten once it has been idle for this many of its stages. So it is tried again.
+const STAGES_REMEMBERED: f64 = 4.0;
 /// So many batches may be on their way out at once, for each thread.
 pub(super) const OFFERS_PER_THREAD: u32 = 3;
 
@@ -241,7 +243,8 @@ impl Router {
         let loads = self.links.iter().filter_map(|it| Some(it.heard?.load)).chain([load]);
         let most_done = f64::from(loads.map(|it| it.done_seconds).fold(0.0, f32::max));
         let tiles = self.longest_reach().min(demand.tiles.into());
-        let stage = f64::from(load.pace) * (demand.hop_seconds + tiles * demand.tile_seconds);
+        let own_pace = f64::from(load.pace);
+        let stage = own_pace * (demand.hop_seconds + tiles * demand.tile_seconds);
         // A critical batch is first in every queue, so it should rather go where its own stage is quickest.
         let left = self.thread_seconds - f64::from(load.done_seconds / load.pace);
         let left = left.max(LEAST_SHARE_LEFT * self.thread_seconds);
@@ -257,7 +260,11 @@ impl Router {
                 + (HEAD_START_STAGES + offers / self.threads) * stage
                 + (1.0 + offers) * transfer / 2.0;
             let link_slowness = (transfer / (quickest + stage)).max(1.0);
-            f64::from(load.pace) * work.powi(steepness) * link_slowness.powi(2)
+            let pace = f64::from(load.pace);
+            let is_recent =
+                offers > 0.0 || age <= wait + STAGES_REMEMBERED * stage * pace / own_pace;
+            let pace = if is_recent { pace } else { pace.min(own_pace) };
+            pace * work.powi(steepness) * link_slowness.powi(2)
         };
         let own = Heard { at: now, load, transfer_seconds: 0.0 };
         let idle = Load { done_seconds: 0.0, wait_seconds: 0.0, ..load };
