@@ -19,6 +19,10 @@ impl Brevity {
         Self((USUAL_EPOCHS / f64::from(epochs) - 1.0).clamp(0.0, 1.0))
     }
 
+    pub fn times(self, share: f64) -> Self {
+        Self(self.0 * share)
+    }
+
     /// The factor on the step of a class with this many rows. A small class gets few updates, and a
     /// large one suffers from their noise.
     pub fn step_factor(self, class_rows: f32, shape: Shape) -> f32 {

@@ -210,6 +210,11 @@ impl ClassBlock {
         self.header().index
     }
 
+    /// The epoch of the block's latest lap.
+    pub fn epoch(&self) -> u32 {
+        self.header().epoch
+    }
+
     /// Whether the block's lap is over, so that it can be part of a model.
     pub fn is_finished(&self) -> bool {
         self.header().is_finished()

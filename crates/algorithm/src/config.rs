@@ -63,8 +63,8 @@ pub enum ClassWeight {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// How many passes to make over the data. By default larger data gets fewer. A saved model's
-    /// options always have the number.
+    /// How many passes to make over the data. By default larger data gets fewer, and so does a warm
+    /// start with few new rows. A saved model's options always have the number.
     pub epochs: Option<u32>,
     /// Random seed. The same data, options and seed always give the same model.
     pub seed: u64,
@@ -121,8 +121,9 @@ impl Default for Config {
 }
 
 impl Config {
-    /// The `epochs` that were given, or else the default for data of this shape. A job that blends
-    /// several parts has at least two, because class blocks learn of each other only between epochs.
+    /// The `epochs` that were given, or else a cold start's default for data of this shape. A warm
+    /// start may get fewer: see [`crate::Schedule::learning_epochs`].
+    /// A job that blends several parts has at least two, because class blocks learn of each other only between epochs.
     pub fn epochs_for(&self, shape: Shape) -> u32 {
         let fewest = if !self.exact && shape.model_parts() > 1 { 2 } else { 1 };
         self.epochs.unwrap_or_else(|| self.default_epochs(shape)).max(fewest)
@@ -139,10 +140,19 @@ impl Config {
         found.map_or(MOST_DEFAULT_EPOCHS, |&(_, epochs)| epochs)
     }
 
-    /// These options, with [`Self::epochs_for`] written into them. They give the same model.
+    /// These options, with [`Self::epochs_for`] written into them.
     #[must_use]
     pub fn with_epochs_for(&self, shape: Shape) -> Self {
         Self { epochs: Some(self.epochs_for(shape)), ..self.clone() }
+    }
+
+    /// Like [`Self::with_epochs_for`], for a job that needs only this share of a cold start's effort. With
+    /// its measuring epoch, the shortest warm start still makes fewer passes than a cold start.
+    pub(crate) fn with_share_of_epochs(&self, shape: Shape, share: f64) -> Self {
+        let cold = self.epochs_for(shape);
+        let fewest = cold.saturating_sub(2).clamp(1, 2);
+        let epochs = self.epochs.unwrap_or(((share * f64::from(cold)).ceil() as u32).max(fewest));
+        Self { epochs: Some(epochs), ..self.clone() }.with_epochs_for(shape)
     }
 
     /// The number of the job's last epoch, or the highest that it can be if `epochs` is still open.

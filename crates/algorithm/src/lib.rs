@@ -32,6 +32,7 @@ mod lap;
 mod layout;
 mod level;
 mod matrix;
+mod novelty;
 mod order;
 mod packing;
 mod padded_row;
@@ -63,6 +64,7 @@ pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use lap::{LapPart, LapRunner, MassList};
 pub use layout::{BlockLayout, Layout};
+pub use novelty::{ClassChange, Novelty, RowSketch, SKETCH_SUMS};
 pub use order::{Branch, ClassOrder, Sampler};
 pub use packing::{
     add_packed_partial_sums, pack_normalizers, pack_partial_sums, unpack_normalizers,

@@ -1,13 +1,67 @@
-//! Makes a warm start's first class blocks from a parent model.
+//! Compares a warm start with its parent model, and makes its first class blocks from the parent's.
 
+use rotamax_base::Result;
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
-use crate::{ClassBlock, Column, Schedule, vector_state::VectorState};
+use crate::{
+    ClassBlock, ClassChange, Column, Config, DataStats, Novelty, RECIPE, Schedule,
+    recipe::{RowWeights, c_of, typical_norm},
+    schedule::class_weights,
+    vector_state::VectorState,
+};
 
 /// An inherited block's unit is chosen so that its largest weight is at most this multiple of it.
 const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
 
+/// The default `C` and balanced weights move a little with the data. A [`difference`] under this is no change.
+const LEAST_CHANGE_OF_OPTIONS: f64 = 0.05;
+
+/// From 0 for equal numbers to 1 if one is zero. Neither may be negative.
+fn difference(a: f64, b: f64) -> f64 {
+    (a - b).abs() / (a + b).max(f64::MIN_POSITIVE)
+}
+
 impl Schedule {
+    /// Works out how much a warm start has to learn. Its parent is the model of `parent_epoch` of the job
+    /// with the stored `parent_schedule`, and `changes` has an entry for each of its classes, if that is known.
+    ///
+    /// A row also counts as new as far as its class's weight has changed. All do if `C` has, or if the
+    /// parent was trained by another recipe, or for fewer epochs than the default.
+    pub fn novelty(
+        (config, stats): (&Config, &DataStats),
+        changes: Option<&[ClassChange]>,
+        (parent_schedule, parent_epoch): (&[u8], u32),
+    ) -> Result<Novelty> {
+        let has_this_recipe = matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _)));
+        let has_default_step = !config.exact && config.step.is_none();
+        let Some(changes) = changes.filter(|_| has_this_recipe && has_default_step) else {
+            return Ok(Novelty::ALL);
+        };
+        let parent = Self::from_bytes(parent_schedule)?;
+        if !parent.warm_steps.learns_all || parent_epoch < parent.epochs() {
+            return Ok(Novelty::ALL);
+        }
+        let (factors, totals) = class_weights(config, stats)?;
+        let weights = RowWeights::new(stats, &totals);
+        let of_option =
+            |old: f64, new: f64| (difference(old, new) - LEAST_CHANGE_OF_OPTIONS).max(0.0);
+        let (mut by_class, mut shared_rows) = (vec![1.0; stats.classes.len()], 0.0);
+        for (old, &old_weight) in changes.iter().zip(&parent.class_weights) {
+            let Some(class) = old.child_class.map(|it| it as usize) else { continue };
+            let (old_rows, new_rows) = (old.parent_rows as f64, stats.classes[class].rows as f64);
+            let novelty = (old.differing_rows / (old_rows + new_rows).max(1.0))
+                .clamp(difference(old_rows, new_rows), 1.0)
+                .max(of_option(old_weight.into(), factors[class] / weights.mean));
+            by_class[class] = novelty as f32;
+            shared_rows += (1.0 - novelty) * (old_rows + new_rows);
+        }
+        let of_all_rows = (1.0
+            - shared_rows / (parent.layout().shape.rows + stats.shape.rows) as f64)
+            .max(difference(parent.layout().shape.nonzeros as f64, stats.shape.nonzeros as f64))
+            .max(of_option(parent.c(), c_of(config, typical_norm(config, stats), weights)));
+        Ok(Novelty { of_all_rows, by_class })
+    }
+
     /// The parent's class block that had this block's classes. A block of new classes has none, and
     /// starts as [`Self::initial_block`].
     pub fn parent_block(&self, class_block: u32) -> Option<u32> {

@@ -5,6 +5,7 @@
 
 use std::cmp::{Ordering, Reverse};
 
+use rotamax_algorithm::RowSketch;
 use serde::{Deserialize, Serialize};
 
 use rotamax_sources::{Names, excerpt, label_hash};
@@ -12,21 +13,23 @@ use rotamax_sources::{Names, excerpt, label_hash};
 /// Sample weights are added in units of 2^-48.
 const WEIGHT_ONE: f64 = (1_u64 << 48) as f64;
 
-/// The number of rows that have one label, and their total weight in fixed point.
+/// The number of rows that have one label, their total weight in fixed point, and their sketch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LabelTotal {
     pub rows: u64,
     weight: u128,
+    pub sketch: RowSketch,
 }
 
 impl LabelTotal {
+    /// The total of one row, without its sketch.
     pub fn of_row(weight: f32) -> Self {
-        Self { rows: 1, weight: (f64::from(weight) * WEIGHT_ONE) as u128 }
+        Self { rows: 1, weight: (f64::from(weight) * WEIGHT_ONE) as u128, ..Self::default() }
     }
 
-    /// The total of rows that have weight 1.
-    pub fn of_plain_rows(rows: u16) -> Self {
-        Self { rows: rows.into(), weight: u128::from(rows) * WEIGHT_ONE as u128 }
+    /// The total of rows that have weight 1, without their sketch.
+    pub fn of_plain_rows(rows: u8) -> Self {
+        Self { rows: rows.into(), weight: u128::from(rows) * WEIGHT_ONE as u128, ..Self::default() }
     }
 
     pub fn weight(&self) -> f64 {
@@ -36,6 +39,7 @@ impl LabelTotal {
     pub fn add(&mut self, other: Self) {
         self.rows = self.rows.saturating_add(other.rows);
         self.weight = self.weight.saturating_add(other.weight);
+        self.sketch.add(other.sketch);
     }
 }
 

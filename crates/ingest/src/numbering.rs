@@ -488,6 +488,7 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
+        let sketches = labels.iter().map(|(_, total)| total.sketch).collect();
         let (rescaling, ColumnFacts { summaries, seen_spreads }) = search.finish();
         let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
             rescaling.unwrap_or_else(|| Rescaling {
@@ -570,6 +571,7 @@ impl NumberedFeatures {
             inherited,
             contents,
             column_types,
+            sketches,
             has_earlier_blocks: false,
         };
         for kept in &mut chosen.shards {

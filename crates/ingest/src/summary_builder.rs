@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use rotamax_algorithm::ClassStats;
+use rotamax_algorithm::{ClassStats, RowSketch, SKETCH_SUMS};
 use rotamax_base::Result;
 
 use crate::{
@@ -38,13 +38,23 @@ const NONZEROS_OF_A_ROW_HEAD: u64 = 8;
 struct Label {
     /// The label's place among the names, counted from 1.
     number: u32,
-    /// The latest rows of weight 1.
-    plain_rows: u16,
+    /// The number of the latest rows of weight 1, and their [`RowSketch`].
+    plain_rows: u8,
+    sketch: [i8; SKETCH_SUMS],
     is_mark: bool,
-    /// The second half of its hash.
-    check: u64,
+    /// More bits of its hash.
+    check: u32,
     /// Its [`ClassStats::label_key`].
     key: u64,
+}
+
+impl Label {
+    /// Returns the total of the latest rows, and forgets them.
+    fn take_plain_rows(&mut self) -> LabelTotal {
+        let mut total = LabelTotal::of_plain_rows(std::mem::take(&mut self.plain_rows));
+        total.sketch = RowSketch(std::mem::take(&mut self.sketch).map(i32::from));
+        total
+    }
 }
 
 /// Makes the [`Summary`] of the rows that are added to it.
@@ -139,7 +149,8 @@ impl SummaryBuilder {
     #[inline]
     fn add_label(&mut self, row: &RawRow, hash: RowHash, place: impl Fn() -> Place) -> u64 {
         self.labels.reserve(self.label_totals.len() + 1);
-        let label = &mut self.labels.find_by(hash.label[0], |it| it.check == hash.label[1]).value;
+        let label =
+            &mut self.labels.find_by(hash.label[0], |it| it.check == hash.label[1] as u32).value;
         let is_new = label.number == 0;
         if is_new {
             self.label_names.push(&row.label);
@@ -147,17 +158,21 @@ impl SummaryBuilder {
             *label = Label {
                 number: self.label_totals.len() as u32,
                 plain_rows: 0,
+                sketch: [0; SKETCH_SUMS],
                 is_mark: is_missing_mark(&row.label),
-                check: hash.label[1],
+                check: hash.label[1] as u32,
                 key: ClassStats::new(&row.label, 0, 0.0).label_key,
             };
         }
-        if row.weight == 1.0 && label.plain_rows < u16::MAX {
+        let signs = RowSketch::signs(hash.halves().1);
+        if row.weight == 1.0 && label.plain_rows < i8::MAX as u8 {
             label.plain_rows += 1;
+            label.sketch = std::array::from_fn(|sum| label.sketch[sum] + signs[sum]);
         } else {
             let total = &mut self.label_totals[label.number as usize - 1];
             total.add(LabelTotal::of_row(row.weight));
-            total.add(LabelTotal::of_plain_rows(std::mem::take(&mut label.plain_rows)));
+            total.sketch.add(RowSketch(signs.map(i32::from)));
+            total.add(label.take_plain_rows());
         }
         // Of the places of a mark, the first in a file without nulls is kept.
         if label.is_mark
@@ -231,9 +246,9 @@ impl SummaryBuilder {
 
     /// The summary of all the rows that were added.
     pub fn finish(mut self) -> Summary {
-        for label in std::mem::take(&mut self.labels).take_used().iter().map(|slot| slot.value) {
-            self.label_totals[label.number as usize - 1]
-                .add(LabelTotal::of_plain_rows(label.plain_rows));
+        for mut label in std::mem::take(&mut self.labels).take_used().iter().map(|slot| slot.value)
+        {
+            self.label_totals[label.number as usize - 1].add(label.take_plain_rows());
         }
         let mut summary = Summary {
             labels: self.label_names.iter().zip(self.label_totals).collect(),

@@ -488,7 +488,8 @@ impl Tile<'_> {
     #[inline(always)]
     fn factor_if_unseen<S: Simd>(&self, target: Target, terms: Range<usize>, gradient: S) -> f32 {
         let lane = target.lane();
-        let most = self.unseen_row_factor * self.classes.admission[lane].min(1.0);
+        let most = self.unseen_row_factor * self.classes.admission[lane].min(1.0)
+            / self.classes.step_factors[lane].max(1.0);
         if most <= 1.0
             || target.class_block() != self.classes.index
             || gradient.to_array()[lane] > -0.5

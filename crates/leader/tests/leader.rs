@@ -156,6 +156,7 @@ fn read_schedule(task: &Task) -> Option<Outcome> {
     let layout = Layout::estimate(&submission(1).config, shape(4)).into();
     matches!(*ingest.step, IngestStep::ReadSchedule(_)).then(|| {
         Ingest::wrap(ReadSchedule::wrap(Scheduled {
+            epochs: 10,
             header: None,
             schedule: object(),
             layout,
@@ -276,6 +277,7 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     assert!(matches!(on_idle_nodes[..], [bytes] if bytes > 64 << 20), "{on_idle_nodes:?}");
     let layout = Layout::estimate(&submission(1).config, shape).into();
     let scheduled = ReadSchedule::wrap(Scheduled {
+        epochs: 10,
         header: None,
         schedule: object(),
         layout,
@@ -303,6 +305,7 @@ fn nodes_taken_beside(other: Shape) -> usize {
     let (session, token, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
     let layout = Layout::estimate(&submission.config, shape).into();
     let output = Ingest::wrap(ReadSchedule::wrap(Scheduled {
+        epochs: 10,
         header: None,
         schedule: object(),
         layout,

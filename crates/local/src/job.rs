@@ -98,9 +98,9 @@ pub fn train(
         // stored form can go.
         Arc::get_mut(&mut data).into_iter().for_each(Dataset::give_each_block_once);
         let ingest_seconds = started.elapsed().as_secs_f64();
-        let config = config.with_epochs_for(data.catalogue().stats().shape);
         let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
         let (schedule, columns) = make_schedule(&config, &data, parent.as_ref())?;
+        let config = Config { epochs: Some(schedule.learning_epochs()), ..config.clone() };
         let schedule = Arc::new(schedule);
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
         let layout = schedule.layout();

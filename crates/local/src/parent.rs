@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use rotamax_algorithm::{ClassBlock, Config, InheritedColumns, Schedule};
+use rotamax_algorithm::{
+    ClassBlock, Config, DataStats, InheritedColumns, Novelty, RECIPE, Schedule,
+};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::FeatureMatcher;
 use rotamax_ingest::Dataset;
@@ -106,6 +108,19 @@ impl Parent {
         Ok(Self { folder, inheritance, blocks_at_once, child_features: child.shape().features })
     }
 
+    fn novelty(&self, config: &Config, stats: &DataStats) -> Result<Novelty> {
+        let provenance = &self.folder.manifest().provenance;
+        if provenance.config.recipe != RECIPE {
+            return Ok(Novelty::ALL);
+        }
+        let schedule = self.folder.schedule_for_child()?;
+        Schedule::novelty(
+            (config, stats),
+            self.inheritance.class_changes(),
+            (&schedule, provenance.epoch),
+        )
+    }
+
     /// Returns what it takes during training.
     pub fn memory(&self) -> ParentMemory {
         let held_bytes = self.folder.catalogue().memory_bytes() + self.inheritance.memory_bytes();
@@ -128,7 +143,9 @@ pub(crate) fn make_schedule(
     Schedule::check(config, stats)?;
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
-    let mut schedule = Schedule::new(config, stats, data.class_order(), &blocks)?;
+    let novelty = parent.map_or(Ok(Novelty::ALL), |it| it.novelty(config, stats))?;
+    let mut schedule =
+        Schedule::with_novelty(config, stats, data.class_order(), &blocks, &novelty)?;
     let parent = parent.filter(|_| config.has_limits());
     let inherited = parent.map(|it| it.inheritance.columns(&schedule, stats)).unwrap_or_default();
     schedule.inherit_columns(&inherited, stats);

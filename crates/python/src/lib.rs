@@ -70,7 +70,8 @@ fn vector_text(floats: &[u8]) -> String {
 /// Returns the pairs of a label map's file, as a JSON object.
 #[pyfunction]
 fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
-    py.detach(|| rotamax_sources::read_label_map(&path)).map(|it| to_json(&it)).map_err(exception)
+    let map = py.detach(|| rotamax_sources::read_label_map(&path)).map_err(exception)?;
+    Ok(to_json(&std::collections::BTreeMap::from_iter(map.pairs())))
 }
 
 #[pyfunction]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{
-    ClassBlock, ClassOrder, Config, DataStats, EpochEnd, ExampleBlock, Kernel, Layout, Sampler,
-    Schedule, reference,
+    ClassBlock, ClassOrder, Config, DataStats, EpochEnd, ExampleBlock, Kernel, Layout, Novelty,
+    Sampler, Schedule, reference,
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
@@ -255,7 +255,12 @@ impl JobPlan {
             parent.blocks.iter().map(describe)
         });
         let parent_blocks = Vec::from_iter(parent_blocks);
-        let mut schedule = Schedule::new(&config, &stats, &order, &parent_blocks)?;
+        let novelty = parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| {
+            let model = (&parent.schedule.to_bytes()[..], parent.epochs());
+            Schedule::novelty((&config, &stats), inheritance.class_changes(), model)
+        })?;
+        let mut schedule =
+            Schedule::with_novelty(&config, &stats, &order, &parent_blocks, &novelty)?;
         let limited_by = parent.as_ref().filter(|_| config.has_limits());
         let columns = limited_by.map(|(_, it)| it.columns(&schedule, &stats)).unwrap_or_default();
         schedule.inherit_columns(&columns, &stats);

@@ -258,7 +258,8 @@ pub struct Progress {
     pub turn: u64,
     /// The size of the job's data. It is set when the job is admitted.
     pub shape: Option<Shape>,
-    /// The epochs that were chosen for that shape, if the submission left them open.
+    /// The epochs that were chosen for that shape, if the submission left them open. The schedule of a
+    /// warm start may lower them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chosen_epochs: Option<u32>,
     /// The sizes that ingest has measured. They are set together with `shape`.

@@ -427,6 +427,8 @@ pub struct Scheduled {
     /// How the model is cut into class blocks, which is the part of the schedule that the leader
     /// needs.
     pub layout: Arc<Layout>,
+    /// How many epochs change the weights. By default, a warm start has only as many as its new rows need.
+    pub epochs: u32,
     /// For each class block of a warm start, the number of the parent's block that had its classes.
     /// The list ends where the blocks of new classes begin.
     pub parent_blocks: Vec<u32>,

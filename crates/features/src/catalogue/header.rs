@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, RowCoding, SeenSpread, Shape, VectorBasis,
+    MutedColumns, RowCoding, RowSketch, SeenSpread, Shape, VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -39,6 +39,9 @@ pub struct CatalogueHeader {
     /// The types that each of the [`rotamax_sources::FeatureColumns`] held in training. It is empty
     /// for numbered features, and if the release that read the data did not record them.
     pub column_types: Vec<CellTypes>,
+    /// A sketch of each class's rows, which shows a warm start what is new. It is empty in a compact
+    /// file, and if a release before 0.6.0 read the data.
+    pub sketches: Vec<RowSketch>,
     /// Whether an earlier release read the data, and this build makes other example blocks of the same rows.
     pub has_earlier_blocks: bool,
 }
@@ -213,6 +216,7 @@ impl CatalogueHeader {
         let names = labels.iter().map(|label| &**label).chain(self.stored_names().iter());
         let labels: usize = names.map(|name| name.len() + LABEL_BYTES).sum();
         let tables = size_of_val(&runs[..])
+            + size_of_val(&self.sketches[..])
             + size_of_val(&stats.columns[..])
             + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.seen_spreads[..])

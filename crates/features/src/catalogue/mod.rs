@@ -491,6 +491,7 @@ mod tests {
             inherited: Default::default(),
             contents,
             column_types: Vec::new(),
+            sketches: Vec::new(),
             has_earlier_blocks: false,
         };
         assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);

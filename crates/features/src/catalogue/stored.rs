@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use rotamax_algorithm::{Limit, SeenSpread, VectorBasis};
+use rotamax_algorithm::{Limit, RowSketch, SeenSpread, VectorBasis};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use super::{
 
 /// The stored form starts with this, and then with one byte for its version.
 const MARK: &[u8] = b"rotamax catalogue ";
-const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 5);
+const VERSION: FormatVersion = FormatVersion::new("the catalogue of labels and features", 6);
 
 /// What follows the version. A new field needs a value in [`old_versions`] too.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +30,7 @@ struct Stored<'a> {
     column_types: Cow<'a, [CellTypes]>,
 }
 
-/// What follows the [`Stored`] part, except in version 4.
+/// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches follow it.
 #[derive(Serialize, Deserialize)]
 struct StoredEnd<'a> {
     bases: Cow<'a, [VectorBasis]>,
@@ -46,6 +46,15 @@ pub(super) fn split_version(bytes: &[u8]) -> (u8, &[u8]) {
 impl CatalogueHeader {
     /// The stored form, which starts with its version.
     pub fn to_bytes(&self) -> Vec<u8> {
+        self.to_bytes_with(&self.sketches)
+    }
+
+    /// The stored form for a model from which no job can start.
+    pub fn to_bytes_without_sketches(&self) -> Vec<u8> {
+        self.to_bytes_with(&[])
+    }
+
+    fn to_bytes_with(&self, sketches: &[RowSketch]) -> Vec<u8> {
         let stored = Stored {
             options: serde_json::to_string(&self.options).expect("the options are plain data"),
             uncomposed_text: self.options.uncomposed_text,
@@ -61,7 +70,7 @@ impl CatalogueHeader {
             has_earlier_blocks: self.has_earlier_blocks,
         };
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&(stored, end), start).expect("a header is plain data")
+        postcard::to_extend(&(stored, end, sketches), start).expect("a header is plain data")
     }
 
     /// Reads a header that was stored without its pages, by this release or by 0.3.0.
@@ -83,18 +92,26 @@ impl CatalogueHeader {
             postcard::take_from_bytes(bytes).map(|(stored, rest): (Stored, _)| {
                 // Release 0.4.0 shuffled numbered features as this build does.
                 let has_earlier_blocks = stored.contents.groups.is_some() || stored.uncomposed_text;
-                ((stored, StoredEnd { bases: Cow::default(), has_earlier_blocks }), rest)
+                (
+                    (stored, StoredEnd { bases: Cow::default(), has_earlier_blocks }, Vec::new()),
+                    rest,
+                )
             })
+        } else if version == 5 {
+            postcard::take_from_bytes(bytes)
+                .map(|((stored, end), rest)| ((stored, end, Vec::new()), rest))
         } else {
             VERSION.check(version.into())?;
-            postcard::take_from_bytes::<(Stored, _)>(bytes)
+            postcard::take_from_bytes::<(Stored, _, _)>(bytes)
         };
-        Ok(taken.ok().and_then(|((stored, end), rest)| Some((stored.into_header(end)?, rest))))
+        Ok(taken.ok().and_then(|((stored, end, sketches), rest)| {
+            Some((stored.into_header(end, sketches)?, rest))
+        }))
     }
 }
 
 impl Stored<'_> {
-    fn into_header(self, end: StoredEnd) -> Option<CatalogueHeader> {
+    fn into_header(self, end: StoredEnd, sketches: Vec<RowSketch>) -> Option<CatalogueHeader> {
         let options = serde_json::from_str(&self.options).ok()?;
         let mut contents = self.contents.into_owned();
         contents.stats.vectors = end.bases.into_owned();
@@ -106,6 +123,7 @@ impl Stored<'_> {
             inherited: self.inherited.into_owned(),
             contents,
             column_types: self.column_types.into_owned(),
+            sketches,
             has_earlier_blocks: end.has_earlier_blocks,
         })
     }

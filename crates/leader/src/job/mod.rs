@@ -446,8 +446,10 @@ impl Job {
         let was_admitted = self.is_admitted();
         (self.progress.shape, self.progress.measured) = (self.shape(), self.measured());
         let config = &self.submission.config;
-        let epochs = self.shape().map(|shape| config.epochs_for(shape));
-        self.progress.chosen_epochs = epochs.filter(|_| epochs != config.epochs);
+        if self.schedule.is_none() {
+            let epochs = self.shape().map(|shape| config.epochs_for(shape));
+            self.progress.chosen_epochs = epochs.filter(|_| epochs != config.epochs);
+        }
         self.progress.started = waiting_for.is_none();
         if !was_admitted {
             self.progress.admitted_memory_bytes = cluster.members.largest_memory_bytes();

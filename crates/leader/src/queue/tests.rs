@@ -427,6 +427,7 @@ impl Bench {
                             let job = &queue.jobs[&job.unwrap()];
                             let layout = job.needs(job.shape().unwrap()).footprint.layout().clone();
                             let made = Scheduled {
+                                epochs: 10,
                                 schedule: object(),
                                 layout,
                                 parent_blocks: vec![],

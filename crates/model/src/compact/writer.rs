@@ -105,7 +105,8 @@ fn write(
 
     file.seek(SeekFrom::Start(sections(&header).vocabulary.start as u64))?;
     let mut vocabulary = VocabularyWriter::new(file, &lists.units, &lists.lengths)?;
-    vocabulary.push(&source.header().to_bytes())?;
+    // Only a warm start reads the sketches, and it needs a model's folder.
+    vocabulary.push(&source.header().to_bytes_without_sketches())?;
     source.visit_names(&mut |names| Ok(vocabulary.push(names)?))?;
     header.vocabulary_bytes = vocabulary.finish()?;
     let sections = sections(&header);

@@ -123,7 +123,7 @@ impl ModelWriter {
         Self {
             files: (0..count.div_ceil(blocks_per_file)).map(file).collect(),
             staging,
-            config: config.with_epochs_for(schedule.layout().shape),
+            config: Config { epochs: Some(schedule.learning_epochs()), ..config.clone() },
             data_hash,
             sources: Vec::new(),
             catalogue_digest,

@@ -6,7 +6,8 @@ mod column_range;
 mod vectors;
 
 use rotamax_algorithm::{
-    Calibration, ClassBlock, DataStats, InheritedColumns, LANES, ParentBlock, Schedule, Shape,
+    Calibration, ClassBlock, ClassChange, DataStats, InheritedColumns, LANES, ParentBlock,
+    Schedule, Shape,
 };
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
@@ -18,7 +19,7 @@ use crate::Weights;
 /// *child*. A warm start uses it in two steps:
 ///
 /// 1. Describe each of the parent's blocks with [`Self::parent_block`], and give the list to
-///    [`Schedule::new`]. Add its [`Self::columns`] to the schedule, and to the model's catalogue.
+///    [`Schedule::with_novelty`]. Add its [`Self::columns`] to the schedule, and to the model's catalogue.
 /// 2. For each of the child's blocks, [`Schedule::parent_block`] names the block to give to
 ///    [`Self::inherit`]. If it names none, the classes are new: use [`Schedule::initial_block`].
 #[derive(Clone, Debug)]
@@ -29,6 +30,7 @@ pub struct Inheritance {
     child_features: Vec<u32>,
     columns: ColumnChanges,
     vectors: VectorChanges,
+    class_changes: Option<Vec<ClassChange>>,
 }
 
 impl Inheritance {
@@ -46,7 +48,13 @@ impl Inheritance {
         }
         let columns = ColumnChanges::new(child, parent);
         let vectors = VectorChanges::new(child, parent);
-        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors })
+        let class_changes = class_changes(child, parent, &child_classes);
+        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors, class_changes })
+    }
+
+    /// How each of the parent's classes has changed, if that is known, for [`Schedule::novelty`].
+    pub fn class_changes(&self) -> Option<&[ClassChange]> {
+        self.class_changes.as_deref()
     }
 
     /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -133,16 +141,35 @@ impl Inheritance {
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.child_classes[..])
             + size_of_val(&self.child_features[..])
+            + self.class_changes().map_or(0, size_of_val)
             + self.columns.memory_bytes()
     }
 
     /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
     /// made.
     pub fn most_memory_bytes(parent: Shape) -> u64 {
-        8 * u64::from(parent.classes) + 4 * u64::from(parent.features)
+        (8 + size_of::<ClassChange>() as u64) * u64::from(parent.classes)
+            + 4 * u64::from(parent.features)
     }
 
     fn child_class(&self, parent_class: u32) -> Option<u32> {
         self.child_classes.get(parent_class as usize).copied().flatten()
     }
+}
+
+/// Returns `None` unless both headers have sketches.
+fn class_changes(
+    child: &CatalogueHeader,
+    parent: &CatalogueHeader,
+    child_classes: &[Option<u32>],
+) -> Option<Vec<ClassChange>> {
+    let change = |(class, &child_class): (usize, &Option<u32>)| {
+        let (old, parent_rows) = (parent.sketches.get(class)?, parent.stats().classes[class].rows);
+        let differing_rows = match child_class {
+            Some(class) => old.differing_rows(*child.sketches.get(class as usize)?),
+            None => parent_rows as f64,
+        };
+        Some(ClassChange { child_class, parent_rows, differing_rows })
+    };
+    child_classes.iter().enumerate().map(change).collect()
 }

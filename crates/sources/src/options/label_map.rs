@@ -18,10 +18,18 @@ use crate::standard_label;
 #[serde(try_from = "BTreeMap<String, String>")]
 pub struct LabelMap(Arc<Renames>);
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, Eq)]
 struct Renames {
     new_by_old: BTreeMap<String, String>,
     new_names: BTreeSet<String>,
+    /// The labels that were paired with themselves. They matter only to [`LabelMap::after`], and are not stored.
+    staying: BTreeSet<String>,
+}
+
+impl PartialEq for Renames {
+    fn eq(&self, other: &Self) -> bool {
+        self.new_by_old == other.new_by_old
+    }
 }
 
 impl LabelMap {
@@ -52,9 +60,29 @@ impl LabelMap {
                 )));
             }
         }
-        new_by_old.retain(|old, new| old != new);
+        Ok(Self::of_checked_pairs(new_by_old))
+    }
+
+    fn of_checked_pairs(mut new_by_old: BTreeMap<String, String>) -> Self {
+        let staying = new_by_old.extract_if(.., |old, new| old == new).map(|pair| pair.0).collect();
         let new_names = new_by_old.values().cloned().collect();
-        Ok(Self(Arc::new(Renames { new_by_old, new_names })))
+        Self(Arc::new(Renames { new_by_old, new_names, staying }))
+    }
+
+    /// The map that renames as the `earlier` one does, and then as this one does. A label that this one
+    /// names in any way is in use again, so its earlier pair is dropped.
+    #[must_use]
+    pub fn after(&self, earlier: &Self) -> Self {
+        let is_named = |label: &str| self.mentions(label) || self.0.staying.contains(label);
+        let kept = earlier.0.new_by_old.iter().filter(|(old, _)| !is_named(old));
+        let pairs = kept.map(|(old, new)| (&**old, self.apply(new))).chain(self.pairs());
+        Self::of_checked_pairs(pairs.map(|(old, new)| (old.to_owned(), new.to_owned())).collect())
+    }
+
+    /// The pairs that it was made from, with those that say that a label stays.
+    pub fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
+        let staying = self.0.staying.iter().map(|label| (label, label));
+        self.0.new_by_old.iter().chain(staying).map(|(old, new)| (&**old, &**new))
     }
 
     /// Whether it renames nothing.
@@ -96,5 +124,32 @@ impl TryFrom<BTreeMap<String, String>> for LabelMap {
 impl Serialize for LabelMap {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         self.0.new_by_old.serialize(to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `"ab cd"` renames `a` to `b`, and `c` to `d`.
+    fn map(pairs: &str) -> LabelMap {
+        LabelMap::new(pairs.split_whitespace().map(|it| (it[..1].into(), it[1..].into()))).unwrap()
+    }
+
+    #[test]
+    fn a_later_map_adds_to_an_earlier_one_unless_it_names_its_old_labels() {
+        for (later, both) in [
+            ("", "ab cb"),
+            ("xy", "ab cb xy"),
+            ("bx", "ax bx cx"),
+            ("ax", "ax cb"),
+            ("aa", "cb"),
+            ("ba", "ba ca"),
+            ("xa", "cb xa"),
+            ("ab cb", "ab cb"),
+        ] {
+            let once = map(later).after(&map("ab cb"));
+            assert_eq!([once.after(&map("ab cb")), once], [map(both), map(both)], "{later}");
+        }
     }
 }

@@ -309,6 +309,7 @@ impl ReadOptions {
             options.missing_labels.clone_from(&parent.missing_labels);
             options.mark_classes.clone_from(&parent.mark_classes);
         }
+        options.label_map = self.label_map.after(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {

@@ -5,7 +5,9 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use rotamax_algorithm::{ClassBlock, DataStats, InheritedColumns, ParentBlock, Schedule};
+use rotamax_algorithm::{
+    ClassBlock, Config, DataStats, InheritedColumns, Novelty, ParentBlock, Schedule,
+};
 use rotamax_base::Error;
 use rotamax_features::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
 use rotamax_model::Inheritance;
@@ -20,10 +22,10 @@ use super::StepContext;
 pub(super) async fn read_parent(
     cx: &StepContext<'_>,
     (parent, blocks): (&ParentModel, &[Located]),
-    (has_limits, stats): (bool, &DataStats),
-) -> Result<(Vec<ParentBlock>, Option<Inheritance>), Failure> {
+    (config, stats): (&Config, &Arc<DataStats>),
+) -> Result<(Vec<ParentBlock>, Novelty, Option<Inheritance>), Failure> {
     let (mut inheritance, _) = match_classes(cx, parent).await?;
-    let inherits_columns = has_limits && inheritance.may_give_columns(stats);
+    let inherits_columns = config.has_limits() && inheritance.may_give_columns(stats);
     if inherits_columns {
         drop(inheritance);
         inheritance = match_parent(cx, parent).await?;
@@ -35,11 +37,14 @@ pub(super) async fn read_parent(
     let smallest =
         smallest.ok_or_else(|| Error::damaged("the parent model has no class blocks"))?;
     cx.reserve(held_bytes + smallest.object.bytes)?;
-    let scales = ClassBlock::from_buffer(cx.fetch(smallest).await?)
-        .map(|block| (block.calibration(), block.vector_weights()))?;
+    let (scales, epoch) = ClassBlock::from_buffer(cx.fetch(smallest).await?)
+        .map(|block| ((block.calibration(), block.vector_weights()), block.epoch()))?;
     let schedule = cx.fetch(&parent.schedule).await?;
     let sizes = Vec::from_iter(blocks.iter().map(|block| block.object.bytes));
+    let (config, stats) = (config.clone(), stats.clone());
     let describe = move || {
+        let changes = inheritance.class_changes();
+        let novelty = Schedule::novelty((&config, &stats), changes, (&schedule, epoch))?;
         let classes = Schedule::classes_by_block(&schedule)?;
         if classes.len() != sizes.len() {
             return Err(Error::damaged("the parent's class blocks do not match its schedule"));
@@ -47,7 +52,7 @@ pub(super) async fn read_parent(
         let block =
             |(classes, bytes): (Vec<u32>, _)| inheritance.parent_block(&classes, bytes, &scales);
         let blocks = classes.into_iter().zip(sizes).map(block).collect();
-        Ok((blocks, inherits_columns.then_some(inheritance)))
+        Ok((blocks, novelty, inherits_columns.then_some(inheritance)))
     };
     Ok(cx.compute(describe).await?)
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use rotamax_algorithm::{ClassOrder, DataStats, Schedule};
+use rotamax_algorithm::{ClassOrder, DataStats, Novelty, Schedule};
 use rotamax_base::{Error, Result};
 use rotamax_features::CatalogueHeader;
 use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
@@ -18,18 +18,18 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let has_limits = step.config.has_limits();
     let stats = cx.fetch(&step.stats).await?;
     let read = move || DataStats::from_bytes(&stats);
-    let stats = cx.compute(read).await?;
+    let stats = Arc::new(cx.compute(read).await?);
     let classes = stats.shape.classes;
-    let (parent, inheritance) = match &step.parent {
+    let (parent, novelty, inheritance) = match &step.parent {
         Some(parent) => {
-            read_parent(cx, (parent, &step.parent_blocks), (has_limits, &stats)).await?
+            read_parent(cx, (parent, &step.parent_blocks), (&step.config, &stats)).await?
         }
-        None => (Vec::new(), None),
+        None => (Vec::new(), Novelty::ALL, None),
     };
     let (order, config) = (cx.fetch(&step.order).await?, step.config.clone());
     let make = move || -> Result<_> {
-        let mut schedule =
-            Schedule::new(&config, &stats, &ClassOrder::from_bytes(&order)?, &parent)?;
+        let order = ClassOrder::from_bytes(&order)?;
+        let mut schedule = Schedule::with_novelty(&config, &stats, &order, &parent, &novelty)?;
         let columns = inheritance.map(|it| it.columns(&schedule, &stats)).unwrap_or_default();
         schedule.inherit_columns(&columns, &stats);
         Ok((schedule.to_bytes(), schedule, columns))
@@ -67,5 +67,11 @@ pub(super) async fn describe(
 fn reply(stored: Object, schedule: &Schedule) -> Scheduled {
     let layout = Arc::new(schedule.layout().clone());
     let parent_blocks = (0..layout.class_blocks()).map_while(|block| schedule.parent_block(block));
-    Scheduled { schedule: stored, parent_blocks: parent_blocks.collect(), layout, header: None }
+    Scheduled {
+        schedule: stored,
+        parent_blocks: parent_blocks.collect(),
+        layout,
+        epochs: schedule.learning_epochs(),
+        header: None,
+    }
 }

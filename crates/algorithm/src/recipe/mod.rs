@@ -6,11 +6,24 @@
 //! length 1. They are rescaled by a typical row's `‖x‖²`, so the units of the features do not
 //! matter.
 
-use std::cmp::Ordering;
+mod class_rule;
+mod hold_out;
+mod row_weights;
+mod step;
 
-use rotamax_kernel::{Calibration, HeldOutRows, ScreenRule, UpdateRule, exp, ln};
+use rotamax_kernel::{Calibration, ScreenRule, UpdateRule, exp, ln};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::{
+    class_rule::ClassRule,
+    row_weights::RowWeights,
+    step::{Steps, WarmSteps},
+};
+use self::{
+    class_rule::{ALWAYS_ADMITTED_LOG_ROWS, abundance, competition, rows_per_class},
+    hold_out::HoldOut,
+    step::long_row_fall,
+};
 use crate::{
     Config, DataStats, Layout, ParentBlock, Shape,
     brevity::{Brevity, USUAL_EPOCHS},
@@ -18,49 +31,19 @@ use crate::{
     layout::is_dense,
 };
 
-/// The default `C` and first step of the exact recipe.
+/// The default `C` of the exact recipe.
 const EXACT_C: f64 = 30.0;
-const EXACT_STEP: f64 = 4.0;
 
 /// The default `C` of the default recipe.
 const DEFAULT_C: f64 = 60.0;
-
-/// A short job's step is at most this many times the usual one.
-const MOST_SPEEDUP: f64 = 4.0;
-const LARGEST_STEP: f64 = 16.0;
-
-/// A warm start's new classes take this many times a cold start's step, because they must overtake
-/// classes that hardly give way.
-const NEW_CLASS_SPEEDUP: f64 = 2.0;
-
-/// With fewer features than this, the margin is smaller, by up to a half.
-const FEATURES_FOR_FULL_MARGIN: f64 = 30_000.0;
-
-/// A row with up to this many non-zeros counts as one whole row, and a longer one as less. See
-/// [`worth_of_a_row`].
-const SHORT_ROW: f64 = 24.0;
 
 /// No row of weight 1 moves its own scores more than this many times as far as a typical row does
 /// at first, so that a few huge rows cannot wreck a model.
 const STEP_CAP: f64 = 2.0;
 
-/// Long rows need no smaller step unless their `‖x‖²` is over this many times the typical one.
-const HARMLESS_RATIO: f64 = 4.0;
-
-/// The most that [`long_row_fall`] may divide the first step and the last by, for each update of a
-/// weight. `journal/recipe-5.md` has the measurements.
-const FALL_PER_UPDATE: [f64; 2] = [0.01, 10.0];
-
-/// In dense data, at most this share of [`long_row_fall`]'s logarithm comes at the start, because short
-/// rows teach large weights only at a large step.
-/// The cap on a row's step then starts this many times lower.
+/// In dense data with long rows, the cap on a row's step starts this many times lower.
 /// `journal/long-rows.md` has the measurements.
-const FIRST_SHARE_OF_FALL: f64 = 0.7;
 const FIRST_FALL_OF_CAP: f64 = 2.0;
-
-/// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
-const DAMPING_PER_VARIANCE: f64 = 10.0;
-const CURVATURE_OF_A_ROW: f64 = 0.025;
 
 /// The threshold `τ`. An update that is smaller than this is made only with some probability.
 const SAMPLE_BELOW: f32 = 0.03;
@@ -81,10 +64,6 @@ const DROP_BELOW: f64 = 0.3;
 /// A weight of zero stays zero unless a row changes it by this much.
 const LEAST_FIRST_CHANGE: f64 = 0.06;
 
-/// If a class or a feature has at most 2 to this power rows, no random draw can keep the feature
-/// out of the class's block.
-const ALWAYS_ADMITTED_LOG_ROWS: usize = 6;
-
 /// The strength of [`crate::shrinkage`], as a multiple of the step.
 const COMMON_FEATURE_PENALTY: f64 = 0.075;
 
@@ -92,11 +71,6 @@ const COMMON_FEATURE_PENALTY: f64 = 0.075;
 /// their own.
 const USUAL_TEMPERATURE: f32 = 1.3;
 const USUAL_ODDS_COMPRESSION: f64 = 0.45;
-
-/// The fewest, the wanted and the most rows to hold out. See [`HoldOut::new`].
-const FEWEST_HELD_OUT_ROWS: u64 = 32;
-const WANTED_HELD_OUT_ROWS: u64 = 2048;
-const MOST_HELD_OUT_ROWS: u64 = 8192;
 
 /// The settings that follow from a job's options and data.
 ///
@@ -146,7 +120,7 @@ impl Recipe {
         config: &Config,
         stats: &DataStats,
         layout: &Layout,
-        weights: RowWeights,
+        (weights, first_steps): (RowWeights, Steps),
         parent: Option<&ParentBlock>,
     ) -> Self {
         let shape = stats.shape;
@@ -154,13 +128,8 @@ impl Recipe {
             Some(it) if config.c.is_none() => (&it.ratios[..], (it.typical_norm, it.long_norm)),
             _ => (&[][..], (stats.typical_norm, stats.long_norm)),
         };
-        let norm = if norms.0 > 0.0 { norms.0 } else { 1.0 };
-        let norm = norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE);
-        let default_c = if config.exact { EXACT_C } else { DEFAULT_C };
-        let c = config.c.unwrap_or(default_c / norm / weights.mean).clamp(1e-100, 1e100);
-        let step_for =
-            |is_warm| config.step.unwrap_or_else(|| default_step(config, stats, layout, is_warm));
-        let step = step_for(parent.is_some());
+        let norm = typical_norm(config, stats);
+        let (c, step) = (c_of(config, norm, weights), first_steps.first);
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
         let options = UnitOptions {
@@ -184,11 +153,7 @@ impl Recipe {
         let mut recipe = Self {
             c,
             first_step,
-            new_class_step_factor: if config.exact || config.step.is_some() || parent.is_none() {
-                1.0
-            } else {
-                ((NEW_CLASS_SPEEDUP * step_for(false)).min(1.5 * LARGEST_STEP) / step) as f32
-            },
+            new_class_step_factor: (first_steps.of_new_classes / step) as f32,
             damping: if config.exact {
                 weights.damping(shape, norm, c, first_step * f64::from(config.epochs_for(shape)))
             } else {
@@ -365,247 +330,15 @@ impl Recipe {
     }
 }
 
-/// Which rows are held out of training to fit the calibration, and for how long.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct HoldOut {
-    /// The share of the rows that are held out.
-    pub share: f64,
-    /// The rows are held out of this many epochs, from the first. The last of those gives the
-    /// calibration.
-    pub epochs: u32,
-    /// A factor on the held-out rows' weights, which makes up for the epochs that they miss.
-    pub weight: f32,
+/// The `‖x‖²` of a typical row, as the job sees it.
+pub(crate) fn typical_norm(config: &Config, stats: &DataStats) -> f64 {
+    let muted = stats.muted.as_ref().filter(|_| config.c.is_none());
+    let norm = muted.map_or(stats.typical_norm, |it| it.typical_norm);
+    if norm > 0.0 { norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE) } else { 1.0 }
 }
 
-impl HoldOut {
-    const NONE: Self = Self { share: 0.0, epochs: 0, weight: 1.0 };
-
-    /// Holds out up to one row in 64 until the last epoch. In small data, up to one row in
-    /// 8 is held out of the first half of the job and counts double in the second, which costs no
-    /// accuracy.
-    fn new(rows: u64, epochs: u32) -> Self {
-        let (count, held_epochs, weight) = if rows / 192 < WANTED_HELD_OUT_ROWS && epochs >= 6 {
-            ((rows / 8).min(WANTED_HELD_OUT_ROWS), epochs / 2, 2.0)
-        } else {
-            let wanted = (rows / 128).clamp(WANTED_HELD_OUT_ROWS, MOST_HELD_OUT_ROWS);
-            ((rows / 64).min(wanted), epochs - 1, 1.0)
-        };
-        if count < FEWEST_HELD_OUT_ROWS || held_epochs < 2 {
-            return Self::NONE;
-        }
-        Self { share: count as f64 / rows as f64, epochs: held_epochs, weight }
-    }
-
-    pub fn in_epoch(self, epoch: u32) -> HeldOutRows {
-        match epoch.cmp(&self.epochs) {
-            Ordering::Less => HeldOutRows::Scored,
-            Ordering::Equal => HeldOutRows::Measured,
-            Ordering::Greater => HeldOutRows::Trained,
-        }
-    }
-}
-
-/// Statistics of the rows' weights. A row's weight is its sample weight times its class's weight.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RowWeights {
-    /// The mean weight. The default `C` is divided by it, so the units of the weights do not
-    /// matter.
-    pub mean: f64,
-    /// The variance of the weights between classes, divided by the square of their mean.
-    relative_variance: f64,
-}
-
-impl RowWeights {
-    /// Computes the statistics from `totals`, which has the sum of the weights of each class's
-    /// rows.
-    pub fn new(stats: &DataStats, totals: &[f64]) -> Self {
-        let all_rows = stats.shape.rows as f64;
-        let mean = totals.iter().sum::<f64>() / all_rows;
-        let squares = totals.iter().zip(&stats.classes).map(|(total, class)| {
-            let rows = class.rows.max(1) as f64;
-            let deviation = total / rows / mean - 1.0;
-            rows * deviation * deviation
-        });
-        Self { mean, relative_variance: squares.sum::<f64>() / all_rows }
-    }
-
-    /// Chooses [`Recipe::damping`], for a job whose first step times its number of epochs is
-    /// `total_step`.
-    ///
-    /// A heavy row needs a small step: at a large one it is learnt at once, whatever its weight,
-    /// and undoes what the other rows have taught. So uneven weights get a smaller step, which also
-    /// falls faster. It may be only as small as the objective's curvature allows, or the weights of
-    /// rare features would stop short of their optimum.
-    fn damping(self, shape: Shape, norm: f64, c: f64, total_step: f64) -> f64 {
-        let rows_per_weight = rows_per_class(shape) / f64::from(shape.features.max(1));
-        let curvature = 1.0 / (c * self.mean) + CURVATURE_OF_A_ROW * norm * rows_per_weight;
-        (1.0 + (DAMPING_PER_VARIANCE * self.relative_variance).min(total_step * curvature)).sqrt()
-    }
-}
-
-/// The settings that follow from the size of one class.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ClassRule {
-    /// The amount that training subtracts from the class's score when it is the true class.
-    pub margin: f32,
-    /// The least probability with which a row of the class adds a new feature to its block.
-    pub admission: f32,
-    /// Whether the class has enough rows to spare one for fitting the calibration.
-    pub may_hold_out: bool,
-}
-
-impl ClassRule {
-    /// Chooses the settings for a class that has `rows` rows.
-    pub fn new(config: &Config, stats: &DataStats, rows: u64) -> Self {
-        if config.exact {
-            return Self { margin: 0.0, admission: 1.0, may_hold_out: false };
-        }
-        let worth = rows as f64 * worth_of_a_row(stats);
-        // This is about 10 for a class worth 3 rows, 7 for 32 rows, 3 for 1,000 rows and 1 for
-        // 100,000.
-        let by_size = (7.0 + abundance(stats)) * exp(-0.25 * ln((worth + 8.0) / 40.0));
-        // A margin keeps a model learning once it has memorised its rows. With few classes to beat,
-        // or too few features to memorise with, a large margin only makes it overconfident.
-        let capacity = (ln(stats.shape.features.into()) / ln(FEATURES_FOR_FULL_MARGIN)).max(0.5);
-        let margin = by_size * competition(stats.shape).min(capacity);
-        let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
-        Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
-    }
-
-    /// The class's number of rows. Only the default recipe records it.
-    pub fn rows(&self) -> f32 {
-        (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / self.admission
-    }
-}
-
-/// Measures how many classes compete for each row. It rises from 0.12 with two classes to 1 with
-/// 300.
-fn competition(shape: Shape) -> f64 {
-    (ln(shape.classes.into()) / ln(300.0)).min(1.0)
-}
-
-fn rows_per_class(shape: Shape) -> f64 {
-    shape.rows as f64 / f64::from(shape.classes)
-}
-
-/// The fraction of a row that each row counts as, in the rules that depend on how many rows a class
-/// has.
-///
-/// Those rules were tuned on short rows. A long sparse row spreads its evidence over many features,
-/// and most of those have not been met in its class before. So its class needs more rows before
-/// they can be told from chance. Dense rows all have the same features.
-fn worth_of_a_row(stats: &DataStats) -> f64 {
-    if is_dense(stats.shape) { 1.0 } else { SHORT_ROW / stats.row_length.max(SHORT_ROW) }
-}
-
-/// Measures how plentiful the data is. It rises from 0 at 32 rows a class to 1 at 256, and is 0 for
-/// tiny data sets.
-fn abundance(stats: &DataStats) -> f64 {
-    let worth = rows_per_class(stats.shape) * worth_of_a_row(stats);
-    if stats.shape.rows < 4096 { 0.0 } else { (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0) }
-}
-
-/// Chooses [`Recipe::long_row_fall`].
-///
-/// A row's step is at most `step_cap / ‖x‖²`. While that holds a long row back, it counts for less
-/// than a short one, as if it had a small sample weight. So the step must fall to the one that suits
-/// them. But it may fall only as far as the number of updates of each weight allows, or the weights
-/// of rare features would stop short. With few updates, the model fits the long rows anyway.
-///
-/// With very many, the step starts low too. A large one would make the long rows' scores far too
-/// large, and they can shrink only a little in an epoch, because the normalizers are an epoch old. Long
-/// dense rows update every weight, so their updates are counted by the mean `‖x‖²`.
-fn long_row_fall(
-    stats: &DataStats,
-    (typical_norm, long_norm): (f64, f64),
-    epochs: u32,
-    first_step: f64,
-    step: f64,
-) -> [f64; 2] {
-    let ratio = first_step * long_norm / step;
-    let needed = ratio.min((ratio / HARMLESS_RATIO) * (ratio / HARMLESS_RATIO));
-    let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
-    let updates = first_step * typical_norm * f64::from(epochs) * rows_per_weight;
-    let [first, last] = FALL_PER_UPDATE.map(|it| ln(needed.min(it * updates)).max(0.0));
-    if !is_dense(stats.shape) {
-        return [first, last];
-    }
-    let first = ln(FALL_PER_UPDATE[0] * updates * stats.mean_norm_ratio.max(1.0));
-    let first = first.min(FIRST_SHARE_OF_FALL * ln(needed)).max(0.0);
-    [first, last.max(first)]
-}
-
-/// Chooses the first step size. A job that sees each class only a few times takes larger steps, and so
-/// does a short job, unless it `is_warm`.
-fn default_step(config: &Config, stats: &DataStats, layout: &Layout, is_warm: bool) -> f64 {
-    let (rows_per_class, epochs) =
-        (rows_per_class(layout.shape), f64::from(config.epochs_for(layout.shape)));
-    if config.exact {
-        let speedup = (5.0 / epochs).min((500.0 / rows_per_class).sqrt()).clamp(1.0, MOST_SPEEDUP);
-        return EXACT_STEP * if is_warm { 1.0 } else { speedup };
-    }
-    let least = if layout.screened { 2.0 } else { 3.0 };
-    let usual = (2.7 * (32.0 / (rows_per_class * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0);
-    // Large classes have had enough updates after a few epochs, so a short job raises their step
-    // less. That does not hold for the weights of features that are in only a few rows.
-    let mut need = 1700.0 / rows_per_class;
-    let mut speedup = USUAL_EPOCHS / epochs;
-    if layout.screened {
-        let rarity = 200.0 * f64::from(stats.shape.features) / stats.shape.nonzeros.max(1) as f64;
-        need = need.max(rarity);
-        // Most rare features are in rows of large classes, whose steps `Brevity::step_factor` lowers.
-        speedup = speedup.max((1.3 * speedup - 0.3).min(rarity.sqrt()));
-    }
-    let cold = (usual * speedup.min(need.sqrt().clamp(1.0, MOST_SPEEDUP))).min(LARGEST_STEP);
-    if is_warm { cold.min(usual) } else { cold }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The first step and the margin for 1,000 classes of this many rows each.
-    fn step_and_margin(class_rows: u64, row_length: u64, features: u32) -> (f64, f32) {
-        let rows = 1000 * class_rows;
-        let stats = DataStats {
-            shape: Shape::new(rows, rows * row_length, features, 1000),
-            typical_norm: 1.0,
-            long_norm: 1.0,
-            mean_norm_ratio: 1.0,
-            seen_spreads: Vec::new(),
-            vectors: Vec::new(),
-            row_length: row_length as f64,
-            has_bins: false,
-            classes: Vec::new(),
-            columns: Vec::new(),
-            muted: None,
-            limits: Vec::new(),
-            unclamped_ratios: Vec::new(),
-            summaries: Vec::new(),
-            frequency_steps: Vec::new(),
-        };
-        let config = Config::default();
-        let step = default_step(&config, &stats, &Layout::estimate(&config, stats.shape), false);
-        (step, ClassRule::new(&config, &stats, class_rows).margin)
-    }
-
-    #[test]
-    fn a_large_share_of_the_rows_is_held_out_of_only_half_the_job() {
-        for rows in [10, 300, 5000, 131_000, 132_000, 1 << 20, 1 << 30] {
-            for epochs in 1..=20 {
-                let HoldOut { share, epochs: held, .. } = HoldOut::new(rows, epochs);
-                assert!(held < epochs && share <= 1.0 / 8.0, "{rows} rows, {epochs} epochs");
-                assert!(share <= 1.0 / 64.0 || held <= epochs / 2, "{rows} rows, {epochs} epochs");
-            }
-            let count = HoldOut::new(rows, 10).share * rows as f64;
-            assert!(rows < 300 || count.round() as u64 >= (rows / 8).min(2048), "{rows} rows");
-        }
-    }
-
-    #[test]
-    fn long_sparse_rows_count_as_fewer_short_ones() {
-        assert_eq!(step_and_margin(80, 96, 100_000), step_and_margin(20, 12, 100_000));
-        assert_ne!(step_and_margin(80, 96, 100_000), step_and_margin(80, 12, 100_000));
-        assert_eq!(step_and_margin(80, 96, 96), step_and_margin(80, 24, 96));
-    }
+/// The options' `C`, or else the default for rows with this typical `‖x‖²` and these weights.
+pub(crate) fn c_of(config: &Config, norm: f64, weights: RowWeights) -> f64 {
+    let default = if config.exact { EXACT_C } else { DEFAULT_C };
+    config.c.unwrap_or(default / norm / weights.mean).clamp(1e-100, 1e100)
 }

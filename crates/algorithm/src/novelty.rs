@@ -1,0 +1,103 @@
+//! How much of a warm start's data is new to its parent model. The step and the epochs follow from
+//! that, so that a few new rows change few answers, and changed data is learnt in full.
+//! `journal/warm-starts.md` has the measurements.
+
+use serde::{Deserialize, Serialize};
+
+/// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
+/// and that for 100 classes of 6%.
+pub const SKETCH_SUMS: usize = 6;
+
+/// A job gets a cold start's step and epochs once a sixth of its rows have been replaced. One class
+/// needs a third, because its estimate is rough.
+const EFFORT_PER_NOVELTY: f64 = 6.0;
+const CLASS_EFFORT_PER_NOVELTY: f32 = 3.0;
+
+/// A few numbers from which to estimate in how many rows two sets differ.
+///
+/// Each row adds 1 or −1 to each sum, by one bit of its hash. The rows that two sets share cancel in
+/// the difference of their sums, and each other row adds 1 to its variance. See Alon, Matias and
+/// Szegedy, "The space complexity of approximating the frequency moments", 1996.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSketch(pub [i32; SKETCH_SUMS]);
+
+impl RowSketch {
+    /// What a row with this hash adds to each sum.
+    #[inline]
+    pub fn signs(row_hash: u64) -> [i8; SKETCH_SUMS] {
+        std::array::from_fn(|sum| (row_hash >> (8 * sum)) as i8 >> 7 | 1)
+    }
+
+    /// Adds the sketch of other rows.
+    pub fn add(&mut self, other: Self) {
+        self.0 = std::array::from_fn(|sum| self.0[sum].wrapping_add(other.0[sum]));
+    }
+
+    /// Estimates how many rows are in only one of the two sets. If one set has `n` more copies of a row,
+    /// they count as `n²` rows.
+    pub fn differing_rows(self, other: Self) -> f64 {
+        let differences = self.0.iter().zip(other.0).map(|(a, b)| f64::from(a.wrapping_sub(b)));
+        differences.map(|it| it * it).sum::<f64>() / SKETCH_SUMS as f64
+    }
+}
+
+/// The share of the rows, of a parent's data and a child's together, that only one of the two has.
+/// Adding 2% more rows gives about 0.01, and changing every row gives 1.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Novelty {
+    pub(crate) of_all_rows: f64,
+    /// The same share for each of the child's classes. It is empty if all is new.
+    pub(crate) by_class: Vec<f32>,
+}
+
+impl Novelty {
+    /// The novelty of a cold start, and of a warm start about whose parent too little is known.
+    pub const ALL: Self = Self { of_all_rows: 1.0, by_class: Vec::new() };
+
+    /// The share of a cold start's step and epochs that the job needs.
+    pub(crate) fn effort(&self) -> f64 {
+        (EFFORT_PER_NOVELTY * self.of_all_rows).min(1.0)
+    }
+
+    /// The same for each class's own step. A class may have changed far more than the rest, for
+    /// example because another was merged into it.
+    pub(crate) fn class_efforts(&self) -> impl Iterator<Item = f32> {
+        self.by_class.iter().map(|novelty| (CLASS_EFFORT_PER_NOVELTY * novelty).min(1.0))
+    }
+}
+
+/// How one class of a warm start's data differs from that class in its parent's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ClassChange {
+    /// The class's number in the new data, if that has it.
+    pub child_class: Option<u32>,
+    /// How many rows the parent's data had in the class.
+    pub parent_rows: u64,
+    /// About how many rows only one of the two data sets has.
+    pub differing_rows: f64,
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_kernel::mix;
+
+    use super::*;
+
+    #[test]
+    fn sketches_show_how_many_rows_differ_however_many_are_shared() {
+        let sketch = |rows: std::ops::Range<u64>| {
+            let mut sum = RowSketch::default();
+            rows.for_each(|row| sum.add(RowSketch(RowSketch::signs(mix(row)).map(i32::from))));
+            sum
+        };
+        for moved in [0, 10, 5000] {
+            let of_class = |class: u64| {
+                let first = class << 32;
+                let window = |start| sketch(start..start + 5000);
+                window(first).differing_rows(window(first + moved))
+            };
+            let (found, wanted) = ((0..200).map(of_class).sum::<f64>() / 200.0, 2.0 * moved as f64);
+            assert!((found - wanted).abs() <= 0.15 * wanted, "{found} against {wanted}");
+        }
+    }
+}
