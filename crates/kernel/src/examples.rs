@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Kernel, LANES, MAX_ROWS,
-    index::{BATCH_ENTRIES, Entries, Entry, IndexArrays, InvertedIndex},
+    index::{Entries, Entry, IndexArrays, InvertedIndex},
     prefetch,
     simd::{ROUNDER, Routine, Simd},
     vector_rows::{ColumnPlace, VECTOR_ARRAYS, VectorRows, VectorRowsBuilder},
@@ -122,23 +122,29 @@ impl<'a> Nonzeros<'a> {
     /// [`UNPACKED_AT_ONCE`] entries beyond the row's length.
     #[inline(always)]
     pub fn unpack(self, features: &mut [u32], values: &mut [i16]) {
-        // Unpacking whole chunks compiles to short vector code. The last chunk may run on into the
-        // next row.
         for start in (0..self.len()).step_by(UNPACKED_AT_ONCE) {
-            let words: [u32; UNPACKED_AT_ONCE] =
-                *self.padded[start..].first_chunk().expect("it is padded");
-            let (mut some_features, mut some_values) = (words, [0; UNPACKED_AT_ONCE]);
-            if let NonzeroFormat::Packed { feature_bits } = self.format {
-                for i in 0..UNPACKED_AT_ONCE {
-                    some_features[i] &= (1 << feature_bits) - 1;
-                    some_values[i] = (words[i] as i32 >> feature_bits) as i16;
-                }
-            } else {
-                some_values = *self.wide_values()[start..].first_chunk().expect("it is padded");
-            }
+            let (some_features, some_values) = self.chunk(start);
             features[start..][..UNPACKED_AT_ONCE].copy_from_slice(&some_features);
             values[start..][..UNPACKED_AT_ONCE].copy_from_slice(&some_values);
         }
+    }
+
+    /// The features and the values from `start` on, which may run on into the next row. Whole chunks
+    /// compile to short vector code.
+    #[inline(always)]
+    fn chunk(self, start: usize) -> ([u32; UNPACKED_AT_ONCE], [i16; UNPACKED_AT_ONCE]) {
+        let words: [u32; UNPACKED_AT_ONCE] =
+            *self.padded[start..].first_chunk().expect("it is padded");
+        let (mut features, mut values) = (words, [0; UNPACKED_AT_ONCE]);
+        if let NonzeroFormat::Packed { feature_bits } = self.format {
+            for i in 0..UNPACKED_AT_ONCE {
+                features[i] &= (1 << feature_bits) - 1;
+                values[i] = (words[i] as i32 >> feature_bits) as i16;
+            }
+        } else {
+            values = *self.wide_values()[start..].first_chunk().expect("it is padded");
+        }
+        (features, values)
     }
 
     #[inline(always)]
@@ -162,18 +168,6 @@ impl<'a> Nonzeros<'a> {
         }
         if last > 2 * LINE_WORDS {
             prefetch(first.wrapping_add(LINE_WORDS), last - LINE_WORDS);
-        }
-    }
-
-    /// One non-zero's feature, and its value in multiples of the row's unit.
-    #[inline(always)]
-    pub fn get(self, i: usize) -> (u32, i16) {
-        match self.format {
-            NonzeroFormat::Packed { feature_bits } => {
-                let word = self.words[i];
-                (word & ((1 << feature_bits) - 1), (word as i32 >> feature_bits) as i16)
-            }
-            NonzeroFormat::Wide => (self.words[i], self.wide_values()[i]),
         }
     }
 }
@@ -616,31 +610,22 @@ impl Routine for OfOneSign<'_> {
 }
 
 impl Entries for OfOneSign<'_> {
-    fn count(&self) -> usize {
-        self.rows.nonzeros
-    }
-
     #[inline(always)]
     fn for_each_batch(&self, mut visit: impl FnMut(&[Entry])) {
-        let (mut batch, mut count) = ([Entry::default(); 2 * BATCH_ENTRIES], 0);
         let ExamplesBuilder { format, heads, words, sizes, .. } = self.rows;
         for (row, size) in sizes.iter().enumerate() {
             let factor = self.sign * heads[row].value_unit() / size;
             let nonzeros = Nonzeros::of_row(*format, heads, words, row);
-            for start in (0..nonzeros.len()).step_by(BATCH_ENTRIES) {
-                // The processor could not predict a branch on whether an entry is wanted.
-                for i in start..nonzeros.len().min(start + BATCH_ENTRIES) {
-                    let (feature, value) = nonzeros.get(i);
-                    let relative_value = f32::from(value) * factor;
-                    batch[count] = Entry { row: row as u16, feature, relative_value };
-                    count += usize::from((relative_value > 0.0) & (feature < self.features));
+            for start in (0..nonzeros.len()).step_by(UNPACKED_AT_ONCE) {
+                let (features, values) = nonzeros.chunk(start);
+                let mut batch = [Entry::default(); UNPACKED_AT_ONCE];
+                for i in 0..UNPACKED_AT_ONCE {
+                    let value = f32::from(values[i]) * factor;
+                    batch[i] = Entry::new(row as u16, features[i], value, self.features);
                 }
-                if count >= BATCH_ENTRIES {
-                    visit(&batch[..std::mem::take(&mut count)]);
-                }
+                visit(&batch[..UNPACKED_AT_ONCE.min(nonzeros.len() - start)]);
             }
         }
-        visit(&batch[..count]);
     }
 }
 
@@ -667,7 +652,6 @@ mod tests {
                 let (mut features, mut values) = ([0; 64], [0; 64]);
                 nonzeros.unpack(&mut features, &mut values);
                 assert_eq!((features[..count].to_vec(), values[..count].to_vec()), row(length));
-                assert_eq!((0..nonzeros.len()).map(|i| nonzeros.get(i)).unzip(), row(length));
             }
         }
     }

@@ -4,13 +4,10 @@ use std::hint::select_unpredictable;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::prefetch;
+use crate::{nonzero_lanes, prefetch, set_bits};
 
 /// The most rows that an example block can have, since the index numbers them in 16 bits.
 pub const MAX_ROWS: usize = 1 << 16;
-
-/// The index is built from about this many entries at a time, whose memory is prefetched together.
-pub(crate) const BATCH_ENTRIES: usize = 256;
 
 /// A list is read this many rows at a time, so the last read may run on into the next list.
 pub(crate) const LIST_CHUNK: usize = 4;
@@ -22,6 +19,10 @@ const END_BITS: u32 = 10;
 /// That gives eight steps in each doubling, from 1/32 to 8.
 const VALUE_SHIFT: u32 = 20;
 const LEAST_VALUE_CODE: u32 = (1.0_f32 / 32.0).to_bits() >> VALUE_SHIFT;
+const LARGEST_VALUE_CODE: u32 = 0xffff >> END_BITS;
+
+/// The index is built in *ranges* of this many features, whose counts fit in the fastest cache.
+const RANGE_FEATURES: u32 = 1 << END_BITS;
 
 /// The indexes of an example block may take this many bytes, and so many more for each non-zero.
 /// Text usually takes a little less. The rarest features of a block that needs more give no hints.
@@ -64,101 +65,117 @@ pub(crate) struct IndexArrays {
 /// One non-zero of a row, from which the index is built.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Entry {
-    pub row: u16,
-    pub feature: u32,
-    /// The value's magnitude, divided by the typical magnitude in its row.
-    pub relative_value: f32,
+    /// The feature's range, or a number beyond all ranges if the entry is to be left out.
+    range: u32,
+    /// From the lowest bits up: the feature's place in its range, the [`value_code`], and the row.
+    packed: u32,
 }
 
-/// A source of entries that can be read more than once, in the same order each time.
+impl Entry {
+    /// `relative_value` is the value divided by the typical magnitude in its row. The index leaves the
+    /// entry out unless that is positive, and the feature is one of its `features`.
+    #[inline(always)]
+    pub fn new(row: u16, feature: u32, relative_value: f32, features: u32) -> Self {
+        let is_wanted = (relative_value > 0.0) & (feature < features);
+        Self {
+            range: if is_wanted { feature / RANGE_FEATURES } else { u32::MAX },
+            packed: u32::from(row) << 16
+                | value_code(relative_value) << END_BITS
+                | (feature % RANGE_FEATURES),
+        }
+    }
+}
+
+/// The nearest code for a typical value. See [`VALUE_SHIFT`].
+#[inline(always)]
+fn value_code(value: f32) -> u32 {
+    let code = value.to_bits().wrapping_add(1 << (VALUE_SHIFT - 1)) >> VALUE_SHIFT;
+    code.saturating_sub(LEAST_VALUE_CODE).min(LARGEST_VALUE_CODE)
+}
+
+#[inline(always)]
+fn value_of_code(code: u32) -> f32 {
+    f32::from_bits((code + LEAST_VALUE_CODE) << VALUE_SHIFT)
+}
+
+/// A source of entries that can be read more than once, in the order of their rows.
 pub(crate) trait Entries {
-    /// The number of the example block's non-zeros, which is at least that of the entries.
-    fn count(&self) -> usize;
-    /// Calls `visit` with the entries, in batches of fewer than twice [`BATCH_ENTRIES`].
+    /// Calls `visit` with a few entries at a time.
     fn for_each_batch(&self, visit: impl FnMut(&[Entry]));
 }
 
+/// What is known of each feature of a range while its lists are built.
+#[derive(Clone, Copy, Default)]
+struct ListTotal {
+    rows: u32,
+    values: f32,
+    /// Where the list's next row goes.
+    free_place: u32,
+}
+
 impl IndexArrays {
-    /// Builds the index of `entries`, whose feature numbers are below `features`.
+    /// Builds the index of `entries` for the first `features` features. It sorts them by range and then
+    /// by feature, because one counting sort of millions of features would miss the cache at every step.
     #[inline(always)]
     pub fn new(features: u32, entries: &impl Entries) -> Self {
-        let mut directory = vec![DirectoryEntry::default(); features.div_ceil(32) as usize];
-        if (features as usize) < entries.count() / 4 {
-            // Most features are present, so giving each a list saves a pass over the entries.
-            directory.iter_mut().for_each(|entry| entry.present = u32::MAX);
-        } else {
-            entries.for_each_batch(|batch| {
-                for Entry { feature, .. } in batch {
-                    directory[*feature as usize / 32].present |= 1 << (feature % 32);
-                }
-            });
-        }
-        // Until the groups are laid out, `start` is the number of a group's first list.
-        let mut lists = 0;
-        for entry in &mut directory {
-            entry.start = lists;
-            lists += entry.present.count_ones();
-        }
-        match lists as usize == directory.len() * 32 {
-            true => Self::with_lists(&directory, lists, entries, |feature| feature as usize),
-            false => Self::with_lists(&directory, lists, entries, |feature| {
-                let entry = directory[feature as usize / 32];
-                (entry.start + entry.lists_before(feature)) as usize
-            }),
-        }
-    }
-
-    /// Builds the `count` lists of these `groups` by a counting sort. `list_of` gives the number of a
-    /// feature's list.
-    #[inline(always)]
-    fn with_lists(
-        groups: &[DirectoryEntry],
-        count: u32,
-        entries: &impl Entries,
-        list_of: impl Fn(u32) -> usize,
-    ) -> Self {
-        let mut totals = vec![(0_u32, 0.0_f32); count as usize];
-        for_each_with_slot(entries, &list_of, &mut totals, |(count, sum), entry| {
-            (*count, *sum) = (*count + 1, *sum + entry.relative_value);
-        });
-        let rows: usize = totals.iter().map(|&(count, _)| count as usize).sum();
+        let (sorted, ends) = sort_by_range(features.div_ceil(RANGE_FEATURES), entries);
+        let rows = ends.last().map_or(0, |&end| end as usize);
+        let groups = features.div_ceil(32) as usize;
+        let most_words = rows.min(features as usize) + rows + rows / 32 + LIST_CHUNK;
         let mut index = Self {
-            directory: Vec::with_capacity(groups.len() + 1),
-            lists: vec![0; totals.len() + rows + rows / 32 + LIST_CHUNK],
+            directory: Vec::with_capacity(groups + 33),
+            lists: Vec::with_capacity(most_words),
         };
-        let (mut free_places, mut start) = (Vec::with_capacity(totals.len()), 0);
-        for &DirectoryEntry { present, .. } in groups {
-            let lists = &totals[free_places.len()..][..present.count_ones() as usize];
-            start = index.push_group(DirectoryEntry { present, start }, lists, &mut free_places);
+        let (mut totals, mut start) = ([ListTotal::default(); RANGE_FEATURES as usize], 0);
+        for end in ends {
+            index.push_range(&sorted[start..end as usize], &mut totals);
+            start = end as usize;
         }
-        index.directory.push(DirectoryEntry { present: 0, start });
-        for_each_with_slot(entries, &list_of, &mut free_places, |free, entry| {
-            index.lists[*free as usize] = entry.row;
-            *free += 1;
-        });
-        index.lists.truncate(start as usize + LIST_CHUNK);
+        index.directory.truncate(groups);
+        index.directory.push(DirectoryEntry { present: 0, start: index.lists.len() as u32 });
+        index.lists.extend([0; LIST_CHUNK]);
         index
     }
 
-    /// Writes the headers of a group, given each list's number of rows and the sum of its values. Appends
-    /// the place of each list's first row to `firsts`, and returns where the group ends.
+    /// Appends the groups of one range, given its packed `entries`. The `totals` have no rows before and after.
     #[inline(always)]
-    fn push_group(
-        &mut self,
-        group: DirectoryEntry,
-        lists: &[(u32, f32)],
-        firsts: &mut Vec<u32>,
-    ) -> u32 {
-        let is_long = lists.iter().map(|&(rows, _)| rows).sum::<u32>() >> END_BITS > 0;
-        let (first, mut end) = (group.start + ((lists.len() as u32) << u32::from(is_long)), 0);
-        for (header, &(rows, sum)) in
-            (group.start as usize..).step_by(1 + usize::from(is_long)).zip(lists)
-        {
-            firsts.push(first + end);
+    fn push_range(&mut self, entries: &[u32], totals: &mut [ListTotal; RANGE_FEATURES as usize]) {
+        let mut is_present = [[0; 32]; RANGE_FEATURES as usize / 32];
+        for entry in entries {
+            let place = (entry % RANGE_FEATURES) as usize;
+            totals[place].rows += 1;
+            totals[place].values += value_of_code(entry >> END_BITS & LARGEST_VALUE_CODE);
+            is_present.as_flattened_mut()[place] = 1;
+        }
+        let mut start = self.lists.len() as u32;
+        let most_headers = 2 * entries.len().min(RANGE_FEATURES as usize);
+        self.lists.resize(self.lists.len() + most_headers + entries.len(), 0);
+        for (is_present, totals) in is_present.iter().zip(totals.as_chunks_mut().0) {
+            start = self
+                .push_group(DirectoryEntry { present: nonzero_lanes(is_present), start }, totals);
+        }
+        self.lists.truncate(start as usize);
+        for entry in entries {
+            let free = &mut totals[(entry % RANGE_FEATURES) as usize].free_place;
+            self.lists[*free as usize] = (entry >> 16) as u16;
+            *free += 1;
+        }
+    }
+
+    /// Writes the headers of a group, and leaves in its `totals` only the place of each list's first row.
+    /// Returns where the group ends.
+    #[inline(always)]
+    fn push_group(&mut self, group: DirectoryEntry, totals: &mut [ListTotal; 32]) -> u32 {
+        let is_long =
+            set_bits(group.present).map(|it| totals[it].rows).sum::<u32>() >> END_BITS > 0;
+        let (first, mut end) =
+            (group.start + (group.present.count_ones() << u32::from(is_long)), 0);
+        let headers = (group.start as usize..).step_by(1 + usize::from(is_long));
+        for (feature, header) in set_bits(group.present).zip(headers) {
+            let ListTotal { rows, values, .. } = totals[feature];
+            totals[feature] = ListTotal { free_place: first + end, ..ListTotal::default() };
             end += rows;
-            let code =
-                ((sum / rows.max(1) as f32).to_bits() + (1 << (VALUE_SHIFT - 1))) >> VALUE_SHIFT;
-            let code = code.saturating_sub(LEAST_VALUE_CODE).min(0xffff >> END_BITS);
+            let code = value_code(values / rows as f32);
             self.lists[header] = ((code << END_BITS) + end % (1 << END_BITS)) as u16;
             if is_long {
                 self.lists[header + 1] = (end >> END_BITS) as u16;
@@ -205,26 +222,29 @@ impl IndexArrays {
     }
 }
 
-/// Calls `visit` with each entry, in order, and the slot of its list. With many features the slots
-/// are not in the cache, so a batch of them is fetched before any is visited.
+/// Returns the packed entries in the order of their ranges, and where each of the `ranges` ends.
 #[inline(always)]
-fn for_each_with_slot<T>(
-    entries: &impl Entries,
-    list_of: impl Fn(u32) -> usize,
-    slots: &mut [T],
-    mut visit: impl FnMut(&mut T, Entry),
-) {
-    let mut lists = [0; 2 * BATCH_ENTRIES];
+fn sort_by_range(ranges: u32, entries: &impl Entries) -> (Vec<u32>, Vec<u32>) {
+    // The entries that are left out get a last range, because no processor could predict a branch.
+    let mut places = vec![0_u32; ranges as usize + 1];
+    entries.for_each_batch(
+        #[inline(always)]
+        |batch| batch.iter().for_each(|entry| places[entry.range.min(ranges) as usize] += 1),
+    );
+    let count = places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+    let mut sorted = vec![0; count as usize];
     entries.for_each_batch(
         #[inline(always)]
         |batch| {
-            for (list, entry) in lists.iter_mut().zip(batch) {
-                *list = list_of(entry.feature);
-                prefetch(slots.as_ptr().wrapping_add(*list), 1);
+            for entry in batch {
+                let place = &mut places[entry.range.min(ranges) as usize];
+                sorted[*place as usize] = entry.packed;
+                *place += 1;
             }
-            lists.iter().zip(batch).for_each(|(&list, &entry)| visit(&mut slots[list], entry));
         },
     );
+    places.pop();
+    (sorted, places)
 }
 
 impl DirectoryEntry {
@@ -298,14 +318,15 @@ impl InvertedIndex<'_> {
         List {
             start: group.header(group.present.count_ones()) + start,
             rows: end - start,
-            relative_value: f32::from_bits((code + LEAST_VALUE_CODE) << VALUE_SHIFT),
+            relative_value: value_of_code(code),
         }
     }
 
-    /// Prefetches up to two cache lines from the start of a list's rows.
+    /// Prefetches up to `LINES` cache lines from the start of a list's rows.
     #[inline(always)]
-    pub fn prefetch_rows(&self, list: List) {
-        for place in [list.start, list.start + list.rows.clamp(LIST_CHUNK as u32, 33) - 1] {
+    pub fn prefetch_rows<const LINES: u32>(&self, list: List) {
+        for line in 0..LINES {
+            let place = list.start + list.rows.max(LIST_CHUNK as u32 - 1).min(32 * line);
             prefetch(self.lists.as_ptr().wrapping_add(place as usize), 1);
         }
     }
@@ -316,12 +337,8 @@ mod tests {
     use super::*;
 
     impl Entries for Vec<Entry> {
-        fn count(&self) -> usize {
-            self.len()
-        }
-
         fn for_each_batch(&self, visit: impl FnMut(&[Entry])) {
-            self.chunks(BATCH_ENTRIES).for_each(visit);
+            self.chunks(16).for_each(visit);
         }
     }
 
@@ -338,11 +355,17 @@ mod tests {
             let entries = Vec::from_iter((0..5000).map(|row| {
                 let draw = crate::mix(row.into());
                 let feature = (draw as u32 % features) >> (draw >> 60);
-                Entry { row, feature, relative_value: 0.76 }
+                (row, feature)
             }));
-            let index = IndexArrays::new(features, &entries);
-            for feature in 0..features {
-                let wanted = entries.iter().filter(|it| it.feature == feature).map(|it| &it.row);
+            let entry = |&(row, feature): &(u16, u32)| Entry::new(row, feature, 0.76, features);
+            let left_out =
+                [Entry::new(5000, 1, -1.0, features), Entry::new(5000, features, 1.0, features)];
+            let index = IndexArrays::new(
+                features,
+                &Vec::from_iter(entries.iter().map(entry).chain(left_out)),
+            );
+            for feature in 0..=features {
+                let wanted = entries.iter().filter(|it| it.1 == feature).map(|it| &it.0);
                 assert!(wanted.eq(rows_with(&index, feature)), "feature {feature}");
             }
         }
@@ -350,7 +373,7 @@ mod tests {
 
     #[test]
     fn indexes_that_would_pass_their_bound_lose_their_rarest_features() {
-        let entry = |n: u32| Entry { row: n as u16, feature: 7 * n, relative_value: 0.75 };
+        let entry = |n: u32| Entry::new(n as u16, 7 * n, 0.75, 1_400_000);
         let entries = Vec::from_iter((0..200_000).map(entry));
         let mut both = [(); 2].map(|()| IndexArrays::new(1_400_000, &entries));
         IndexArrays::keep_within_bound(both.each_mut(), 400_000);

@@ -28,7 +28,7 @@ use crate::{
     nonzero_lanes,
     normalizers::{Keys, LEVEL_ORIGIN, LEVEL_STEPS},
     prefetch,
-    simd::{Simd, Vector, list_set_bits},
+    simd::{Simd, Vector, list_all_set_bits, list_set_bits},
 };
 
 /// The number of buckets, which lets one vector hold a number for each.
@@ -62,6 +62,10 @@ const MOST_TRACKED_TERMS: u64 = 2 * RUNS as u64;
 
 /// Lists are found, and their rows prefetched, this many at a time.
 const LISTS_AT_ONCE: usize = 128;
+/// A list's entry in the directory, its header and its rows are prefetched this many lists ahead.
+const ENTRIES_AHEAD: usize = 16;
+const HEADERS_AHEAD: usize = 12;
+const LISTS_AHEAD: usize = 6;
 /// The keys of a run of rows are prefetched this many runs ahead.
 const KEYS_AHEAD: usize = 48;
 
@@ -219,19 +223,20 @@ impl Hints {
         mut terms: u64,
     ) -> u64 {
         let (mut lists, mut count) = ([(List::default(), 0); LISTS_AT_ONCE], 0);
-        for slot in slots.iter().map(|&slot| usize::from(slot)) {
+        for (i, slot) in slots.iter().map(|&slot| usize::from(slot)).enumerate() {
+            let later = slots[(i + HEADERS_AHEAD).min(slots.len() - 1)];
+            index.has_list(features[usize::from(later)]);
             let list = index.list(features[slot]);
             let term = f32::from(peaks[slot]) * typical_term * list.relative_value;
             // Small terms mostly come from different classes, and large ones from the class
             // that the row resembles. So large terms count for more than their size.
             let counted = term * 1.3 * term / (term + 0.3);
             lists[count] = (list, Vector::min(counted * HINT_STEPS, 1023.0) as u16);
+            index.prefetch_rows::<2>(list);
             count += usize::from(term > threshold);
         }
-        for &(list, _) in &lists[..count] {
-            index.prefetch_rows(list);
-        }
-        for &(list, steps) in &lists[..count] {
+        for (i, &(list, steps)) in lists[..count].iter().enumerate() {
+            index.prefetch_rows::<4>(lists[(i + LISTS_AHEAD).min(count - 1)].0);
             terms += u64::from(list.rows);
             let (rows, count) = (&index.lists[list.start as usize..], list.rows as usize);
             match terms <= MOST_TRACKED_TERMS {
@@ -350,17 +355,21 @@ impl Screen {
             let features = weights.slots().feature_by_slot().chunks(MAX_ROWS);
             for (peaks, features) in weights.peaks(sign).chunks(MAX_ROWS / LANES).zip(features) {
                 let (mut count, mut found) = (0, 0);
-                for (chunk, peaks) in peaks.iter().enumerate() {
-                    let strong = S::lanes_above(peaks, least_peak);
-                    count += list_set_bits::<S>(strong, chunk, &mut self.positions[count..]);
+                for (first, peaks) in (0..).step_by(64).zip(peaks.chunks(64)) {
+                    let mut strong = [0; 64];
+                    for (strong, peaks) in strong.iter_mut().zip(peaks) {
+                        *strong = S::lanes_above(peaks, least_peak);
+                    }
+                    count += list_all_set_bits::<S>(&strong, first, &mut self.positions[count..]);
                 }
                 work.lists += count as u64;
                 let slots = &mut self.positions[..count];
-                for &slot in &*slots {
+                for &slot in slots.iter().take(ENTRIES_AHEAD) {
                     index.prefetch_feature(features[usize::from(slot)]);
                 }
                 for i in 0..count {
-                    let slot = slots[i];
+                    let (slot, later) = (slots[i], slots[(i + ENTRIES_AHEAD).min(count - 1)]);
+                    index.prefetch_feature(features[usize::from(later)]);
                     slots[found] = slot;
                     found += usize::from(index.has_list(features[usize::from(slot)]));
                 }

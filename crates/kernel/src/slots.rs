@@ -5,6 +5,7 @@
 use std::hint::select_unpredictable;
 
 use bytemuck::{Pod, Zeroable, must_cast_ref};
+use rotamax_base::{Arena, ArenaArray};
 
 use crate::{
     LANES, prefetch, set_bits,
@@ -16,6 +17,9 @@ const COMMON_FEATURES: u32 = 1 << 15;
 
 /// Features are looked up this many at a time.
 const FEATURES_AT_ONCE: usize = 16 * LANES;
+
+/// A bucket is prefetched this many features before it is needed.
+const BUCKETS_AHEAD: usize = 16;
 
 /// A bucket has room for this many features.
 const BUCKET_ENTRIES: usize = 7;
@@ -62,8 +66,10 @@ impl Bucket {
 pub(crate) struct SparseSlots {
     /// The slot of each of the [`COMMON_FEATURES`]. Then each bucket has two words of a filter, in
     /// which every hashed feature has set one bit.
-    words: Vec<u32>,
-    buckets: Vec<Bucket>,
+    words: ArenaArray<u32>,
+    /// These share huge pages with the `words`. Only the first `bucket_count` are in use.
+    buckets: ArenaArray<Bucket>,
+    bucket_count: usize,
     feature_by_slot: Vec<u32>,
 }
 
@@ -71,9 +77,12 @@ impl SparseSlots {
     /// An empty table, in which at most `capacity` features will get a slot.
     pub fn new(capacity: u32) -> Self {
         let buckets = Self::buckets_for(capacity as usize);
+        let words = Self::words_for(buckets);
+        let arena = Arena::new(4 * words + buckets * size_of::<Bucket>(), 2);
         let mut slots = Self {
-            words: Vec::with_capacity(Self::words_for(buckets)),
-            buckets: Vec::with_capacity(buckets),
+            words: arena.zeroed(words),
+            buckets: arena.zeroed(buckets),
+            bucket_count: 0,
             feature_by_slot: Vec::with_capacity(capacity as usize + 1),
         };
         slots.clear(0);
@@ -90,7 +99,7 @@ impl SparseSlots {
     /// The number of a hashed feature's word in the filter, and its bit there (Fibonacci hashing).
     #[inline(always)]
     fn place_in_filter(&self, feature: u32) -> (u32, u32) {
-        let words = 2 * self.buckets.len() as u32;
+        let words = 2 * self.bucket_count as u32;
         let scaled = u64::from(feature.wrapping_mul(0x9e37_79b9)) * u64::from(words);
         ((scaled >> 32) as u32, 1 << (feature % 32))
     }
@@ -99,6 +108,12 @@ impl SparseSlots {
     #[inline(always)]
     fn home(&self, feature: u32) -> usize {
         self.place_in_filter(feature).0 as usize / 2
+    }
+
+    /// Prefetches the bucket that has a hashed feature, or that will get it.
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, feature: u32) {
+        prefetch(self.buckets.as_ptr().wrapping_add(self.home(feature)), 1);
     }
 
     /// The feature's slot, or 0 if it has none.
@@ -119,7 +134,7 @@ impl SparseSlots {
         let mut slot = self.buckets[place].find::<S>(feature);
         while slot == OVERFLOWED {
             std::hint::cold_path();
-            place = if place + 1 == self.buckets.len() { 0 } else { place + 1 };
+            place = if place + 1 == self.bucket_count { 0 } else { place + 1 };
             slot = self.buckets[place].find::<S>(feature);
         }
         slot
@@ -156,13 +171,13 @@ impl SparseSlots {
                     &mut unsettled[count..],
                 );
             }
-            for &place in &unsettled[..count] {
-                prefetch(
-                    self.buckets.as_ptr().wrapping_add(self.home(features[usize::from(place)])),
-                    1,
-                );
+            let unsettled = &unsettled[..count];
+            for &place in unsettled.iter().take(BUCKETS_AHEAD) {
+                self.prefetch_bucket(features[usize::from(place)]);
             }
-            for &place in &unsettled[..count] {
+            for (i, &place) in unsettled.iter().enumerate() {
+                let later = unsettled[(i + BUCKETS_AHEAD).min(count - 1)];
+                self.prefetch_bucket(features[usize::from(later)]);
                 slots[usize::from(place)] = self.find_hashed::<S>(features[usize::from(place)]);
             }
         }
@@ -172,6 +187,9 @@ impl SparseSlots {
     #[inline(always)]
     fn insert_from(&mut self, first_slot: usize) {
         for slot in first_slot..self.len() {
+            if let Some(&later) = self.feature_by_slot.get(slot + BUCKETS_AHEAD) {
+                self.prefetch_bucket(later);
+            }
             let (feature, slot) = (self.feature_by_slot[slot], slot as u32);
             if feature < COMMON_FEATURES {
                 self.words[feature as usize] = slot;
@@ -188,7 +206,7 @@ impl SparseSlots {
                     break;
                 }
                 bucket.slots[BUCKET_ENTRIES] = OVERFLOWED;
-                place = (place + 1) % self.buckets.len();
+                place = (place + 1) % self.bucket_count;
             }
         }
     }
@@ -210,10 +228,9 @@ impl SparseSlots {
 
     #[cold]
     fn rebuild(&mut self, expected: usize) {
-        self.buckets.clear();
-        self.buckets.resize(Self::buckets_for(expected), Bucket::zeroed());
-        self.words.clear();
-        self.words.resize(Self::words_for(self.buckets.len()), 0);
+        self.bucket_count = Self::buckets_for(expected).min(self.buckets.len());
+        self.buckets[..self.bucket_count].fill(Bucket::zeroed());
+        self.words[..Self::words_for(self.bucket_count)].fill(0);
         self.insert_from(1);
     }
 
@@ -232,8 +249,9 @@ impl SparseSlots {
     #[inline(always)]
     pub fn add_all(&mut self, features: &[u32]) {
         let first_slot = self.len();
+        features.iter().take(BUCKETS_AHEAD).skip(1).for_each(|&it| self.prefetch_bucket(it));
         self.feature_by_slot.extend_from_slice(features);
-        if self.len() > MOST_LOAD * self.buckets.len() {
+        if self.len() > MOST_LOAD * self.bucket_count {
             self.rebuild(self.len() - 1);
         } else {
             self.insert_from(first_slot);

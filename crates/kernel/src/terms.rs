@@ -107,6 +107,9 @@ impl Terms {
                     (slot == 0) & (feature >= least_feature) & (value.unsigned_abs() >= least_value)
                 },
             );
+            if let Slots::Sparse(slots) = weights.slots() {
+                set_bits(wanted).for_each(|i| slots.prefetch_bucket(self.features[start + i]));
+            }
             for i in set_bits(wanted) {
                 self.slots[start + i] = weights.slot_or_new::<S>(self.features[start + i]);
             }

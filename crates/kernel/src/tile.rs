@@ -298,9 +298,13 @@ impl Tile<'_> {
         let intercepts = S::from_array(self.intercepts);
         for (place, choice) in chosen[..count].iter().enumerate() {
             let row = usize::from(choice.row);
-            // Without screening the rows are consecutive, but the processor prefetches too few.
-            if self.screen_rule.is_none() && row + count < rows.len() {
-                rows.prefetch_nonzeros(row + count);
+            // A processor may drop some of a burst of prefetches, so the next batch is asked for here too.
+            if let Some(next) = chosen.get(place + count) {
+                rows.prefetch_nonzeros(next.row.into());
+                prefetch(self.normalizers.values.as_ptr().wrapping_add(next.row.into()), 1);
+            }
+            if let Some(later) = chosen.get(place + 2 * count) {
+                rows.prefetch_head(later.row.into());
             }
             let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
             let unit = unit * rows.head(row).value_unit();

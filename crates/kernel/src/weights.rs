@@ -4,8 +4,8 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use rotamax_base::Buffer;
 
 use crate::{
-    LANES, WeightRow, mix, nonzero_lanes,
-    simd::{Portable, Simd, list_set_bits},
+    LANES, WeightRow, mix, nonzero_lanes, prefetch,
+    simd::{Portable, Simd, list_all_set_bits},
     slots::{FullSlots, Slots, SparseSlots},
 };
 
@@ -14,7 +14,13 @@ use crate::{
 const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
 
 /// The rows that have changed are listed for this many slots at a time.
-const SLOTS_AT_ONCE: usize = 2048;
+const SLOTS_AT_ONCE: usize = 8192;
+
+/// Rows are inserted this many at a time, so that their buckets can be prefetched.
+const ROWS_AT_ONCE: usize = 128;
+
+/// A changed row is prefetched this many rows before its peaks are worked out.
+const ROWS_AHEAD: usize = 12;
 
 /// The rows of weights of the features that one class block uses.
 ///
@@ -165,11 +171,16 @@ impl WeightTable {
         let features = slots.feature_by_slot().to_vec();
         self.clear(features.len() - 1);
         // No row gets a later slot than it had, so none is overwritten before it is read.
-        for (slot, feature) in features.into_iter().enumerate().skip(1) {
-            let row = self.rows()[slot];
-            if row.magnitude() > last_to_go {
-                self.insert_all(&[feature], &[row]);
+        let (mut kept_features, mut kept_rows) =
+            ([0; ROWS_AT_ONCE], [WeightRow::default(); ROWS_AT_ONCE]);
+        for (first, features) in (1..).step_by(ROWS_AT_ONCE).zip(features[1..].chunks(ROWS_AT_ONCE))
+        {
+            let mut count = 0;
+            for (&feature, row) in features.iter().zip(&self.rows()[first..]) {
+                (kept_features[count], kept_rows[count]) = (feature, *row);
+                count += usize::from(row.magnitude() > last_to_go);
             }
+            self.insert_all(&kept_features[..count], &kept_rows[..count]);
         }
     }
 
@@ -214,11 +225,11 @@ impl WeightTable {
             cast_slice_mut(&mut self.changed[..self.slots.len().div_ceil(64)]);
         let mut places = [0; SLOTS_AT_ONCE];
         for (number, words) in changed.chunks_mut(SLOTS_AT_ONCE / LANES).enumerate() {
-            let mut count = 0;
-            for (word, bits) in words.iter_mut().enumerate() {
-                count += list_set_bits::<S>(std::mem::take(bits), word, &mut places[count..]);
-            }
-            for &place in &places[..count] {
+            let count = list_all_set_bits::<S>(words, 0, &mut places);
+            words.fill(0);
+            let first_row = rows.as_ptr().wrapping_add(number * SLOTS_AT_ONCE);
+            for (i, &place) in places[..count].iter().enumerate() {
+                prefetch(first_row.wrapping_add(places[(i + ROWS_AHEAD).min(count - 1)].into()), 1);
                 let slot = number * SLOTS_AT_ONCE + usize::from(place);
                 let [up, down] = rows[slot].peaks();
                 largest = largest.max(up).max(down);

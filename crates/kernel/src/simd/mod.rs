@@ -405,6 +405,26 @@ pub(crate) fn list_set_bits<S: Simd>(word: u32, number: usize, positions: &mut [
     word.count_ones() as usize
 }
 
+/// Does [`list_set_bits`] for each of `words`, which are numbered from `first`. It is fast if most are zero.
+#[inline(always)]
+pub(crate) fn list_all_set_bits<S: Simd>(
+    words: &[u32],
+    first: usize,
+    positions: &mut [u16],
+) -> usize {
+    let mut count = 0;
+    for (first, words) in (first..).step_by(64).zip(words.chunks(64)) {
+        let mut zeros = 0;
+        for (eighth, words) in words.as_chunks().0.iter().enumerate() {
+            zeros |= u64::from(S::lanes_equal(words, 0)) << (8 * eighth);
+        }
+        for word in set_bits(!zeros & u64::MAX >> (64 - words.len())) {
+            count += list_set_bits::<S>(words[word], first + word, &mut positions[count..]);
+        }
+    }
+    count
+}
+
 /// Asks for the `count` elements from `first` on to be brought into the cache.
 #[inline(always)]
 pub fn prefetch<T>(first: *const T, count: usize) {

@@ -70,6 +70,21 @@ pub(super) fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
     starts
 }
 
+/// Implements [`super::Simd::list_lanes`].
+#[inline]
+#[target_feature(enable = "avx2,popcnt")]
+pub(super) fn list_lanes(mask: u32, first: u16, list: &mut [u16; LANES]) {
+    let mut lanes =
+        _mm_add_epi16(_mm_set1_epi16(first as i16), _mm_setr_epi16(0, 1, 2, 3, 4, 5, 6, 7));
+    let mut count = 0;
+    for mask in mask.to_le_bytes() {
+        let kept = _mm_shuffle_epi8(lanes, must_cast(GATHER_WEIGHTS[usize::from(mask)]));
+        *list[count..].first_chunk_mut::<8>().expect("it has room") = must_cast(kept);
+        count += mask.count_ones() as usize;
+        lanes = _mm_add_epi16(lanes, _mm_set1_epi16(8));
+    }
+}
+
 /// Implements [`super::Simd::fill_runs`].
 #[inline]
 #[target_feature(enable = "avx2,popcnt")]

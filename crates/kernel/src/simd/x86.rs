@@ -137,6 +137,9 @@ impl Simd for [Avx2; 4] {
         fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
             shuffles::find_runs(row, weights)
         }
+        fn list_lanes(mask: u32, first: u16, list: &mut [u16; LANES]) {
+            shuffles::list_lanes(mask, first, list)
+        }
         fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
             shuffles::fill_runs(starts, weights)
         }
