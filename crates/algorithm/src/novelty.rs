@@ -8,10 +8,8 @@ use serde::{Deserialize, Serialize};
 /// and that for 100 classes of 6%.
 pub const SKETCH_SUMS: usize = 6;
 
-/// A job gets a cold start's step and epochs once a sixth of its rows have been replaced. One class
-/// needs a third, because its estimate is rough.
-const EFFORT_PER_NOVELTY: f64 = 6.0;
-const CLASS_EFFORT_PER_NOVELTY: f32 = 3.0;
+/// A job gets a cold start's step and epochs once a sixth of its rows have been replaced.
+const FULL_EFFORT_NOVELTY: f64 = 1.0 / 6.0;
 
 /// A few numbers from which to estimate in how many rows two sets differ.
 ///
@@ -54,15 +52,11 @@ impl Novelty {
     /// The novelty of a cold start, and of a warm start about whose parent too little is known.
     pub const ALL: Self = Self { of_all_rows: 1.0, by_class: Vec::new() };
 
-    /// The share of a cold start's step and epochs that the job needs.
+    /// The share of a cold start's step and epochs that the job needs. For a few percent of new rows it is
+    /// their share, and from about a tenth it rises faster.
     pub(crate) fn effort(&self) -> f64 {
-        (EFFORT_PER_NOVELTY * self.of_all_rows).min(1.0)
-    }
-
-    /// The same for each class's own step. A class may have changed far more than the rest, for
-    /// example because another was merged into it.
-    pub(crate) fn class_efforts(&self) -> impl Iterator<Item = f32> {
-        self.by_class.iter().map(|novelty| (CLASS_EFFORT_PER_NOVELTY * novelty).min(1.0))
+        let share = (self.of_all_rows / FULL_EFFORT_NOVELTY).min(1.0);
+        share * share.max(1.0 / 3.0)
     }
 }
 

@@ -310,7 +310,7 @@ pub(crate) fn step_share(
         .filter(|_| schedule.vectors[column].inherits)
     {
         _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
-        Some(_) => MOST_INHERITED_STEP.min(1.0 / f64::from(schedule.recipe.new_class_step_factor)),
+        Some(_) => MOST_INHERITED_STEP.min(schedule.share_of_new_class_step(header.index)),
         None => 1.0,
     };
     factor * step_boost(schedule, header) * schedule.share_left(header.epoch, tile, tiles)

@@ -68,6 +68,12 @@ impl Schedule {
         self.block_members[class_block as usize].parent
     }
 
+    /// The largest step of any class in an inherited block, as a share of a new class's.
+    pub(crate) fn share_of_new_class_step(&self, class_block: u32) -> f64 {
+        let factors = self.classes_of(class_block).iter().map(|&it| self.warm_steps.factor(it));
+        f64::from(factors.fold(1.0, f32::max) / self.recipe.new_class_step_factor)
+    }
+
     /// How this job's tiles see a feature, if it is one of the rescaled columns.
     pub fn column(&self, feature: u32) -> Option<Column> {
         let columns = &self.recipe.units.columns;

@@ -113,6 +113,9 @@ pub struct BlockClasses {
     pub admission: [f32; LANES],
     /// For each lane, a factor on the step of the class's weights.
     pub step_factors: [f32; LANES],
+    /// For each lane of a warm start, the most that the step is raised by for a row that the parent has
+    /// evidently not learnt. It is 1 otherwise.
+    pub unseen_row_factors: [f32; LANES],
 }
 
 /// What an epoch does with the rows that are held out to fit the [`crate::Calibration`].
@@ -150,9 +153,6 @@ pub struct Tile<'a> {
     /// A wrong class's gradient falls as its score is pushed down, so a large step overshoots. A push
     /// of `d` is therefore divided by one plus this times `d`.
     pub push_damping: f32,
-    /// In a warm start, the most that the step is raised by for a row that the parent has evidently
-    /// not learnt. It is 1 otherwise.
-    pub unseen_row_factor: f32,
     /// What is done with the rows that are marked as held out.
     pub held_out_rows: HeldOutRows,
     /// Whether the tile measures each row's drift too. No row may then be held out.
@@ -485,15 +485,14 @@ impl Tile<'_> {
         }
     }
 
-    /// Returns the factor on a row's step that [`Self::unseen_row_factor`] gives.
+    /// Returns the factor on a row's step that [`BlockClasses::unseen_row_factors`] give.
     ///
     /// A row with a large gradient leaves weights on all its features. If its class lacks many of them,
     /// the row is new. That holds less in a large class, which does not admit every feature.
     #[inline(always)]
     fn factor_if_unseen<S: Simd>(&self, target: Target, terms: Range<usize>, gradient: S) -> f32 {
         let lane = target.lane();
-        let most = self.unseen_row_factor * self.classes.admission[lane].min(1.0)
-            / self.classes.step_factors[lane].max(1.0);
+        let most = self.classes.unseen_row_factors[lane] * self.classes.admission[lane].min(1.0);
         if most <= 1.0
             || target.class_block() != self.classes.index
             || gradient.to_array()[lane] > -0.5

@@ -216,11 +216,6 @@ impl Recipe {
         (self.step_in_tiles(step) as f32 * factor, update, screen)
     }
 
-    /// See [`rotamax_kernel::Tile::unseen_row_factor`]. Such a row gets half of a new class's step.
-    pub fn unseen_row_factor(&self) -> f32 {
-        if self.screen.is_some() { 0.5 * self.new_class_step_factor } else { 1.0 }
-    }
-
     /// See [`rotamax_kernel::Tile::push_damping`]. A job that screens harder has noisier pushes.
     pub fn push_damping(&self, brevity: Brevity) -> f32 {
         let extra_screening =

@@ -1,5 +1,7 @@
 //! Chooses a job's first step size, and how much further it must fall for long rows.
 
+use std::ops::Range;
+
 use rotamax_kernel::ln;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,13 @@ const LARGEST_STEP: f64 = 16.0;
 /// A warm start's new classes take this many times a cold start's step, because they must overtake
 /// classes that hardly give way.
 const NEW_CLASS_SPEEDUP: f64 = 2.0;
+
+/// A class's own step rises to a cold start's over this range of its novelty. Under it lie the many
+/// small classes that have gained a row or two.
+const CHANGED_CLASS: Range<f32> = 0.1..0.4;
+
+/// A row that a warm start's parent has not learnt gets this share of a cold start's step.
+const UNSEEN_ROW_SHARE: f32 = 0.35;
 
 /// Long rows need no smaller step unless their `‖x‖²` is over this many times the typical one.
 const HARMLESS_RATIO: f64 = 4.0;
@@ -47,16 +56,33 @@ pub(crate) struct Steps {
 pub(crate) struct WarmSteps {
     /// The job's step, as a share of that of a cold start with as many epochs.
     pub share: f64,
-    /// For each class, a factor on its step. It is empty if all are 1.
-    factors: Vec<f32>,
+    /// Each class's [`Novelty`]. It is empty if the job has a cold start's step anyway.
+    class_novelties: Vec<f32>,
     /// Whether the job learns its data as fully as the default options do, so that a warm start from its
     /// model needs to learn only what is new.
     pub learns_all: bool,
 }
 
 impl WarmSteps {
+    /// The factor on an inherited class's step. A class may have changed far more than the rest, for
+    /// example because another was merged into it.
     pub fn factor(&self, class: u32) -> f32 {
-        self.factors.get(class as usize).copied().unwrap_or(1.0)
+        let Range { start, end } = CHANGED_CLASS;
+        let effort = ((self.novelty(class) - start) / (end - start)).min(1.0);
+        (effort / self.share as f32).max(1.0)
+    }
+
+    /// See [`rotamax_kernel::BlockClasses::unseen_row_factors`].
+    pub fn unseen_row_factor(&self, class: u32) -> f32 {
+        if self.novelty(class) > 0.0 {
+            UNSEEN_ROW_SHARE / (self.share as f32 * self.factor(class))
+        } else {
+            1.0
+        }
+    }
+
+    fn novelty(&self, class: u32) -> f32 {
+        self.class_novelties.get(class as usize).copied().unwrap_or(0.0)
     }
 }
 
@@ -85,7 +111,7 @@ impl Steps {
         // Most of the answers that a warm start changes are changed by the noise of its step. So the
         // step follows the novelty, unless the job is long enough to train the model anew.
         let length = f64::from(epochs) / USUAL_EPOCHS;
-        let by_length = usual_step(stats, layout) * length * length.sqrt();
+        let by_length = usual_step(stats, layout) * length * length * length;
         Self {
             first: (effort * cold_step(&default, stats, layout)).max(by_length).min(cold),
             of_new_classes: (NEW_CLASS_SPEEDUP * cold).min(1.5 * LARGEST_STEP),
@@ -93,16 +119,15 @@ impl Steps {
         }
     }
 
-    /// Gives each class that has changed more than the rest a step of its own.
+    /// What the schedule keeps of the steps, for a job with this `novelty`.
     pub fn of_inherited_classes(self, novelty: &Novelty) -> WarmSteps {
-        let factor = |effort: f32| (effort * (self.cold / self.first) as f32).max(1.0);
         WarmSteps {
             share: self.first / self.cold,
-            factors: novelty
-                .class_efforts()
-                .filter(|_| novelty.effort() < 1.0)
-                .map(factor)
-                .collect(),
+            class_novelties: if self.first < self.cold {
+                novelty.by_class.clone()
+            } else {
+                Vec::new()
+            },
             learns_all: self.learns_all,
         }
     }

@@ -183,6 +183,25 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
     assert_same_files(&cluster.path("rebuilt"), &cluster.path("reference"));
 }
 
+#[test]
+fn a_warm_start_with_few_new_rows_is_as_short_as_the_references() {
+    let synth = "--features 600 --classes 120 --nnz 10";
+    let cluster = Cluster::start(&format!("--rows 4000 {synth}"), 2, "--memory 96MiB");
+    cluster.text("submit data/train --wait");
+    cluster.text("export 1 --out parent");
+    cluster.text(&format!("synth --rows 4100 {synth} --parts 3 --out next"));
+    cluster.reference("next/train --warm-start parent", "reference");
+    for parent in ["1", "parent"] {
+        let done = cluster.json(&format!("submit next/train --warm-start {parent} --wait"));
+        assert_eq!([&done["committed_epoch"], &done["planned_epochs"]], [3, 3]);
+        cluster.text(&format!("export {} --out exported", done["job"]));
+        assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+    }
+    cluster.text("cluster down");
+    cluster.up(2);
+    assert_eq!(cluster.json("status 2")["state"], "done");
+}
+
 /// The long rows' length is not in the stored catalogue, so it must reach the schedule another way.
 #[test]
 fn tiny_values_in_rows_of_uneven_length() {

@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["1ca845392c42", "007596b888e3", "b1f198fb8b44", "9300d8e9215c", "f8d144b2caea"]
+        ["1c95c3965561", "3e2061c3c93f", "b1f198fb8b44", "1c4f490b7e4f", "f8d144b2caea"]
     );
 }
 

@@ -1,9 +1,13 @@
 //! This week's job starts from last week's model, whose classes and features have other numbers.
 
-use rotamax_algorithm::Config;
+use std::path::Path;
+
+use rotamax_algorithm::{ClassWeight, Config};
 use rotamax_base::ErrorKind;
+use rotamax_features::QueryOptions;
 use rotamax_local::{Options, Sample};
-use rotamax_model::Folder;
+use rotamax_model::{Folder, LocalModel, compare::compare};
+use rotamax_sources::{LabelMap, ReadOptions};
 
 use crate::{
     audit,
@@ -88,5 +92,131 @@ fn in_one_epoch_it_beats_a_cold_start_and_gives_the_references_bits() {
         let refusal =
             audit::run(&fixture, "warm", Sample::All, wrong_parent.as_deref()).unwrap_err();
         assert_eq!(refusal.kind, ErrorKind::BadInput);
+    }
+}
+
+fn class_of(line: &str) -> usize {
+    line.split(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_chain_with_few_new_rows_changes_half_as_many_answers_as_cold_starts() {
+    let text = synth_text(60_000, 20_000, 300);
+    let lines = Vec::from_iter(text.lines());
+    let rows_of = |lines: &[&str], classes: &dyn Fn(usize) -> bool| {
+        let kept = lines.iter().copied().filter(|line| classes(class_of(line)));
+        Fixture::of(&Vec::from_iter(kept).join("\n"))
+    };
+    // Each week brings 2% more rows, and one more class.
+    let week = |week: usize| rows_of(&lines[..15_000 + 300 * week], &|class| class < 297 + week);
+    let (test, config) = (rows_of(&lines[16_000..24_000], &|_| true), Config::default());
+    let compare = |old: &Path, new: &Path, test: &Fixture| {
+        let [old, new] = [old, new].map(|path| LocalModel::open(path, None).unwrap());
+        let found = compare(("old", &old), ("new", &new), &test.data, QueryOptions::default());
+        serde_json::to_value(found.unwrap().test).unwrap()
+    };
+    let mut last = week(0);
+    last.train(&config, &last.saving("warm")).unwrap();
+    for this in (1..=3).map(week) {
+        let parent = last.path("warm");
+        let options = Options { warm_start: Some(parent.clone()), ..this.saving("warm") };
+        assert_eq!(this.train(&config, &options).unwrap().committed_epoch, 3);
+        this.train(&config, &this.saving("cold")).unwrap();
+        let [warm, cold] = ["warm", "cold"].map(|name| compare(&parent, &this.path(name), &test));
+        let changed = [&warm, &cold].map(|it| it["changed"]["value"].as_f64().unwrap());
+        assert!(changed[0] < changed[1] / 2.0, "{changed:?}");
+        assert_eq!(warm["worse"], serde_json::json!([]));
+        last = this;
+    }
+    let of_new_classes = rows_of(&lines[16_000..], &|class| class >= 297);
+    let top1 = &compare(&last.path("cold"), &last.path("warm"), &of_new_classes)["top1"];
+    let [cold, warm] = ["old", "new"].map(|model| top1[model]["value"].as_f64().unwrap());
+    assert!(cold > 0.3 && warm > 0.7 * cold, "{warm} against {cold}");
+}
+
+/// Trains on changed rows, from a parent that had them unchanged and from nothing. Returns the last epoch
+/// of each job, and its top-1 on the later rows that `change` alters.
+fn after_a_change(change: impl Fn(&str) -> String) -> [(u32, f64); 2] {
+    let text = synth_text(30_000, 20_000, 100);
+    let lines = Vec::from_iter(text.lines());
+    let (rows, later) = lines.split_at(10_000);
+    let last_week = Fixture::of(&rows.join("\n"));
+    last_week.train(&Config::default(), &last_week.saving("model")).unwrap();
+    let this_week = Fixture::of(&Vec::from_iter(rows.iter().map(|it| change(it))).join("\n"));
+    let altered = later.iter().filter_map(|line| Some(change(line)).filter(|new| new != line));
+    let test = Fixture::of(&Vec::from_iter(altered).join("\n"));
+    [Some(last_week.path("model")), None].map(|warm_start| {
+        let options = Options { warm_start, validation: test.data.to_vec(), ..Options::default() };
+        let report = this_week.train(&Config::default(), &options).unwrap();
+        (report.committed_epoch, report.epochs.last().unwrap().validation.unwrap().top1)
+    })
+}
+
+fn relabelled(new_class: impl Fn(usize) -> usize) -> impl Fn(&str) -> String {
+    move |line| format!("{} {}", new_class(class_of(line)), line.split_once(' ').unwrap().1)
+}
+
+#[test]
+fn data_of_the_same_size_with_other_contents_is_learnt_in_full() {
+    let negated = |line: &str| line.replace(':', ":-");
+    for [warm, cold] in [after_a_change(negated), after_a_change(relabelled(|it| it ^ 1))] {
+        assert!(warm.0 == cold.0 + 1 && warm.1 > cold.1 - 0.03, "{warm:?} against {cold:?}");
+    }
+}
+
+#[test]
+fn a_few_classes_that_were_swapped_or_merged_are_learnt_in_a_short_job() {
+    let swapped = relabelled(|class| if (60..64).contains(&class) { class ^ 1 } else { class });
+    let merged = relabelled(|class| if (60..64).contains(&class) { class + 4 } else { class });
+    for [warm, cold] in [after_a_change(swapped), after_a_change(merged)] {
+        assert!(warm.0 < 5 && warm.1 > cold.1 - 0.08, "{warm:?} against {cold:?}");
+    }
+}
+
+#[test]
+fn the_same_rows_are_learnt_again_only_if_the_parent_was_trained_otherwise() {
+    let fixture = Fixture::small();
+    let usual = Config::default;
+    let balanced = || Config { class_weight: ClassWeight::Balanced, ..usual() };
+    for (of_parent, of_child, last_epoch) in [
+        (usual(), usual(), 3),
+        (balanced(), balanced(), 3),
+        (balanced(), usual(), 11),
+        (usual(), Config { c: Some(0.5), ..usual() }, 11),
+        (epochs(2), usual(), 11),
+        (exact(10), usual(), 11),
+    ] {
+        fixture.train(&of_parent, &fixture.saving("parent")).unwrap();
+        let options =
+            Options { warm_start: Some(fixture.path("parent")), ..fixture.saving("child") };
+        assert_eq!(
+            fixture.train(&of_child, &options).unwrap().committed_epoch,
+            last_epoch,
+            "{of_parent:?}"
+        );
+        audit::run(&fixture, "child", Sample::All, Some(&fixture.path("parent"))).unwrap();
+    }
+}
+
+#[test]
+fn classes_that_the_parent_merged_stay_merged_until_a_map_names_them() {
+    let fixture = Fixture::of(&"a 1:1\nb 2:1\nc 3:1\nd 4:1\n".repeat(5));
+    let mut warm_start = None;
+    for (name, pair, labels) in [
+        ("first", Some(("a", "b")), "bcd"),
+        ("second", None, "bcd"),
+        ("third", Some(("b", "c")), "cd"),
+        ("fourth", Some(("a", "a")), "acd"),
+    ] {
+        let label_map = LabelMap::new(pair.map(|(old, new)| (old.into(), new.into()))).unwrap();
+        let read = ReadOptions { label_map, ..ReadOptions::default() };
+        let parent = warm_start.replace(fixture.path(name));
+        fixture
+            .train(&epochs(2), &Options { warm_start: parent, read, ..fixture.saving(name) })
+            .unwrap();
+        assert_eq!(
+            Folder::open(&fixture.path(name)).unwrap().catalogue().labels().concat(),
+            labels
+        );
     }
 }
