@@ -210,9 +210,10 @@ pub struct TinyJob {
     pub(crate) parent_copies_bytes: u64,
     /// The disk that one copy of the final model takes, with its catalogue and its schedule.
     model_file_bytes: u64,
-    /// The catalogue and the class blocks of the final model, from which a warm start begins.
+    /// The catalogue, the class blocks and the schedule of the final model, from which a warm start begins.
     catalogue: Catalogue,
     blocks: Vec<ClassBlock>,
+    schedule_bytes: Vec<u8>,
     /// The size of that catalogue's header.
     header_bytes: u64,
 }
@@ -256,7 +257,7 @@ impl JobPlan {
         });
         let parent_blocks = Vec::from_iter(parent_blocks);
         let novelty = parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| {
-            let model = (&parent.schedule.to_bytes()[..], parent.epochs());
+            let model = (&parent.schedule_bytes[..], parent.epochs());
             Schedule::novelty((&config, &stats), inheritance.class_changes(), model)
         })?;
         let mut schedule =
@@ -312,6 +313,7 @@ impl JobPlan {
                 ..defaults
             },
             schedule: Digest::of(&schedule.to_bytes()),
+            schedule_bytes: schedule.to_bytes(),
             model_header: (!columns.is_empty()).then(|| Digest::of(&catalogue.header().to_bytes())),
             split_laps: layout.blocks().iter().map(|it| it.parts).filter(|&it| it > 1).collect(),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
