@@ -250,7 +250,7 @@ impl FeatureGroups {
     #[inline]
     pub fn share_between_bins(&self, group: u16, number: f32) -> (u32, f32, Option<f32>) {
         let (centres, scale) = (&self.centres[usize::from(group)], self.scale(group));
-        if centres.len() == 1 {
+        if centres.len() < 2 {
             return (0, scale * self.bin_damping(group, 0), None);
         }
         let (below, share) = bins::locate(centres, number);
