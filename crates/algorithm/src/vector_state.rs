@@ -305,14 +305,12 @@ pub(crate) fn step_share(
     column: usize,
     [tile, tiles]: [usize; 2],
 ) -> f64 {
-    let factor = match schedule
-        .parent_block(header.index)
-        .filter(|_| schedule.vectors[column].inherits)
-    {
-        _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
-        Some(_) => MOST_INHERITED_STEP.min(schedule.share_of_new_class_step(header.index)),
-        None => 1.0,
-    };
+    let factor =
+        match schedule.parent_block(header.index).filter(|_| schedule.vectors[column].inherits) {
+            _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
+            Some(_) => MOST_INHERITED_STEP.min(schedule.share_of_new_class_step(header.index)),
+            None => 1.0,
+        };
     factor * step_boost(schedule, header) * schedule.share_left(header.epoch, tile, tiles)
 }
 

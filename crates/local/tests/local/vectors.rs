@@ -111,7 +111,7 @@ fn each_kind_of_column_counts_for_what_it_says() {
     // The calibration of one job varies by more than a percent.
     let loss = |columns| {
         let of_seed = |seed| split.measure(columns, &Config { seed, ..Config::default() }).log_loss;
-        (0..4).map(of_seed).sum::<f64>() / 4.0
+        (0..8).map(of_seed).sum::<f64>() / 8.0
     };
     let (title, photo) = (loss("title"), loss("photo"));
     for (columns, most) in [
