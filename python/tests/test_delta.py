@@ -133,3 +133,49 @@ def test_a_model_records_its_sources_and_the_tables_version(tmp_path: Path, clus
     for data in [table, more], [table, more, "--shared"], ["--data-of", "sourced"]:
         job = command("submit", *data, *JOB, "--name", "sourced", "--wait", "--cluster", cluster)
         assert sources("export", job["job"], "--cluster", cluster) == expected
+
+
+def test_a_column_that_older_files_lack_is_missing_there(tmp_path: Path, cluster: Path) -> None:
+    table, export = tmp_path / "table", tmp_path / "export.parquet"
+    write_deltalake(table, rows(0).drop_columns("shop"))
+    later = rows(100).append_column("embedding", pa.array([[n % 5, 1.5] for n in range(120)]))
+    write_deltalake(table, later, mode="append", schema_mode="merge")
+    pq.write_table(DeltaTable(table).to_pyarrow_table(), export)
+    job = [*JOB, "--vector-column", "embedding"]
+    expected = command("train", export, *job, "--out", tmp_path / "model")["fingerprint"]
+    for shared in [], ["--shared"]:
+        for data in [table], list(table.glob("*.parquet")):
+            assert command("train", *data, *job, "--no-save")["fingerprint"] == expected
+        done = command("submit", table, *job, *shared, "--wait", "--cluster", cluster)
+        assert done["fingerprint"] == expected
+        DeltaTable(table).create_checkpoint()
+
+    def answers(data: Path) -> list[str]:
+        out = tmp_path / "answers.parquet"
+        command("predict", tmp_path / "model", data, "--id-column", "shop", "--out", out)
+        return sorted(map(str, pq.read_table(out).to_pylist()))
+
+    assert answers(table) == answers(export)
+    with pytest.raises(subprocess.CalledProcessError):
+        command("train", table, *JOB, "--category-column", "misspelt", "--no-save")
+
+
+def test_stale_files_are_not_read_through_links_or_under_a_narrow_root(tmp_path: Path) -> None:
+    table, links, cluster = tmp_path / "table", tmp_path / "links", tmp_path / "cluster"
+    list(history(table, ["label"]))
+    partition = table / "label=k2"
+    links.mkdir()
+    for file in partition.iterdir():
+        (links / file.name).symlink_to(file)
+    assert "not in its present version" in refusal(links)
+    small = "--nodes", 2, "--memory", "128MiB", "--threads", 1
+    command("cluster", "up", "--dir", cluster, *small, "--data-root", partition)
+    try:
+        for data in [partition], list(partition.iterdir()):
+            words = "submit", *data, *JOB, "--shared", "--wait"
+            with pytest.raises(subprocess.CalledProcessError) as failure:
+                command(*words, "--cluster", cluster, stderr=subprocess.PIPE, text=True)
+            assert "Delta table's log" in failure.value.stderr
+            assert "--data-root" in failure.value.stderr
+    finally:
+        command("cluster", "down", "--cluster", cluster)

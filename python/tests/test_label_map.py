@@ -111,3 +111,15 @@ def test_an_unclear_map_is_refused(files: None, old: rotamax.Model, text: str, c
     Path("map.csv").write_text(text)
     with pytest.raises(BadInputError, match=cause):
         old.evaluate(TEST, label_map="map.csv")
+
+
+def test_a_map_that_matches_no_label_is_noticed(old: rotamax.Model) -> None:
+    new = rotamax.train(renamed(TRAIN))
+    with pytest.warns(Warning, match="matches no label"):
+        rotamax.train(TRAIN, label_map={"cups": "mugs"})
+    with pytest.raises(BadInputError, match="matches no label"):
+        old.evaluate(TEST, label_map={"cups": "mugs"})
+    with pytest.raises(BadInputError, match="`K3` where the label is `k3`"):
+        old.compare(new, TEST, label_map={"K3": "tableware"})
+    # Here only the rows have the old names.
+    assert new.evaluate(TEST, label_map=MAP) == new.evaluate(renamed(TEST))

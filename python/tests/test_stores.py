@@ -209,6 +209,16 @@ def test_a_delta_log_that_cannot_be_listed_shows_no_file_to_be_present(
     assert rows_of(store.train("s3://shop/rows.svm")) == 20
 
 
+def test_what_may_be_a_delta_tables_file_is_refused_while_its_log_is_hidden(store: Store) -> None:
+    key = "t/day=1/part-00000-f4496267-1239-44b5-93e3-4bf4d7e0729d-c000.snappy.parquet"
+    store.objects = {key: b"PAR1", "t/day=1/rows.svm": ROWS}
+    assert "Delta" not in store.train(f"s3://shop/{key}").stderr
+    store.refuse = lambda verb, key: None if key.startswith("t/day=1/") else (403, "AccessDenied")
+    for address in key, "t/day=1", "t/day=1/":
+        assert_refused(store.train(f"s3://shop/{address}"), "s3://shop/t/_delta_log/")
+    assert rows_of(store.train("s3://shop/t/day=1/rows.svm")) == 20
+
+
 def test_a_store_that_asks_for_fewer_requests_is_waited_for(store: Store) -> None:
     # That is one more than the client library's own attempts.
     answers = iter([(503, "SlowDown")] * 12)

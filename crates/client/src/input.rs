@@ -19,7 +19,7 @@ use rotamax_wire::Object;
 
 /// The most bytes for the list of pieces, which must fit in a submission of at most 1 MiB.
 const LIST_BYTES: usize = 900_000;
-const LIST_BYTES_PER_PIECE: usize = 230;
+const LIST_BYTES_PER_PIECE: usize = 250;
 
 /// The data is cut into about this many pieces, so that they spread over the nodes.
 const FEWEST_PIECES: u64 = 96;
@@ -101,8 +101,9 @@ impl Input {
     }
 
     fn cut(parts: Vec<Part>, adjust: impl Fn(Part) -> Part) -> Result<Vec<Self>> {
-        let longest_name = parts.iter().map(|part| part.name.len()).max().unwrap_or(0);
-        let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_name);
+        let names = |part: &Part| part.name.len() + part.added_columns.join(r#"",""#).len();
+        let longest_names = parts.iter().map(names).max().unwrap_or(0);
+        let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_names);
         if parts.len() >= most_pieces {
             return Err(Error::bad_input(format!(
                 "{} files are too many to stream in; join them into fewer than {most_pieces}, or \

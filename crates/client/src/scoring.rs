@@ -4,7 +4,7 @@ use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{
     Abstention, Metrics, PredictionReport, Report, ReportOptions, ScoredRows, Scorer, ScoringWork,
-    Tally, Taxonomy,
+    Tally, Taxonomy, check_label_map,
     compare::{CompareOptions, Comparison, of_counts},
 };
 use rotamax_sources::{LabelMap, ReadOptions};
@@ -133,7 +133,7 @@ impl Blocking {
         let model = self.run(self.stored_model(model))?;
         let catalogue = Catalogue::without_pages(model.header().clone());
         let map = job.label_map.as_ref().unwrap_or(&catalogue.options().label_map);
-        options.taxonomy(&catalogue, map)?;
+        options.check(&catalogue, map)?;
         let penalty = model.schedule.penalty() * self.run(model.squared_norm())? / 2.0;
         let work = ScoringWork::Evaluate { counts_confusions: options.needs_confusions() };
         let (job, scored) = self.score(job, &[&model], (work, None), follow)?;
@@ -164,6 +164,9 @@ impl Blocking {
             ));
         }
         let (old, new) = (self.open_model(models[0].1)?, self.open_model(models[1].1)?);
+        if let Some(map) = &job.label_map {
+            check_label_map(map, &[old.catalogue(), new.catalogue()])?;
+        }
         RowReader::open(&[""; 0], old.catalogue())?.numbered_for(new.catalogue())?;
         let (job, scored) =
             self.score(job, &[&old.model, &new.model], (ScoringWork::Compare, None), follow)?;

@@ -543,6 +543,9 @@ impl NumberedFeatures {
         let mut report = summary.report(options);
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
         report.warnings.extend(summary.labels.look_alike_warning());
+        // This is no error, because a map may be inherited, or be kept for a larger catalogue.
+        let unmatched = options.label_map.check_matches(summary.labels.keys()).err();
+        report.warnings.extend(unmatched.map(|error| error.message));
         report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
         let contents = Contents {
             stats: stats.clone(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Answers, Batches, Coverage, CoverageCurve, LevelAccuracy, Provenance, Scorer,
-    exact_sum::ExactSum, taxonomy::Taxonomy,
+    check_label_map, exact_sum::ExactSum, taxonomy::Taxonomy,
 };
 
 /// How many classes an answer must rank to be evaluated.
@@ -195,8 +195,14 @@ impl ReportOptions<'_> {
         self.per_class || self.label_separator.is_some()
     }
 
+    /// Fails if the separator or the map does not suit the model.
+    pub fn check(&self, catalogue: &Catalogue, map: &LabelMap) -> Result<()> {
+        check_label_map(map, &[catalogue])?;
+        self.taxonomy(catalogue, map).map(drop)
+    }
+
     /// Returns the taxonomy of a model's labels after `map`, if there is a separator.
-    pub fn taxonomy(&self, catalogue: &Catalogue, map: &LabelMap) -> Result<Option<Taxonomy>> {
+    fn taxonomy(&self, catalogue: &Catalogue, map: &LabelMap) -> Result<Option<Taxonomy>> {
         let labels =
             || Vec::from_iter(catalogue.labels().iter().map(|it| map.apply(it).to_owned()));
         self.label_separator.map(|it| Taxonomy::new(it, &labels())).transpose()
@@ -213,7 +219,7 @@ impl Report {
     /// Scores `rows`, which must all have labels.
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
         let (catalogue, map) = (model.catalogue(), rows.label_map().clone());
-        options.taxonomy(catalogue, &map)?;
+        options.check(catalogue, &map)?;
         let mut answers = Answers::new(model, rows.labelled(), EVALUATED_TOP);
         let mut measures = Measures::new(options.needs_confusions());
         while let Some(answer) = answers.next_answer()? {

@@ -2,9 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use rotamax_base::Result;
 use rotamax_features::Catalogue;
 use rotamax_kernel::{exp, ln};
 use rotamax_sources::LabelMap;
+
+/// Fails if a map cannot have been meant for these models. One that any of them was trained with passes.
+pub fn check_label_map(map: &LabelMap, models: &[&Catalogue]) -> Result<()> {
+    match models.iter().any(|it| it.options().label_map == *map) || map.is_empty() {
+        true => Ok(()),
+        false => map.check_renames(models.iter().flat_map(|it| it.labels()).map(String::as_str)),
+    }
+}
 
 /// The classes of one model that each new name stands for.
 #[derive(Debug, Default)]

@@ -27,7 +27,7 @@ pub use self::{
     identity::{Difference, Identity, Input, Side},
     test_set::{ClassChange, OldAndNew, TestSet},
 };
-use crate::Scorer;
+use crate::{Scorer, check_label_map};
 
 /// The result of [`compare`]. It can be shown as text, as JSON or as a web page.
 #[derive(Clone, Debug, Serialize)]
@@ -76,6 +76,7 @@ pub fn compare(
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let CompareOptions { reading, old_data, label_map, limits } = options.into();
     let map = label_map.as_ref().unwrap_or(&new.1.catalogue().options().label_map);
+    check_label_map(map, &[old.1.catalogue(), new.1.catalogue()])?;
     let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, map, limits);
     let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })

@@ -106,6 +106,38 @@ impl LabelMap {
         self.0.new_by_old.contains_key(label) || self.0.new_names.contains(label)
     }
 
+    /// Fails if the map cannot have been meant for a model or for data with these labels.
+    pub fn check_matches<'a>(&self, labels: impl IntoIterator<Item = &'a str>) -> Result<()> {
+        let mut labels = labels.into_iter().peekable();
+        match (self.0.new_by_old.keys().next(), labels.peek().copied()) {
+            (Some(old), Some(label)) if !labels.any(|it| self.mentions(it)) => {
+                Err(Error::bad_input(format!(
+                    "the label map matches no label: it has names such as `{old}`, and the labels \
+                     are such as `{label}`; correct the map, or leave it out"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_matches`], for labels to which the map has not been applied. It also fails if
+    /// no old name is among them, although one is with other capitals or spaces.
+    pub fn check_renames<'a>(&self, labels: impl Iterator<Item = &'a str> + Clone) -> Result<()> {
+        if labels.clone().any(|it| self.new_name(it).is_some()) {
+            return Ok(());
+        }
+        let folded = |label: &str| String::from_iter(label.split_whitespace()).to_lowercase();
+        let old_names = BTreeMap::from_iter(self.0.new_by_old.keys().map(|it| (folded(it), it)));
+        let mut others = labels.clone().filter(|it| !self.mentions(it));
+        match others.find_map(|label| Some((label, old_names.get(&folded(label))?))) {
+            Some((label, old)) => Err(Error::bad_input(format!(
+                "the label map renames no class: it has `{old}` where the label is `{label}`; \
+                 correct the map"
+            ))),
+            None => self.check_matches(labels),
+        }
+    }
+
     /// A hash of the pairs, if there are any.
     pub fn digest(&self) -> Option<Digest> {
         let json = || serde_json::to_vec(self).expect("labels are plain data");

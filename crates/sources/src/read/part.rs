@@ -1,6 +1,11 @@
 //! Lists the files of a data set in order, and cuts them into pieces.
 
-use std::{borrow::BorrowMut, path::Path, sync::Arc};
+use std::{
+    borrow::BorrowMut,
+    collections::{BTreeMap, btree_map},
+    path::Path,
+    sync::Arc,
+};
 
 use rayon::prelude::*;
 use rotamax_base::{Error, ErrorKind, Result};
@@ -10,7 +15,8 @@ use crate::{
     FileAccess, FileVersion, Format, Holding, MemoryLimit, OpenFile, Piece, ReadLog, ReadOptions,
     any_file, compare_names,
     read::{
-        named_files, read_error, s3,
+        delta::Snapshot,
+        named_files, parquet, read_error, s3,
         sniff::{self, Detected},
         store::{self, Entry, Kind},
     },
@@ -37,8 +43,10 @@ pub struct Part {
     pub is_format_sure: bool,
     /// How the file is cut into pieces.
     pub cutting: Cutting,
-    /// The address and the version of the Delta table whose log listed the file, if one did.
+    /// The address and the version of the Delta table whose log has the file, if there is one.
     pub table: Option<(String, u64)>,
+    /// See [`Piece::added_columns`].
+    pub added_columns: Vec<String>,
 }
 
 /// The ways of cutting a file.
@@ -120,13 +128,35 @@ pub fn list_parts_in_turn(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
 /// Lists the files at or under each path.
 fn list_each(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Vec<Entry>>> {
     let lists = paths.iter().map(|path| list_one(path.as_ref(), access));
-    let lists = lists.collect::<Result<Vec<_>>>()?;
-    let named = paths.iter().zip(&lists).filter_map(|(path, entries)| match &entries[..] {
-        [Entry { kind: Kind::Pipe, .. }] => None,
-        [Entry { name, .. }] if path.as_ref() == Path::new(name) => Some(&**name),
-        _ => None,
+    let mut lists = lists.collect::<Result<Vec<_>>>()?;
+    // The listing of a folder has looked for tables around all that it found, except for links' targets.
+    let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {
+        entries.iter_mut().filter(|Entry { name, kind, table }| {
+            let is_link = || matches!(kind, Kind::File) && Path::new(name).is_symlink();
+            table.is_none()
+                && !matches!(kind, Kind::Pipe)
+                && (path.as_ref() == Path::new(name) || is_link())
+        })
     });
-    named_files::check(named, access).map(|()| lists)
+    named_files::check(unchecked, access)?;
+    let plain = lists.iter().flatten().filter(|entry| entry.table.is_none());
+    named_files::check_no_log_is_hidden(plain.map(|entry| &*entry.name))?;
+    Ok(lists)
+}
+
+/// Returns the columns that a Delta table has gained since its oldest file was written.
+fn added_columns(table: &Snapshot, access: FileAccess) -> Result<Vec<String>> {
+    let mut columns = table.stored_columns();
+    let Some(oldest) = table.oldest_file().filter(|_| !columns.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    match OpenFile::open(&oldest, access).and_then(|file| parquet::column_names(&file)) {
+        Ok(first) => columns.retain(|name| !first.iter().any(|it| it.eq_ignore_ascii_case(name))),
+        // If that file is needed, its parser will report this.
+        Err(error) if error.kind == ErrorKind::BadInput => columns.clear(),
+        Err(error) => return Err(error.at(oldest)),
+    }
+    Ok(columns)
 }
 
 fn sorted_parts(entries: impl Iterator<Item = Entry>, access: FileAccess) -> Result<Vec<Part>> {
@@ -142,7 +172,17 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, access: FileAccess) -> Res
     if let Some(twins) = entries.windows(2).find(are_twins) {
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
-    let describe = |(_, entry)| describe(entry, access);
+    let mut added = BTreeMap::new();
+    for table in entries.iter().filter_map(|(_, entry)| entry.table.as_ref()) {
+        if let btree_map::Entry::Vacant(place) = added.entry(table.identity()) {
+            place.insert(added_columns(table, access)?);
+        }
+    }
+    let describe = |(_, entry)| {
+        let part = describe(entry, access)?;
+        let added_columns = part.table.as_ref().map(|it| added[it].clone()).unwrap_or_default();
+        Ok(Part { added_columns, ..part })
+    };
     // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
     // stacks of one.
     let parts: Vec<_> = match rayon::current_thread_index() {
@@ -178,6 +218,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
             },
             as_table: part.cutting == Cutting::Table,
             version: part.version,
+            added_columns: part.added_columns.clone(),
             reads: ReadLog::empty(),
             ..Piece::whole(&part.name, part.bytes)
         };
@@ -236,7 +277,17 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         Format::Csv => Cutting::Table,
         _ => Cutting::Lines,
     };
-    Ok(Part { name, bytes, version, format, is_format_sure: is_sure, cutting, table })
+    let (table, added_columns) = (table.map(|it| it.identity()), Vec::new());
+    Ok(Part {
+        name,
+        bytes,
+        version,
+        format,
+        is_format_sure: is_sure,
+        cutting,
+        table,
+        added_columns,
+    })
 }
 
 /// Allows a decompressor [`MOST_UNPACKING_BYTES`].

@@ -49,6 +49,12 @@ impl Partition {
         }
     }
 
+    /// Gives these columns a missing value, for a file that lacks them.
+    pub fn with_missing(mut self, columns: &[String]) -> Self {
+        self.values.extend(columns.iter().map(|name| (name.as_bytes().into(), FolderValue(None))));
+        self
+    }
+
     /// The value of the column `name`, if a folder has it.
     pub fn value(&self, name: &str) -> Result<Option<&FolderValue>> {
         let place = find_column(self.values.keys().map(Vec::as_slice), name, &self.wanted)?;

@@ -27,6 +27,9 @@ pub struct Piece {
     /// The number of the file's lines that come before the piece, if they have been counted. See
     /// [`number_lines`].
     pub lines_before: Option<u64>,
+    /// The columns that the file's Delta table has gained. If the file lacks one, its values are missing.
+    #[serde(default)]
+    pub added_columns: Vec<String>,
     /// What this process has read of the piece's file, which must stay as it was.
     #[serde(skip)]
     pub reads: ReadLog,
@@ -47,6 +50,7 @@ impl Piece {
             as_table: false,
             version: None,
             lines_before: None,
+            added_columns: Vec::new(),
             reads: ReadLog::default(),
             shares_row_groups: false,
         }

@@ -44,8 +44,8 @@ pub fn any_file(name: &str) -> Result<CheckedPath> {
 pub struct Entry {
     pub name: String,
     pub kind: Kind,
-    /// See [`crate::Part::table`].
-    pub table: Option<(String, u64)>,
+    /// The Delta table whose log has the file.
+    pub(super) table: Option<Arc<Snapshot>>,
 }
 
 /// What an [`Entry`] is.
@@ -77,7 +77,7 @@ pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
                 let (rest, bytes) = file?;
                 let object =
                     (format!("{table}{within}{rest}"), s3::Listed { bytes, version: None });
-                entries.push(Entry { table: Some(snapshot.identity()), ..entry(object) });
+                entries.push(Entry { table: Some(snapshot.clone()), ..entry(object) });
             }
         }
         return Ok(entries);
@@ -110,7 +110,7 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
         if is_delta_table(&table, access)? {
             let snapshot = delta_snapshot(&table, access)?;
             for file in snapshot.files_under(&slashed(&real)[table.len()..]) {
-                let (name, table) = (with_slash(name) + file?.0, Some(snapshot.identity()));
+                let (name, table) = (with_slash(name) + file?.0, Some(snapshot.clone()));
                 entries.push(Entry { name, kind: Kind::File, table });
             }
             return Ok(());
@@ -129,34 +129,41 @@ fn with_slash(folder: &str) -> String {
     format!("{}/", folder.strip_suffix('/').unwrap_or(folder))
 }
 
-/// Whether `folder` has the log of this kind of table, as far as `access` lets that be seen.
+/// Whether `folder`, which is the real path of a folder that may be read or of one above it, has the log
+/// of this kind of table. The log itself may be out of bounds, and the table must still not pass for
+/// plain files. So this asks only whether it is there, and follows a link only as `access` allows.
 fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
-    let Some(log) = folder.join(kind.log_folder()).to_str().and_then(|log| access(log).ok()) else {
-        return false;
-    };
-    match fs::read_dir(&*log) {
-        Ok(entries) => {
-            entries.flatten().any(|it| kind.is_in_log(&it.file_name().to_string_lossy()))
+    let log = folder.join(kind.log_folder());
+    let entries = match log.symlink_metadata() {
+        Ok(found) if found.is_dir() => fs::read_dir(log).ok(),
+        Ok(found) if found.is_symlink() => {
+            log.to_str().and_then(|log| fs::read_dir(&*access(log).ok()?).ok())
         }
-        // Only Iceberg's folder has a name that other programs use too.
-        Err(_) => kind != Lakehouse::Iceberg && (*log).as_ref().is_dir(),
-    }
+        _ => return false,
+    };
+    // Only Iceberg's folder has a name that other programs use too.
+    entries.map_or(kind != Lakehouse::Iceberg, |entries| {
+        entries.flatten().any(|it| kind.is_in_log(&it.file_name().to_string_lossy()))
+    })
 }
 
 /// Whether `folder` is a Delta table. Fails if it is a table of another kind.
 pub(super) fn is_delta_table(folder: &str, access: FileAccess) -> Result<bool> {
     Lakehouse::is_delta(folder, |kind| match s3::is_address(folder) {
-        true => s3::has_log(folder, kind),
+        true => Ok(s3::has_log(folder, kind)? == Some(true)),
         false => Ok(has_log(Path::new(folder), kind, access)),
     })
 }
 
 /// Reads the present version of the Delta table in the folder `table`, which ends in a slash.
-pub(super) fn delta_snapshot(table: &str, access: FileAccess) -> Result<Snapshot> {
+pub(super) fn delta_snapshot(table: &str, access: FileAccess) -> Result<Arc<Snapshot>> {
     let log = format!("{table}{}/", Lakehouse::Delta.log_folder());
-    let unlisted = |error| Error::bad_input(error).at("cannot list a Delta table's log");
+    let unlisted = |error| {
+        Error::bad_input(error)
+            .at("cannot list a Delta table's log, which says which of its files are present")
+    };
     let open = |name: &str| Ok(OpenFile::open(&format!("{log}{name}"), access)?.stream_from(0));
-    Snapshot::read(table, &names_under(&log, access).map_err(unlisted)?, open)
+    Snapshot::read(table, &names_under(&log, access).map_err(unlisted)?, open).map(Arc::new)
 }
 
 /// Returns the names of what is in a log's folder and in the folders directly under it.

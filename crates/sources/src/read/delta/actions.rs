@@ -21,8 +21,8 @@ use crate::support::panics::guarded;
 
 /// The fields of a checkpoint that [`Action`] needs. A checkpoint's removals are of absent files.
 const CHECKPOINT_FIELDS: [(&str, &[&str]); 3] = [
-    ("add", &["path", "size", "partitionValues", "deletionVector"]),
-    ("metaData", &["id", "configuration"]),
+    ("add", &["path", "size", "modificationTime", "partitionValues", "deletionVector"]),
+    ("metaData", &["id", "schemaString", "partitionColumns", "configuration"]),
     ("protocol", &["minReaderVersion", "readerFeatures"]),
 ];
 
@@ -43,6 +43,7 @@ pub(super) struct FileAction {
     /// A URI, which is usually relative to the table's folder.
     pub path: String,
     pub size: Option<u64>,
+    pub modification_time: Option<i64>,
     pub partition_values: Option<BTreeMap<String, IgnoredAny>>,
     pub deletion_vector: Option<IgnoredAny>,
 }
@@ -55,11 +56,22 @@ pub(super) struct Protocol {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct Metadata {
+    schema_string: Option<String>,
+    partition_columns: Option<Vec<String>>,
     configuration: Option<BTreeMap<String, Option<String>>>,
 }
 
 impl Metadata {
+    /// The names of the columns, but for those that are kept in the folders' names.
+    pub fn stored_columns(&self) -> Option<Vec<String>> {
+        let schema: Value = serde_json::from_str(self.schema_string.as_ref()?).ok()?;
+        let names = schema["fields"].as_array()?.iter().filter_map(|field| field["name"].as_str());
+        let is_stored = |name: &&str| !self.partition_columns.iter().flatten().any(|it| it == name);
+        Some(names.filter(is_stored).map(str::to_owned).collect())
+    }
+
     pub fn setting(&self, key: &str) -> Option<&str> {
         self.configuration.as_ref()?.get(key)?.as_deref()
     }

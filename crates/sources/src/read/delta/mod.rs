@@ -35,6 +35,7 @@ pub(super) struct Snapshot {
 
 struct DataFile {
     bytes: u64,
+    written_at: Option<i64>,
     /// The feature, if there is one, for which this file cannot be read as plain Parquet.
     needs: Option<&'static str>,
 }
@@ -77,6 +78,18 @@ impl Snapshot {
         (self.table.clone(), self.version)
     }
 
+    /// The columns that a file would have if it were written now.
+    pub fn stored_columns(&self) -> Vec<String> {
+        self.metadata.as_ref().and_then(Metadata::stored_columns).unwrap_or_default()
+    }
+
+    /// The address of the present file that was written first.
+    pub fn oldest_file(&self) -> Option<String> {
+        let readable = self.files.iter().filter(|(_, file)| file.needs.is_none());
+        let (path, _) = readable.min_by_key(|(_, file)| file.written_at)?;
+        Some(format!("{}{path}", self.table))
+    }
+
     /// Returns the rest of the path, and the size, of each file whose path starts with `folder`.
     pub fn files_under(&self, folder: &str) -> impl Iterator<Item = Result<(&str, u64)>> {
         self.files.iter().filter_map(move |(path, file)| {
@@ -108,7 +121,14 @@ impl Snapshot {
             // A table can be reached by many addresses, so this may be any of the present files.
             self.files.values_mut().for_each(|file| file.needs = Some(ABSOLUTE_ADDRESS));
         }
-        if let Some(FileAction { path, size, partition_values, deletion_vector }) = add {
+        if let Some(FileAction {
+            path,
+            size,
+            modification_time,
+            partition_values,
+            deletion_vector,
+        }) = add
+        {
             let folders = decoded(&path).split('/').filter(|name| name.contains('=')).count();
             let needs = [
                 (deletion_vector.is_some(), "a deletion vector"),
@@ -116,7 +136,8 @@ impl Snapshot {
                 (folders < partition_values.map_or(0, |it| it.len()), "randomizeFilePrefixes"),
             ];
             let needs = needs.into_iter().find_map(|(is_used, name)| is_used.then_some(name));
-            self.files.insert(decoded(&path), DataFile { bytes: size.unwrap_or(0), needs });
+            let file = DataFile { bytes: size.unwrap_or(0), written_at: modification_time, needs };
+            self.files.insert(decoded(&path), file);
         }
     }
 

@@ -137,6 +137,11 @@ impl Columns<usize> {
                 return scalar(&Role::scalar(kind.flag()), name).map(Input::Scalar);
             }
             let spelling = spelt(name)?;
+            let is_absent =
+                !schema.root_schema().get_fields().iter().any(|it| it.name() == spelling);
+            if is_absent && let Some(value) = partition.locate(name, None)? {
+                return Ok(Input::Scalar(value));
+            }
             let field = |role, field| require(role, &format!("{spelling}.{field}"));
             let (values, sparse) = if is_vector(schema, &spelling) {
                 let sparse = [field(&VECTOR_SIZE, "size")?, field(&INDICES, "indices")?];

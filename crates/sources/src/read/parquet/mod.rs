@@ -99,8 +99,8 @@ pub(super) fn decoder(
         let file = read_footer(&source)?;
         let metadata = file.metadata();
         let schema = metadata.file_metadata().schema_descr();
-        let chosen =
-            Columns::choose(schema, &Partition::of(&piece.name, options), options, purpose)?;
+        let partition = Partition::of(&piece.name, options).with_missing(&piece.added_columns);
+        let chosen = Columns::choose(schema, &partition, options, purpose)?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = metadata.row_groups();
         let has_lists = chosen.inputs.last().is_none_or(|input| matches!(input, Input::Vector(_)));
@@ -155,6 +155,16 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
         let spans = groups[groups_in(groups, range)].iter().filter_map(span);
         let rows = spans.reduce(hull).unwrap_or(0..0);
         Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
+    })
+}
+
+/// Returns the names of a file's columns.
+pub(super) fn column_names(file: &OpenFile) -> Result<Vec<String>> {
+    let source = Source::open(file, None)?;
+    guarded(|| {
+        let file = read_footer(&source)?;
+        let fields = file.metadata().file_metadata().schema().get_fields();
+        Ok(fields.iter().map(|field| field.name().to_owned()).collect())
     })
 }
 

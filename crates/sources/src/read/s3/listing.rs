@@ -36,9 +36,9 @@ pub struct Listing {
 /// An object, with its whole key.
 type Found = (String, ObjectMeta);
 
-/// Whether `folder`, which ends in a slash, has the log of this kind of table, as far as the
-/// credentials let that be seen.
-pub fn has_log(folder: &str, kind: Lakehouse) -> Result<bool> {
+/// Whether `folder`, which ends in a slash, has the log of this kind of table. It is `None` if the
+/// credentials do not let that be seen.
+pub fn has_log(folder: &str, kind: Lakehouse) -> Result<Option<bool>> {
     let (name, client, prefix) = resolve(folder)?;
     let bucket = Bucket { address: format!("{S3}{name}/"), client };
     let found = match bucket.has_log(prefix, kind) {
@@ -147,37 +147,40 @@ impl Bucket {
         let ends = folder.rmatch_indices('/').map(|(slash, _)| slash + 1).chain([0]);
         for above in ends.filter(|&end| end < folder.len()).map(|end| &folder[..end]) {
             let address = format!("{}{above}", self.address);
-            if Lakehouse::is_delta(&address, |kind| Ok(self.has_log(above, kind)?))? {
+            if Lakehouse::is_delta(&address, |kind| Ok(self.has_log(above, kind)? == Some(true)))? {
                 return Ok(Some(above.to_owned()));
             }
         }
         Ok(None)
     }
 
-    fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<bool, Failure> {
+    fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<Option<bool>, Failure> {
         let log = format!("{folder}{}/", kind.log_folder());
         let objects = match self.page(&log, None) {
             Err(Failure { cause: Cause::Refused, .. }) => return self.has_mark(folder, kind),
             page => page?.0,
         };
         let mut names = objects.iter().filter_map(|(key, _)| key.strip_prefix(&log));
-        Ok(names.any(|name| kind.is_in_log(name)))
+        Ok(Some(names.any(|name| kind.is_in_log(name))))
     }
 
     /// Looks for a table's log without listing anything.
-    fn has_mark(&self, folder: &str, kind: Lakehouse) -> Result<bool, Failure> {
+    fn has_mark(&self, folder: &str, kind: Lakehouse) -> Result<Option<bool>, Failure> {
         let key = |name| format!("{folder}{}/{name}", kind.log_folder());
         let exists = |name| match describe(&self.client, &key(name)) {
-            Err(Failure { cause: Cause::Missing | Cause::Refused, .. }) => Ok(false),
-            answer => answer.map(|_| true),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok(Some(false)),
+            Err(Failure { cause: Cause::Refused, .. }) => Ok(None),
+            answer => answer.map(|_| Some(true)),
         };
+        let mut found = Some(false);
         for &mark in kind.marks() {
-            if exists(mark)? {
+            match exists(mark)? {
                 // A server that answers for every key shows nothing by answering for this one.
-                return Ok(!exists("no-log-has-this-name")?);
+                Some(true) => return Ok(Some(exists("no-log-has-this-name")? != Some(true))),
+                answer => found = found.and(answer),
             }
         }
-        Ok(false)
+        Ok(found)
     }
 
     /// Lists a folder page by page, so that a faulty page can be asked for again.
