@@ -1,11 +1,13 @@
 //! The sum of `e^score` over each class block, which is a block's part of the softmax's denominator.
 //!
 //! Nearly all scores lie within the range of an `f32`'s exponent. So the *quick* sum subtracts no
-//! maximum, and needs no pass to find one. A block whose quick sum is not in [`TRUSTED`] is summed
+//! maximum, and needs no pass to find one. A block whose quick sum cannot be trusted is summed
 //! again, as a [`BlockScores`].
 
-use std::{f32::consts::LOG2_E, ops::Range};
+use std::f32::consts::{LN_2, LOG2_E};
 
+use bytemuck::{cast, cast_slice};
+use pulp::Simd;
 use rotamax_kernel::{LANES, ROUNDER};
 
 /// Scores are clamped to this, so that no row, however large, gives a NaN or an infinity.
@@ -14,64 +16,127 @@ const MAX_SCORE: f32 = 1e30;
 /// The score of the lanes after a block's last class.
 pub(super) const NO_SCORE: f32 = -2.0 * MAX_SCORE;
 
-/// [`quick_exp`] clamps its argument to this range.
-const EXPONENTS: Range<f32> = -86.0..80.0;
+/// A lower score counts as this in a quick sum.
+const LEAST_SCORE: f32 = -86.0;
 
-/// The clamping has changed a quick sum in this range by less than its rounding.
-pub(super) const TRUSTED: Range<f32> = 1e-28..1e34;
+/// A block that has a higher score than this has no meaningful quick sum.
+pub(super) const HIGHEST_SCORE: f32 = 76.0;
+
+/// [`LEAST_SCORE`] has changed a quick sum of this size by less than its rounding.
+pub(super) const LEAST_TRUSTED_SUM: f32 = 1e-28;
 
 /// A block whose quick sum is too small to be trusted has no score above this.
 pub(super) const HIGHEST_FAINT_SCORE: f32 = -64.0;
 
-/// `e^x = 2^n · e^r` with `|r| ≤ ln 2 / 2`, to a relative error of 3e-6. The polynomial is the best
-/// one of its degree that gives exactly 1 at 0. NaN counts as the lowest argument.
+/// The best polynomial of its degree for `e^r` with `|r| ≤ ln 2 / 2`, of those that give 1 at 0. Its
+/// relative error is 3e-6. The highest power comes first.
+const SERIES: [f32; 5] = [0.041_513_857, 0.167_874_75, 0.500_030_16, 0.999_966_86, 1.0];
+
+/// Returns a score's *octave*: the integer `n` for which `2^n` is nearest to `e^score`, plus a constant.
 #[inline(always)]
-pub(super) fn quick_exp(x: f32) -> f32 {
-    let x = if x > EXPONENTS.start { x } else { EXPONENTS.start };
-    let x = if x < EXPONENTS.end { x } else { EXPONENTS.end };
-    let rounded = x.mul_add(LOG2_E, ROUNDER);
-    let r = (rounded - ROUNDER).mul_add(-std::f32::consts::LN_2, x);
-    let high = 0.041_513_857_f32.mul_add(r, 0.167_874_75).mul_add(r, 0.500_030_16);
-    let series = high.mul_add(r, 0.999_966_86).mul_add(r, 1.0);
-    f32::from_bits(series.to_bits().wrapping_add(rounded.to_bits() << 23))
+pub(super) fn octave(score: f32) -> u32 {
+    scaled_exp(pulp::Scalar::new(), score).1
+}
+
+/// Returns `e^x = 2^n · e^r` divided by the series' first coefficient, which saves a multiplication, and
+/// the [`octave`]. NaN counts as the least score.
+#[inline(always)]
+fn scaled_exp<S: Simd>(simd: S, x: S::f32s) -> (S::f32s, S::u32s) {
+    let (least, rounder) = (simd.splat_f32s(LEAST_SCORE), simd.splat_f32s(ROUNDER));
+    let x = match cfg!(target_arch = "x86_64") {
+        true => simd.max_f32s(x, least),
+        // Here a maximum would keep a NaN.
+        false => simd.select_f32s(simd.greater_than_f32s(x, least), x, least),
+    };
+    let rounded = simd.mul_add_f32s(x, simd.splat_f32s(LOG2_E), rounder);
+    let r = simd.mul_add_f32s(simd.sub_f32s(rounded, rounder), simd.splat_f32s(-LN_2), x);
+    let mut series = simd.add_f32s(r, simd.splat_f32s(SERIES[1] / SERIES[0]));
+    for coefficient in &SERIES[2..] {
+        series = simd.mul_add_f32s(series, r, simd.splat_f32s(coefficient / SERIES[0]));
+    }
+    let power = simd.wrapping_dyn_shl_u32s(cast(rounded), simd.splat_u32s(23));
+    (cast(simd.add_u32s(cast(series), power)), cast(rounded))
 }
 
 /// Blocks are summed this many at a time.
 pub(super) const RUN: usize = 16;
 
-/// Returns the quick sum of each of up to [`RUN`] blocks of scores, and then zeros. Exponentials read
-/// no memory, so `meanwhile` is called for each block, to do work that does.
-///
-/// The upper half of a block is added to its lower half, and then neighbours are added until one
-/// number is left. Each of those rounds covers all the blocks, so it fills vectors of any width.
-#[inline(always)]
-pub(super) fn quick_sums(run: &[[f32; LANES]], mut meanwhile: impl FnMut()) -> [f32; RUN] {
-    const HALF: usize = LANES / 2;
-    let mut halves = [[0.0; HALF]; RUN];
-    for (half, block) in halves.iter_mut().zip(run) {
-        let mut new = [0.0; HALF];
-        for lane in 0..HALF {
-            new[lane] = quick_exp(block[lane]) + quick_exp(block[lane + HALF]);
-        }
-        *half = new;
-        // Without this, the compiler puts several blocks in one vector, and has to gather them.
-        std::hint::black_box(());
-        meanwhile();
-    }
-    let eights = add_neighbours::<{ 8 * RUN }>(halves.as_flattened());
-    add_neighbours(&add_neighbours::<{ 2 * RUN }>(&add_neighbours::<{ 4 * RUN }>(&eights)))
+/// The quick sums of a run of blocks.
+pub(super) struct RunSums {
+    /// The sum of each block, and then zeros.
+    pub sums: [f32; RUN],
+    /// The highest [`octave`] of any score.
+    pub peak: u32,
 }
 
+/// Sums up to [`RUN`] blocks. Exponentials read little memory, so `meanwhile` is called with the place of
+/// each block, to do work that does.
 #[inline(always)]
-fn add_neighbours<const PAIRS: usize>(terms: &[f32]) -> [f32; PAIRS] {
-    let mut sums = [0.0; PAIRS];
-    // Hiding where the terms came from keeps the compiler from merging the rounds, which is slower.
-    for (sum, [even, odd]) in
-        sums.iter_mut().zip(std::hint::black_box(terms)[..2 * PAIRS].as_chunks().0)
-    {
-        *sum = even + odd;
+pub(super) fn quick_sums<S: Simd>(
+    simd: S,
+    adder: RowAdder,
+    run: &[[f32; LANES]],
+    mut meanwhile: impl FnMut(usize),
+) -> RunSums {
+    let (mut eights, mut peaks) = ([[0.0; 8]; RUN], simd.splat_u32s(0));
+    for (place, (eight, block)) in eights.iter_mut().zip(run).enumerate() {
+        let (mut half, (low, high)) = ([0.0; LANES / 2], block.split_at(LANES / 2));
+        let pairs = S::as_simd_f32s(low).0.iter().zip(S::as_simd_f32s(high).0);
+        for (sum, (&low, &high)) in S::as_mut_simd_f32s(&mut half).0.iter_mut().zip(pairs) {
+            let (low, high) = (scaled_exp(simd, low), scaled_exp(simd, high));
+            *sum = simd.add_f32s(low.0, high.0);
+            peaks = simd.max_u32s(peaks, simd.max_u32s(low.1, high.1));
+        }
+        for lane in 0..8 {
+            eight[lane] = half[lane] + half[lane + 8];
+        }
+        meanwhile(place);
     }
-    sums
+    let mut sums = [0.0; RUN];
+    for (sums, rows) in sums.as_chunks_mut().0.iter_mut().zip(eights.as_chunks().0) {
+        *sums = adder.add(rows);
+    }
+    for sum in &mut sums {
+        *sum *= SERIES[0];
+    }
+    RunSums { sums, peak: cast_slice(&[peaks]).iter().copied().fold(0, u32::max) }
+}
+
+/// Adds up each of eight rows of eight numbers. The compiler does not find the shuffles for that.
+#[derive(Clone, Copy)]
+pub(super) struct RowAdder {
+    #[cfg(target_arch = "x86_64")]
+    avx: Option<pulp::x86::V3>,
+}
+
+impl RowAdder {
+    #[inline(always)]
+    pub fn new<S: Simd>() -> Self {
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            avx: (S::F32_LANES >= 8).then(|| pulp::x86::V3::try_new().expect("`S` includes it")),
+        }
+    }
+
+    #[inline(always)]
+    fn add(self, rows: &[[f32; 8]; 8]) -> [f32; 8] {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(pulp::x86::V3 { avx, .. }) = self.avx {
+            macro_rules! join {
+                ($pick:ident, $first:literal, $second:literal, $a:expr, $b:expr) => {{
+                    let (a, b) = ($a, $b);
+                    avx._mm256_add_ps(avx.$pick::<$first>(a, b), avx.$pick::<$second>(a, b))
+                }};
+                ($a:expr, $b:expr) => {
+                    join!(_mm256_shuffle_ps, 0x88, 0xdd, $a, $b)
+                };
+            }
+            let [a, b, c, d, e, f, g, h]: [std::arch::x86_64::__m256; 8] = bytemuck::cast(*rows);
+            let (low, high) = (join!(join!(a, b), join!(c, d)), join!(join!(e, f), join!(g, h)));
+            return bytemuck::cast(join!(_mm256_permute2f128_ps, 0x20, 0x31, low, high));
+        }
+        rows.map(|[a, b, c, d, e, f, g, h]| ((a + b) + (c + d)) + ((e + f) + (g + h)))
+    }
 }
 
 /// Makes a raw sum into a class's score, which is finite and is never −0.
@@ -102,11 +167,11 @@ impl BlockScores {
     /// which decide the odds of a class that is nearly certain.
     #[inline(always)]
     pub fn rest(&self) -> f32 {
-        let mut terms = [0.0; LANES];
+        let (mut terms, one_by_one) = ([0.0; LANES], pulp::Scalar::new());
         for (term, score) in terms.iter_mut().zip(&self.scores) {
-            *term = f64::from(quick_exp(score - self.largest));
+            *term = f64::from(scaled_exp(one_by_one, score - self.largest).0);
         }
-        (reduce(terms, |a, b| a + b) - 1.0) as f32
+        (reduce(terms, |a, b| a + b) / f64::from(scaled_exp(one_by_one, 0.0).0) - 1.0) as f32
     }
 }
 
@@ -126,13 +191,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn quick_exp_is_close_wherever_its_sums_are_trusted() {
-        for x in (-86_000..80_000).map(|it| it as f32 / 1000.0) {
+    fn exponentials_are_close_wherever_their_sums_are_trusted() {
+        let scaled_exp = |x: f32| scaled_exp(pulp::Scalar::new(), x).0;
+        let quick_exp = |x: f32| scaled_exp(x) * SERIES[0];
+        for x in (-86_000..=76_000).map(|it| it as f32 / 1000.0) {
             let error = f64::from(quick_exp(x)) / f64::from(x).exp() - 1.0;
             assert!(error.abs() < 3.3e-6, "{x}: {error}");
         }
-        assert!(quick_exp(f32::INFINITY) > TRUSTED.end);
-        assert!(LANES as f32 * quick_exp(f32::NAN) < TRUSTED.start * f32::EPSILON);
-        assert!(quick_exp(HIGHEST_FAINT_SCORE) > TRUSTED.start);
+        assert!((LANES as f32 * scaled_exp(HIGHEST_SCORE)).is_finite());
+        assert!(LANES as f32 * quick_exp(f32::NAN) < LEAST_TRUSTED_SUM * f32::EPSILON);
+        assert!(quick_exp(HIGHEST_FAINT_SCORE) > LEAST_TRUSTED_SUM);
     }
 }

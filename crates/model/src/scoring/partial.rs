@@ -1,10 +1,10 @@
 //! The share of a query's answer that comes from some of the class blocks.
 
-use rotamax_kernel::{LANES, exp, fast_exp, ln, lowering_of_best_score, set_bits};
+use rotamax_kernel::{LANES, exp, fast_exp, ln, lowering_of_best_score};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    block_sums::{BlockScores, HIGHEST_FAINT_SCORE, RUN, TRUSTED, quick_exp},
+    block_sums::{BlockScores, HIGHEST_FAINT_SCORE, HIGHEST_SCORE, LEAST_TRUSTED_SUM, RUN, octave},
     exp_sum::ExpSum,
 };
 
@@ -26,6 +26,9 @@ impl Scored {
 
 /// Scores are summed as multiples of this, so that the order of the terms changes no bit.
 const SCORE_SUM_UNIT: f64 = 1.0 / (1 << 24) as f64;
+
+/// This takes the place of a quick sum that cannot be trusted.
+const UNTRUSTED: f32 = -1.0;
 
 /// The block that has the largest score so far. Its sum is kept apart and more precisely, because
 /// the odds of the best class depend on its smallest terms. Blocks are ranked field by field.
@@ -153,8 +156,18 @@ impl Partial {
         self.true_score = Some(score);
     }
 
-    /// Takes in a run of blocks, given the classes, the raw scores and the quick sum of each. Only a few
-    /// blocks need a closer look. The caller must then pass what is left of the sums to [`Self::add_sums`].
+    /// Returns the least peak with which a run of blocks must be shown to [`Self::add_run`]. So must a run
+    /// that has a sum too small to be trusted.
+    #[inline(always)]
+    pub(super) fn least_notable_peak(&self) -> u32 {
+        match self.top == 0 || self.keeps_many() {
+            true => 0,
+            false => octave(self.least_notable_score().min(HIGHEST_SCORE)),
+        }
+    }
+
+    /// Takes a closer look at a run of blocks, given the classes, the raw scores and the quick sum of each.
+    /// The caller must then pass what is left of the sums to [`Self::add_sums`].
     #[inline(always)]
     pub(super) fn add_run(
         &mut self,
@@ -165,20 +178,15 @@ impl Partial {
         if self.top == 0 || self.keeps_many() {
             self.add_every_score(classes, raw);
         }
-        let (least, mut notable) = (self.least_notable_sum(), 0);
-        for sum in *sums {
-            notable |= u32::from(sum >= least) | u32::from(sum < TRUSTED.start);
-        }
-        if notable == 0 {
-            return;
-        }
-        let faint = if self.others.ignores(HIGHEST_FAINT_SCORE) { 0.0 } else { TRUSTED.start };
-        let mut notable = 0;
-        for (place, &sum) in sums.iter().enumerate() {
-            notable |= (u32::from(sum >= least) | u32::from(sum < faint)) << place;
-        }
-        for place in set_bits(notable & ((1 << raw.len()) - 1)) {
-            self.add_block(&classes[place], &raw[place], &mut sums[place]);
+        let faint = if self.others.ignores(HIGHEST_FAINT_SCORE) { 0.0 } else { LEAST_TRUSTED_SUM };
+        let mut least = self.least_notable_score().min(HIGHEST_SCORE);
+        for ((classes, raw), sum) in classes.iter().zip(raw).zip(sums) {
+            // A raw score may be under the finished one, but only far under any other score.
+            let is_due = (*sum < faint) | (least < HIGHEST_FAINT_SCORE);
+            if raw.iter().fold(is_due, |any, &score| any | (score >= least)) {
+                self.add_block(classes, raw, sum);
+                least = self.least_notable_score().min(HIGHEST_SCORE);
+            }
         }
     }
 
@@ -197,21 +205,13 @@ impl Partial {
         }
     }
 
-    /// Returns a lower bound on the quick sum of a block that has such a score, or is too large to
-    /// be trusted.
-    #[inline(always)]
-    fn least_notable_sum(&self) -> f32 {
-        (0.999 * quick_exp(self.least_notable_score())).min(TRUSTED.end)
-    }
-
     /// Takes a close look at one block. If that counts its `quick_sum`, this is set to zero.
     #[inline(always)]
     fn add_block(&mut self, classes: &[u32], raw: &[f32; LANES], quick_sum: &mut f32) {
-        let (least, is_trusted) = (self.least_notable_score(), TRUSTED.contains(quick_sum));
-        if is_trusted && !raw.iter().fold(false, |any, &score| any | (score >= least)) {
-            return;
+        let (least, block) = (self.least_notable_score(), BlockScores::new(raw, classes.len()));
+        if block.largest > HIGHEST_SCORE || *quick_sum < LEAST_TRUSTED_SUM {
+            *quick_sum = UNTRUSTED;
         }
-        let block = BlockScores::new(raw, classes.len());
         if !self.keeps_many() {
             for (&class, &score) in classes.iter().zip(&block.scores) {
                 if score >= least {
@@ -219,7 +219,7 @@ impl Partial {
                 }
             }
         }
-        if !is_trusted || block.largest >= self.leading.largest {
+        if *quick_sum == UNTRUSTED || block.largest >= self.leading.largest {
             let (largest, quick_sum) = (block.largest, std::mem::take(quick_sum));
             self.contest_lead(LeadingBlock { largest, rest: block.rest(), quick_sum });
         }
@@ -231,8 +231,8 @@ impl Partial {
         }
         self.others.add(match block.quick_sum {
             0.0 => ExpSum::EMPTY,
-            sum if TRUSTED.contains(&sum) => ExpSum::of_one(sum),
-            _ => ExpSum::term(block.largest, 1.0 + f64::from(block.rest)),
+            UNTRUSTED => ExpSum::term(block.largest, 1.0 + f64::from(block.rest)),
+            sum => ExpSum::of_one(sum),
         });
     }
 

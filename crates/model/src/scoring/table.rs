@@ -8,14 +8,15 @@ use rotamax_kernel::{LANES, prefetch};
 
 use super::{
     Partial, Query,
-    block_sums::{NO_SCORE, RUN, finished, quick_sums},
+    block_sums::{LEAST_TRUSTED_SUM, NO_SCORE, RUN, RowAdder, RunSums, finished, quick_sums},
     entries::{MAX_COLUMNS, Scores, add_list},
     lists::Lists,
     matrix::{Matrix, ROWS_AT_ONCE, Unplaced},
 };
 
-/// How many bytes of a list are prefetched at a time.
+/// How many bytes of a list are prefetched as soon as it is found, and then while each block is summed.
 const PREFETCHED_BYTES: usize = 256;
+const PREFETCHED_BYTES_PER_BLOCK: usize = 128;
 
 thread_local! {
     static SCORES: RefCell<Box<Scores>> = RefCell::new(Box::new(Scores([0.0; _])));
@@ -131,6 +132,7 @@ impl WithSimd for Scoring<'_> {
         let nonzeros = |row: usize| queries.get(row).map_or(&[][..], |query| &query.nonzeros);
         let (mut ranks, mut terms, mut next_terms) = (Vec::new(), Vec::<Term>::new(), Vec::new());
         let (mut products, mut sums, width) = (Vec::new(), Vec::new(), columns.intercepts.len());
+        let adder = RowAdder::new::<S>();
         for round in 0..queries.len() + 3 {
             prefetch(nonzeros(round + 1).as_ptr(), nonzeros(round + 1).len());
             nonzeros(round).iter().for_each(|&(feature, _)| lists.prepare_to_find(feature));
@@ -163,7 +165,7 @@ impl WithSimd for Scoring<'_> {
                 for &(list, value) in &terms {
                     add_list(list, value, self.scores);
                 }
-                started = self.report(row, (next_start, &next_terms), &mut sums);
+                started = self.report(row, (next_start, &next_terms), &mut sums, (simd, adder));
             }
             self.scores.0[started..next_start.len()].copy_from_slice(&next_start[started..]);
             std::mem::swap(&mut terms, &mut next_terms);
@@ -175,11 +177,12 @@ impl Scoring<'_> {
     /// Turns one query's scores into its output. Meanwhile it fetches the next query's lists, and
     /// overwrites the first scores with those from which that query starts. Returns how many.
     #[inline(always)]
-    fn report(
+    fn report<S: Simd>(
         &mut self,
         row: usize,
         (next_start, next_terms): (&[f32], &[Term]),
         sums: &mut Vec<[f32; RUN]>,
+        (simd, adder): (S, RowAdder),
     ) -> usize {
         let ScoreTable { columns, column_by_class, .. } = self.table;
         let scores = &mut self.scores.0[..columns.intercepts.len()];
@@ -197,28 +200,39 @@ impl Scoring<'_> {
             partial.set_true_score(finished(scores[column as usize]));
         }
         let (blocks, next_start) = (scores.as_chunks_mut().0, next_start.as_chunks::<LANES>().0);
-        let (mut lists_ahead, mut ahead, mut started) = (next_terms.iter(), &[0; 0][..], 0);
+        let mut unfetched = next_terms.iter().flat_map(|(list, _)| {
+            list.get(PREFETCHED_BYTES..).unwrap_or(&[]).chunks(RUN * PREFETCHED_BYTES_PER_BLOCK)
+        });
+        let (mut least_peak, mut started) = (partial.least_notable_peak(), 0);
         sums.clear();
         for first in (0..blocks.len()).step_by(RUN) {
             let (done, rest) = blocks.split_at_mut(first);
-            let (done, run) =
-                (&mut done[..first.min(next_start.len())], &rest[..rest.len().min(RUN)]);
-            let mut run_sums = quick_sums(
+            let run = &rest[..rest.len().min(RUN)];
+            // The run before this one is reset meanwhile.
+            let next_start = next_start.get(..first).and_then(<[_]>::last_chunk::<RUN>);
+            let mut restart = done.last_chunk_mut::<RUN>().zip(next_start);
+            if restart.is_some() {
+                started += run.len();
+            }
+            let ahead = unfetched.next().map_or(run.as_ptr().cast(), <[u8]>::as_ptr);
+            let RunSums { sums: mut run_sums, peak } = quick_sums(
+                simd,
+                adder,
                 run,
                 #[inline(always)]
-                || {
-                    if let Some(block) = done.get_mut(started) {
-                        (*block, started) = (next_start[started], started + 1);
+                |place| {
+                    if let Some((blocks, start)) = &mut restart {
+                        blocks[place] = start[place];
                     }
-                    if let Some(rest) = ahead.get(PREFETCHED_BYTES..) {
-                        prefetch(rest.as_ptr(), PREFETCHED_BYTES);
-                        ahead = rest;
-                    } else if let Some((list, _)) = lists_ahead.next() {
-                        ahead = list;
-                    }
+                    let bytes = PREFETCHED_BYTES_PER_BLOCK;
+                    prefetch(ahead.wrapping_add(place * bytes), bytes);
                 },
             );
-            partial.add_run(&columns.classes[first..], run, &mut run_sums);
+            let is_faint = run_sums.iter().fold(false, |any, &it| any | (it < LEAST_TRUSTED_SUM));
+            if is_faint | (peak >= least_peak) {
+                partial.add_run(&columns.classes[first..], run, &mut run_sums);
+                least_peak = partial.least_notable_peak();
+            }
             sums.push(run_sums);
         }
         partial.add_sums(sums);
