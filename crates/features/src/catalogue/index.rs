@@ -1,9 +1,15 @@
 //! The tables that find a feature's name, its run and its number. A model may have tens of millions of
 //! features, so they take only a few bytes for each.
 
-use std::hash::BuildHasher;
+use std::{
+    hash::BuildHasher,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU32, Ordering},
+    },
+};
 
-use foldhash::quality::RandomState;
+use foldhash::{HashMap, quality::RandomState};
 use rotamax_kernel::prefetch;
 
 /// Every this many features have a [`Landmark`].
@@ -16,6 +22,45 @@ pub(super) struct Landmark {
     pub name_start: usize,
     /// The index of its run in the header.
     pub run: u32,
+}
+
+/// A [`KeyIndex`] that is built only when it is needed.
+#[derive(Debug, Default)]
+pub(super) struct LazyIndex {
+    index: OnceLock<KeyIndex>,
+    searches: AtomicU32,
+}
+
+impl LazyIndex {
+    /// Building the index takes longer than this many searches through all the keys.
+    const MOST_SEARCHES: u32 = 2;
+
+    #[inline]
+    pub fn get(&self, keys: &[u64]) -> &KeyIndex {
+        self.index.get_or_init(|| KeyIndex::new(keys))
+    }
+
+    /// Finds the position of each of the `wanted` keys by going through all the `keys`. It does so only for
+    /// a model's first rows, which may be its last, and then need not pay for the index's memory.
+    #[inline]
+    pub fn search_unindexed(
+        &self,
+        wanted: &[u64],
+        keys: &[u64],
+    ) -> Option<HashMap<u64, Option<u32>>> {
+        if self.index.get().is_some()
+            || self.searches.fetch_add(1, Ordering::Relaxed) >= Self::MOST_SEARCHES
+        {
+            return None;
+        }
+        let mut found = HashMap::from_iter(wanted.iter().map(|&key| (key, None)));
+        for (position, key) in (0..).zip(keys) {
+            if let Some(place) = found.get_mut(key) {
+                place.get_or_insert(position);
+            }
+        }
+        Some(found)
+    }
 }
 
 /// Finds the position of a key in a list of distinct keys, which it does not hold itself.

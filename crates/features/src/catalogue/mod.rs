@@ -41,7 +41,7 @@ pub use self::{
 };
 use self::{
     header::damaged,
-    index::{KeyIndex, LANDMARK_SPACING, Landmark},
+    index::{KeyIndex, LANDMARK_SPACING, Landmark, LazyIndex},
 };
 use crate::featuriser::{FeatureGroups, Featuriser, NumberedRow};
 use rotamax_sources::{EncodedRow, LabelHash, RawRow, ReadOptions, label_hash, standard_label};
@@ -60,8 +60,8 @@ pub struct Catalogue {
     run_ends: Arc<Vec<u32>>,
     featuriser: Featuriser,
     class_by_label: HashMap<LabelHash, u32>,
-    /// Finds a feature by its key. Training never needs this, so it is built on first use.
-    feature_by_key: Arc<OnceLock<KeyIndex>>,
+    /// Finds a feature by its key. Training never needs this.
+    feature_by_key: Arc<LazyIndex>,
     /// Finds a matrix's column by its name. It is built on first use.
     index_by_name: OnceLock<NameIndex>,
 }
@@ -255,7 +255,7 @@ impl Catalogue {
 
     #[inline]
     fn feature_by_key(&self) -> &KeyIndex {
-        self.feature_by_key.get_or_init(|| KeyIndex::new(&self.keys))
+        self.feature_by_key.get(&self.keys)
     }
 
     fn run(&self, feature: u32) -> &FeatureRun {
@@ -382,10 +382,14 @@ impl Catalogue {
                 if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
-        row.keys.iter().for_each(|&key| self.feature_by_key().prefetch(key));
-        let find = |key| self.feature_of(key).map(|feature| (feature, self.run(feature)));
-        let NumberedRow { mut features, mut values, .. } =
-            self.number(&row.keys, &row.values, find);
+        let with_run = |feature| (feature, self.run(feature));
+        let searched = self.feature_by_key.search_unindexed(&row.keys, &self.keys);
+        let NumberedRow { mut features, mut values, .. } = if let Some(found) = searched {
+            self.number(&row.keys, &row.values, |key| found[&key].map(with_run))
+        } else {
+            row.keys.iter().for_each(|&key| self.feature_by_key().prefetch(key));
+            self.number(&row.keys, &row.values, |key| self.feature_of(key).map(with_run))
+        };
         self.add_vectors(&row.vectors, &mut features, &mut values);
         let (class, counts) = (self.class_of(&row.label), self.count_values(row));
         Ok(EncodedRow { class, features, values, counts })

@@ -129,10 +129,7 @@ pub(super) fn read_entry(entry: [u8; ENTRY_BYTES]) -> (usize, i8) {
 /// All that the file has for each feature but its weights. With millions of rare terms it would be
 /// most of the file, so it is stored compressed.
 pub(super) struct Vocabulary {
-    /// For each feature, its *unit*: the weight that a stored 1 stands for.
-    pub units: Vec<f32>,
-    /// For each feature, the size of its list in bytes.
-    pub lengths: Vec<u32>,
+    pub numbers: FeatureNumbers,
     /// The stored form of the catalogue.
     pub catalogue: Vec<u8>,
 }
@@ -145,21 +142,72 @@ impl Vocabulary {
             let length = zstd::zstd_safe::find_frame_compressed_size(bytes).ok()?;
             frames.push(bytes.split_off(..length)?);
         }
-        let mut plain = vec![0; frames.len() * FRAME_BYTES];
-        let expand = |(frame, piece)| zstd::bulk::decompress_to_buffer(frame, piece).ok();
-        let pieces = frames.into_par_iter().zip(plain.par_chunks_mut(FRAME_BYTES));
-        let plain_bytes = pieces.map(expand).sum::<Option<usize>>()?;
-        plain.truncate(plain_bytes);
-        let numbers = plain.get(..features.checked_mul(8)?)?;
-        let bytes_of = |table: usize, feature: usize| {
-            std::array::from_fn(|byte| numbers[(4 * table + byte) * features + feature])
-        };
-        let units = (0..features).map(|feature| f32::from_le_bytes(bytes_of(0, feature))).collect();
-        let lengths =
-            (0..features).map(|feature| u32::from_le_bytes(bytes_of(1, feature))).collect();
-        plain.drain(..8 * features);
-        plain.shrink_to_fit();
-        Some(Self { units, lengths, catalogue: plain })
+        let number_bytes = features.checked_mul(8)?;
+        let numbers = expand_frames(frames.get(..number_bytes.div_ceil(FRAME_BYTES))?)
+            .and_then(|plain| plain.get(..number_bytes).map(FeatureNumbers::new))?;
+        let mut catalogue = expand_frames(&frames[number_bytes / FRAME_BYTES..])?;
+        catalogue.drain(..catalogue.len().min(number_bytes % FRAME_BYTES));
+        Some(Self { numbers, catalogue })
+    }
+}
+
+fn expand_frames(frames: &[&[u8]]) -> Option<Vec<u8>> {
+    let mut plain = vec![0; frames.len() * FRAME_BYTES];
+    let expand = |(frame, piece): (&&[u8], _)| zstd::bulk::decompress_to_buffer(frame, piece).ok();
+    let pieces = frames.par_iter().zip(plain.par_chunks_mut(FRAME_BYTES));
+    let plain_bytes = pieces.map(expand).sum::<Option<usize>>()?;
+    plain.truncate(plain_bytes);
+    Some(plain)
+}
+
+/// Returns the first bytes of all the four-byte numbers in `table`, then all their second bytes and so
+/// on. They compress better in that order.
+pub(super) fn by_byte(table: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..4).map(|byte| table.iter().copied().skip(byte).step_by(4).collect())
+}
+
+/// The features' units and then the lengths of their lists, each [`by_byte`].
+pub(super) struct FeatureNumbers {
+    features: usize,
+    /// Those bytes in pages. A page of zeros is empty, as most are.
+    pages: Vec<Box<[u8]>>,
+}
+
+impl FeatureNumbers {
+    const PAGE_BYTES: usize = 1 << 16;
+
+    pub fn new(bytes: &[u8]) -> Self {
+        let is_zero = |page: &[u8]| page.iter().fold(0, |all, byte| all | byte) == 0;
+        let keep = |page: &[u8]| if is_zero(page) { Box::default() } else { page.into() };
+        Self {
+            features: bytes.len() / 8,
+            pages: bytes.chunks(Self::PAGE_BYTES).map(keep).collect(),
+        }
+    }
+
+    pub fn features(&self) -> usize {
+        self.features
+    }
+
+    /// Returns a feature's *unit*: the weight that a stored 1 stands for.
+    #[inline]
+    pub fn unit(&self, feature: usize) -> f32 {
+        f32::from_bits(self.number(feature))
+    }
+
+    /// Returns the size of a feature's list in bytes.
+    #[inline]
+    pub fn length(&self, feature: usize) -> usize {
+        self.number(4 * self.features + feature) as usize
+    }
+
+    #[inline(always)]
+    fn number(&self, first: usize) -> u32 {
+        (0..4).fold(0, |number, byte| {
+            let at = first + byte * self.features;
+            let stored = self.pages[at / Self::PAGE_BYTES].get(at % Self::PAGE_BYTES);
+            number | u32::from(*stored.unwrap_or(&0)) << (8 * byte)
+        })
     }
 }
 
@@ -173,16 +221,13 @@ pub(super) struct VocabularyWriter<W> {
 }
 
 impl<W: Write> VocabularyWriter<W> {
-    /// Begins with the units and the lengths. The numbers' first bytes come before all their second
-    /// bytes and so on, which compresses better.
+    /// Begins with the units and the lengths.
     pub fn new(out: W, units: &[f32], lengths: &[u32]) -> io::Result<Self> {
         let compressor = |_| Compressor::new(ZSTD_LEVEL).expect("the level is valid");
         let compressors = std::array::from_fn(compressor);
         let mut writer = Self { out, plain: Vec::new(), compressors, written_bytes: 0 };
         for numbers in [cast_slice::<_, u8>(units), cast_slice(lengths)] {
-            for byte in 0..4 {
-                writer.push(&Vec::from_iter(numbers.iter().copied().skip(byte).step_by(4)))?;
-            }
+            by_byte(numbers).try_for_each(|bytes| writer.push(&bytes))?;
         }
         Ok(writer)
     }

@@ -13,7 +13,8 @@ use rotamax_sources::bucket::Key;
 
 use super::{
     format::{
-        CHECKSUM_BYTES, CHECKSUM_CHUNK_BYTES, Description, Header, MAGIC, VERSION, Vocabulary,
+        CHECKSUM_BYTES, CHECKSUM_CHUNK_BYTES, Description, FeatureNumbers, Header, MAGIC, VERSION,
+        Vocabulary, by_byte,
     },
     stored::Stored,
     tables::Layout,
@@ -106,12 +107,15 @@ impl CompactModel {
                 .map_err(|error| damaged(&format!("its description cannot be read ({error})")))?;
         let classes: Vec<u32> = pod_collect_to_vec(file.read(sections.classes, &mut room)?);
         let intercepts = pod_collect_to_vec(file.read(sections.intercepts, &mut room)?);
-        let Vocabulary { units, lengths, catalogue } = match header.version {
-            1 => Vocabulary {
-                units: pod_collect_to_vec(file.read(sections.units, &mut room)?),
-                lengths: pod_collect_to_vec(file.read(sections.lengths, &mut room)?),
-                catalogue: file.read(sections.vocabulary, &mut room)?.to_vec(),
-            },
+        let Vocabulary { numbers, catalogue } = match header.version {
+            1 => {
+                let mut numbers = Vec::new();
+                for table in [sections.units, sections.lengths] {
+                    numbers.extend(by_byte(file.read(table, &mut room)?).flatten());
+                }
+                let catalogue = file.read(sections.vocabulary, &mut room)?.to_vec();
+                Vocabulary { numbers: FeatureNumbers::new(&numbers), catalogue }
+            }
             _ => Vocabulary::expand(
                 file.read(sections.vocabulary, &mut room)?,
                 header.features as usize,
@@ -121,7 +125,7 @@ impl CompactModel {
         drop(room);
         let catalogue = Catalogue::from_vec(catalogue)?;
         let shape = catalogue.shape();
-        let list_bytes: usize = lengths.iter().map(|&length| length as usize).sum();
+        let list_bytes: usize = (0..numbers.features()).map(|it| numbers.length(it)).sum();
         if (shape.classes, shape.features.into()) != (header.classes, header.features)
             || list_bytes != sections.lists.len()
             || !has_each_class_once(&classes)
@@ -132,8 +136,7 @@ impl CompactModel {
             classes,
             intercepts,
             odds_compression: description.odds_compression,
-            units,
-            lengths,
+            numbers,
             first_vector_feature: shape.sparse_features(),
             start: sections.lists.start,
             has_wide_entries: header.version == 1,

@@ -6,7 +6,10 @@ use rayon::prelude::*;
 use rotamax_algorithm::{FeatureWeights, LANES};
 use rotamax_base::Result;
 
-use super::{format::read_entry, stored::Stored};
+use super::{
+    format::{FeatureNumbers, read_entry},
+    stored::Stored,
+};
 use crate::{
     ScoreTable,
     scoring::{Columns, FeatureSet, MAX_TABLE_BLOCKS, SortedBuilder},
@@ -22,10 +25,7 @@ pub(super) struct Layout {
     pub classes: Vec<u32>,
     pub intercepts: Vec<f32>,
     pub odds_compression: f32,
-    /// For each feature, the weight that a stored 1 stands for.
-    pub units: Vec<f32>,
-    /// For each feature, the size of its list in bytes.
-    pub lengths: Vec<u32>,
+    pub numbers: FeatureNumbers,
     pub first_vector_feature: u32,
     /// Where the first list starts in the file.
     pub start: usize,
@@ -52,7 +52,7 @@ impl Layout {
             parts.par_iter_mut().zip(pieces).try_for_each(|((builders, room), piece)| {
                 let mut lists = file.read(piece.bytes.clone(), room)?;
                 for feature in piece.features.clone() {
-                    let list = lists.split_off(..self.lengths[feature] as usize);
+                    let list = lists.split_off(..self.numbers.length(feature));
                     if is_wanted(feature) {
                         self.add_list(feature, list.expect("it is in the piece"), builders);
                     }
@@ -72,7 +72,7 @@ impl Layout {
         let finish = |((classes, intercepts), builder): (_, SortedBuilder)| {
             let mut columns = Columns::default();
             columns.add(classes, intercepts, self.odds_compression);
-            builder.finish(columns, self.units.len() as u32)
+            builder.finish(columns, self.numbers.features() as u32)
         };
         tables.zip(whole).map(finish).collect()
     }
@@ -80,8 +80,8 @@ impl Layout {
     /// Returns pieces that have every wanted feature.
     fn pieces(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<Piece> {
         let (mut pieces, mut end) = (Vec::<Piece>::new(), self.start);
-        for (feature, &length) in self.lengths.iter().enumerate() {
-            let bytes = end..end + length as usize;
+        for feature in 0..self.numbers.features() {
+            let bytes = end..end + self.numbers.length(feature);
             end = bytes.end;
             match pieces.last_mut() {
                 _ if !is_wanted(feature) => {}
@@ -96,7 +96,7 @@ impl Layout {
 
     /// Gives each table's builder its part of one feature's list.
     fn add_list(&self, feature: usize, list: &[u8], builders: &mut [SortedBuilder]) {
-        let (unit, feature) = (self.units[feature], feature as u32);
+        let (unit, feature) = (self.numbers.unit(feature), feature as u32);
         let mut add_row = |block: usize, multiples: &[i16; LANES]| {
             let (row, first) =
                 (FeatureWeights { feature, multiples, unit }, block % MAX_TABLE_BLOCKS * LANES);
