@@ -191,6 +191,8 @@ class Client:
             user, key, parent_job, _reference(data_of)
         )
         parent, parent_folder, reading = None, None, None
+        if isinstance(start, str):
+            warm_start, start = Model.load(start), None
         if isinstance(warm_start, Model):
             if warm_start._folder is None:
                 raise errors.BadInputError("to start from a cluster's model, name its job")
@@ -200,7 +202,7 @@ class Client:
         elif start is not None and holder is not None:
             parent, reading = start, self._reading_for_repeat(start[0], holder)
         elif start is not None:
-            model = self.model(*start)
+            model = self._model_on_nodes(*start)
             parent, reading = (start[0], model.epoch), model._reading
         submission: dict[str, Any] = {
             "user": user,
@@ -274,15 +276,19 @@ class Client:
         return Job._of(json.loads(self._native.keep(_id(job), kept)))
 
     def delete(self, job: Job | int) -> None:
-        """Deletes a job, its model, and its data unless another job uses it."""
+        """Deletes a job, its model on the nodes, and its data unless another job uses it."""
         self._native.delete(_id(job))
 
     def model(self, job: Job | int | str, epoch: int | None = None) -> Model:
         """Opens a job's model, which stays on the cluster. `epoch` is the latest by default.
 
-        A name stands for the newest job of that name that is done.
+        A name stands for the newest job of that name that is done. A model that only the archive
+        has is loaded from there.
         """
-        job, epoch = self._find(job, epoch)
+        found = self._find(job, epoch)
+        return Model.load(found) if isinstance(found, str) else self._model_on_nodes(*found)
+
+    def _model_on_nodes(self, job: int, epoch: int | None) -> Model:
         native = self._native.model(job, epoch)
         opened = json.loads(native.provenance())["epoch"]
         return Model(native, f"{job}@{opened}", reopen=lambda: self._native.model(job, opened))
@@ -378,13 +384,15 @@ class Client:
         with progress_bar(progress) as show:
             return json.loads(self._native.score(_data.to_json(rows | {"method": method}), show))
 
-    def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None]:
-        if not isinstance(job, str):
-            return _id(job), epoch
-        number, named_epoch = self._native.find(job)
-        if epoch is not None and named_epoch is not None:
+    def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None] | str:
+        """Returns a job and an epoch or, if the nodes lack that model, its place in the archive."""
+        name = job if isinstance(job, str) else str(_id(job))
+        if epoch is None:
+            return self._native.find(name)
+        found = self._native.find(name)
+        if isinstance(found, tuple) and found[1] is not None:
             raise errors.BadInputError(f"{job!r} names an epoch already")
-        return number, epoch if named_epoch is None else named_epoch
+        return self._native.find(f"{name if isinstance(found, str) else found[0]}@{epoch}")
 
     def _reading_for_repeat(self, parent: int, holder: int) -> _inputs.Reading | None:
         """Returns how a parent read its data or, if it has been deleted, how its child did."""

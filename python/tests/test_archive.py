@@ -14,6 +14,7 @@ from conftest import COMMAND, Catalogue, command, eventually, files
 from object_store import ObjectStore
 
 from rotamax import Client, Model
+from rotamax.errors import NotFoundError, RotamaxError
 
 JOB = "--epochs", 3, "-C", 5
 
@@ -160,3 +161,86 @@ def test_a_bucket_gets_the_model_although_the_writer_and_the_leader_are_lost(
     Model.load(address).save("copy")
     assert files(Path("copy")) == files(catalogue.model)
     assert len({key.split("/")[2] for key in store.keys("archive/")}) == 1
+
+
+@pytest.mark.parametrize("in_bucket", [False, True])
+def test_a_new_cluster_finds_models_by_name(
+    store: ObjectStore, up: Callable[..., None], catalogue: Catalogue, in_bucket: bool
+) -> None:
+    archive = "s3://shop/by-name" if in_bucket else "archive"
+    up("--archive", archive)
+    command("submit", catalogue.test, "--name", "weekly", "--wait")
+    command("submit", catalogue.train, *JOB, "--name", "weekly", "--wait")
+    command("cluster", "down")
+    shutil.rmtree("cluster")
+    up("--archive", archive)
+    check_answers("weekly", catalogue)
+    with pytest.raises(NotFoundError, match="only the last epoch"):
+        Client("cluster").model("weekly@2")
+    with pytest.raises(NotFoundError, match="no job called"):
+        Client("cluster").model("daily")
+
+    warm = catalogue.train, "--epochs", 1, "--warm-start"
+    submit = "submit", *warm, "weekly", "--name", "weekly", "--key", "week 2", "--wait"
+    child = command(*submit)
+    expected = command("train", *warm, catalogue.model, "--no-save")["fingerprint"]
+    assert Client("cluster").model("weekly").fingerprint == expected
+    assert command(*submit)["job"] == child["job"]
+    assert command("audit", "weekly", catalogue.train)["passed"]
+    assert command("delete", child["job"])["archive_address"] == child["archive_address"]
+    command("cluster", "down")
+    assert command("audit", child["archive_address"], catalogue.train)["passed"]
+
+
+def check_answers(job: int | str, catalogue: Catalogue) -> None:
+    """Checks that every use of a job's model gives what the catalogue's own model gives."""
+    expected = command("evaluate", catalogue.model, catalogue.test)
+    for options in [], ["--shared"]:
+        assert command("evaluate", f"{job}@3", catalogue.test, *options) == expected
+        found = command("compare", catalogue.model, job, catalogue.test, *options)
+        assert found["test"]["changed"]["value"] == 0
+    rows = catalogue.test
+    assert command("predict", job, rows) == command("predict", catalogue.model, rows)
+    assert command("compact", job, "--out", "model.rmx")["fingerprint"] == catalogue.fingerprint
+    assert command("audit", job, catalogue.train)["passed"]
+    command("export", job, "--out", "exported")
+    client = Client("cluster")
+    client.export(job, "from-python")
+    assert files(Path("exported")) == files(Path("from-python")) == files(catalogue.model)
+    assert client.evaluate(job, rows) == Model.load(catalogue.model).evaluate(rows)
+    child = client.submit(rows, warm_start=job, epochs=1, wait=True)
+    assert client.model(child).config["parent"] == catalogue.fingerprint
+
+
+def test_a_job_answers_from_the_archive_once_its_nodes_are_lost(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    job = command("submit", catalogue.train, *JOB, "--wait")["job"]
+    command("cluster", "down")
+    stores = list(Path("cluster").rglob("objects"))
+    assert len(stores) == 4
+    for objects in stores:
+        shutil.rmtree(objects)
+    up()
+    Path("archive").rename("away")
+    with pytest.raises(RotamaxError, match="must be read from the archive"):
+        Client("cluster").model(job)
+    Path("away").rename("archive")
+    check_answers(job, catalogue)
+
+
+def test_a_parent_is_not_deleted_before_it_is_archived(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    Path("archive").rename("away")
+    client = Client("cluster")
+    parent = client.submit(catalogue.test)
+    status_once(parent.id, lambda it: it["archive_error"])
+    child = client.submit(catalogue.train, warm_start=parent, epochs=1)
+    with pytest.raises(RotamaxError, match=f"audit of job {child.id} needs"):
+        client.delete(parent)
+    Path("away").rename("archive")
+    client.delete(client.wait(parent))
+    assert command("audit", client.wait(child).id, catalogue.train)["passed"]

@@ -55,7 +55,7 @@ class Shop:
         command("predict", self.folder / "1", rows, *options, "--out", self.folder / "all.parquet")
         return pq.read_table(self.folder / "all.parquet")
 
-    def long_job(self, out: Path) -> tuple["subprocess.Popen[str]", int]:
+    def long_job(self, out: Path | str) -> tuple["subprocess.Popen[str]", int]:
         """Starts a job of many parts, and returns once a few of them are done."""
         process = self.start("predict", 1, self.data / "long", "--shared", *ANSWERS, "--out", out)
 
@@ -196,12 +196,34 @@ def test_a_node_that_wakes_after_its_job_was_cancelled_spoils_no_later_job(shop:
     assert answers_in(out) == shop.expected(shop.rows)
 
 
+def test_a_node_that_wakes_after_its_job_has_ended_leaves_nothing_in_a_bucket(
+    shop: Shop, store: ObjectStore
+) -> None:
+    follower = shop.pids()[-1]
+    process, _ = shop.long_job("s3://shop/answers/late")
+    with paused(follower):
+        assert process.communicate() and process.returncode == 0
+        finished = store.keys("answers/late/")
+    eventually(lambda: {it["state"] for it in shop.run("cluster", "status")["nodes"]} == {"up"})
+    shop.run("evaluate", 1, shop.data / "long", "--shared")
+    assert store.keys("answers/late/") == finished
+    assert not any("_staging" in key for key in finished)
+
+
+def test_many_held_out_rows_are_scored_in_parts(shop: Shop) -> None:
+    rows = shop.data / "long"
+    job = shop.run("submit", shop.rows, *COLUMNS, "--epochs", 1, "--validation", rows, "--wait")
+    assert job["validation"]["done"].items() <= command("evaluate", shop.folder / "1", rows).items()
+
+
 def test_each_row_is_answered_once_though_the_leader_is_killed(shop: Shop) -> None:
     out, leader = shop.out / "killed", shop.pids()[0]
     process, _ = shop.long_job(out)
+    os.link(shop.data / "test.csv", added := shop.data / "long/00-added.csv")
     os.kill(leader, signal.SIGKILL)
     assert not list(out.glob("part-*")) and not (out / "_SUCCESS").exists()
     shop.up()
     error = process.communicate()[1]
     assert process.returncode == 0, error
+    added.unlink()
     assert answers_in(out) == shop.expected(shop.data / "long", *ANSWERS)

@@ -146,8 +146,9 @@ impl fmt::Display for Status<'_> {
         }
         writeln!(f, "sources      {}", job.sources.join(", "))?;
         if let Some(scoring) = &job.scoring {
-            let models =
-                Vec::from_iter(scoring.models.iter().map(|it| format!("{}@{}", it.job, it.epoch)));
+            let models = Vec::from_iter(scoring.models.iter().map(|it| {
+                it.job.map_or_else(|| it.fingerprint.short(), |job| format!("{job}@{}", it.epoch))
+            }));
             let out = scoring.out.as_ref().map(|out| format!(", to {out}")).unwrap_or_default();
             writeln!(f, "{:<12} {}{out}", scoring.command, models.join(" and "))?;
             let (rows, done, parts) = (scoring.scored.rows, scoring.parts_done, scoring.parts);

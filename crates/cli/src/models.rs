@@ -2,11 +2,11 @@
 
 use std::{
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
-use rotamax_client::{Blocking, ModelName};
+use rotamax_client::{Blocking, FoundModel, ModelName};
 use rotamax_features::QueryOptions;
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
 use rotamax_sources::Format;
@@ -47,9 +47,12 @@ impl ScoreArgs {
         global: &Global,
         work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
     ) -> Result<T> {
-        let mut folders = 0;
-        for path in names.map(Path::new) {
-            folders += u64::from(!global.names_job(path) && !CompactModel::is_at(path)?);
+        let found = names.iter().map(|name| global.find_model(name.as_ref()));
+        let (found, mut folders) = (found.collect::<Result<Vec<_>>>()?, 0);
+        for model in &found {
+            if let Place::Path(path) = model {
+                folders += u64::from(!CompactModel::is_at(path)?);
+            }
         }
         if self.memory.is_some() && folders == 0 {
             return Err(Error::bad_input(
@@ -66,33 +69,39 @@ impl ScoreArgs {
         };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(self.threads.unwrap_or(0));
         threads.build().map_err(Error::no_capacity)?.install(|| {
-            let models = names.iter().map(|name| open(name, memory, global));
+            let models = found.iter().map(|model| model.open(memory, global));
             let models = models.collect::<Result<Vec<_>>>()?;
             work(std::array::from_fn(|i| &*models[i] as &dyn Scorer))
         })
     }
 }
 
-/// Opens a folder, a compact file or a job's model. `memory` applies only to a folder.
-pub fn open(
-    name: &str,
-    memory: Option<ByteSize>,
-    global: &Global,
-) -> Result<Box<dyn Scorer + Send + Sync>> {
-    let path = Path::new(name);
-    if !global.names_job(path) {
-        return Ok(match CompactModel::is_at(path)? {
-            true => Box::new(CompactModel::open(path)?),
-            false => {
+/// Where the model of a MODEL argument is.
+pub enum Place {
+    Cluster(Box<Blocking>, ModelName),
+    /// A folder or a compact file.
+    Path(PathBuf),
+}
+
+impl Place {
+    /// Opens the model. `memory` applies only to a folder.
+    pub fn open(
+        &self,
+        memory: Option<ByteSize>,
+        global: &Global,
+    ) -> Result<Box<dyn Scorer + Send + Sync>> {
+        Ok(match self {
+            Self::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
+            Self::Path(path) => {
                 Box::new(LocalModel::open(path, memory).inspect(|it| it.folder().hold_weights())?)
             }
-        });
+            Self::Cluster(cluster, job) => {
+                let model = cluster.open_model(*job)?;
+                say_which_epoch(*job, model.provenance().epoch, global);
+                Box::new(model)
+            }
+        })
     }
-    let cluster = global.connect()?.for_one_command();
-    let job = find_model(&cluster, path)?;
-    let model = cluster.open_model(job)?;
-    say_which_epoch(job, model.provenance().epoch, global);
-    Ok(Box::new(model))
 }
 
 /// Tells the user which epoch was opened, if they named only the job.
@@ -104,6 +113,23 @@ pub fn say_which_epoch(job: ModelName, epoch: u32, global: &Global) {
 }
 
 impl Global {
+    /// Finds the model that a MODEL argument names.
+    pub fn find_model(&self, model: &Path) -> Result<Place> {
+        if !self.names_job(model) {
+            return Ok(Place::Path(model.to_owned()));
+        }
+        let cluster = self.connect()?.for_one_command();
+        Ok(match find_model(&cluster, model)? {
+            FoundModel::Job(job) => Place::Cluster(Box::new(cluster), job),
+            FoundModel::Folder { path, .. } => {
+                if !self.json {
+                    let _ = writeln!(io::stderr(), "answering from {}", path.display());
+                }
+                Place::Path(path)
+            }
+        })
+    }
+
     /// Whether a MODEL argument is a cluster's job and not a path. With a cluster, `7` and `7@2` are
     /// jobs, and a folder of that name is `./7`. Any other word is a job's name if no such path exists.
     pub fn names_job(&self, model: &Path) -> bool {
@@ -120,7 +146,7 @@ impl Global {
 
 /// Finds the job's model for an argument that [`Global::names_job`] accepts. The argument may also
 /// be a misspelt path, so the error mentions both.
-pub fn find_model(cluster: &Blocking, model: &Path) -> Result<ModelName> {
+pub fn find_model(cluster: &Blocking, model: &Path) -> Result<FoundModel> {
     cluster.find_model(&model.to_string_lossy()).map_err(|error| match error.kind {
         ErrorKind::NotFound => {
             Error::bad_input(format!("there is no such file or folder, and {error}"))

@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_client::{Blocking, ModelName, NewScoring};
+use rotamax_client::{Blocking, FoundModel, NewScoring};
 use rotamax_features::QueryOptions;
+use rotamax_model::CompactModel;
 use rotamax_sources::LabelMap;
 use rotamax_wire::{JobId, JobView, Priority, Source, Until};
 
@@ -59,15 +60,17 @@ impl NodeArgs {
 }
 
 impl OnNodes {
-    /// Finds the job's model that a MODEL argument names.
-    pub fn model(&self, name: &str, global: &Global) -> Result<ModelName> {
-        if !global.names_job(Path::new(name)) {
-            return Err(Error::bad_input(
-                "the nodes score only with their own jobs' models; give JOB or JOB@EPOCH",
-            )
-            .at(name));
+    /// Finds the model that a MODEL argument names.
+    pub fn model(&self, name: &str, global: &Global) -> Result<FoundModel> {
+        match Path::new(name) {
+            job if global.names_job(job) => find_model(&self.cluster, job),
+            path if CompactModel::is_at(path)? => {
+                let problem =
+                    "the nodes do not score with a compact file; give a job, or a model's folder";
+                Err(Error::bad_input(problem).at(name))
+            }
+            path => Ok(FoundModel::Folder { path: path.to_owned(), job: None }),
         }
-        find_model(&self.cluster, Path::new(name))
     }
 
     /// Shows a job's progress until it has ended, and then its warnings.

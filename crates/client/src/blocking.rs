@@ -10,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_features::{Catalogue, CatalogueHeader};
-use rotamax_model::{Blocks, CompactSource, Partial, Parts, Provenance, Query, Scorer};
+use rotamax_model::{Blocks, CompactSource, Folder, Partial, Parts, Provenance, Query, Scorer};
 use rotamax_transport::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -107,6 +107,25 @@ impl Blocking {
         Ok(UnloadedModel { model: self.run(self.stored_model(name))?, cluster: self.clone() })
     }
 
+    /// Does what [`StoredModel::export`] does. If the nodes turn out to lack some of the model, such as its
+    /// normalizers, it is copied from the archive.
+    pub fn export(
+        &self,
+        model: &StoredModel,
+        out: &Path,
+        parts: Parts,
+        written: &(dyn Fn() + Sync),
+    ) -> Result<()> {
+        let Err(error) = self.run(model.export(out, parts, written)) else { return Ok(()) };
+        let name =
+            ModelName { job: model.read_pin.view().job, epoch: Some(model.provenance().epoch) };
+        let is_lacking = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound);
+        match is_lacking.then(|| self.archived_copy(name)) {
+            Some(Ok(Some(archived))) => Folder::open(&archived)?.copy_to(out, parts),
+            _ => Err(error),
+        }
+    }
+
     async fn interruption(&self) -> Error {
         loop {
             tokio::time::sleep(INTERRUPT_CHECK).await;
@@ -132,9 +151,9 @@ pub struct ClusterModel {
 }
 
 impl ClusterModel {
-    /// Writes the model's folder, as [`Model::export`] does.
+    /// Writes the model's folder, as [`Blocking::export`] does.
     pub fn export(&self, out: &Path, parts: Parts) -> Result<()> {
-        self.cluster.run(self.model.export(out, parts, &|| ())).map(drop)
+        self.cluster.export(&self.model, out, parts, &|| ())
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_wire::{
     AdminChange, AuditEvent, CancelJob, ClusterView, DeleteJob, GetCluster, GetHistory, GetJob,
     JobId, JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents, ListJobs, ListUsers, Policy,
     Until, UserView, Validation, WaitForJob,
 };
+use serde_json::json;
 
 use crate::{Client, hedge::is_transient};
 
@@ -74,6 +75,30 @@ impl Client {
     /// Forgets a job, and frees the disk that no other job uses. Deleting it twice is not an error.
     pub async fn delete(&self, job: JobId) -> Result<()> {
         self.ask(DeleteJob { job }).await
+    }
+
+    /// Deletes a job for a user, and returns where its model stays in the archive. It refuses to take from
+    /// the archive the parent of another job, without which that job's model could never be audited.
+    pub async fn delete_unless_needed(&self, job: JobId) -> Result<Option<String>> {
+        let own = match self.ask(GetJob { job }).await {
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                return self.delete(job).await.map(|()| None);
+            }
+            own => own?,
+        };
+        if let Some(fingerprint) = own.fingerprint.filter(|_| own.awaits_archive) {
+            for later in self.jobs().await?.iter().filter(|it| it.job > job) {
+                let options = self.ask(GetJob { job: later.job }).await?.options;
+                if json!(options.get("parent")) == json!(fingerprint) {
+                    return Err(Error::bad_input(format!(
+                        "an audit of job {} needs the model of job {job}, which is not in the archive \
+                         yet; run `rotamax wait {job}` first",
+                        later.job
+                    )));
+                }
+            }
+        }
+        self.delete(job).await.map(|()| own.archive_address)
     }
 
     /// Exempts a job from expiry, or lets it expire again.

@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod archive;
 mod blocking;
 mod client;
 mod drain;
@@ -26,13 +27,14 @@ mod scoring;
 mod submit;
 mod upload;
 
+pub use archive::Archive;
 pub use blocking::{Blocking, ClusterModel};
 pub use client::Client;
 pub use input::Input;
 pub use jobs::outcome;
 pub use model::{Model, StoredModel};
-pub use model_name::ModelName;
-pub use names::{SharedName, Use};
+pub use model_name::{FoundModel, ModelName};
+pub use names::SharedName;
 pub use new_job::{Data, NewJob};
 pub use rotamax_wire::Until;
-pub use scoring::{Follow, NewScoring};
+pub use scoring::{Follow, NewScoring, ScoringModel};

@@ -1,6 +1,6 @@
 //! Names one committed model of one job.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, path::PathBuf, str::FromStr};
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::JobId;
@@ -12,6 +12,29 @@ pub struct ModelName {
     pub job: JobId,
     /// The epoch, or `None` for the latest that is committed.
     pub epoch: Option<u32>,
+}
+
+/// Where the model that a user has named is to be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FoundModel {
+    /// It is on the cluster's nodes.
+    Job(ModelName),
+    /// It is in the archive, or elsewhere outside the cluster.
+    Folder {
+        /// Its path or `s3://` address.
+        path: PathBuf,
+        /// The job that trained it, if the cluster still lists that.
+        job: Option<JobId>,
+    },
+}
+
+impl fmt::Display for FoundModel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Job(name) => name.fmt(f),
+            Self::Folder { path, .. } => path.display().fmt(f),
+        }
+    }
 }
 
 impl fmt::Display for ModelName {

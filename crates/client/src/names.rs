@@ -1,9 +1,12 @@
-//! Finds a job by its number or by its name.
+//! Finds a job by its number or by its name, and its model on the nodes or in the archive.
 
-use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_wire::{JobId, JobState, KeyedJob, Source, limits::split_epoch};
+use std::path::PathBuf;
 
-use crate::{Blocking, ModelName};
+use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_model::Folder;
+use rotamax_wire::{GetJob, GetModel, JobId, JobState, KeyedJob, Source, limits::split_epoch};
+
+use crate::{Archive, Blocking, FoundModel, ModelName};
 
 /// Which job a name stands for when several have it, as the runs of a weekly job do.
 ///
@@ -21,7 +24,7 @@ pub enum SharedName {
 
 /// What a new job takes from another job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Use {
+enum Use {
     /// Its model, as the parent of a warm start.
     Model,
     /// Its stored data.
@@ -37,23 +40,120 @@ struct NamedJob {
 }
 
 impl Blocking {
-    /// The model that `JOB` or `JOB@EPOCH` stands for, where `JOB` is a job's number or its name.
-    /// A name that several jobs have means [`SharedName::NewestDone`].
-    pub fn find_model(&self, text: &str) -> Result<ModelName> {
+    /// Finds the model that `JOB` or `JOB@EPOCH` stands for, where `JOB` is a job's number or its name.
+    /// A name that several jobs have means [`SharedName::NewestDone`], for which the archive's models count
+    /// as done jobs that are older than those of the cluster.
+    pub fn find_model(&self, text: &str) -> Result<FoundModel> {
         if let Ok(numbered) = text.parse() {
-            return Ok(numbered);
+            return self.locate(numbered);
         }
-        choose_model(&self.named_jobs()?, text, self.user())
+        let jobs = self.named_jobs()?;
+        let chosen = choose_model(&jobs, text, self.user());
+        let (name, epoch) = split_epoch(text).map_or((text, None), |it| (it.0, Some(it.1)));
+        let is_unknown = chosen.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound);
+        let job = chosen.as_ref().ok().and_then(|model| jobs.iter().find(|it| it.job == model.job));
+        let is_settled = job.is_some_and(|it| it.is_done && it.user == self.user());
+        if (is_unknown || (epoch.is_none() && !is_settled))
+            && let Some(archive) = self.archive()?
+        {
+            let has_epoch = |path: &PathBuf| -> Result<bool> {
+                Ok(epoch.is_none() || epoch == Some(Folder::provenance_at(path)?.epoch))
+            };
+            match (archive.newest(name, self.user(), is_unknown), &chosen) {
+                (Ok(Some(path)), _) if has_epoch(&path)? => {
+                    return Ok(FoundModel::Folder { path, job: None });
+                }
+                (Ok(Some(_)), _) => {
+                    return Err(Error::not_found(format!(
+                        "the archive has only the last epoch of `{name}`"
+                    )));
+                }
+                (Err(error), Err(unknown)) if is_unknown => {
+                    return Err(Error::new(error.kind, format!("{unknown}, and {error}")));
+                }
+                _ => {}
+            }
+        }
+        self.locate(chosen?)
     }
 
-    /// The job or model that a submission names as an input. If `holder` has the submission's key, a
-    /// name keeps the meaning that it had for that job. It may since have come to mean the job itself.
-    pub fn find_input(
+    /// Finds the last model of any job, or an archived one, that has this fingerprint.
+    pub fn find_by_fingerprint(&self, fingerprint: Digest) -> Result<Option<FoundModel>> {
+        if let Some(it) =
+            self.run(self.jobs())?.iter().find(|it| it.fingerprint == Some(fingerprint))
+        {
+            return self
+                .locate(ModelName { job: it.job, epoch: Some(it.committed_epoch) })
+                .map(Some);
+        }
+        let path = self.archive()?.map_or(Ok(None), |it| it.find(fingerprint, None))?;
+        Ok(path.map(|path| FoundModel::Folder { path, job: None }))
+    }
+
+    /// Chooses the nodes' copy of a job's model, unless they lack some of it and the archive has it.
+    fn locate(&self, name: ModelName) -> Result<FoundModel> {
+        let is_whole = match self.run(self.ask(GetModel { job: name.job, epoch: name.epoch })) {
+            Ok(view) => (view.blocks.iter().chain(&view.catalogue).chain([&view.schedule]))
+                .all(|it| !it.storage_nodes.is_empty()),
+            Err(error) if error.kind == ErrorKind::NotFound => false,
+            Err(error) => return Err(error),
+        };
+        Ok(match if is_whole { None } else { self.archived_copy(name)? } {
+            Some(path) => FoundModel::Folder { path, job: Some(name.job) },
+            None => FoundModel::Job(name),
+        })
+    }
+
+    /// Returns the address of a job's model in the archive, if it was written there.
+    pub(crate) fn archived_copy(&self, name: ModelName) -> Result<Option<PathBuf>> {
+        let job = match self.run(self.ask(GetJob { job: name.job })) {
+            Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+            job => job?,
+        };
+        let is_last = name.epoch.is_none_or(|epoch| epoch == job.committed_epoch);
+        let Some(address) = job.archive_address.filter(|_| is_last) else { return Ok(None) };
+        let checked = Folder::fingerprint_at(address.as_ref()).and_then(|found| {
+            let other = || Error::damaged(format!("{address} has another model"));
+            (Some(found) == job.fingerprint).then(|| Some(address.clone().into())).ok_or_else(other)
+        });
+        checked.map_err(|error| {
+            error.at(format_args!("the model of {name} must be read from the archive"))
+        })
+    }
+
+    fn archive(&self) -> Result<Option<Archive>> {
+        Ok(self.run(self.users())?.1.archive.as_deref().map(Archive::new))
+    }
+
+    /// Finds the parent of a warm start. `holder` has the submission's key, if any job has.
+    pub fn find_parent(&self, text: &str, holder: Option<&KeyedJob>) -> Result<FoundModel> {
+        if let Some(model) = self.recorded_input(text, Use::Model, holder)? {
+            return Ok(FoundModel::Job(model));
+        }
+        if let Some(holder) = holder.filter(|it| it.submission.parent.is_none())
+            && let Some((uploaded, archive)) = holder.submission.config.parent.zip(self.archive()?)
+            && let Some(path) =
+                archive.find(uploaded, Some(split_epoch(text).map_or(text, |it| it.0)))?
+        {
+            return Ok(FoundModel::Folder { path, job: None });
+        }
+        self.find_model(text)
+    }
+
+    /// Finds the job whose data a submission takes. `holder` is as for [`Self::find_parent`].
+    pub fn find_data(&self, text: &str, holder: Option<&KeyedJob>) -> Result<JobId> {
+        let recorded = self.recorded_input(text, Use::Data, holder)?;
+        recorded.map_or_else(|| self.find_job(text, SharedName::NewestDone), |it| Ok(it.job))
+    }
+
+    /// If `holder` has a submission's key, the name of an input keeps the meaning that it had for that
+    /// job. It may since have come to mean the job itself.
+    fn recorded_input(
         &self,
         text: &str,
         used: Use,
         holder: Option<&KeyedJob>,
-    ) -> Result<ModelName> {
+    ) -> Result<Option<ModelName>> {
         let recorded = holder.and_then(|it| match (used, &it.submission.source) {
             (Use::Model, _) => it.submission.parent,
             (Use::Data, Source::SameAs(job)) => Some(*job),
@@ -66,15 +166,10 @@ impl Blocking {
                 None => self.may_have_had_name(job, name, holder)?,
             };
             if had_name {
-                return Ok(ModelName { job, epoch });
+                return Ok(Some(ModelName { job, epoch }));
             }
         }
-        match used {
-            Use::Model => self.find_model(text),
-            Use::Data => {
-                Ok(ModelName { job: self.find_job(text, SharedName::NewestDone)?, epoch: None })
-            }
-        }
+        Ok(None)
     }
 
     /// Judges a name for the input `job` of a `holder` that release 0.4.0 or an earlier one recorded,

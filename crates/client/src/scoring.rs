@@ -1,19 +1,22 @@
 //! Scoring jobs, in which the nodes read the rows themselves. No row passes through the client.
 
+use std::sync::Arc;
+
 use rotamax_base::{Error, Result};
-use rotamax_features::{Catalogue, QueryOptions, RowReader};
+use rotamax_features::{Catalogue, CatalogueHeader, QueryOptions, RowReader};
 use rotamax_model::{
-    Abstention, Metrics, PredictionReport, Report, ReportOptions, ScoredRows, Scorer, ScoringWork,
-    Tally, Taxonomy, check_label_map,
+    Abstention, Folder, LocalModel, Metrics, PredictionReport, Provenance, Report, ReportOptions,
+    ScoredRows, Scorer, ScoringWork, Tally, Taxonomy, check_label_map,
     compare::{CompareOptions, Comparison, of_counts},
 };
 use rotamax_sources::{LabelMap, ReadOptions};
 use rotamax_wire::{
-    GetNextJob, GetTally, JobId, JobView, ModelId, Priority, ScoringRequest, Source, SubmitJob,
-    SubmitScoring, Submitted,
+    GetTally, JobId, JobView, ModelId, Priority, ScoringRequest, Source, SubmitJob, SubmitScoring,
 };
 
-use crate::{Blocking, Client, ModelName, NewJob, StoredModel, outcome};
+use crate::{
+    Blocking, Client, FoundModel, ModelName, NewJob, StoredModel, outcome, upload::Upload,
+};
 
 /// The rows of a scoring job, and its place in the queue.
 #[derive(Clone, Debug)]
@@ -30,12 +33,47 @@ pub struct NewScoring {
     pub label_map: Option<LabelMap>,
 }
 
+/// A model that the nodes are to score with.
+pub enum ScoringModel {
+    /// They have it.
+    Stored(Box<StoredModel>),
+    /// It is sent to them, and stays until the scoring job ends.
+    Folder(Arc<Folder>),
+}
+
+impl ScoringModel {
+    fn header(&self) -> &CatalogueHeader {
+        match self {
+            Self::Stored(model) => model.header(),
+            Self::Folder(folder) => folder.catalogue().header(),
+        }
+    }
+
+    fn provenance(&self) -> &Provenance {
+        match self {
+            Self::Stored(model) => model.provenance(),
+            Self::Folder(folder) => &folder.manifest().provenance,
+        }
+    }
+
+    /// Returns `λ·‖W‖²/2`.
+    async fn penalty(&self) -> Result<f64> {
+        Ok(match self {
+            Self::Stored(model) => model.schedule.penalty() * model.squared_norm().await? / 2.0,
+            Self::Folder(folder) => {
+                let blocks = folder.manifest().class_blocks.iter();
+                folder.manifest().penalty * blocks.map(|it| it.squared_norm).sum::<f64>() / 2.0
+            }
+        })
+    }
+}
+
 impl Client {
     /// Submits a job that does `work` with one model, or compares two. Predictions go to the folder `out`.
     pub async fn submit_scoring(
         &self,
         job: &NewScoring,
-        models: &[&StoredModel],
+        models: &[&ScoringModel],
         work: ScoringWork,
         out: Option<String>,
     ) -> Result<JobView> {
@@ -51,19 +89,26 @@ impl Client {
             options,
             ..NewJob::new(&job.user, Default::default())
         };
-        let submission =
-            new.submission(self.runtime.random(), self.runtime.random(), job.source.clone());
-        let identify = |model: &&StoredModel| {
-            let view = model.read_pin.view();
-            ModelId { job: view.job, epoch: view.epoch, fingerprint: view.fingerprint }
+        let (key, nonce, mut folders) = (self.runtime.random(), self.runtime.random(), Vec::new());
+        let identify = |model: &&ScoringModel| {
+            let job = match model {
+                ScoringModel::Stored(model) => Some(model.read_pin.view().job),
+                ScoringModel::Folder(folder) => {
+                    folders.push(folder.clone());
+                    None
+                }
+            };
+            let Provenance { epoch, fingerprint, .. } = *model.provenance();
+            ModelId { job, epoch, fingerprint }
         };
         let request =
             Box::new(ScoringRequest { models: models.iter().map(identify).collect(), work, out });
-        let job = SubmitJob { submission, next_job: self.ask(GetNextJob).await?, retries: None };
-        match self.ask(SubmitScoring { job, request }).await? {
-            Submitted::Job(view) => Ok(*view),
-            _ => Err(Error::damaged("the leader has made no job, and has given no reason")),
-        }
+        let submission = new.submission(key, nonce, job.source.clone());
+        let job = SubmitJob { submission, next_job: 0, retries: None };
+        let (upload, uploaded) = (Upload::new(self, &new, key, nonce), Vec::new());
+        let submit = upload.submit_scoring(SubmitScoring { job, request, uploaded }, folders);
+        let no_job = || Error::damaged("the leader has made no job, and has given no reason");
+        upload.pinned(submit).await?.ok_or_else(no_job)
     }
 
     /// Downloads the tally of an evaluation or a comparison that is done.
@@ -84,11 +129,39 @@ impl Client {
 pub type Follow<'a> = &'a dyn Fn(JobId) -> Result<JobView>;
 
 impl Blocking {
+    fn open_for_nodes(&self, model: &FoundModel) -> Result<ScoringModel> {
+        Ok(match model {
+            FoundModel::Job(name) => {
+                ScoringModel::Stored(self.run(self.stored_model(*name))?.into())
+            }
+            FoundModel::Folder { path, .. } => {
+                ScoringModel::Folder(Folder::open_to_score(path)?.into())
+            }
+        })
+    }
+
+    /// Opens the same model again, with the names of its features.
+    fn open_with_names(&self, model: &ScoringModel) -> Result<Box<dyn Scorer>> {
+        let opened: Box<dyn Scorer> = match model {
+            ScoringModel::Stored(it) => {
+                let (job, epoch) = (it.read_pin.view().job, Some(it.provenance().epoch));
+                Box::new(self.open_model(ModelName { job, epoch })?)
+            }
+            ScoringModel::Folder(it) => Box::new(LocalModel::open(it.path(), None)?),
+        };
+        match opened.provenance().fingerprint == model.provenance().fingerprint {
+            true => Ok(opened),
+            false => {
+                Err(Error::bad_input("a model was replaced while it was being opened; try again"))
+            }
+        }
+    }
+
     /// Runs a job to its end, and returns its number and what it has found.
     fn score(
         &self,
         job: &NewScoring,
-        models: &[&StoredModel],
+        models: &[&ScoringModel],
         (work, out): (ScoringWork, Option<String>),
         follow: Follow,
     ) -> Result<(JobId, ScoredRows)> {
@@ -101,13 +174,13 @@ impl Blocking {
     /// Has the nodes write a model's answers to the folder `out`. `work` must be a prediction.
     pub fn predict_on_nodes(
         &self,
-        model: ModelName,
+        model: FoundModel,
         job: &NewScoring,
         mut work: ScoringWork,
         out: String,
         follow: Follow,
     ) -> Result<PredictionReport> {
-        let model = self.run(self.stored_model(model))?;
+        let model = self.open_for_nodes(&model)?;
         let catalogue = Catalogue::without_pages(model.header().clone());
         if let ScoringWork::Predict { columns, min_probability, label_separator } = &mut work {
             columns.top = columns.top.min(catalogue.shape().classes);
@@ -125,16 +198,16 @@ impl Blocking {
     /// Has the nodes measure a model. The report is that of [`Report::measure`] on the same files.
     pub fn evaluate_on_nodes(
         &self,
-        model: ModelName,
+        model: FoundModel,
         job: &NewScoring,
         options: ReportOptions,
         follow: Follow,
     ) -> Result<Report> {
-        let model = self.run(self.stored_model(model))?;
+        let model = self.open_for_nodes(&model)?;
         let catalogue = Catalogue::without_pages(model.header().clone());
         let map = job.label_map.as_ref().unwrap_or(&catalogue.options().label_map);
         options.check(&catalogue, map)?;
-        let penalty = model.schedule.penalty() * self.run(model.squared_norm())? / 2.0;
+        let penalty = self.run(model.penalty())?;
         let work = ScoringWork::Evaluate { counts_confusions: options.needs_confusions() };
         let (job, scored) = self.score(job, &[&model], (work, None), follow)?;
         let Tally::Evaluation(measures) = self.run(self.tally(job))? else {
@@ -153,7 +226,7 @@ impl Blocking {
     /// report should call it by. The report is that of [`rotamax_model::compare::compare`].
     pub fn compare_on_nodes(
         &self,
-        models: [(&str, ModelName); 2],
+        models: [(&str, FoundModel); 2],
         job: &NewScoring,
         options: &CompareOptions,
         follow: Follow,
@@ -163,19 +236,21 @@ impl Blocking {
                 "the nodes read the same files for both models, so --old-data needs the client to read them",
             ));
         }
-        let (old, new) = (self.open_model(models[0].1)?, self.open_model(models[1].1)?);
+        let scored_with = [self.open_for_nodes(&models[0].1)?, self.open_for_nodes(&models[1].1)?];
+        let (old, new) =
+            (self.open_with_names(&scored_with[0])?, self.open_with_names(&scored_with[1])?);
         if let Some(map) = &job.label_map {
             check_label_map(map, &[old.catalogue(), new.catalogue()])?;
         }
         RowReader::open(&[""; 0], old.catalogue())?.numbered_for(new.catalogue())?;
         let (job, scored) =
-            self.score(job, &[&old.model, &new.model], (ScoringWork::Compare, None), follow)?;
+            self.score(job, &scored_with.each_ref(), (ScoringWork::Compare, None), follow)?;
         let Tally::Comparison(counts) = self.run(self.tally(job))? else {
             return Err(another_job());
         };
         of_counts(
-            (models[0].0, &old),
-            (models[1].0, &new),
+            (models[0].0, &*old),
+            (models[1].0, &*new),
             (*counts, [&scored.values[0], &scored.values[1]]),
             options,
         )

@@ -1,16 +1,11 @@
 //! Checks a new job, and submits it.
 
-use std::time::Duration;
-
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_ingest::LeastSize;
-use rotamax_wire::{
-    AbandonUpload, CheckSize, GetNextJob, JobId, JobView, Source, SubmitJob, Submitted,
-};
+use rotamax_wire::{CheckSize, GetNextJob, JobId, JobView, Source, SubmitJob, Submitted};
 
 use crate::{Client, Data, Input, NewJob, keys::Standing, read_pin::ReadPin, upload::Upload};
 
-const ABANDON_LIMIT: Duration = Duration::from_secs(2);
 /// Data of at least this size is sampled first, to see whether the job is certain to be refused.
 /// Smaller data is uploaded so quickly that it is simply judged by its exact size.
 const SAMPLED_FROM_BYTES: u64 = 64 << 20;
@@ -127,15 +122,6 @@ impl Client {
             Data::Streamed(inputs) => self.check_inputs(&job, inputs).await?,
         }
         let upload = Upload::new(self, &job, key, nonce);
-        let submitted = tokio::select! {
-            biased;
-            submitted = upload.submit(data, &parent_inputs, retries, sent) => submitted,
-            never = upload.keep_pinned() => match never {},
-        };
-        if !matches!(submitted, Ok(Some(_))) {
-            // If this request is lost, the upload's pin soon lapses by itself.
-            let _ = self.ask_within(ABANDON_LIMIT, AbandonUpload { upload: nonce }).await;
-        }
-        submitted
+        upload.pinned(upload.submit(data, &parent_inputs, retries, sent)).await
     }
 }

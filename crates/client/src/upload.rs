@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Mutex,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -11,11 +11,12 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_features::ReadingNeeds;
+use rotamax_model::Folder;
 use rotamax_runtime::Sender;
 use rotamax_sources::{Piece, ReadOptions, number_lines};
 use rotamax_wire::{
-    Destination, GetNextJob, JobId, JobView, Object, Origin, Peer, Pin, PlaceUpload, Source,
-    SubmitJob, Submitted, WriteObject, record::ParentRecord,
+    AbandonUpload, Destination, GetNextJob, JobId, JobView, Object, Origin, Peer, Pin, PlaceUpload,
+    Source, SubmitJob, SubmitScoring, Submitted, WriteObject, record::ParentRecord,
 };
 
 use crate::{
@@ -35,6 +36,7 @@ const NO_CAPACITY_LIMIT: Duration = Duration::from_secs(2);
 /// If uploads lose their copies before the job is recorded, the submission is tried this many
 /// times.
 const MOST_ROUNDS: u32 = 10;
+const ABANDON_LIMIT: Duration = Duration::from_secs(2);
 const PIN_RENEWAL: Duration = Duration::from_secs(2);
 
 /// The uploading of one submission's pieces, which are pinned under its nonce.
@@ -67,16 +69,8 @@ impl<'a> Upload<'a> {
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<Option<JobView>> {
         let inputs = &[data.inputs(), &self.job.validation, parent].concat();
-        let all = inputs.clone();
-        let expected_bytes =
-            self.client.runtime.blocking(move || Input::expected_bytes(&all)).await?;
-        self.expected_bytes.store(expected_bytes * u64::from(self.job.replicas), Relaxed);
-        let note_begun = |object: Object| {
-            self.begun_bytes.fetch_add(object.file_bytes() * u64::from(self.job.replicas), Relaxed);
-        };
-        let stored = self.store_all(inputs.clone(), &note_begun, sent).await;
         let (objects, line_feeds): (Vec<_>, Vec<_>) =
-            stored.map_err(|error| self.explain(error, inputs))?.into_iter().unzip();
+            self.store_first(inputs, sent).await?.into_iter().unzip();
         // The nodes read the uploads and not the files, so the record needs no versions.
         let uploaded = |input: &Input| Piece { version: None, ..input.piece.clone() };
         let mut pieces = Vec::from_iter(inputs.iter().map(uploaded));
@@ -94,25 +88,58 @@ impl<'a> Upload<'a> {
             submission.validation_needs = submission.validation_needs.and(needs);
         }
         if let Some(folder) = &self.job.parent_folder {
-            let parent = &objects[objects.len() - parent.len()..];
-            let (tables, blocks) =
-                parent.split_at(parent.len() - folder.manifest().class_blocks.len());
-            let (&schedule, catalogue) = tables.split_last().expect("a model has a schedule");
-            let rows = folder.manifest().class_blocks.iter().map(|block| block.stored_rows);
-            submission.uploaded_parent = Some(ParentRecord {
-                catalogue: catalogue.into(),
-                catalogue_digest: folder.manifest().catalogue_digest,
-                ignores_limits: false,
-                schedule,
-                blocks: blocks.into(),
-                shape: folder.catalogue().shape(),
-                most_block_rows: rows.max().unwrap_or(0),
-            });
+            submission.uploaded_parent =
+                Some(record_of(folder, &objects[objects.len() - parent.len()..]));
         }
         let request =
             SubmitJob { submission, next_job: self.client.ask(GetNextJob).await?, retries };
+        self.ask_until_stored(inputs, &objects, || self.client.ask(request.clone())).await
+    }
+
+    /// Stores the `folders`, which are the models of a scoring job that the nodes lack, and submits it.
+    pub async fn submit_scoring(
+        &self,
+        mut request: SubmitScoring,
+        folders: Vec<Arc<Folder>>,
+    ) -> Result<Option<JobView>> {
+        let (mut inputs, mut objects) = (Vec::new(), Vec::new());
+        for folder in folders {
+            let listed = folder.clone();
+            let own = self.client.runtime.blocking(move || Input::of_model(&listed)).await?;
+            objects.extend(self.store_first(&own, &|_| ()).await?.into_iter().map(|it| it.0));
+            request.uploaded.push(record_of(&folder, &objects[inputs.len()..]));
+            inputs.extend(own);
+        }
+        request.job.next_job = self.client.ask(GetNextJob).await?;
+        self.ask_until_stored(&inputs, &objects, || self.client.ask(request.clone())).await
+    }
+
+    /// Reserves the disk for these pieces, and does what [`Self::store_all`] does.
+    async fn store_first(
+        &self,
+        inputs: &[Input],
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<Vec<(Object, u64)>> {
+        let all = inputs.to_vec();
+        let expected_bytes =
+            self.client.runtime.blocking(move || Input::expected_bytes(&all)).await?;
+        self.expected_bytes.fetch_add(expected_bytes * u64::from(self.job.replicas), Relaxed);
+        let note_begun = |object: Object| {
+            self.begun_bytes.fetch_add(object.file_bytes() * u64::from(self.job.replicas), Relaxed);
+        };
+        let stored = self.store_all(inputs.to_vec(), &note_begun, sent).await;
+        stored.map_err(|error| self.explain(error, inputs))
+    }
+
+    /// Has `ask` submit the job, and stores again whichever pieces the leader misses.
+    async fn ask_until_stored<F: Future<Output = Result<Submitted>>>(
+        &self,
+        inputs: &[Input],
+        objects: &[Object],
+        ask: impl Fn() -> F,
+    ) -> Result<Option<JobView>> {
         for round in 0..MOST_ROUNDS {
-            let missing = match self.client.ask(request.clone()).await? {
+            let missing = match ask().await? {
                 Submitted::Job(view) => return Ok(Some(*view)),
                 Submitted::KeyTaken => return Ok(None),
                 Submitted::UploadsMissing(missing) => missing,
@@ -122,7 +149,7 @@ impl<'a> Upload<'a> {
                 self.client.runtime.sleep(Duration::from_millis(100)).await;
                 continue;
             }
-            let again = inputs.iter().zip(&objects).filter(|(_, o)| missing.contains(&o.digest));
+            let again = inputs.iter().zip(objects).filter(|(_, o)| missing.contains(&o.digest));
             let again = again.map(|(input, _)| input.clone()).collect();
             self.store_all(again, &|_| {}, &|_| {}).await?;
         }
@@ -171,7 +198,25 @@ impl<'a> Upload<'a> {
         ))
     }
 
-    pub async fn keep_pinned(&self) -> std::convert::Infallible {
+    /// Keeps the pieces pinned while `submit` runs, and gives them up unless it makes a job.
+    pub async fn pinned(
+        &self,
+        submit: impl Future<Output = Result<Option<JobView>>>,
+    ) -> Result<Option<JobView>> {
+        let submitted = tokio::select! {
+            biased;
+            submitted = submit => submitted,
+            never = self.keep_pinned() => match never {},
+        };
+        if !matches!(submitted, Ok(Some(_))) {
+            // If this request is lost, the upload's pin soon lapses by itself.
+            let _ =
+                self.client.ask_within(ABANDON_LIMIT, AbandonUpload { upload: self.nonce }).await;
+        }
+        submitted
+    }
+
+    async fn keep_pinned(&self) -> std::convert::Infallible {
         loop {
             self.client.runtime.sleep(PIN_RENEWAL).await;
             // If the pin lapses all the same, the submission is told which pieces to send again.
@@ -323,5 +368,21 @@ impl<'a> Upload<'a> {
         transfer.watch(call.send_and_await_reply(send, || transfer.moved())).await?;
         call.end();
         Ok(())
+    }
+}
+
+/// Describes a model whose [pieces](Input::of_model) have become these objects.
+fn record_of(folder: &Folder, objects: &[Object]) -> ParentRecord {
+    let entries = &folder.manifest().class_blocks;
+    let (tables, blocks) = objects.split_at(objects.len() - entries.len());
+    let (&schedule, catalogue) = tables.split_last().expect("a model has a schedule");
+    ParentRecord {
+        catalogue: catalogue.into(),
+        catalogue_digest: folder.manifest().catalogue_digest,
+        ignores_limits: false,
+        schedule,
+        blocks: blocks.into(),
+        shape: folder.catalogue().shape(),
+        most_block_rows: entries.iter().map(|block| block.stored_rows).max().unwrap_or(0),
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
-use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, Use, outcome};
+use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_local::Source;
 use rotamax_model::Folder;
 use rotamax_sources::{CsrRows, Format, RawRow, ReadOptions};
@@ -23,7 +23,7 @@ use crate::{
     fork::ProcessLocal,
     from_json,
     model::{Home, Model},
-    scoring::ScoringCall,
+    scoring::{Found, ScoringCall},
     task::{Task, carry_on},
     to_json,
     train::parse_options,
@@ -40,8 +40,8 @@ const CANCEL_LIMIT: Duration = Duration::from_secs(3);
 #[pyclass(frozen, module = "rotamax._native")]
 pub struct Cluster(ProcessLocal<Blocking>);
 
-/// The job that holds a key, a parent with its epoch, and the job whose data is taken.
-type FoundInputs = (Option<JobId>, Option<(JobId, Option<u32>)>, Option<JobId>);
+/// The job that holds a key, a parent, and the job whose data is taken.
+type FoundInputs = (Option<JobId>, Option<Found>, Option<JobId>);
 
 /// The options of `rotamax submit` that are not keys of a job file.
 #[derive(Deserialize)]
@@ -167,11 +167,9 @@ impl Cluster {
             let user = user.unwrap_or(cluster.user());
             let key = key.map(|words| NewJob::key_of(user, words));
             let holder = cluster.run(cluster.holder_of_key(user, key))?;
-            let find = |text: Option<&str>, used| {
-                text.map(|text| cluster.find_input(text, used, holder.as_ref())).transpose()
-            };
-            let parent = find(warm_start, Use::Model)?.map(|it| (it.job, it.epoch));
-            let data = find(data_of, Use::Data)?.map(|it| it.job);
+            let parent = warm_start.map(|it| cluster.find_parent(it, holder.as_ref()));
+            let parent = parent.transpose()?.map(Found::from);
+            let data = data_of.map(|it| cluster.find_data(it, holder.as_ref())).transpose()?;
             Ok((holder.map(|it| it.job), parent, data))
         })
     }
@@ -200,11 +198,9 @@ impl Cluster {
         self.ask(py, |cluster| cluster.job(job))
     }
 
-    /// Returns the job and the epoch that `JOB` or `JOB@EPOCH` stands for. `JOB` is a number or a
-    /// name.
-    fn find(&self, py: Python, name: &str) -> PyResult<(JobId, Option<u32>)> {
-        let found = Task::run(py, 1, None, |_| self.0.get()?.find_model(name))?;
-        Ok((found.job, found.epoch))
+    /// Finds the model that `JOB` or `JOB@EPOCH` stands for. `JOB` is a number or a name.
+    fn find(&self, py: Python, name: &str) -> PyResult<Found> {
+        Task::run(py, 1, None, |_| self.0.get()?.find_model(name)).map(Found::from)
     }
 
     fn jobs(&self, py: Python) -> PyResult<String> {
@@ -224,7 +220,7 @@ impl Cluster {
     }
 
     fn delete(&self, py: Python, job: JobId) -> PyResult<()> {
-        self.ask(py, |cluster| cluster.delete(job)).map(drop)
+        self.ask(py, |cluster| cluster.delete_unless_needed(job)).map(drop)
     }
 
     fn model(&self, py: Python, job: JobId, epoch: Option<u32>) -> PyResult<Model> {

@@ -1,7 +1,7 @@
 //! The arguments of `Client.predict`, `Client.evaluate` and `Client.compare`, which are scoring jobs.
 
 use rotamax_base::Result;
-use rotamax_client::{Blocking, Follow, ModelName, NewScoring};
+use rotamax_client::{Blocking, Follow, FoundModel, ModelName, NewScoring};
 use rotamax_features::QueryOptions;
 use rotamax_model::{
     ReportOptions, ScoringWork,
@@ -13,8 +13,31 @@ use serde::Deserialize;
 
 use crate::to_json;
 
-/// A job and one of its epochs.
-type Epoch = (JobId, Option<u32>);
+/// A [`FoundModel`] as Python has it.
+#[derive(Deserialize, pyo3::IntoPyObject)]
+#[serde(untagged)]
+pub enum Found {
+    Job(JobId, Option<u32>),
+    Archived(String),
+}
+
+impl From<FoundModel> for Found {
+    fn from(model: FoundModel) -> Self {
+        match model {
+            FoundModel::Job(ModelName { job, epoch }) => Self::Job(job, epoch),
+            FoundModel::Folder { path, .. } => Self::Archived(path.display().to_string()),
+        }
+    }
+}
+
+impl From<Found> for FoundModel {
+    fn from(model: Found) -> Self {
+        match model {
+            Found::Job(job, epoch) => Self::Job(ModelName { job, epoch }),
+            Found::Archived(path) => Self::Folder { path: path.into(), job: None },
+        }
+    }
+}
 
 /// One call of those methods.
 #[derive(Deserialize)]
@@ -31,9 +54,9 @@ pub struct ScoringCall {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Method {
-    Predict { model: Epoch, work: ScoringWork, out: String },
-    Evaluate { model: Epoch, per_class: bool, label_separator: Option<String> },
-    Compare { models: [Epoch; 2], tolerance: Option<f64>, max_churn: Option<f64> },
+    Predict { model: Found, work: ScoringWork, out: String },
+    Evaluate { model: Found, per_class: bool, label_separator: Option<String> },
+    Compare { models: [Found; 2], tolerance: Option<f64>, max_churn: Option<f64> },
 }
 
 impl ScoringCall {
@@ -50,23 +73,22 @@ impl ScoringCall {
             reading: QueryOptions { format: self.format.parse()?, max_bad_rows: self.max_bad_rows },
             label_map: self.label_map.map(LabelMap::new).transpose()?,
         };
-        let name = |(job, epoch)| ModelName { job, epoch };
         Ok(match self.method {
             Method::Predict { model, work, out } => {
-                to_json(&cluster.predict_on_nodes(name(model), &job, work, out, follow)?)
+                to_json(&cluster.predict_on_nodes(model.into(), &job, work, out, follow)?)
             }
             Method::Evaluate { model, per_class, label_separator } => {
                 let options =
                     ReportOptions { per_class, label_separator: label_separator.as_deref() };
-                to_json(&cluster.evaluate_on_nodes(name(model), &job, options, follow)?)
+                to_json(&cluster.evaluate_on_nodes(model.into(), &job, options, follow)?)
             }
             Method::Compare { models, tolerance, max_churn } => {
                 let (limits, label_map) =
                     (Limits::new(tolerance, max_churn)?, job.label_map.clone());
                 let options = CompareOptions { limits, label_map, ..job.reading.into() };
-                let texts = models.map(|it| name(it).to_string());
+                let [old, new] = models.map(FoundModel::from);
                 let found = cluster.compare_on_nodes(
-                    [0, 1].map(|it| (&*texts[it], name(models[it]))),
+                    [(&old.to_string(), old), (&new.to_string(), new)],
                     &job,
                     &options,
                     follow,

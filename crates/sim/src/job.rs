@@ -514,7 +514,8 @@ impl TinyJob {
         self.oracles.get(epoch.checked_sub(1)? as usize)
     }
 
-    pub(crate) fn inputs(&self) -> Vec<Input> {
+    /// Returns the pieces that a client uploads for it.
+    pub fn inputs(&self) -> Vec<Input> {
         self.parts.iter().map(|(name, text)| Input::from_bytes(name, text.clone())).collect()
     }
 }

@@ -151,6 +151,8 @@ pub struct SubmitScoring {
     pub job: SubmitJob,
     /// What to do with them.
     pub request: Box<ScoringRequest>,
+    /// Those of its models that have no job, in order. The client has uploaded them.
+    pub uploaded: Vec<crate::record::ParentRecord>,
 }
 
 /// Asks for the number that the next job will get.

@@ -16,6 +16,7 @@
 #![warn(missing_docs)]
 
 mod api;
+pub mod archive;
 mod block_run;
 mod drain;
 mod keys;

@@ -204,7 +204,10 @@ impl crate::SubmitScoring {
         };
         let only_scores =
             submission.uploads().next().is_none() && submission.config == Default::default();
-        match is_sound && only_scores && !submission.source.paths().is_empty() {
+        let has_models = self.uploaded.len()
+            == request.models.iter().filter(|it| it.job.is_none()).count()
+            && self.uploaded.iter().all(|it| !it.catalogue.is_empty() && !it.blocks.is_empty());
+        match is_sound && has_models && only_scores && !submission.source.paths().is_empty() {
             true => Ok(()),
             false => Err(Error::bad_input(
                 "a scoring job needs its models and the paths of its rows, and nothing for training",

@@ -3,6 +3,8 @@
 //! Such a job has a [`Submission`](crate::Submission) like any other, of which only the owner, the name,
 //! the priority, the source and the reading options matter.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use rotamax_base::Digest;
 use rotamax_model::{ScoredRows, ScoringWork};
 use serde::{Deserialize, Serialize};
@@ -23,8 +25,8 @@ pub struct ScoringRequest {
 /// One committed epoch of a training job.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ModelId {
-    /// The job that trained it.
-    pub job: JobId,
+    /// The job that trained it, unless the client has uploaded it.
+    pub job: Option<JobId>,
     /// The epoch at whose end it was saved.
     pub epoch: u32,
     /// The hash that identifies it.
@@ -54,7 +56,7 @@ pub struct ScoringProgress {
 }
 
 /// All that decides which rows each part of a scoring job has.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScoringPlan {
     /// Identifies the files and their versions.
     pub files: Digest,
@@ -62,6 +64,41 @@ pub struct ScoringPlan {
     pub part_bytes: u64,
     /// How many parts that makes.
     pub parts: u32,
+    /// Lets a new leader leave out the files that have been added since. It is dropped when the job is
+    /// settled.
+    #[serde(default)]
+    pub names: Option<FileNames>,
+}
+
+/// A set of files, as the sorted short hashes of their names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileNames(Arc<[u32]>);
+
+impl FileNames {
+    /// More than this would make too large a record.
+    const MOST: usize = 16_384;
+
+    /// Returns `None` if there are too many.
+    pub fn of<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> Option<Self> {
+        (names.len() <= Self::MOST)
+            .then(|| Self(BTreeSet::from_iter(names.map(Self::hash)).into_iter().collect()))
+    }
+
+    /// Whether the file is in the set. For up to one other file in 100,000, it is wrongly true.
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.binary_search(&Self::hash(name)).is_ok()
+    }
+
+    /// The size of its stored form.
+    pub fn record_bytes(&self) -> u64 {
+        11 * self.0.len() as u64
+    }
+
+    /// Every hash has ten digits, so that the length of a record does not depend on the names.
+    fn hash(name: &str) -> u32 {
+        let digest = Digest::of(name.as_bytes());
+        u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")) | 1 << 31
+    }
 }
 
 /// The part of a job's status that only a scoring job has.

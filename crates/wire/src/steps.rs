@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Destination, HoldModels, Inherit, Located, MakeSchedule, MergeTallies, Object, Peer, ScorePart,
-    ScoredPart, StoredTally, TendAnswers, Validate,
+    ScoredPart, StoredTally, TendAnswers, Validate, ValidatePart,
 };
 
 request_enum! {
@@ -36,6 +36,7 @@ request_enum! {
         Preload -> (),
         Inherit -> Vec<Object>,
         Validate -> Metrics,
+        ValidatePart -> ScoredPart,
         HoldModels -> (),
         ScorePart -> ScoredPart,
         MergeTallies -> StoredTally,

@@ -81,6 +81,17 @@ pub struct Validate {
     pub blocks: Vec<Located>,
     /// The uploaded rows, in order.
     pub pieces: Vec<(Piece, Located)>,
+    /// If [`ValidatePart`] steps have scored the rows instead, the sums of their summaries and tallies.
+    pub scored: Option<(Box<rotamax_model::PartSummary>, Located)>,
+}
+
+/// Score some of the held-out rows, and save their tally.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ValidatePart {
+    /// The model and those rows.
+    pub rows: Validate,
+    /// Where the tally goes.
+    pub to: Destination,
 }
 
 /// Work out a job's schedule, save it, and tell the leader its layout.

@@ -6,15 +6,12 @@ use rotamax_base::{Error, Result, address, guard};
 use rotamax_client::{Blocking, ModelName};
 use rotamax_model::Parts;
 use rotamax_server::ArchiveOrder;
-use rotamax_wire::{AdminChange, limits::check_archive};
+use rotamax_wire::{AdminChange, archive::MARK, limits::check_archive};
 
 use crate::output;
 
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
-
-/// An archive's folder has this empty file, which a mount point lacks while nothing is mounted on it.
-const MARK: &str = ".rotamax-archive";
 
 /// Parses the value of `--archive`.
 pub fn change(text: &str) -> Result<AdminChange> {

@@ -3,17 +3,18 @@
 use std::{
     fmt,
     hash::{BuildHasher, RandomState},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use rotamax_base::{Result, guard::WorkFolder};
+use rotamax_client::{Archive, FoundModel};
 use rotamax_local::{AuditOptions, AuditReport, Sample, Source, audit};
-use rotamax_model::Parts;
+use rotamax_model::{Folder, Parts};
 use rotamax_sources::Format;
 use serde::Serialize;
 
 use super::export::export;
-use crate::{Global, machine_args::MachineArgs, training_view::TrainingView};
+use crate::{Global, machine_args::MachineArgs, models::Place, training_view::TrainingView};
 
 /// Check a model against its data by training some of its class blocks again
 ///
@@ -36,7 +37,8 @@ pub struct Args {
     /// Check this class block instead of a random draw. It can be repeated
     #[arg(long, value_name = "INDEX", conflicts_with_all = ["blocks", "sample_seed"])]
     block: Vec<u32>,
-    /// The model's parent, if it was a warm start: a folder, JOB or JOB@EPOCH
+    /// The model's parent, if it was a warm start: a folder, JOB or JOB@EPOCH [default: the one in the
+    /// model's cluster or archive]
     #[arg(long, visible_alias = "parent", value_name = "MODEL")]
     warm_start: Option<PathBuf>,
     /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
@@ -69,11 +71,12 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         u32::MAX => (Sample::All, None),
         blocks => (Sample::Random { blocks, seed }, Some(seed)),
     };
-    let (model, _exported) = as_folder(args.model, Parts::All, global)?;
-    let parent = args
-        .warm_start
-        .map(|parent| as_folder(parent, Parts::WithoutNormalizers, global))
-        .transpose()?;
+    let (model, _exported) = as_folder(global.find_model(&args.model)?, Parts::All, global)?;
+    let parent = match &args.warm_start {
+        Some(parent) => Some(global.find_model(parent)?),
+        None => find_parent(&model, global.names_job(&args.model), global)?,
+    };
+    let parent = parent.map(|it| as_folder(it, Parts::WithoutNormalizers, global)).transpose()?;
     let (warm_start, _exported_parent) = parent.unzip();
     let (format, machine) = (args.format, args.machine.into());
     let options = AuditOptions { sample, format, machine, warm_start };
@@ -85,17 +88,32 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     global.report(&passed, Passed::to_string)
 }
 
+/// Looks for a warm start's parent in the archive that the model is in, and then in its job's cluster.
+fn find_parent(model: &Path, is_of_job: bool, global: &Global) -> Result<Option<Place>> {
+    // The audit itself says what is wrong with a model that cannot be opened.
+    let Some(parent) = Folder::provenance_at(model).ok().and_then(|it| it.config.parent) else {
+        return Ok(None);
+    };
+    let archived = Archive::around(model).map_or(Ok(None), |it| it.find(parent, None));
+    if let Ok(Some(path)) = archived {
+        return Ok(Some(Place::Path(path)));
+    } else if !is_of_job {
+        return Ok(None);
+    }
+    let cluster = global.connect()?;
+    Ok(cluster.find_by_fingerprint(parent)?.map(|found| match found {
+        FoundModel::Job(job) => Place::Cluster(Box::new(cluster), job),
+        FoundModel::Folder { path, .. } => Place::Path(path),
+    }))
+}
+
 /// Returns the folder of a MODEL argument. A job is exported to a temporary folder, which lasts as
 /// long as the returned `WorkFolder`.
-fn as_folder(
-    model: PathBuf,
-    parts: Parts,
-    global: &Global,
-) -> Result<(PathBuf, Option<WorkFolder>)> {
-    if !global.names_job(&model) {
-        return Ok((model, None));
-    }
-    let job = crate::models::find_model(&global.connect()?, &model)?;
+fn as_folder(model: Place, parts: Parts, global: &Global) -> Result<(PathBuf, Option<WorkFolder>)> {
+    let job = match model {
+        Place::Path(path) => return Ok((path, None)),
+        Place::Cluster(_, job) => job,
+    };
     let scratch = WorkFolder::temporary()?;
     let folder = scratch.path().canonicalize()?.join("model");
     export(global, job, &folder, parts)?;

@@ -47,17 +47,18 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         let report = Report { out: args.out.display().to_string(), fingerprint, epoch, compaction };
         global.report(&report, Report::to_string)
     };
-    let path = Path::new(&args.model);
-    if global.names_job(path) {
-        let cluster = global.connect()?.for_one_command();
-        let job = models::find_model(&cluster, path)?;
-        let model = cluster.open_to_compact(job)?;
-        models::say_which_epoch(job, model.provenance().epoch, global);
-        return write(&model);
-    }
+    let place = global.find_model(Path::new(&args.model))?;
+    let path = match &place {
+        models::Place::Path(path) => path,
+        models::Place::Cluster(cluster, job) => {
+            let model = cluster.open_to_compact(*job)?;
+            models::say_which_epoch(*job, model.provenance().epoch, global);
+            return write(&model);
+        }
+    };
     match (!CompactModel::is_at(path)?).then(|| UnloadedFolder::open(path)).transpose()?.flatten() {
         Some(folder) => write(&folder),
-        None => write(&(&*models::open(&args.model, None, global)? as &dyn Scorer)),
+        None => write(&(&*place.open(None, global)? as &dyn Scorer)),
     }
 }
 

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::Global;
 
-/// Remove a job, its model, and its data unless another job uses it
+/// Remove a job, its model, and its data unless another job uses it. The archive keeps its copy
 #[derive(clap::Args)]
 pub struct Args {
     /// The job's number or name. A name that several jobs have is refused
@@ -16,6 +16,10 @@ pub struct Args {
 pub fn run(Args { job }: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
     let job = cluster.find_job(&job, SharedName::Refuse)?;
-    cluster.run(cluster.delete(job))?;
-    global.report(&json!({ "deleted": job }), |_| format!("deleted job {job}"))
+    let (mut report, mut text) = (json!({ "deleted": job }), format!("deleted job {job}"));
+    if let Some(address) = cluster.run(cluster.delete_unless_needed(job))? {
+        text += &format!("; its model stays in the archive, at {address}");
+        report["archive_address"] = address.into();
+    }
+    global.report(&report, |_| text.clone())
 }

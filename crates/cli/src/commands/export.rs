@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
-use rotamax_client::ModelName;
-use rotamax_model::{ModelWriter, Parts, Provenance};
+use rotamax_client::{FoundModel, ModelName};
+use rotamax_model::{Folder, ModelWriter, Parts, Provenance};
 use serde_json::json;
 
 use crate::{Global, job_view::progress_bar};
@@ -27,11 +27,19 @@ pub struct Args {
 }
 
 pub fn run(Args { job, out, no_normalizers }: Args, global: &Global) -> Result<()> {
-    let job = global.connect()?.find_model(&job)?;
+    let model = global.connect()?.find_model(&job)?;
     let parts = if no_normalizers { Parts::WithoutNormalizers } else { Parts::All };
-    let Provenance { epoch, fingerprint, .. } = export(global, job, &out, parts)?;
-    let (name, out) = (ModelName { epoch: Some(epoch), ..job }, out.display().to_string());
-    let report = json!({ "job": job.job, "epoch": epoch, "fingerprint": fingerprint, "out": out });
+    let (job, Provenance { epoch, fingerprint, .. }) = match &model {
+        FoundModel::Job(name) => (Some(name.job), export(global, *name, &out, parts)?),
+        FoundModel::Folder { path, job } => {
+            let folder = Folder::open(path)?;
+            folder.copy_to(&out, parts)?;
+            (*job, folder.manifest().provenance.clone())
+        }
+    };
+    let name = job.map_or(model, |job| FoundModel::Job(ModelName { job, epoch: Some(epoch) }));
+    let out = out.display().to_string();
+    let report = json!({ "job": job, "epoch": epoch, "fingerprint": fingerprint, "out": out });
     global.report(&report, |_| format!("wrote {name} to {out}\nfingerprint {fingerprint}"))
 }
 
@@ -43,5 +51,5 @@ pub fn export(global: &Global, job: ModelName, out: &Path, parts: Parts) -> Resu
     let template = "exporting [{bar:30}] {pos} of {len} parts (left: {eta})";
     let epochs = if parts == Parts::All { model.provenance().epoch } else { 0 };
     let bar = progress_bar((model.layout().class_blocks() + epochs).into(), template);
-    Ok(cluster.run(model.export(out, parts, &|| bar.inc(1)))?.provenance)
+    cluster.export(&model, out, parts, &|| bar.inc(1)).map(|()| model.provenance().clone())
 }

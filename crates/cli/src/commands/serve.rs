@@ -8,6 +8,8 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, Result};
+use rotamax_client::FoundModel;
+use rotamax_model::LocalModel;
 use rotamax_serve::{Options, Source, TlsFiles, serve};
 use serde_json::json;
 
@@ -61,8 +63,10 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             let cluster = global.connect()?;
             // A name is looked up at each reload, so it always means its newest job.
             Source::Other(Box::new(move || {
-                let job = crate::models::find_model(&cluster, &args.model)?;
-                Ok(Box::new(cluster.open_model(job)?))
+                Ok(match crate::models::find_model(&cluster, &args.model)? {
+                    FoundModel::Job(job) => Box::new(cluster.open_model(job)?),
+                    FoundModel::Folder { path, .. } => Box::new(LocalModel::open(&path, None)?),
+                })
             }))
         }
     };

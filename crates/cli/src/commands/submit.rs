@@ -7,7 +7,7 @@ use std::{
 
 use indicatif::ProgressBar;
 use rotamax_base::Result;
-use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, Use, outcome};
+use rotamax_client::{Blocking, Data, FoundModel, Input, ModelName, NewJob, Until, outcome};
 use rotamax_model::Folder;
 use rotamax_wire::{JobId, KeyedJob, Priority, Source};
 
@@ -157,7 +157,7 @@ impl Args {
     fn source(&self, cluster: &Blocking, holder: Option<&KeyedJob>) -> Result<Option<Source>> {
         let paths = || self.data.iter().map(|path| for_nodes(path)).collect::<Result<Vec<_>>>();
         Ok(Some(match (&self.data_of, self.local_parts) {
-            (Some(job), _) => Source::SameAs(cluster.find_input(job, Use::Data, holder)?.job),
+            (Some(job), _) => Source::SameAs(cluster.find_data(job, holder)?),
             (_, Some(parts)) => Source::Local { paths: paths()?, parts },
             _ if self.shared => Source::Shared(paths()?),
             _ => return Ok(None),
@@ -174,7 +174,10 @@ pub fn find_parent(
 ) -> Result<(Option<ModelName>, Option<Arc<Folder>>)> {
     Ok(match name {
         Some(name) if global.names_job(Path::new(name)) => {
-            (Some(cluster.find_input(name, Use::Model, holder)?), None)
+            match cluster.find_parent(name, holder)? {
+                FoundModel::Job(job) => (Some(job), None),
+                FoundModel::Folder { path, .. } => (None, Some(Arc::new(Folder::open(&path)?))),
+            }
         }
         Some(name) => (None, Some(Arc::new(Folder::open(Path::new(name))?))),
         None => (None, None),

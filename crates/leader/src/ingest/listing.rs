@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use rotamax_sources::{DataSource, Part, Piece, compare_names, cut_pieces, share_format};
-use rotamax_wire::{Cutting, ListParts, NodeName, Source};
+use rotamax_wire::{Cutting, FileNames, ListParts, NodeName, Source};
 
 use super::{
     Context,
@@ -42,6 +42,8 @@ pub(super) struct Listing {
     refusals: BTreeMap<NodeName, Error>,
     /// Where the files are, once the nodes have listed them.
     pub sources: Option<Vec<DataSource>>,
+    /// If it is set, every other file is left out.
+    pub only: Option<FileNames>,
 }
 
 impl Listing {
@@ -84,6 +86,10 @@ impl Listing {
         }
     }
 
+    fn is_wanted(&self, part: &Part) -> bool {
+        self.only.as_ref().is_none_or(|names| names.contains(&part.name))
+    }
+
     fn list_shared(
         &mut self,
         cx: &mut Context,
@@ -93,8 +99,9 @@ impl Listing {
         if let Some(on) = cx.steps.pick_any(cx.cluster, 0).filter(|_| self.shared.is_idle()) {
             cx.steps.start(cx.cluster, &mut self.shared, on, ListParts { paths: paths.to_vec() });
         }
-        let parts = self.shared.take_output();
-        Ok(parts.map(|parts| parts.into_iter().map(|part| (part, Origin::Anywhere)).collect()))
+        let parts =
+            self.shared.take_output().map(|it| it.into_iter().filter(|it| self.is_wanted(it)));
+        Ok(parts.map(|parts| parts.map(|part| (part, Origin::Anywhere)).collect()))
     }
 
     /// Asks each node that is up which parts it has. Returns whether they have all answered.
@@ -188,7 +195,7 @@ impl Listing {
     fn distinct_parts(&self, cluster: &Cluster) -> Result<Vec<(Part, Origin)>> {
         let mut listed: Vec<(String, &Part, &NodeName)> = Vec::new();
         for (node, slot) in &self.local {
-            let parts = slot.output().into_iter().flatten();
+            let parts = slot.output().into_iter().flatten().filter(|it| self.is_wanted(it));
             listed.extend(parts.map(|part| (part.full_name(), part, node)));
         }
         listed.sort_by(|a, b| compare_names(&a.0, &b.0));

@@ -62,7 +62,7 @@ pub(super) use self::{
     pipeline::changed_files,
     preloading::Preloading,
     scheduling::Scheduling,
-    scoring::{Scoring, ScoringJob},
+    scoring::{HeldBytes, Scoring, ScoringJob},
     sizing::LargestSize,
     steps::BlockedStep,
     validate::Validating,

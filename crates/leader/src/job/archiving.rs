@@ -2,16 +2,16 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use rotamax_base::{Digest, Error};
-use rotamax_wire::{Archive, JobState, limits::printable};
+use rotamax_base::Error;
+use rotamax_wire::{
+    Archive, JobState,
+    archive::{ArchivedModel, UNNAMED, file_name},
+    limits::printable,
+};
 
 use super::Job;
 use crate::cluster::Cluster;
 
-/// A name is cut to this many bytes, so that it fits in a file's name.
-const MOST_NAME_BYTES: usize = 100;
-/// The folder of the jobs that have no name. No name gives it, because of its `@`.
-const UNNAMED: &str = "@unnamed";
 const END_OF_YEAR_9999: u64 = 253_402_300_799;
 
 /// Only the address of a model that has been archived is recorded. A new leader starts the rest
@@ -73,10 +73,10 @@ impl Job {
         let name = self.submission.name.as_deref().map_or(UNNAMED.to_owned(), file_name);
         let submitted = self.progress.submitted_at.unwrap_or(0).min(END_OF_YEAR_9999);
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(submitted));
-        let (time, user) =
-            (time.to_string().replace(['-', ':'], ""), file_name(&self.submission.user));
-        let (root, job) = (archive.trim_end_matches('/'), self.id);
-        let address = format!("{root}/{name}/{time}-{user}-job{job}-{}", fingerprint.short());
+        let (time, job) = (time.to_string().replace(['-', ':'], ""), self.id);
+        let user = file_name(&self.submission.user);
+        let model = ArchivedModel { time, job, user, fingerprint: fingerprint.short() };
+        let address = format!("{}/{name}/{model}", archive.trim_end_matches('/'));
         Some(Archive { job, fingerprint, archive: archive.to_owned(), address })
     }
 
@@ -97,35 +97,5 @@ impl Job {
             );
         }
         self.archiving.last_error = Some(error);
-    }
-}
-
-/// Returns a name as one part of a path or a key. A name that has to be changed for that gets its
-/// hash after an `@`, so that two names never share a folder.
-fn file_name(name: &str) -> String {
-    let plain = |(at, it): (usize, char)| match it {
-        '-' | '_' | '.' if at > 0 => it,
-        _ if it.is_alphanumeric() => it,
-        _ => '_',
-    };
-    let mut part = String::from_iter(name.char_indices().map(plain));
-    part.truncate(part.floor_char_boundary(MOST_NAME_BYTES));
-    if part == name { part } else { format!("{part}@{}", Digest::of(name.as_bytes()).short()) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_name_leaves_its_folder_or_shares_one() {
-        assert_eq!(file_name("weekly-v1.2_größe"), "weekly-v1.2_größe");
-        let (long, longer) = ("語".repeat(99), "語".repeat(100));
-        let names = ["..", "../up", "a/b", "a b", "a_b", "a:b", UNNAMED, &long, &longer];
-        let parts = std::collections::BTreeSet::from_iter(names.map(file_name));
-        assert_eq!(parts.len(), names.len());
-        for part in parts {
-            assert!(!part.contains('/') && !part.starts_with(['.', '@']) && part.len() < 128);
-        }
     }
 }

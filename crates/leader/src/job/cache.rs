@@ -40,7 +40,8 @@ impl Job {
 
     /// The jobs whose models it is using.
     pub fn lenders(&self) -> impl Iterator<Item = JobId> {
-        let scored = self.scoring.iter().flat_map(|it| &it.record.request.models).map(|it| it.job);
+        let scored =
+            self.scoring.iter().flat_map(|it| &it.record.request.models).filter_map(|it| it.job);
         self.submission.parent.into_iter().chain(scored).filter(|_| self.is_active())
     }
 

@@ -497,6 +497,9 @@ impl Job {
                 inheriting.add_desired(desired, self.committed_epochs.copies_for(1));
             }
         }
+        if let Phase::Validating(validating) = &self.work.phase {
+            validating.add_desired(desired);
+        }
         if let Some(scheduling) = self.work.scheduling() {
             scheduling.add_desired(desired, replicas);
         }

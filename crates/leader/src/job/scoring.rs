@@ -12,7 +12,7 @@ use rotamax_wire::{
 use super::Job;
 use crate::{
     cluster::Cluster,
-    ingest::{Scoring, ScoringJob},
+    ingest::{HeldBytes, Scoring, ScoringJob},
 };
 
 /// A scoring job's own record, and its driver.
@@ -33,6 +33,11 @@ impl Job {
     /// Whether it is a scoring job.
     pub fn is_scoring(&self) -> bool {
         self.scoring.is_some()
+    }
+
+    /// Its driver, if it is a scoring job.
+    pub fn scoring(&self) -> Option<&Scoring> {
+        self.scoring.as_ref().map(|it| &it.driver)
     }
 
     /// How many of its parts the nodes are scoring.
@@ -85,6 +90,9 @@ impl Job {
             progress.is_settled = progress.plan.is_none() || driver.abandon(cluster, job);
             Ok(None)
         };
+        if let Some(plan) = progress.plan.as_mut().filter(|_| progress.is_settled) {
+            plan.names = None;
+        }
         let has_changed = *progress != before;
         match advanced {
             Err(error) => self.fail(cluster, error),
@@ -110,10 +118,10 @@ impl Job {
     }
 
     /// Starts as many parts as the nodes have room for, if it `has_turn`.
-    pub fn dispatch_parts(&mut self, cluster: &mut Cluster, has_turn: bool) {
+    pub fn dispatch_parts(&mut self, cluster: &mut Cluster, has_turn: bool, of_others: &HeldBytes) {
         self.scoring.iter_mut().for_each(|it| it.has_turn = has_turn);
         let (driver, job, _) = self.scoring_parts();
-        if has_turn && let Err(error) = driver.dispatch(cluster, job) {
+        if has_turn && let Err(error) = driver.dispatch(cluster, job, of_others) {
             self.fail(cluster, error);
         }
     }
@@ -142,7 +150,8 @@ impl Job {
 
     pub(super) fn scoring_view(&self) -> Option<Box<ScoringView>> {
         let (scoring, progress) = (self.scoring.as_ref()?, self.progress.scoring.as_ref()?);
-        let (request, parts) = (&scoring.record.request, progress.plan.map_or(0, |it| it.parts));
+        let (request, parts) =
+            (&scoring.record.request, progress.plan.as_ref().map_or(0, |it| it.parts));
         let (parts_done, scored) =
             progress.result.clone().map_or_else(|| scoring.driver.done(), |it| (parts, it));
         let command = match request.work {

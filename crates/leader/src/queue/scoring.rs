@@ -3,7 +3,10 @@
 use rotamax_base::JobScope;
 
 use super::JobQueue;
-use crate::cluster::Cluster;
+use crate::{
+    cluster::Cluster,
+    ingest::{HeldBytes, Scoring},
+};
 
 /// Each job that runs keeps its models in the nodes' memory, so any more than this wait in the queue.
 const MOST_SCORING_AT_ONCE: usize = 3;
@@ -11,16 +14,30 @@ const MOST_SCORING_AT_ONCE: usize = 3;
 impl JobQueue {
     /// Lets the scoring jobs at the front of the queue start parts. They come after the steps of the jobs
     /// that train. Of those with the highest priority, the one that has the fewest parts running goes first.
+    /// While a job has no room for its models, those of a lower priority pause, and so let theirs go.
     pub(super) fn dispatch_scoring(&mut self, cluster: &mut Cluster) {
         let queue = self.in_order(|job| job.is_scoring() && job.is_active() && job.is_admitted());
         let mut queue = Vec::from_iter(queue.into_iter().enumerate());
         queue.sort_by_key(|(_, id)| {
             (self.jobs[id].submission().priority, self.jobs[id].running_parts())
         });
-        for (place, id) in queue {
+        let mut priority_awaiting_room = None;
+        for &(place, id) in &queue {
+            let priority = self.jobs[&id].submission().priority;
+            let has_turn = place < MOST_SCORING_AT_ONCE
+                && priority_awaiting_room.is_none_or(|awaiting| awaiting == priority);
+            let mut of_others = HeldBytes::new();
+            if has_turn {
+                let others = queue.iter().filter(|it| it.1 != id);
+                let others = others.filter_map(|it| self.jobs[&it.1].scoring());
+                others.for_each(|it| it.add_held_bytes(&mut of_others));
+            }
             JobScope::enter(Some(id), || {
-                self.job_mut(id).dispatch_parts(cluster, place < MOST_SCORING_AT_ONCE)
+                self.job_mut(id).dispatch_parts(cluster, has_turn, &of_others)
             });
+            if has_turn && self.jobs[&id].scoring().is_some_and(Scoring::awaits_room) {
+                priority_awaiting_room = Some(priority);
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ use rotamax_wire::{
     DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, NodeName,
     Policy, ScoringRequest, Submission, SubmitJob, Submitted, UserView,
     limits::printable,
-    record::{AbsentNode, ClusterRecord, JobKey, Key},
+    record::{AbsentNode, ClusterRecord, JobKey, Key, ParentRecord},
     upload_key,
 };
 
@@ -125,7 +125,9 @@ impl RequestHandler<'_> {
                 })
             }),
             R::SubmitJob(it) => it.answer(|it| self.submit(user, it, None)),
-            R::SubmitScoring(it) => it.answer(|it| self.submit(user, it.job, Some(*it.request))),
+            R::SubmitScoring(it) => {
+                it.answer(|it| self.submit(user, it.job, Some((*it.request, it.uploaded))))
+            }
             R::GetTally(it) => it.answer(|it| {
                 self.jobs.get(it.job).ok_or_else(|| no_such_job(it.job))?.locate_tally(self.cluster)
             }),
@@ -233,7 +235,7 @@ impl RequestHandler<'_> {
         &mut self,
         user: &str,
         request: SubmitJob,
-        scoring: Option<ScoringRequest>,
+        scoring: Option<(ScoringRequest, Vec<ParentRecord>)>,
     ) -> Result<Submitted> {
         let Submission { user: owner, key, nonce, .. } = &*request.submission;
         let is_own = |it: &Submission| (&it.user, it.key, it.nonce) == (owner, *key, *nonce);

@@ -72,13 +72,10 @@ pub(super) fn check(
         jobs.check_size(cluster, &submission, Default::default(), 0)?;
     }
     jobs.check_number_of_jobs(&submission)?;
-    let unsaved =
-        submission.uploads().filter(|it| !cluster.replicas.is_saved(it, submission.replicas));
-    let missing = Vec::from_iter(unsaved.map(|object| object.digest));
+    let missing = check_uploads(cluster, &submission, &[])?;
     if !missing.is_empty() {
         return Ok(Checked::UploadsMissing(missing));
     }
-    check_upload_sizes(cluster, &submission)?;
     let parent = take_parent(cluster, jobs, &mut submission)?;
     let named = |id| Some((id, jobs.get(id)?.submission().name.clone()?));
     progress.input_names = Some(inputs.into_iter().filter_map(named).collect());
@@ -97,11 +94,18 @@ pub(super) fn check_scoring(
     cluster: &Cluster,
     jobs: &JobQueue,
     submission: Submission,
-    request: ScoringRequest,
+    (request, mut uploaded): (ScoringRequest, Vec<ParentRecord>),
 ) -> Result<Checked> {
     jobs.check_number_of_jobs(&submission)?;
-    let objects_of = |&ModelId { job, fingerprint, .. }: &ModelId| {
-        jobs.get(job).ok_or_else(|| no_such_job(job))?.model_as_parent(cluster, fingerprint)
+    let missing = check_uploads(cluster, &submission, &uploaded)?;
+    if !missing.is_empty() {
+        return Ok(Checked::UploadsMissing(missing));
+    }
+    let objects_of = |&ModelId { job, fingerprint, .. }: &ModelId| match job {
+        Some(id) => {
+            jobs.get(id).ok_or_else(|| no_such_job(id))?.model_as_parent(cluster, fingerprint)
+        }
+        None => with_fingerprint(uploaded.remove(0), fingerprint),
     };
     let models = request.models.iter().map(objects_of).collect::<Result<_>>()?;
     let progress = Progress {
@@ -170,8 +174,19 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
     Ok(job)
 }
 
-/// Admission and quotas rely on the sizes in a submission, so they must be those that the nodes report.
-fn check_upload_sizes(cluster: &Cluster, submission: &Submission) -> Result<()> {
+/// Returns the uploads of a submission, and of its `models`, that have too few copies. Admission and quotas
+/// rely on their sizes, so it fails unless those are what the nodes report.
+fn check_uploads(
+    cluster: &Cluster,
+    submission: &Submission,
+    models: &[ParentRecord],
+) -> Result<Vec<Digest>> {
+    let uploads = || submission.uploads().chain(models.iter().flat_map(ParentRecord::objects));
+    let unsaved = uploads().filter(|it| !cluster.replicas.is_saved(it, submission.replicas));
+    let missing = Vec::from_iter(unsaved.map(|object| object.digest));
+    if !missing.is_empty() {
+        return Ok(missing);
+    }
     let is_misstated = |object: &Object| {
         cluster.replicas.of(&object.digest).iter().any(|it| it.copy.object != *object)
     };
@@ -180,10 +195,10 @@ fn check_upload_sizes(cluster: &Cluster, submission: &Submission) -> Result<()> 
     if let Some((piece, _)) = submission.pieces().find(|(_, object)| is_misstated(object)) {
         return Err(error.at(&piece.name));
     }
-    if submission.uploads().any(is_misstated) {
-        return Err(error.at("the parent model"));
+    if uploads().any(is_misstated) {
+        return Err(error.at("the uploaded model"));
     }
-    Ok(())
+    Ok(missing)
 }
 
 /// Returns the model that a warm start begins from. It is another job's, or one that the client has
@@ -201,11 +216,13 @@ fn take_parent(
         (None, Some(uploaded)) => uploaded,
         _ => return Err(Error::bad_input("a warm start needs exactly one parent model")),
     };
-    let digests = Vec::from_iter(parent.blocks.iter().map(|block| block.digest));
-    if rotamax_algorithm::fingerprint(parent.catalogue_digest, &digests) != fingerprint {
-        return Err(Error::bad_input(
-            "the parent model's class blocks do not match its fingerprint",
-        ));
+    with_fingerprint(parent, fingerprint).map(Some)
+}
+
+fn with_fingerprint(model: ParentRecord, fingerprint: Digest) -> Result<ParentRecord> {
+    let digests = Vec::from_iter(model.blocks.iter().map(|block| block.digest));
+    match rotamax_algorithm::fingerprint(model.catalogue_digest, &digests) == fingerprint {
+        true => Ok(model),
+        false => Err(Error::bad_input("the model's class blocks do not match its fingerprint")),
     }
-    Ok(Some(parent))
 }

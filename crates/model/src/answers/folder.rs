@@ -12,6 +12,9 @@
 //! harmless for three reasons. A part's bytes are the same whoever writes them. `TAG` is the job's own.
 //! And a file becomes visible only by being moved out of the staging folder, which the job removes when
 //! it ends, well or badly.
+//!
+//! A bucket has no folders, so nothing stops a late write there. The object `_staging-TAG/open` stands for
+//! the folder. It is removed first, and a writer that does not find it afterwards takes its own object back.
 
 use std::{
     fs::{self, File},
@@ -28,6 +31,7 @@ use rotamax_sources::{
 use rustix::fs::{Mode, OFlags};
 
 const SUCCESS: &str = "_SUCCESS";
+const OPEN: &str = "open";
 const STAGING: &str = "_staging-";
 /// No note is longer, so no more is read of a file that takes the place of one.
 const MOST_NOTE_BYTES: u64 = 4 << 20;
@@ -87,7 +91,12 @@ impl AnswerFolder {
         let has_finished = folder.check_contents()?;
         match &folder.held {
             _ if has_finished => {}
-            None => folder.key(&folder.staged(SUCCESS))?.check_writable()?,
+            None => {
+                folder.keep_note(OPEN.as_bytes(), OPEN)?;
+                if folder.has_finished()? {
+                    folder.remove_staging()?;
+                }
+            }
             Some(_) => {
                 unless(
                     io::ErrorKind::AlreadyExists,
@@ -165,7 +174,7 @@ impl AnswerFolder {
 
     fn keep(&self, draft: Draft, name: &str) -> Result<()> {
         let Some(temporary) = draft.name else {
-            return self.key(&self.staged(name))?.upload(&draft.file);
+            return self.keep_in_bucket(&draft.file, name);
         };
         let staging = self.staging()?;
         let keep = || {
@@ -174,6 +183,18 @@ impl AnswerFolder {
             File::open(staging.path(""))?.sync_all()
         };
         keep().map_err(|it| self.explain(it))
+    }
+
+    fn keep_in_bucket(&self, file: &File, name: &str) -> Result<()> {
+        let (key, mark) = (self.key(&self.staged(name))?, self.key(&self.staged(OPEN))?);
+        if name == OPEN || mark.read_small()?.is_some() {
+            key.upload(file)?;
+            if mark.read_small()?.is_some() {
+                return Ok(());
+            }
+            key.remove()?;
+        }
+        Err(self.explain(io::ErrorKind::NotFound.into()))
     }
 
     /// Makes some staged parts visible, and stages what `_SUCCESS` will say. Call it only once all the
@@ -233,6 +254,7 @@ impl AnswerFolder {
 
     fn remove_staging(&self) -> Result<()> {
         if self.held.is_none() {
+            self.key(&self.staged(OPEN))?.remove()?;
             let names = names_under(&format!("{}/{}", self.name, self.staged("")))?;
             return Key::remove_all(
                 names.iter().map(|it| self.key(&self.staged(it))).collect::<Result<_>>()?,

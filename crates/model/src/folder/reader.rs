@@ -77,7 +77,12 @@ impl Folder {
 
     /// Returns the fingerprint of the model at `path`, without reading its catalogue.
     pub fn fingerprint_at(path: &Path) -> Result<Digest> {
-        Ok(SavedBlocks::open(path)?.manifest.provenance.fingerprint)
+        Ok(Self::provenance_at(path)?.fingerprint)
+    }
+
+    /// Returns what the model at `path` was made from, without reading its catalogue.
+    pub fn provenance_at(path: &Path) -> Result<super::Provenance> {
+        Ok(SavedBlocks::open(path)?.manifest.provenance)
     }
 
     /// Returns the path that it was opened at.

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use futures::future::{join, join_all};
-use rotamax_client::{ModelName, NewScoring, StoredModel, Until};
+use rotamax_client::{Data, Input, ModelName, NewJob, NewScoring, ScoringModel, Until};
 use rotamax_kernel::hash_words;
 use rotamax_model::{AnswerColumns, ScoringWork};
 use rotamax_sim::{Cluster, Fault, JobPlan, NodePlan, eventually, now, simulate, sleep};
-use rotamax_wire::{JobId, JobState, JobView};
+use rotamax_wire::{JobId, JobState, JobView, Validation};
 use tempfile::TempDir;
 
 use crate::{as_soon_as, seconds};
@@ -15,13 +15,13 @@ use crate::{as_soon_as, seconds};
 /// A cluster that has a model, and many small files of rows.
 struct Bed {
     cluster: Cluster,
-    model: StoredModel,
+    model: ScoringModel,
     rows: NewScoring,
     out: TempDir,
 }
 
 impl Bed {
-    /// On nodes of 19 MiB the model cannot be held beside a part that writes answers.
+    /// On nodes of 11 MiB the model cannot be held beside a part that writes answers.
     async fn start(node_mib: u64) -> Self {
         let nodes = NodePlan::large(4)
             .into_iter()
@@ -38,7 +38,12 @@ impl Bed {
             reading: Default::default(),
             label_map: None,
         };
-        Self { cluster, model, rows, out: TempDir::new().unwrap() }
+        Self {
+            cluster,
+            model: ScoringModel::Stored(model.into()),
+            rows,
+            out: TempDir::new().unwrap(),
+        }
     }
 
     /// Submits predictions to the folder of this name, or without one an evaluation.
@@ -100,13 +105,13 @@ fn answers_in(folder: &Path) -> (BTreeMap<String, Vec<u8>>, bool) {
     (by_number, folder.join("_SUCCESS").exists())
 }
 
-async fn under_faults(seed: u64) {
+async fn under_faults(seed: u64, node_mib: [u64; 2]) {
     use Fault::{
         Blackout, Crash, CutFromEtcd, EtcdOutage, Isolation, Notice, Pause, PowerLoss,
         ResetConnections,
     };
     let draw = |what: u64, below: u64| hash_words(&[seed, what]) % below;
-    let bed = Bed::start([19, 64][draw(0, 2) as usize]).await;
+    let bed = Bed::start(node_mib[draw(0, 2) as usize]).await;
     let (began, first) = (now(), [bed.submit(Some("calm")).await, bed.submit(None).await]);
     let (tally, expected) =
         (bed.tally_after(first).await, answers_in(&bed.out.path().join("calm")));
@@ -155,8 +160,14 @@ fn faults_change_no_answer_and_no_figure() {
     let count = std::env::var("ROTAMAX_SCORING_SEEDS").map_or(40, |it| it.parse().unwrap());
     for seed in 7_300_000..7_300_000 + count {
         println!("seed {seed}");
-        simulate(seed, under_faults(seed)).assert_clean();
+        simulate(seed, under_faults(seed, [19, 64])).assert_clean();
     }
+}
+
+#[test]
+fn nor_do_they_if_no_node_can_hold_the_model() {
+    (7_300_000..7_300_010)
+        .for_each(|seed| simulate(seed, under_faults(seed, [11; 2])).assert_clean());
 }
 
 #[test]
@@ -228,4 +239,65 @@ fn jobs_beyond_the_first_few_are_queued_and_one_that_cannot_fit_is_refused() {
         bed.clear(jobs).await;
     };
     simulate(7_300_001, regression_test).assert_clean();
+}
+
+#[test]
+fn jobs_take_turns_if_the_nodes_can_hold_only_one_model() {
+    let regression_test = async {
+        // That leaves 21 MiB for tasks, of which a part takes 18 and a model just over 2.
+        let bed = Bed::start(13).await;
+        let has_waited = std::cell::Cell::new(false);
+        let run = async |out| {
+            let job = bed.submit(Some(out)).await;
+            as_soon_as("it is done", async || {
+                let view = bed.cluster.client.job(job).await.unwrap();
+                let waits = view.waiting_for.is_some_and(|it| it.contains("other scoring jobs"));
+                has_waited.update(|it| it | waits);
+                view.state == JobState::Done
+            })
+            .await;
+            job
+        };
+        let jobs = join_all(["a", "b"].map(&run)).await;
+        assert!(has_waited.get());
+        assert!(answers_in(&bed.out.path().join("a")) == answers_in(&bed.out.path().join("b")));
+        bed.clear(jobs).await;
+    };
+    simulate(7_300_002, regression_test).assert_clean();
+}
+
+#[test]
+fn held_out_rows_in_parts_give_the_figures_of_one_step_whichever_node_is_lost() {
+    let regression_test = |seed: u64| async move {
+        let cluster = Cluster::start(NodePlan::large(4)).await;
+        let prepare = || JobPlan { parts: 1, ..Default::default() }.prepare();
+        let file = fs::read_dir(&cluster.share(&prepare()).paths()[0]).unwrap().next().unwrap();
+        let rows = fs::read(file.unwrap().path()).unwrap();
+        let rows = rows.repeat((256_usize << 10).div_ceil(rows.len()));
+        let mut results = Vec::new();
+        for pieces in [1, 3] {
+            let job = prepare();
+            let validation =
+                vec![Input::from_bytes("held-out.svm", rows.repeat(3 / pieces)); pieces];
+            let (new, data) =
+                (NewJob { validation, ..job.submission.clone() }, Data::Streamed(job.inputs()));
+            let id = cluster.client.submit(&new, &data, &|_| ()).await.unwrap().job;
+            if pieces > 1 {
+                as_soon_as("it is trained", async || {
+                    cluster.status(id).await.unwrap().state == JobState::Done
+                })
+                .await;
+                sleep(Duration::from_millis(seed / 4 % 4 * 3)).await;
+                Fault::Crash
+                    .inject(&cluster, seed as usize % 4, seconds(8), sleep(seconds(8)))
+                    .await;
+            }
+            results.push(cluster.client.wait(id, Until::Ended, |_| ()).await.unwrap().validation);
+            cluster.delete(id).await.unwrap();
+        }
+        assert!(matches!(results[0], Some(Validation::Done(_))), "{results:?}");
+        assert_eq!(results[0], results[1]);
+        cluster.settle().await;
+    };
+    (7_300_000..7_300_016).for_each(|seed| simulate(seed, regression_test(seed)).assert_clean());
 }

@@ -8,11 +8,11 @@ use rotamax_features::{Catalogue, RowReader};
 use rotamax_model::{BlockSummary, Metrics, PartScoring, PartSummary, ScoringWork, Tally};
 use rotamax_planner::{VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};
 use rotamax_sources::{Holding, MemoryLimit, Origin, ReadOptions, StoredBytes};
-use rotamax_wire::{Failure, Located, ModelObjects, Validate};
+use rotamax_wire::{Failure, Located, ModelObjects, ScoredPart, Validate, ValidatePart};
 
 use super::{
     StepContext,
-    scoring::{fetch_header, groups, run, total_bytes},
+    scoring::{fetch_header, groups, run, save_tally, total_bytes},
 };
 use crate::memory::Need;
 
@@ -50,11 +50,41 @@ impl MemoryLimit for LinesReserved {
 
 /// Returns the model's metrics, which have the same bits as those of `rotamax evaluate`.
 pub(super) async fn validate(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, Failure> {
-    let scored = score_pieces(cx, step).await;
-    scored.map_err(|failure| cx.permit.take_shortage().unwrap_or(failure))
+    let measure = async {
+        let Scored { summary, tally, options, penalty } = score_pieces(cx, step).await?;
+        summary.findings.iter().try_for_each(|it| it.judge(&options).map(drop))?;
+        let Tally::Evaluation(measures) = tally else {
+            return Err(Error::damaged("the tally is not that of an evaluation").into());
+        };
+        let penalty = penalty * squared_norm(cx, &step.blocks).await? / 2.0;
+        Ok(Metrics { bad_rows: summary.counts.bad_rows, ..measures.metrics(penalty)? })
+    };
+    measure.await.map_err(|failure| cx.permit.take_shortage().unwrap_or(failure))
 }
 
-async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, Failure> {
+/// Runs [`ValidatePart`].
+pub(super) async fn score_part(
+    cx: &StepContext<'_>,
+    step: &ValidatePart,
+) -> Result<ScoredPart, Failure> {
+    let scored = score_pieces(cx, &step.rows).await;
+    let Scored { summary, tally, .. } =
+        scored.map_err(|it| cx.permit.take_shortage().unwrap_or(it))?;
+    Ok(ScoredPart {
+        summary: Box::new(summary),
+        tally: Some(save_tally(cx, tally, &step.to).await?),
+    })
+}
+
+/// What a step's rows have come to, how they were read, and the model's `λ`.
+struct Scored {
+    summary: PartSummary,
+    tally: Tally,
+    options: ReadOptions,
+    penalty: f64,
+}
+
+async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Scored, Failure> {
     cx.reserve(READING_FACTOR * step.schedule.object.bytes)?;
     let schedule = cx.fetch_schedule(&step.schedule).await?;
     let (penalty, has_limits) = (schedule.penalty(), schedule.has_limits());
@@ -70,6 +100,12 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, 
 
     let (mut pieces, uploads): (VecDeque<_>, Vec<_>) = step.pieces.iter().cloned().unzip();
     let (mut summary, mut total) = (PartSummary::default(), None::<Tally>);
+    if let Some((found, tally)) = &step.scored {
+        cx.permit.set(Need::Piece, tally.object.bytes)?;
+        let bytes = cx.fetch(tally).await?;
+        let tally = cx.compute(move || postcard::from_bytes::<Tally>(&bytes)).await;
+        (summary, total) = (PartSummary::clone(found), Some(tally.map_err(Error::damaged)?));
+    }
     for group in groups(&uploads, step.batch_bytes / PIECES_SHARE) {
         cx.permit.forget_reader();
         let largest_bytes = group.iter().map(|it| it.object.bytes).max().unwrap_or(0);
@@ -86,8 +122,10 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, 
         .with_options(step.format)
         .with_longest_line(step.reading.longest_line_bytes())
         .within(Arc::new(LinesReserved(cx.permit.clone())));
-        let memory =
-            (step.batch_bytes + largest_bytes - total_bytes(group), VALIDATION_TABLE_BYTES);
+        // A row takes longer for each further table, so the tables share what is beyond a small batch.
+        let batch_bytes = step.batch_bytes + largest_bytes - total_bytes(group);
+        let moved_bytes = batch_bytes.saturating_sub(4 * VALIDATION_TABLE_BYTES) / 4;
+        let memory = (batch_bytes - moved_bytes, VALIDATION_TABLE_BYTES + moved_bytes);
         let work = ScoringWork::Evaluate { counts_confusions: false };
         let scoring =
             PartScoring::new(&work, vec![(reader, catalogue.clone(), None)], None, memory)?;
@@ -99,12 +137,8 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Metrics, 
         }
     }
     let options = ReadOptions { format: step.format, ..catalogue.options().clone() };
-    summary.findings.iter().try_for_each(|it| it.judge(&options).map(drop))?;
-    let Some(Tally::Evaluation(measures)) = total else {
-        return Err(Error::bad_input("the data has no rows").into());
-    };
-    let penalty = penalty * squared_norm(cx, &step.blocks).await? / 2.0;
-    Ok(Metrics { bad_rows: summary.counts.bad_rows, ..measures.metrics(penalty)? })
+    let tally = total.ok_or_else(|| Error::bad_input("the data has no rows"))?;
+    Ok(Scored { summary, tally, options, penalty })
 }
 
 async fn squared_norm(cx: &StepContext<'_>, blocks: &[Located]) -> Result<f64, Failure> {

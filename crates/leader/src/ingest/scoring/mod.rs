@@ -23,7 +23,9 @@ use rotamax_wire::{
     AnswerPlace, FolderAction, ScoringProgress, Source, Submission, record::ScoringRecord,
 };
 
-use self::{folder::Errands, parts::Parts, tallies::Tallies};
+pub(crate) use self::parts::HeldBytes;
+pub(super) use self::tallies::Tallies;
+use self::{folder::Errands, parts::Parts};
 use super::{
     Context,
     listing::Listing,
@@ -173,14 +175,18 @@ impl Scoring {
         }
         let (submission, steps) = (job.submission, &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        self.listing.only = progress.plan.as_ref().and_then(|plan| plan.names.clone());
         let files = self.listing.list_files(&mut cx, progress.plan.is_some())?;
         self.waiting_for = cx.waiting_for;
         let Some(files) = files else { return Ok(None) };
         let part_bytes = progress
             .plan
+            .as_ref()
             .map_or_else(|| plan::part_bytes(cluster, &needs, &files), |it| it.part_bytes);
         let (plan, parts) = plan::cut(files, part_bytes);
-        if *progress.plan.get_or_insert(plan) != plan {
+        let cut = (plan.files, plan.parts);
+        let first = progress.plan.get_or_insert(plan);
+        if (first.files, first.parts) != cut {
             return Err(Error::bad_input(
                 "the files have changed since the job began; run it again",
             ));
@@ -189,12 +195,17 @@ impl Scoring {
     }
 
     /// Starts as many parts as the nodes have room for.
-    pub fn dispatch(&mut self, cluster: &mut Cluster, job: ScoringJob) -> Result<()> {
+    pub fn dispatch(
+        &mut self,
+        cluster: &mut Cluster,
+        job: ScoringJob,
+        of_others: &HeldBytes,
+    ) -> Result<()> {
         if let Some(parts) =
             self.parts.as_mut().filter(|_| self.preparing.as_ref().is_some_and(Errands::are_done))
         {
             self.waiting_for =
-                parts.dispatch(cluster, &self.steps, job)?.or(self.waiting_for.take());
+                parts.dispatch(cluster, &self.steps, job, of_others)?.or(self.waiting_for.take());
         }
         Ok(())
     }
@@ -217,6 +228,16 @@ impl Scoring {
     /// Whether it has begun to make the answers visible.
     pub fn is_publishing(&self) -> bool {
         self.publishing.is_some()
+    }
+
+    /// Whether it is waiting for the memory that other jobs' models have.
+    pub fn awaits_room(&self) -> bool {
+        self.parts.as_ref().is_some_and(Parts::awaits_room)
+    }
+
+    /// Adds the memory that its own models have.
+    pub fn add_held_bytes(&self, held: &mut HeldBytes) {
+        self.parts.iter().for_each(|parts| parts.add_held_bytes(held));
     }
 
     /// How many parts the nodes are working on.

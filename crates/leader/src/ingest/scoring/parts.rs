@@ -26,11 +26,16 @@ use crate::{
 /// A node that has failed this often to hold the models is not asked again.
 const MOST_FAILED_HOLDS: u32 = 3;
 
+/// The memory in which each node holds the models of some scoring jobs.
+pub(crate) type HeldBytes = BTreeMap<NodeName, u64>;
+
 /// What one node does for the job.
 #[derive(Default)]
 struct Worker {
     /// The step that holds the models, and when the node last had a part.
     hold: Option<(TaskHandle<Ingest>, Duration)>,
+    /// The memory that the last such step was given.
+    holding_bytes: u64,
     failed_holds: u32,
     /// After it could not read the models, it gets no part until this time.
     rests_until: Duration,
@@ -51,6 +56,8 @@ pub(super) struct Parts {
     needs: ScoringNeeds,
     /// The most memory that a node has wanted for the models, or `u64::MAX` if they are not worth holding.
     least_holding_bytes: u64,
+    /// Whether some parts were last left waiting because other jobs' models leave no room for its own.
+    awaits_room: bool,
     sites: BTreeMap<Site, SiteParts>,
     workers: BTreeMap<NodeName, Worker>,
     /// The parts that have been done at least once, and the sum of their summaries.
@@ -70,6 +77,7 @@ impl Parts {
             parts,
             needs,
             least_holding_bytes: if is_worth_holding { 0 } else { u64::MAX },
+            awaits_room: false,
             sites,
             workers,
             summarised,
@@ -92,6 +100,16 @@ impl Parts {
 
     pub fn running(&self) -> usize {
         self.workers.values().map(|it| it.running.len()).sum()
+    }
+
+    pub fn awaits_room(&self) -> bool {
+        self.awaits_room
+    }
+
+    pub fn add_held_bytes(&self, held: &mut HeldBytes) {
+        for (node, worker) in self.workers.iter().filter(|it| it.1.hold.is_some()) {
+            *held.entry(node.clone()).or_default() += worker.holding_bytes;
+        }
     }
 
     pub fn done(&self) -> u32 {
@@ -177,7 +195,9 @@ impl Parts {
         cluster: &mut Cluster,
         steps: &StepScheduler,
         job: ScoringJob,
+        of_others: &HeldBytes,
     ) -> Result<Option<String>> {
+        self.awaits_room = false;
         let sites = Vec::from_iter(
             self.sites.iter().filter(|it| !it.1.waiting.is_empty()).map(|it| it.0.clone()),
         );
@@ -215,12 +235,47 @@ impl Parts {
             });
             let (nodes, mut any_holds) =
                 (Vec::from_iter(members.iter().map(|it| it.name().clone())), false);
-            for node in &nodes {
-                while self.start_part(cluster, steps, job, (&site, node), !any_holds) {}
+            let (crowded, nodes): (Vec<_>, Vec<_>) =
+                nodes.iter().partition(|node| self.is_crowded_out(cluster, steps, node, of_others));
+            for node in nodes {
+                let may_stream = !any_holds && crowded.is_empty();
+                while self.start_part(cluster, steps, job, (&site, node), may_stream) {}
                 any_holds |= self.workers.get(node).is_some_and(|it| it.hold.is_some());
+            }
+            if !any_holds && !crowded.is_empty() {
+                self.awaits_room = true;
+                waiting_for = Some("the memory that other scoring jobs' models have".to_owned());
             }
         }
         Ok(waiting_for)
+    }
+
+    /// Whether the node could hold the models and run more parts beside them, were it not for other jobs'
+    /// models. The jobs then end sooner if they take turns.
+    fn is_crowded_out(
+        &self,
+        cluster: &Cluster,
+        steps: &StepScheduler,
+        node: &NodeName,
+        of_others: &HeldBytes,
+    ) -> bool {
+        let (Some(others_bytes), member) = (of_others.get(node), &cluster.members[node]) else {
+            return false;
+        };
+        let part_bytes = steps.grant_bytes(cluster, self.needs.held_part_bytes()).max(1);
+        let parts_within = |bytes: u64| {
+            let left_bytes = bytes.saturating_sub(self.holding_bytes(member.spec.threads));
+            (left_bytes / part_bytes).min(member.spec.threads.into())
+        };
+        let room_bytes = cluster.tasks.ingest_memory_bytes(member);
+        self.workers
+            .get(node)
+            .is_none_or(|it| it.hold.is_none() && it.failed_holds < MOST_FAILED_HOLDS)
+            && parts_within(room_bytes) < parts_within(room_bytes + others_bytes)
+    }
+
+    fn holding_bytes(&self, threads: u32) -> u64 {
+        self.needs.holding_bytes(threads).max(self.least_holding_bytes)
     }
 
     /// Starts a site's next part on a node, if that has room. It fetches the models for each batch only if
@@ -233,14 +288,13 @@ impl Parts {
         (site, node): (&Site, &NodeName),
         may_stream: bool,
     ) -> bool {
+        let holding_bytes = self.holding_bytes(cluster.members[node].spec.threads);
         let (member, worker) =
             (&cluster.members[node], self.workers.entry(node.clone()).or_default());
         let waiting = &mut self.sites.get_mut(site).expect("it is listed").waiting;
         let is_ready = worker.running.len() < member.spec.threads as usize
             && cluster.now >= worker.rests_until;
         let Some(&part) = waiting.first().filter(|_| is_ready) else { return false };
-        let holding_bytes =
-            self.needs.holding_bytes(member.spec.threads).max(self.least_holding_bytes);
         let will_hold = worker.hold.is_none()
             && worker.failed_holds < MOST_FAILED_HOLDS
             && cluster.tasks.free_memory_bytes(member).saturating_sub(holding_bytes)
@@ -261,6 +315,7 @@ impl Parts {
         let Some(on) = steps.pick(cluster, [node], memory_bytes) else { return false };
         if will_hold {
             let step = Box::new(HoldModels { models: locate(cluster, &job.record.models) }.into());
+            worker.holding_bytes = holding_bytes;
             worker.hold = Some((
                 cluster.start(
                     node,

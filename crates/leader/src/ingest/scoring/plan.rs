@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rotamax_base::{ByteSize, Error, Hasher, Result};
 use rotamax_planner::{ScoringNeeds, task_budget_bytes};
 use rotamax_sources::{Piece, cut_pieces};
-use rotamax_wire::{NodeName, ScoringPlan};
+use rotamax_wire::{FileNames, NodeName, ScoringPlan};
 
 use crate::{cluster::Cluster, ingest::input::Origin, membership::Member};
 
@@ -67,6 +67,7 @@ pub(super) fn part_bytes(cluster: &Cluster, needs: &ScoringNeeds, files: &[File]
 pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>) {
     let most_files = files.len().div_ceil(FEWEST_JOINED_PARTS).min(MOST_JOINED_FILES);
     let (mut parts, mut hasher) = (Vec::<Part>::new(), Hasher::default());
+    let names = FileNames::of(files.iter().map(|file| &*file.0.name));
     for (file, origin) in files {
         let site = if let Origin::Machine(nodes) = origin { Some(nodes) } else { None };
         // A file that is only a little larger is not cut once more.
@@ -86,5 +87,5 @@ pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>)
             part.pieces.push(piece);
         }
     }
-    (ScoringPlan { files: hasher.finish(), part_bytes, parts: parts.len() as u32 }, parts)
+    (ScoringPlan { files: hasher.finish(), part_bytes, parts: parts.len() as u32, names }, parts)
 }

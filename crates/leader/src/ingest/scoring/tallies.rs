@@ -23,7 +23,7 @@ struct Tally {
 
 /// The tallies of one job. Each part that is done is counted in exactly one.
 #[derive(Default)]
-pub(super) struct Tallies {
+pub(in crate::ingest) struct Tallies {
     idle: Vec<Tally>,
     /// Each running step, with its inputs.
     merges: Vec<(Slot<MergeTallies>, Vec<Tally>)>,

@@ -254,7 +254,7 @@ pub(super) async fn merge(
     save_tally(cx, total.expect("there is at least one"), &step.to).await
 }
 
-async fn save_tally(
+pub(super) async fn save_tally(
     cx: &StepContext<'_>,
     tally: Tally,
     to: &Destination,

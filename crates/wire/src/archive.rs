@@ -1,0 +1,77 @@
+//! The names in an archive, where a model is at `ARCHIVE/NAME/TIME-USER-jobNUMBER-FINGERPRINT`.
+
+use std::fmt;
+
+use rotamax_base::Digest;
+
+use crate::JobId;
+
+/// An archive's folder has this empty file, which a mount point lacks while nothing is mounted on it.
+pub const MARK: &str = ".rotamax-archive";
+/// The folder of the jobs that have no name. No name gives it, because of its `@`.
+pub const UNNAMED: &str = "@unnamed";
+/// A name is cut to this many bytes, so that it fits in a file's name.
+const MOST_NAME_BYTES: usize = 100;
+
+/// What the name of a model's folder says. They are ordered as their jobs were submitted.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ArchivedModel {
+    /// When its job was submitted, as in `20270108T124528Z`.
+    pub time: String,
+    /// The job's number in the cluster that trained it.
+    pub job: JobId,
+    /// The [`file_name`] of the job's owner.
+    pub user: String,
+    /// The start of the model's fingerprint.
+    pub fingerprint: String,
+}
+
+impl ArchivedModel {
+    /// Returns `None` for any other name, such as that of a folder which is being written.
+    pub fn parse(name: &str) -> Option<Self> {
+        let (time, rest) = name.split_once('-')?;
+        let (rest, fingerprint) = rest.rsplit_once('-')?;
+        let (user, job) = rest.rsplit_once("-job")?;
+        let is_sound = time.len() == 16
+            && time.ends_with('Z')
+            && fingerprint.bytes().all(|it| it.is_ascii_hexdigit());
+        let [time, user, fingerprint] = [time, user, fingerprint].map(str::to_owned);
+        Some(Self { time, job: job.parse().ok().filter(|_| is_sound)?, user, fingerprint })
+    }
+}
+
+impl fmt::Display for ArchivedModel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-job{}-{}", self.time, self.user, self.job, self.fingerprint)
+    }
+}
+
+/// Returns a name as one part of a path or a key. A name that has to be changed for that gets its
+/// hash after an `@`, so that two names never share a folder.
+pub fn file_name(name: &str) -> String {
+    let plain = |(at, it): (usize, char)| match it {
+        '-' | '_' | '.' if at > 0 => it,
+        _ if it.is_alphanumeric() => it,
+        _ => '_',
+    };
+    let mut part = String::from_iter(name.char_indices().map(plain));
+    part.truncate(part.floor_char_boundary(MOST_NAME_BYTES));
+    if part == name { part } else { format!("{part}@{}", Digest::of(name.as_bytes()).short()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_name_leaves_its_folder_or_shares_one() {
+        assert_eq!(file_name("weekly-v1.2_größe"), "weekly-v1.2_größe");
+        let (long, longer) = ("語".repeat(99), "語".repeat(100));
+        let names = ["..", "../up", "a/b", "a b", "a_b", "a:b", UNNAMED, &long, &longer];
+        let parts = std::collections::BTreeSet::from_iter(names.map(file_name));
+        assert_eq!(parts.len(), names.len());
+        for part in parts {
+            assert!(!part.contains('/') && !part.starts_with(['.', '@']) && part.len() < 128);
+        }
+    }
+}
