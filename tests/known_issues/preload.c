@@ -17,6 +17,8 @@
  * folder's sync is slow, so that whoever does not wait for it is seen to go on without it. */
 static int sync_and_record(long call, int descriptor) {
     const char *log = getenv("SYNC_LOG");
+    struct timespec began;
+    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &began);
     struct stat about;
     if (!log || fstat(descriptor, &about)) return syscall(call, descriptor);
     char own[32], path[PATH_MAX] = "", *line;
@@ -24,6 +26,7 @@ static int sync_and_record(long call, int descriptor) {
     sprintf(own, "/proc/self/fd/%d", descriptor);
     if (readlink(own, path, sizeof path - 1) < 0) abort();
     FILE *out = open_memstream(&line, &length);
+    fprintf(out, "%020ld%09ld\t", began.tv_sec, began.tv_nsec);
     fprintf(out, "%lu\t%lu\t%s\t%ld\t%lu", about.st_dev, about.st_ino, path, about.st_size, about.st_nlink);
     DIR *folder = opendir(own);
     if (folder) {

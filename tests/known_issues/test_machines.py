@@ -35,8 +35,9 @@ class Synced:
 
     def __init__(self, log: Path):
         self._root, self._latest, self._paths = Path.cwd(), {}, {}
-        for line in log.read_text(errors="replace").split("\n")[:-1]:
-            device, inode, path, size, links, *entries = line.split("\t")
+        # Syncs overlap, and one that began earlier undoes nothing by ending later.
+        for line in sorted(log.read_text(errors="replace").split("\n")[:-1]):
+            _began, device, inode, path, size, links, *entries = line.split("\t")
             identity = int(device), int(inode)
             self._latest[identity] = int(size), int(links), entries
             self._paths.setdefault(identity, set()).add(path)
