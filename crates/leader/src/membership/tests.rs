@@ -1,5 +1,12 @@
-use super::*;
-use crate::testing::{cluster_of, node, spec};
+use rotamax_base::Error;
+use rotamax_planner::task_budget_bytes;
+use rotamax_wire::{Command, Failure, NodeMetrics, NodeSpec};
+
+use super::{quarantine::QUARANTINE_TIMEOUTS, *};
+use crate::{
+    Action,
+    testing::{cluster_of, node, spec},
+};
 
 fn members(count: u64) -> Membership {
     cluster_of((0..count).map(spec)).members

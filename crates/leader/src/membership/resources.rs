@@ -1,0 +1,116 @@
+//! What each member has left of its memory and its disk.
+
+use std::collections::BTreeSet;
+
+use rotamax_planner::{Overhead, task_budget_bytes};
+use rotamax_wire::{BlockRun, NodeName, Object};
+
+use super::{Member, Membership};
+
+impl Membership {
+    // Memory.
+
+    /// The most memory that a node which is up can give one task.
+    pub fn largest_task_bytes(&self) -> u64 {
+        self.largest_task_bytes
+    }
+
+    /// Sets how much of the nodes' memory the metadata takes, and allows for the copies that each has now.
+    pub fn set_overhead(&mut self, overhead: Overhead) {
+        self.overhead = overhead;
+        self.update_memories();
+    }
+
+    pub fn overhead(&self) -> Overhead {
+        self.overhead
+    }
+
+    pub(super) fn update_memories(&mut self) {
+        for (name, member) in &mut self.members {
+            let bytes = self.overhead.bytes_on(*name == self.leader)
+                + self.overhead.excess_bytes(member.copies);
+            member.memory_bytes = member.spec.memory_bytes.saturating_sub(bytes);
+        }
+        let largest = self.up().map(|member| member.memory_bytes).max();
+        self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
+    }
+
+    /// The most memory that any member can give one task, counting those that are down. Copies
+    /// beyond a member's share are left out, because they may be garbage.
+    pub fn largest_known_task_bytes(&self) -> u64 {
+        let overhead = |it: &Member| self.overhead.bytes_on(*it.name() == self.leader);
+        let memories = self.iter().map(|it| it.spec.memory_bytes.saturating_sub(overhead(it)));
+        task_budget_bytes(memories.max().unwrap_or(0))
+    }
+
+    /// The `--memory` of the largest member, up or down.
+    pub fn largest_memory_bytes(&self) -> u64 {
+        self.iter().map(|it| it.spec.memory_bytes).max().unwrap_or(0)
+    }
+
+    /// Records which example blocks a node has in memory, for the job with this schedule.
+    pub fn set_slice(&mut self, node: &NodeName, schedule: Object, blocks: Option<BlockRun>) {
+        self.get_mut(node).slice = blocks.map(|blocks| (schedule.digest, blocks));
+    }
+
+    // Disks.
+
+    /// Counts new copies towards a node's disk space.
+    pub fn add_stored_bytes(&mut self, node: &NodeName, bytes: u64) {
+        let member = self.get_mut(node);
+        member.stored_bytes += bytes;
+        member.incoming_bytes = member.incoming_bytes.saturating_sub(bytes);
+    }
+
+    /// Notes how many copies a node has gained, and how many it has lost.
+    pub fn count_copies(&mut self, node: &NodeName, gained: usize, lost: usize) {
+        let member = self.get_mut(node);
+        member.copies = (member.copies + gained as u64).saturating_sub(lost as u64);
+    }
+
+    /// Notes that a task has been told to save about this much on a node.
+    pub fn add_incoming_bytes(&mut self, node: &NodeName, bytes: u64) {
+        let member = self.get_mut(node);
+        member.incoming_bytes = member.incoming_bytes.saturating_add(bytes);
+    }
+
+    /// Halves what is expected to arrive on each node. Call it at each review, because saves fail,
+    /// go elsewhere, or are smaller than expected.
+    pub fn age_incoming_bytes(&mut self) {
+        self.members.values_mut().for_each(|member| member.incoming_bytes /= 2);
+    }
+
+    /// Stops counting copies that a node has lost, or has been told to remove.
+    pub fn subtract_stored_bytes(&mut self, node: &NodeName, bytes: u64) {
+        self.get_mut(node).stored_bytes -= bytes;
+    }
+
+    /// Sets the size of the largest object that the running jobs save. A disk that has no space for
+    /// such an object is crowded.
+    pub fn set_largest_object_bytes(&mut self, bytes: u64) {
+        self.largest_object_bytes = bytes;
+    }
+
+    /// How much more the member's disk can take before it is crowded.
+    pub fn spare_disk_bytes(&self, member: &Member) -> u64 {
+        let reserve = (member.spec.disk_bytes / 32).max(self.largest_object_bytes);
+        member.free_disk_bytes().saturating_sub(reserve)
+    }
+
+    /// Whether the member's disk is so nearly full that copies should be moved off it.
+    pub fn is_crowded(&self, member: &Member) -> bool {
+        self.spare_disk_bytes(member) == 0
+    }
+
+    /// Whether every disk is under half full, so that it may keep copies that no job has reserved.
+    pub fn has_disk_to_spare(&self) -> bool {
+        self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
+    }
+
+    /// Whether objects can be saved with one copy more than `replicas`. A small cluster never does
+    /// that, because each of its nodes already has a large share of the writes.
+    pub fn can_spare_a_copy(&self, replicas: u8) -> bool {
+        let hosts = BTreeSet::from_iter(self.staying().map(|member| &member.spec.host));
+        hosts.len() >= 8 * usize::from(replicas) && self.has_disk_to_spare()
+    }
+}
