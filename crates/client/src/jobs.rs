@@ -21,11 +21,14 @@ const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 /// Returns an error if the job has failed or was cancelled, if its held-out rows could not be
-/// scored, or if its model cannot be archived.
+/// scored, or if its model is lost or cannot be archived.
 pub fn outcome(job: &JobView) -> Result<()> {
     let name = format!("job {}", job.job);
     match (&job.error, job.state) {
         (Some(error), JobState::Failed | JobState::Damaged) => Err(error.clone().at(name)),
+        (Some(error), JobState::Done) if job.archive_address.is_none() => {
+            Err(error.clone().at(format!("{name} is done, but has lost part of its model")))
+        }
         (_, JobState::Cancelled) => Err(Error::cancelled(format!("{name} was cancelled"))),
         _ => match &job.validation {
             Some(Validation::Failed(error)) => {
@@ -146,7 +149,7 @@ impl Client {
             let is_validating = view.validation == Some(Validation::Pending);
             until.holds(
                 view.state,
-                (is_validating, view.awaits_archive),
+                (is_validating || view.awaits_model, view.awaits_archive),
                 view.admitted,
                 view.committed_epoch,
             )

@@ -34,17 +34,18 @@ pub enum Until {
 }
 
 impl Until {
-    /// Whether a job has got this far. `epochs` is how many it has committed.
+    /// Whether a job has got this far. `epochs` is how many it has committed. It `is_unready` while it
+    /// is being validated or [awaits its model](JobView::awaits_model).
     pub fn holds(
         self,
         state: JobState,
-        (is_validating, awaits_archive): (bool, bool),
+        (is_unready, awaits_archive): (bool, bool),
         is_admitted: bool,
         epochs: u32,
     ) -> bool {
         use JobState::{Cancelled, Damaged, Done, Failed};
         let has_ended = matches!(state, Done | Failed | Cancelled | Damaged);
-        (has_ended && !is_validating && !(self == Self::Ended && awaits_archive))
+        (has_ended && !is_unready && !(self == Self::Ended && awaits_archive))
             || (self == Self::Admitted && is_admitted)
             || (self == Self::Committed && epochs > 0)
     }
@@ -477,6 +478,8 @@ pub struct JobView {
     /// Whether it is done, and its model is still to be archived. It is false if the last attempt
     /// has failed and the job has an [`error`](Self::error), because that may never change.
     pub awaits_archive: bool,
+    /// Whether it is done, and part of its model is being made again or has long been out of reach.
+    pub awaits_model: bool,
     /// Why the last attempt to archive its model has failed, until one succeeds.
     pub archive_error: Option<Error>,
     /// What it scores and how far it has got, if it is a scoring job. Such a job has no epochs.

@@ -11,8 +11,8 @@ use rotamax_wire::{
     record::{Dropped, JobKey, ParentRecord},
 };
 
-use super::Job;
-use crate::{cluster::Cluster, committed_epochs::DELAYS_BEFORE_AN_UNHURRIED_REBUILD};
+use super::{Job, recovery::is_given_up};
+use crate::cluster::Cluster;
 
 impl Job {
     /// Whether the archive has every model that the job keeps, and no work needs the nodes' copies.
@@ -72,14 +72,10 @@ impl Job {
     /// Takes the place of `recover`, if the job [needs no model](Self::needs_no_model_on_nodes).
     pub(super) fn review_cache(&mut self, cluster: &mut Cluster) {
         self.stop(cluster);
-        let is_lost = |object| {
-            cluster.is_missing(object)
-                || cluster.replicas.is_lost_for(object, DELAYS_BEFORE_AN_UNHURRIED_REBUILD)
-        };
         let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
         if self.progress.dropped.is_none()
             && cluster.replicas.shortages().len() > 0
-            && self.cached_objects().chain(catalogue).any(is_lost)
+            && self.cached_objects().chain(catalogue).any(|it| is_given_up(cluster, it))
         {
             self.drop_cache(cluster, "some of them were lost");
         }

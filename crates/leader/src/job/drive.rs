@@ -21,7 +21,7 @@ use crate::{
     cluster::Cluster,
     committed_epochs::{CommittedEpochs, Rebuild},
     ingest::{BlockedStep, Ingest, Inheriting, Scheduling, Validating, changed_files},
-    repair::{DesiredObjects, DesiredReplicas},
+    repair::{Copyset, DesiredObjects, DesiredReplicas},
     training::Training,
 };
 
@@ -456,6 +456,26 @@ impl Job {
         }
     }
 
+    /// Asks for its model to be gathered, if it has ended and only the nodes have that model. The
+    /// copies stay where they are at first and while they are read, or the readers would have to find
+    /// them again.
+    fn gather_model(&self, cluster: &Cluster, desired: &mut DesiredObjects) {
+        let due_at =
+            self.progress.ended_at.map(|it| it + cluster.timeouts.repair_delay().as_secs());
+        let is_in_use = self.is_lent || self.is_being_read() || self.has_steps();
+        let is_due = due_at.is_some_and(|it| cluster.unix_seconds() >= it);
+        let Some(data) =
+            self.data.as_ref().filter(|_| is_due && !is_in_use && !self.needs_no_model_on_nodes())
+        else {
+            return;
+        };
+        let model = self.committed_epochs.kept_objects().chain(self.scheduled_objects());
+        let model = model.chain(&data.catalogue).collect();
+        for (object, copyset) in Copyset::assign(&cluster.members, data.hash, model) {
+            desired.add([object], DesiredReplicas::gathered(self.submission.replicas, copyset));
+        }
+    }
+
     /// Adds the objects that it needs to `desired`, and starts to rebuild those that are lost.
     pub fn review(
         &mut self,
@@ -479,6 +499,7 @@ impl Job {
         if let Some(scoring) = &self.scoring {
             return scoring.driver.add_desired(desired, replicas);
         }
+        self.gather_model(cluster, desired);
         if self.is_halted() || self.is_preempted() || self.needs_no_model_on_nodes() {
             self.loss = Loss::None;
             self.committed_epochs.review(cluster, desired, Rebuild::Never);

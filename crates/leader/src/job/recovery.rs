@@ -346,11 +346,7 @@ impl Job {
         // Reading the files slows other work down, and nodes that are down will probably return.
         let is_held_up = self.work.scheduling().is_some()
             || self.training().is_some_and(|it| !it.has_data_in_reach(cluster));
-        let delays = if is_held_up { 1 } else { DELAYS_BEFORE_AN_UNHURRIED_REBUILD };
-        let is_due = |it: &Lost| {
-            cluster.is_missing(&it.object)
-                || (it.is_needed && cluster.replicas.is_lost_for(&it.object, delays))
-        };
+        let is_due = |it: &Lost| (is_held_up && it.is_needed) || is_given_up(cluster, &it.object);
         let error = self.reading_attempts.error().cloned();
         if self.work.rebuilding.data.is_none() && !lost_data.any(is_due) {
             return error;
@@ -447,7 +443,10 @@ impl Job {
                     (false, false) => Loss::MayReturn(error),
                 }
             }
-            (_, Some(lost)) => Loss::Awaited(whereabouts(cluster, lost)),
+            (_, Some(awaited)) => Loss::Awaited {
+                what: whereabouts(cluster, awaited),
+                is_brief: !lost.iter().any(|it| it.is_needed && is_given_up(cluster, &it.object)),
+            },
             (Some((lost, why)), None) => Loss::NotNeededYet(printable(&format!(
                 "the model could not be rebuilt if part of it were lost, because {}",
                 describe(cluster, lost, &why)
@@ -455,6 +454,12 @@ impl Job {
             (None, None) => Loss::None,
         }
     }
+}
+
+/// Whether the object has no copy, and none is expected to return.
+pub(super) fn is_given_up(cluster: &Cluster, object: &Object) -> bool {
+    cluster.is_missing(object)
+        || cluster.replicas.is_lost_for(object, DELAYS_BEFORE_AN_UNHURRIED_REBUILD)
 }
 
 /// The shortest pause between two attempts.

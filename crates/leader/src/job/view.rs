@@ -59,10 +59,17 @@ impl Job {
         let committed_epoch = self.progress.committed_epoch;
         until.holds(
             self.state(),
-            (self.awaits_validation(), self.awaits_archive()),
+            (self.awaits_validation() || self.awaits_model(), self.awaits_archive()),
             self.is_admitted(),
             committed_epoch,
         )
+    }
+
+    /// See [`JobView::awaits_model`].
+    fn awaits_model(&self) -> bool {
+        matches!(self.loss, Loss::Awaited { is_brief: false, .. })
+            && self.progress.archive_address.is_none()
+            && self.state() == JobState::Done
     }
 
     fn reason_for_waiting(&self) -> Option<String> {
@@ -75,12 +82,12 @@ impl Job {
             }
             _ => match &self.loss {
                 // A job that is training from memory is not held up by what it cannot reach.
-                Loss::Awaited(what) if !self.is_active() => Some(what.clone()),
-                Loss::Awaited(what) if self.borrowed_objects().next().is_some() => {
+                Loss::Awaited { what, .. } if !self.is_active() => Some(what.clone()),
+                Loss::Awaited { what, .. } if self.borrowed_objects().next().is_some() => {
                     Some(what.clone())
                 }
                 // A rebuild may never end on such disks, so they are named in its place.
-                Loss::Awaited(what)
+                Loss::Awaited { what, .. }
                     if what.contains("cannot be read on")
                         && self.training().is_some_and(Training::is_replaying) =>
                 {
@@ -182,6 +189,7 @@ impl Job {
             waiting_for: self.reason_for_waiting().or_else(|| self.awaited_archive()),
             archive_address: self.progress.archive_address.clone(),
             awaits_archive: self.awaits_archive(),
+            awaits_model: self.awaits_model(),
             archive_error: self.archive_error(),
             submitted_at: self.progress.submitted_at,
             ended_at: self.progress.ended_at,

@@ -43,6 +43,7 @@ impl CopyQueues {
         plan.hand_on_temporary_files(cluster, objects);
         plan.relieve_crowded_disks(cluster, objects);
         let in_one_zone = plan.spread_over_zones(cluster, objects);
+        plan.gather(cluster, objects);
         *self = plan.queues;
         in_one_zone
     }
@@ -268,6 +269,36 @@ impl Plan {
             }
         }
         count
+    }
+
+    /// Moves a copy of each object to its copyset, if nothing else is to be copied. It fills no disk
+    /// beyond a quarter, so that the jobs' reservations still hold.
+    fn gather(&mut self, cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) {
+        let members = &cluster.members;
+        if !self.planned.is_empty() || !members.are_all_up() {
+            return;
+        }
+        let mut known = BTreeMap::new();
+        for &(object, desired) in objects {
+            let DesiredReplicas { copyset: Some(copyset), replicas, .. } = desired else {
+                continue;
+            };
+            let nodes = known
+                .entry((copyset, replicas))
+                .or_insert_with(|| copyset.nodes(members, replicas));
+            let is_receiver = |it: &&Member| {
+                let (count, bytes) = self.load(it);
+                count < MAX_PLANNED_PER_NODE
+                    && it.stored_bytes + bytes < it.spec.disk_bytes / 4
+                    && !(members.is_quarantined(it) || it.has_slow_link)
+                    && self.can_take(cluster, it, object)
+            };
+            if let Some(receiver) = nodes.iter().map(|node| &members[*node]).find(is_receiver)
+                && self.can_move(cluster, object, desired)
+            {
+                self.add(receiver, object, replicas + 1);
+            }
+        }
     }
 
     /// Whether the object has exactly the desired copies, and no other is on its way.

@@ -2,12 +2,13 @@
 //!
 //! At each review the jobs list the objects that they want in [`DesiredObjects`]. Then
 //! [`Repair::reconcile`] has more copies made where there are too few or they are badly placed
-//! (`copying`), and removes the copies that nothing wants or pins. A copy of an object that a job
+//! (`copying`, `copysets`), and removes the copies that nothing wants or pins. A copy of an object that a job
 //! wants is removed only once the copies that stay have been read and found good (`verification`).
 //! `removals` sends the commands, and `handover` measures what leaving nodes have yet to hand on. A leader
 //! that has no memory to list all copies uses `sweep` instead.
 
 mod copying;
+mod copysets;
 mod handover;
 mod removals;
 mod sweep;
@@ -21,7 +22,7 @@ use rotamax_base::Digest;
 use rotamax_wire::{Command, NodeName, Object, Pin, StoredCopy};
 
 use self::{copying::CopyQueues, removals::Removals, verification::Verifications};
-pub(crate) use self::{handover::Backlog, sweep::Sweep};
+pub(crate) use self::{copysets::Copyset, handover::Backlog, sweep::Sweep};
 use crate::{
     SessionId,
     cluster::Cluster,
@@ -39,18 +40,25 @@ pub(crate) struct DesiredReplicas {
     urgent: bool,
     /// Whether one copy more than `replicas` is left alone, if it exists.
     keep_spare: bool,
+    /// Where the copies are to be moved, when nothing is more urgent.
+    copyset: Option<Copyset>,
 }
 
 impl DesiredReplicas {
     /// Keeps whatever copies exist, and makes no new ones.
     pub const KEPT: Self =
-        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false };
+        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false, copyset: None };
     /// Allows one extra copy. Add it beside another entry for the same object.
     pub const SPARE: Self = Self { keep_scratch: false, keep_spare: true, ..Self::KEPT };
 
     /// Maintains fsynced copies on this many machines.
     pub fn saved(replicas: u8) -> Self {
         Self { replicas, keep_scratch: false, ..Self::KEPT }
+    }
+
+    /// Like [`Self::saved`], on the machines of this copyset.
+    pub fn gathered(replicas: u8, copyset: Copyset) -> Self {
+        Self { copyset: Some(copyset), ..Self::saved(replicas) }
     }
 
     /// Like [`Self::saved`], but a missing copy is replaced without waiting for its node to restart.
@@ -99,6 +107,7 @@ impl DesiredObjects {
             if is_same {
                 sum.replicas = sum.replicas.max(desired.replicas);
                 sum.keep_scratch |= desired.keep_scratch;
+                sum.copyset = sum.copyset.max(desired.copyset);
                 sum.urgent |= desired.urgent;
                 sum.keep_spare |= desired.keep_spare;
             }
@@ -322,13 +331,16 @@ fn excess_of(
         let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);
         later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
     };
-    // The nodes that have had the object longest keep it, and so does a node in a second zone,
-    // unless their disks are crowded.
+    // The nodes of its copyset keep the object, then a node in a second zone, and then those that have
+    // had it longest, unless their disks are crowded.
+    let copyset = desired.copyset.map(|it| it.nodes(&cluster.members, desired.replicas));
+    let is_astray = |it: &Replica| copyset.as_ref().is_some_and(|all| !all.contains(&&it.node));
     let zone = |it: &Replica| &cluster.members[&it.node].spec.zone;
     let is_crowded = |it: &Replica| cluster.members.is_crowded(&cluster.members[&it.node]);
-    ranked.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), is_crowded(it)));
+    ranked.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), is_crowded(it), is_astray(it)));
     let first_zone = zone(ranked[0]);
-    ranked[1..].sort_by_key(|it| (is_replaced(it), is_crowded(it), zone(it) == first_zone));
+    ranked[1..]
+        .sort_by_key(|it| (is_replaced(it), is_crowded(it), is_astray(it), zone(it) == first_zone));
     let (mut hosts, mut kept) = (BTreeSet::new(), Vec::new());
     let mut surplus = Vec::from_iter(set_aside.iter().map(|it| (it.node.clone(), it.copy)));
     for it in ranked {

@@ -1,7 +1,5 @@
 //! Uploaded data whose last copies are in the nodes' memory, or on nodes that are down.
 
-use std::{cell::Cell, rc::Rc};
-
 use rotamax_base::ErrorKind;
 use rotamax_sim::Values;
 use rotamax_wire::JobState;
@@ -16,13 +14,15 @@ fn holders(digest: Digest) -> Vec<usize> {
     Vec::from_iter(disk::saved_copies(digest).iter().filter(|it| it.is_good()).map(|it| it.node))
 }
 
-/// Starts a long job of which every node holds all the data. Then the two nodes that store one
-/// example block come back with empty disks.
-async fn job_that_has_lost_a_block(nodes: Vec<NodePlan>, plan: JobPlan) -> (Cluster, JobId) {
-    let replicas_per_slice = Some(nodes.len() as u32);
-    let plan = JobPlan { epochs: 150, replicas_per_slice, ..plan };
-    let (cluster, job) = start_job(nodes, plan).await;
-    as_soon_as("two epochs are committed", async || counter(job) >= 2).await;
+/// A job of which each of five nodes holds all the data.
+fn long_job() -> JobPlan {
+    JobPlan { epochs: 150, replicas_per_slice: Some(5), ..JobPlan::default() }
+}
+
+/// After two more epochs, the two nodes that store one example block come back with empty disks.
+async fn lose_the_disks_of_a_block(cluster: &Cluster, job: JobId) {
+    let epoch = counter(job) + 2;
+    as_soon_as("two epochs are committed", async || counter(job) >= epoch).await;
     let block = example_block(job);
     let data = records(job).unwrap().data.unwrap();
     let others = data.objects().filter(|it| !data.example_blocks.contains(it));
@@ -35,15 +35,14 @@ async fn job_that_has_lost_a_block(nodes: Vec<NodePlan>, plan: JobPlan) -> (Clus
         others.iter().for_each(|&digest| disk::put_back(node, &before, digest));
         cluster.boot(node);
     }
-    assert!(holders(block).is_empty());
-    (cluster, job)
+    assert!(holders(block).is_empty() && counter(job) < 100);
 }
 
 #[test]
 fn an_example_block_whose_disks_are_lost_is_saved_again_from_memory() {
     on_many_seeds(|| async {
-        let (cluster, job) =
-            job_that_has_lost_a_block(NodePlan::large(5), JobPlan::default()).await;
+        let (cluster, job) = start_job(NodePlan::large(5), long_job()).await;
+        lose_the_disks_of_a_block(&cluster, job).await;
         let data = records(job).unwrap().data.unwrap();
         let is_saved = async || data.objects().all(|it| holders(it.digest).len() >= 2);
         eventually("every block has two copies", is_saved).await;
@@ -65,27 +64,26 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
     });
 }
 
-/// Each node has room for the stored bytes of a block or two, so on some seeds they have all the lost ones
-/// between them. Such a seed must pass too, but does not count towards the 20.
+/// The data is stored while only two nodes are up, so all of it goes with their disks. The other three
+/// have room for the stored bytes of a block or two each, which is not enough for all the blocks.
 #[test]
 fn a_job_trains_on_from_nodes_that_had_no_memory_for_the_stored_bytes() {
-    let seeds_with_a_loss = Rc::new(Cell::new(0));
-    for seed in (0..100).take_while(|_| seeds_with_a_loss.get() < 20) {
-        let count = seeds_with_a_loss.clone();
-        let regression_test = async move {
-            // Dense rows have no index, so they fill the memory that is set aside for them.
-            let plan = JobPlan { values: Values::Dense, rows: 400, ..JobPlan::default() };
-            let nodes = nodes_for_slices(5, &plan, 1);
-            let (cluster, job) = job_that_has_lost_a_block(nodes, plan).await;
-            assert_finishes(&cluster, job).await;
-            let blocks = records(job).unwrap().data.unwrap().example_blocks;
-            count.set(
-                count.get() + u32::from(blocks.iter().any(|it| holders(it.digest).is_empty())),
-            );
-        };
-        simulate(seed, regression_test).assert_clean();
-    }
-    assert_eq!(seeds_with_a_loss.get(), 20, "the nodes had the memory");
+    on_many_seeds(|| async {
+        // Dense rows have no index, so they fill the memory that is set aside for them.
+        let plan = JobPlan { values: Values::Dense, rows: 400, ..long_job() };
+        let cluster = start_led_by(0, nodes_for_slices(5, &plan, 1)).await;
+        (2..5).for_each(|node| cluster.crash(node));
+        sleep(seconds(5)).await;
+        let job = cluster.submit(&plan.prepare()).await.unwrap();
+        first_commit(job).await;
+        (2..5).for_each(|node| cluster.boot(node));
+        let is_everywhere = async || records(job).unwrap().slices.iter().map(Vec::len).eq([5]);
+        as_soon_as("every node has all the data", is_everywhere).await;
+        lose_the_disks_of_a_block(&cluster, job).await;
+        assert_finishes(&cluster, job).await;
+        let blocks = records(job).unwrap().data.unwrap().example_blocks;
+        assert!(blocks.iter().any(|it| holders(it.digest).is_empty()), "the nodes had the memory");
+    });
 }
 
 #[test]

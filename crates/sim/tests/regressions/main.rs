@@ -10,6 +10,7 @@ mod capacity;
 mod churn;
 mod clocks;
 mod connections;
+mod copysets;
 mod crowds;
 mod damaged_inputs;
 mod damaged_records;
