@@ -56,9 +56,9 @@ impl Mirrors {
         waiting.chain(self.running.iter().map(|it| it.1.clone()))
     }
 
-    /// The nodes that have such a mirror.
+    /// The nodes that are running a mirror.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeName> {
-        self.waiting.keys().chain(self.running.iter().map(|it| &it.0))
+        self.running.iter().map(|it| &it.0)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -338,7 +338,7 @@ impl StepScheduler {
         slot: &Slot<S>,
         memory_bytes: u64,
     ) -> Result<Option<Picked>> {
-        let members = || cluster.members.iter().filter(|it| nodes.contains(it.name()));
+        let members = || nodes.iter().filter_map(|node| cluster.members.get(node));
         let task_bytes = |member: &Member| task_budget_bytes(member.spec.memory_bytes);
         let wanted_bytes = slot.wanted_bytes().unwrap_or(0);
         if let Some((_, error, _)) = slot.shortage.as_deref()
@@ -349,7 +349,7 @@ impl StepScheduler {
                 .clone()
                 .at(format!("the job cannot fit on {}, which has its files", nodes[0])));
         }
-        let up = || members().filter(|it| cluster.members.is_up(it.name()));
+        let up = || members().filter(|it| it.up);
         let most_bytes = up().map(task_bytes).max().unwrap_or(0);
         let bytes = self.grant_bytes(cluster, memory_bytes).min(most_bytes).max(wanted_bytes);
         Ok(self.pick_among(cluster, up(), bytes))

@@ -38,7 +38,7 @@ pub(crate) use self::notes::IngestNotes;
 use self::{
     gathered::Gathered,
     source_threads::{SourceThreads, StallReports},
-    sources::{Indexes, SourceReader},
+    sources::{Indexes, MOST_READS, SourceReader},
 };
 use crate::{
     host::{Machine, Shared},
@@ -60,6 +60,8 @@ pub(crate) struct Ingester {
     notes: IngestNotes,
     /// The hash of a numbering, and its scatterer for as long as a step is using that.
     latest_scatterer: tokio::sync::Mutex<(Digest, Weak<Scatterer>)>,
+    /// Limits the reads of sections that are under way, over all the steps.
+    read_turns: tokio::sync::Semaphore,
     source_threads: SourceThreads,
     threads: u32,
     held_models: scoring::HeldModels,
@@ -76,6 +78,7 @@ impl Ingester {
             peers: peers.clone(),
             notes: IngestNotes::default(),
             latest_scatterer: Default::default(),
+            read_turns: tokio::sync::Semaphore::new(peers.calls_at_once().min(MOST_READS)),
             source_threads: SourceThreads::new(shared),
             threads: shared.spec.threads,
             held_models: Default::default(),

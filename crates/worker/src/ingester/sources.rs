@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use rotamax_base::{Buffer, Error, ErrorKind};
 use rotamax_ingest::sections::{index_range, read_offsets};
 use rotamax_wire::{Failure, FencingToken, Report, Sources, SourcesAt};
+use tokio::sync::Semaphore;
 
 use super::{Ingester, gathered::Gathered};
 use crate::{peer_client::staggered, reports::Reports, store::Ranges};
@@ -23,6 +24,10 @@ const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
 /// as many bytes took from the others.
 const HEARTBEATS_OF_A_SLOW_READ: u32 = 3;
 const SLOWNESS: f64 = 8.0;
+
+/// A node reads sections from at most this many others at once. With more, packets are dropped on the way
+/// to it, and some reads then stall for seconds.
+pub(super) const MOST_READS: usize = 16;
 
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
@@ -85,7 +90,9 @@ impl<'a> SourceReader<'a> {
                 offsets.collect::<Result<Vec<_>, Failure>>()
             }
         };
-        let offsets = self.read_from_every_node(self.ingester.peers.calls_at_once(), read).await?;
+        let offsets = self
+            .read_from_every_node(&Semaphore::new(self.ingester.peers.calls_at_once()), read)
+            .await?;
         Ok(Indexes {
             offsets: offsets.into_iter().flatten().collect(),
             sections: sections.len(),
@@ -104,8 +111,7 @@ impl<'a> SourceReader<'a> {
             let positions = Vec::from_iter(at.objects.iter().map(|it| it.0));
             async move { Ok((self.read(&at, ranges).await?, positions)) }
         };
-        let buffers =
-            self.read_from_every_node(self.ingester.peers.calls_at_once() / 2, read).await?;
+        let buffers = self.read_from_every_node(&self.ingester.read_turns, read).await?;
         let gathered = Gathered::new(buffers, &indexes.offsets, indexes.sections);
         Ok(match self.sources.band_start {
             Some(_) => gathered.ungrouped(self.sources.positions.clone())?,
@@ -148,13 +154,13 @@ impl<'a> SourceReader<'a> {
         Ok(read)
     }
 
-    /// Calls `read` for each node's sources, `at_once` at a time, and returns the results in any
+    /// Calls `read` for each node's sources, each in one of the `turns`, and returns the results in any
     /// order. If the step may wait, sources that are out of reach are asked for again each
     /// heartbeat, wherever the leader has last said that they are. Each source is in exactly one
     /// result.
     async fn read_from_every_node<T, F: Future<Output = Result<T, Failure>>>(
         &self,
-        at_once: usize,
+        turns: &Semaphore,
         read: impl Fn(SourcesAt) -> F,
     ) -> Result<Vec<T>, Failure> {
         let Self { ingester: Ingester { timeouts, runtime, notes, .. }, token, sources, .. } =
@@ -165,15 +171,22 @@ impl<'a> SourceReader<'a> {
         let is_wanted = |at| sources.band_start.is_some() || sources.positions.contains(&at);
         let mut nodes = notes.sources(sources.list, is_wanted)?;
         loop {
-            let attempt = |at: SourcesAt| {
-                let reading = read(at.clone());
-                async move {
-                    let (began, result) = (runtime.now(), reading.await);
-                    (at, began, result)
-                }
+            let attempt = |at: SourcesAt| async {
+                let turn = turns.acquire().await;
+                let (began, mut reading) = (runtime.now(), Box::pin(read(at.clone())));
+                // A peer that is slow or silent must not keep the others waiting.
+                let result = tokio::select! {
+                    biased;
+                    result = &mut reading => result,
+                    () = runtime.sleep(timeouts.heartbeat()) => {
+                        drop(turn);
+                        reading.await
+                    }
+                };
+                (at, began, result)
             };
             let attempts = stream::iter(staggered(nodes, token)).map(attempt);
-            let mut attempts = attempts.buffer_unordered(at_once);
+            let mut attempts = attempts.buffer_unordered(self.ingester.peers.calls_at_once());
             let (mut unread, mut last_failure) = (BTreeSet::new(), None);
             while let Some((at, began, result)) = attempts.next().await {
                 match result {
