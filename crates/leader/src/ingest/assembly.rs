@@ -21,8 +21,9 @@ use super::{
     homes::Homes,
     mirrors::Mirrors,
     reach::is_large,
+    room::Room,
     runs::Runs,
-    steps::{Picked, Slot},
+    steps::{Picked, Slot, is_spared},
 };
 use crate::{
     cluster::Cluster,
@@ -33,8 +34,6 @@ use crate::{
 const MOST_STEP_BYTES: u64 = 128 << 20;
 /// But it may read this much from each run, because every run costs it two requests for a range.
 const BYTES_WORTH_A_RUN: u64 = 8 << 10;
-/// A second copy is put off if it would leave less than one part in this many of the disks free.
-const SPARE_PARTS_OF_THE_DISKS: u64 = 32;
 /// In a large cluster a step calls dozens of nodes, which is worth it only for this much.
 const LEAST_STEP_BYTES: u64 = 8 << 20;
 
@@ -43,8 +42,9 @@ struct Running {
     slot: Slot<Assemble>,
     /// How many copies of each section it saves.
     copies: u8,
-    /// The node that runs it, if that is the sections' home.
-    at_home: Option<NodeName>,
+    node: NodeName,
+    /// Whether that node is the sections' home.
+    is_at_home: bool,
 }
 
 /// The steps that assemble one data set.
@@ -54,6 +54,8 @@ pub(super) struct Assembly {
     mirrors: Mirrors,
     /// Whether mirrors make the further copies even if the disks have room for them at once.
     prefers_mirrors: bool,
+    /// Whether each node has so much of the data that it matters where each block is made.
+    is_large: bool,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
     example_blocks: u32,
@@ -72,10 +74,11 @@ impl Assembly {
         let (mut homes, sections) = (Homes::new(cluster, shape), Run::first_sample_section(shape));
         (0..sections).for_each(|section| homes.want(section));
         let share_bytes = shape.data_bytes() / homes.nodes().len() as u64;
+        let is_large = share_bytes >= cluster.scale.least_preloaded_bytes;
         Self {
+            is_large,
             // A slow node would have to send its runs twice.
-            prefers_mirrors: share_bytes >= cluster.scale.least_preloaded_bytes
-                && !cluster.members.up().any(|it| cluster.members.lags(it)),
+            prefers_mirrors: is_large && !cluster.members.up().any(|it| cluster.members.lags(it)),
             homes,
             running: Vec::new(),
             mirrors: Mirrors::default(),
@@ -190,37 +193,37 @@ impl Assembly {
 
     /// Starts steps for the sections that are neither assembled nor being assembled.
     pub fn start_steps(&mut self, cx: &mut Context, runs: &mut Runs) {
-        let spare = &mut self.spare_copies(cx, runs);
+        let room = &mut self.room(cx, runs);
+        self.start_orphaned_pages(cx, runs, room);
         let (least_bytes, mut behind) = (runs.memory_bytes(1), BinaryHeap::new());
         for home in 0..self.homes.nodes().len() {
             while self.can_start(home, runs) {
-                let Some(on) =
-                    cx.steps.try_node(cx.cluster, &self.homes.nodes()[home], least_bytes)
+                let Some(on) = self.try_node(cx, &self.homes.nodes()[home], least_bytes, room)
                 else {
                     behind.push((self.homes.backlog(home), home));
                     break;
                 };
-                self.start_step(cx, runs, (home, on), spare);
+                self.start_step(cx, runs, (home, on), room);
             }
         }
-        self.mirrors.start_steps(cx, runs, spare);
+        self.mirrors.start_steps(cx, runs, room);
         let mut helpers = self.helpers(cx.cluster);
         if behind.is_empty() {
-            self.mirrors.give_to(cx, runs, &helpers, spare);
+            self.mirrors.give_to(cx, runs, &helpers, room);
         }
         while let Some((_, home)) = behind.pop() {
             let mut picked = None;
             while picked.is_none()
                 && let Some(helper) = helpers.pop()
             {
-                picked = cx.steps.try_node(cx.cluster, &helper, least_bytes);
+                picked = self.try_node(cx, &helper, least_bytes, room);
             }
             // Every node may be quarantined, or full of other jobs' slices.
             let last_resort =
                 || self.running.is_empty().then(|| cx.steps.pick_any(cx.cluster, least_bytes))?;
             let Some(on) = picked.or_else(last_resort) else { return };
             helpers.insert(0, on.node.clone());
-            self.start_step(cx, runs, (home, on), spare);
+            self.start_step(cx, runs, (home, on), room);
             behind.extend(self.can_start(home, runs).then(|| (self.homes.backlog(home), home)));
         }
     }
@@ -237,61 +240,74 @@ impl Assembly {
 
     /// The nodes that have assembled all their own sections.
     fn helpers(&self, cluster: &Cluster) -> Vec<NodeName> {
-        let at_home = self.running.iter().flat_map(|it| &it.at_home);
-        let busy =
-            BTreeSet::from_iter(self.busy_homes().chain(at_home).chain(self.mirrors.nodes()));
+        let at_home = self.running.iter().filter(|it| it.is_at_home).map(|it| &it.node);
+        let busy = BTreeSet::from_iter(
+            self.busy_homes().chain(at_home).chain(self.mirrors.running().map(|it| it.0)),
+        );
         cluster.members.hash_ring().iter().filter(|node| !busy.contains(node)).cloned().collect()
     }
 
-    /// `spare` is the number of [spare copies](Self::spare_copies), which it keeps up to date.
+    /// Picks this node if it is free. A small job's sections can be saved elsewhere, but a large one's
+    /// should be left to a node that can keep them.
+    fn try_node(&self, cx: &Context, node: &NodeName, bytes: u64, room: &Room) -> Option<Picked> {
+        let picked = cx.steps.try_node(cx.cluster, node, bytes);
+        picked.filter(|_| !self.is_large || room.on(cx.cluster, node) > 0)
+    }
+
+    /// The schedule needs the pages, so those whose homes are unwell do not wait for a node to be idle.
+    fn start_orphaned_pages(&mut self, cx: &mut Context, runs: &mut Runs, room: &mut Room) {
+        for home in 0..self.homes.nodes().len() {
+            if self.homes.next_section(home) >= Some(self.example_blocks)
+                && self.can_start(home, runs)
+                && let member = cx.cluster.members.get(&self.homes.nodes()[home])
+                && member.is_none_or(|it| !it.up || is_spared(cx.cluster, it))
+                && let Some(on) = cx.steps.pick_any(cx.cluster, runs.memory_bytes(1))
+            {
+                self.start_step(cx, runs, (home, on), room);
+            }
+        }
+    }
+
     fn start_step(
         &mut self,
         cx: &mut Context,
         runs: &mut Runs,
         (home, mut on): (usize, Picked),
-        spare: &mut usize,
+        room: &mut Room,
     ) {
         let first = self.homes.next_section(home).expect("a section is wanted");
-        let end = first.saturating_add(self.most_sections(cx.cluster, runs, &on.node));
+        let most = self.most_sections(cx.cluster, runs, &on.node) as usize;
+        let end = first + most.min(room.on(cx.cluster, &on.node)).max(1) as u32;
         let sections = self.homes.take(first..end.min(runs.exchange.neighbours(first).end));
         on.memory_bytes = runs.memory_bytes(sections.len() as u64);
         let (bytes, copies) = (runs.section_bytes, cx.submission.replicas);
         let further_copies = sections.len() * usize::from(copies - 1);
-        let is_mirrored = further_copies > *spare || self.prefers_mirrors;
+        let is_mirrored = self.prefers_mirrors || !room.promise(further_copies);
+        room.add(&on.node, sections.len());
         let mut destination = || self.homes.destination(cx.cluster, &on.node, bytes, copies);
         let to = if is_mirrored {
             let mut to = destination();
             self.mirrors.take_over(cx, sections.clone(), &mut to);
             vec![to; sections.len()]
         } else {
-            *spare -= further_copies;
             sections.clone().map(|_| destination()).collect()
         };
         let copies = to[0].copies;
         let step = runs.step(cx.cluster, &on.node, sections.clone(), to);
-        let at_home = Some(on.node.clone()).filter(|node| *node == self.homes.nodes()[home]);
+        let (node, is_at_home) = (on.node.clone(), on.node == self.homes.nodes()[home]);
         let name = StepName::of::<Assemble>(runs.digest, first as usize, self.assembled.len());
         let mut slot = Slot::default();
         cx.steps.start_named(cx.cluster, &mut slot, on, step, Some(name));
-        self.running.push(Running { sections, slot, copies, at_home });
+        self.running.push(Running { sections, slot, copies, node, is_at_home });
     }
 
-    /// How many copies of sections the disks have room for, beside the first copy of each and those that
-    /// are being made.
-    fn spare_copies(&self, cx: &Context, runs: &Runs) -> usize {
-        let data = runs.data;
-        // Rescaling can make a block larger than its sections.
-        let rescaled_bytes = data.shape.data_bytes() / u64::from(self.example_blocks);
-        let bytes = runs.section_bytes.max(u64::from(data.scaled_columns > 0) * rescaled_bytes);
-        let room_bytes = cx.cluster.members.staying().map(|member| {
-            let margin_bytes = member.spec.disk_bytes / SPARE_PARTS_OF_THE_DISKS + bytes;
-            member.free_disk_bytes().saturating_sub(margin_bytes)
-        });
-        let order_bytes = u64::from(cx.submission.replicas) * data.order.sample_bytes;
-        let room_bytes = room_bytes.fold(0, u64::saturating_add).saturating_sub(order_bytes);
+    fn room(&self, cx: &Context, runs: &Runs) -> Room {
         let further = self.running.iter().map(|it| it.sections.len() * usize::from(it.copies - 1));
-        let taken = self.missing + further.sum::<usize>() + self.mirrors.running_sections();
-        ((room_bytes / bytes.max(1)) as usize).saturating_sub(taken)
+        let further: usize = further.chain(self.mirrors.running().map(|it| it.1)).sum();
+        let mut room = Room::new(cx, runs, self.missing + further);
+        let running = self.running.iter().map(|it| (&it.node, it.sections.len()));
+        running.chain(self.mirrors.running()).for_each(|(node, count)| room.add(node, count));
+        room
     }
 
     /// How many sections a step on this node may have. A home has several steps for each that it can run

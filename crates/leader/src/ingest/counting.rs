@@ -279,7 +279,10 @@ fn shard_count(cluster: &Cluster, buckets: u32, list_bytes: u64) -> usize {
     });
     let to_fit = shard_memory_bytes(list_bytes).div_ceil(task_bytes.min().unwrap_or(u64::MAX));
     let to_fit = to_fit.max(rank_bytes(list_bytes).div_ceil(4 * part_bytes(cluster)));
-    let most = USUAL_MOST_SHARDS.next_multiple_of(members().count().max(1) as u64);
+    let nodes = members().filter(|it| !cluster.members.lags(it)).count().max(1) as u64;
+    let most = USUAL_MOST_SHARDS.next_multiple_of(nodes);
     let for_speed = threads.min(list_bytes / LEAST_SHARD_BYTES).clamp(FEWEST_SHARDS, most);
+    // Each node gets equally many.
+    let to_fit = if to_fit > most { to_fit.next_multiple_of(nodes) } else { to_fit };
     for_speed.max(to_fit).min(buckets.into()) as usize
 }

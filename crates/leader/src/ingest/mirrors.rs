@@ -16,6 +16,7 @@ use rotamax_wire::{Assemble, Destination, Durability, NodeName};
 
 use super::{
     Context,
+    room::Room,
     runs::Runs,
     steps::{Slot, is_spared},
 };
@@ -56,9 +57,9 @@ impl Mirrors {
         waiting.chain(self.running.iter().map(|it| it.1.clone()))
     }
 
-    /// The nodes that are running a mirror.
-    pub fn nodes(&self) -> impl Iterator<Item = &NodeName> {
-        self.running.iter().map(|it| &it.0)
+    /// The node of each running mirror, and its number of sections.
+    pub fn running(&self) -> impl Iterator<Item = (&NodeName, usize)> {
+        self.running.iter().map(|it| (&it.0, it.1.len()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -69,16 +70,13 @@ impl Mirrors {
         !self.running.is_empty()
     }
 
-    /// Forgets the mirrors that have ended, and all those of a node that is unwell or has failed at one.
+    /// Forgets the mirrors that have ended, and all those of a node that is unwell.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for (node, _, slot) in &mut self.running {
+        for (.., slot) in &mut self.running {
             if slot.has_run_out_of_memory(cx.cluster) {
                 slot.cancel();
             }
             cx.steps.collect(cx.cluster, slot)?;
-            if slot.is_idle() {
-                self.waiting.remove(node);
-            }
         }
         self.running.retain(|it| it.2.task().is_some());
         self.waiting.retain(|node, _| {
@@ -87,15 +85,10 @@ impl Mirrors {
         Ok(())
     }
 
-    /// How many sections the running mirrors have.
-    pub fn running_sections(&self) -> usize {
-        self.running.iter().map(|it| it.1.len()).sum()
-    }
-
-    /// Starts the mirrors whose nodes are free. The disks have room for `spare` more sections.
-    pub fn start_steps(&mut self, cx: &mut Context, runs: &mut Runs, spare: &mut usize) {
+    /// Starts the mirrors whose nodes are free.
+    pub fn start_steps(&mut self, cx: &mut Context, runs: &mut Runs, room: &mut Room) {
         for (node, queue) in &mut self.waiting {
-            while let Some(started) = queue.front().and_then(|it| it.start(cx, runs, node, spare)) {
+            while let Some(started) = queue.front().and_then(|it| it.start(cx, runs, node, room)) {
                 self.running.push(started);
                 queue.pop_front();
             }
@@ -109,14 +102,14 @@ impl Mirrors {
         cx: &mut Context,
         runs: &mut Runs,
         helpers: &[NodeName],
-        spare: &mut usize,
+        room: &mut Room,
     ) {
         for helper in helpers {
             let host = &cx.cluster.members[helper].spec.host;
             let suits = |it: &Mirror| !it.other_hosts.contains(host);
             let queues = self.waiting.values_mut().filter(|queue| queue.back().is_some_and(suits));
             if let Some(queue) = queues.max_by_key(|queue| queue.len())
-                && let Some(started) = queue.back().and_then(|it| it.start(cx, runs, helper, spare))
+                && let Some(started) = queue.back().and_then(|it| it.start(cx, runs, helper, room))
             {
                 self.running.push(started);
                 queue.pop_back();
@@ -133,12 +126,14 @@ impl Mirror {
         cx: &mut Context,
         runs: &mut Runs,
         node: &NodeName,
-        spare: &mut usize,
+        room: &mut Room,
     ) -> Option<Running> {
         let (sections, count) = (self.sections.clone(), self.sections.len() as u64);
         let on = cx.steps.try_node(cx.cluster, node, runs.memory_bytes(count))?;
-        let has_room = cx.cluster.members[node].free_disk_bytes() > count * runs.section_bytes;
-        *spare = spare.checked_sub(sections.len()).filter(|_| has_room)?;
+        if room.on(cx.cluster, node) < sections.len() || !room.promise(sections.len()) {
+            return None;
+        }
+        room.add(node, sections.len());
         let candidates = vec![cx.cluster.members[&on.node].spec.peer.clone()];
         let to = Destination { candidates, copies: 1, durability: Durability::Fsynced };
         let step = runs.step(cx.cluster, &on.node, sections.clone(), vec![to; sections.len()]);

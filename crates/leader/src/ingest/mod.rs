@@ -38,6 +38,7 @@ mod pipeline;
 mod plan;
 mod preloading;
 mod reach;
+mod room;
 mod runs;
 mod scheduling;
 mod scoring;

@@ -14,12 +14,20 @@ pub(super) fn is_large(cluster: &Cluster) -> bool {
     cluster.members.len() > cluster.scale.most_peers
 }
 
-/// Whether this node of a large cluster is to blame for a failed link. It is if the node at the
-/// other end has no more failed links than it has.
+/// A link counts as broken until this many failure timeouts after its last failure.
+const TIMEOUTS_OF_A_BROKEN_LINK: u32 = 40;
+
+/// Whether this node of a large cluster is to blame for a broken link. It is if the node at the
+/// other end has no more failed links than it has. A link that has failed only once may have been busy.
 pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
+    let memory = TIMEOUTS_OF_A_BROKEN_LINK * cluster.timeouts.failure_timeout;
+    let broken = member
+        .link_failures
+        .iter()
+        .filter(|(_, it)| it.count > 1 && cluster.now < it.last + memory);
     let has_no_more =
         |peer| cluster.members[peer].link_failures.len() <= member.link_failures.len();
-    is_large(cluster) && member.link_failures.keys().any(has_no_more)
+    is_large(cluster) && broken.map(|(peer, _)| peer).any(has_no_more)
 }
 
 /// Whether each of these objects has a copy that is not behind a slow link.
@@ -32,13 +40,25 @@ pub(super) fn has_at_hand<'a>(
     objects.into_iter().all(is_at_hand)
 }
 
-/// Starts to copy an object to any sound node, unless it has a second copy or is getting one.
-pub(super) fn copy_elsewhere(cluster: &mut Cluster, object: Object) {
-    if cluster.replicas.storage_nodes(&object).count() > 1
-        || cluster.replicas.is_being_copied(&object)
-    {
-        return;
+/// Starts to copy some of one node's objects to other nodes. Call it again and again, until each has a
+/// second copy.
+pub(super) fn copy_elsewhere(cluster: &mut Cluster, mut objects: Vec<Object>) {
+    // More would make the node's other transfers time out, and so break more links.
+    const MOST_MOVING_BYTES: u64 = 128 << 20;
+    objects.retain(|object| cluster.replicas.storage_nodes(object).count() == 1);
+    objects.sort_by_cached_key(|object| !cluster.replicas.is_being_copied(object));
+    let mut moving_bytes = 0;
+    for object in objects {
+        if moving_bytes >= MOST_MOVING_BYTES {
+            return;
+        } else if !cluster.replicas.is_being_copied(&object) {
+            copy_to_a_sound_node(cluster, object);
+        }
+        moving_bytes += object.bytes;
     }
+}
+
+fn copy_to_a_sound_node(cluster: &mut Cluster, object: Object) {
     let first =
         rotamax_kernel::mix(cluster.next_turn() as u64) as usize % cluster.members.up_count();
     let is_sound = |node: &&NodeName| {

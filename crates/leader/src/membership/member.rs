@@ -59,7 +59,7 @@ pub(crate) struct Member {
 /// How often the link between two nodes has failed, and when it last did.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LinkFailures {
-    pub(super) count: u32,
+    pub count: u32,
     pub last: Duration,
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use rotamax_planner::IngestScale;
+use rotamax_planner::{IngestScale, Needs};
 use rotamax_sim::{Values, count_of, network};
 use rotamax_wire::Source;
 
@@ -153,4 +153,28 @@ fn on_a_large_cluster_no_node_calls_even_half_of_the_others() {
         assert!(most < Some(NODES / 2), "a node has called {most:?}");
     };
     simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn a_job_finishes_on_disks_that_have_no_room_to_read_its_files_again() {
+    for (seed, scale) in (0..4).zip([IngestScale::REAL, IngestScale::MINIATURE].into_iter().cycle())
+    {
+        let regression_test = async move {
+            let plan =
+                JobPlan { rows: 100_000, own_features: 0, classes: 2, ..long_job(Values::Counts) };
+            let job = plan.prepare();
+            let least = |reads_once| {
+                let empty = |it| NodePlan { scale, slice_budget: 64 << 20, disk_bytes: 0, ..it };
+                let nodes = NodePlan::large(4).into_iter().map(empty).collect();
+                let needs = Needs { reads_once, upload_bytes: 0, ..job.needs.clone() };
+                capacity::least_nodes(&needs, nodes, |node| node.disk_bytes += 256 << 10)
+            };
+            assert!(least(true)[0].disk_bytes < least(false)[0].disk_bytes);
+            let cluster = Cluster::start(least(true)).await;
+            let id = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
+            assert_finishes(&cluster, id).await;
+            assert!(records(id).unwrap().progress.reads_once);
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
 }

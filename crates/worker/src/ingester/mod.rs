@@ -38,7 +38,7 @@ pub(crate) use self::notes::IngestNotes;
 use self::{
     gathered::Gathered,
     source_threads::{SourceThreads, StallReports},
-    sources::{Indexes, MOST_READS, SourceReader},
+    sources::{Indexes, SPARE_READS, SourceReader},
 };
 use crate::{
     host::{Machine, Shared},
@@ -78,7 +78,7 @@ impl Ingester {
             peers: peers.clone(),
             notes: IngestNotes::default(),
             latest_scatterer: Default::default(),
-            read_turns: tokio::sync::Semaphore::new(peers.calls_at_once().min(MOST_READS)),
+            read_turns: tokio::sync::Semaphore::new(shared.spec.threads as usize + SPARE_READS),
             source_threads: SourceThreads::new(shared),
             threads: shared.spec.threads,
             held_models: Default::default(),

@@ -25,9 +25,9 @@ const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
 const HEARTBEATS_OF_A_SLOW_READ: u32 = 3;
 const SLOWNESS: f64 = 8.0;
 
-/// A node reads sections from at most this many others at once. With more, packets are dropped on the way
-/// to it, and some reads then stall for seconds.
-pub(super) const MOST_READS: usize = 16;
+/// A node has at most this many more reads of sections under way than it has threads. With many more,
+/// packets are dropped on the way to it, and some reads then stall for seconds.
+pub(super) const SPARE_READS: usize = 4;
 
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
@@ -178,7 +178,7 @@ impl<'a> SourceReader<'a> {
                 let result = tokio::select! {
                     biased;
                     result = &mut reading => result,
-                    () = runtime.sleep(timeouts.heartbeat()) => {
+                    () = runtime.sleep(HEARTBEATS_OF_A_SLOW_READ * timeouts.heartbeat()) => {
                         drop(turn);
                         reading.await
                     }

@@ -18,6 +18,11 @@ use crate::{
     membership::Member,
 };
 
+/// Looking for a source takes the leader a few microseconds. So a list is looked through at most once in
+/// this much time for each source beyond the first [`SHORT_LIST`].
+const PAUSE_FOR_A_SOURCE: Duration = Duration::from_micros(40);
+const SHORT_LIST: usize = 2048;
+
 /// A source's position, its hash, and the node to read it from.
 pub(super) type Entry = (u32, Digest, Peer);
 
@@ -34,6 +39,8 @@ pub(super) struct SourceList {
     /// If every object was in a good place when last looked for, the count of lost copies then, and
     /// the time until which there is no need to look again.
     settled: Option<(u64, Duration)>,
+    /// The objects are not looked for before this time, whatever has happened.
+    paused_until: Duration,
 }
 
 impl SourceList {
@@ -56,10 +63,13 @@ impl SourceList {
         objects: impl IntoIterator<Item = (u32, &'a Object)>,
     ) -> Vec<Entry> {
         let losses = cluster.replicas.losses();
-        if self.settled.is_some_and(|(then, until)| then == losses && cluster.now < until) {
+        if cluster.now < self.paused_until
+            || self.settled.is_some_and(|(then, until)| then == losses && cluster.now < until)
+        {
             return Vec::new();
         }
-        let (mut changed, mut stranded, mut found) = (Vec::new(), Vec::new(), 0);
+        let (mut changed, mut found) = (Vec::new(), 0);
+        let mut stranded: BTreeMap<NodeName, Vec<Object>> = BTreeMap::new();
         for (position, object) in objects {
             // Jobs that read the same files make the same objects. Each keeps to the copy that was
             // newest when it first looked, which is usually its own, so that they use different links.
@@ -74,7 +84,9 @@ impl SourceList {
             };
             let Some(storage_node) = storage_nodes.max_by_key(rank) else { continue };
             found += 1;
-            stranded.extend(is_hard_to_reach(cluster, storage_node).then_some(*object));
+            if is_hard_to_reach(cluster, storage_node) {
+                stranded.entry(storage_node.name().clone()).or_default().push(*object);
+            }
             let (digest, peer) = (object.digest, &storage_node.spec.peer);
             if before.is_none_or(|(seen, at)| *seen != digest || at != peer) {
                 changed.push((position, digest, peer.clone()));
@@ -82,8 +94,12 @@ impl SourceList {
         }
         let until = cluster.now + cluster.timeouts.heartbeat() / 2;
         self.settled = (found == count && stranded.is_empty()).then_some((losses, until));
-        stranded.into_iter().for_each(|object| copy_elsewhere(cluster, object));
+        stranded.into_values().for_each(|objects| copy_elsewhere(cluster, objects));
         self.update(cluster, &changed);
+        if self.len() == count {
+            self.paused_until =
+                cluster.now + PAUSE_FOR_A_SOURCE * count.saturating_sub(SHORT_LIST) as u32;
+        }
         changed
     }
 
