@@ -323,6 +323,8 @@ pub struct Scatter {
     pub chunks: Vec<Located>,
     /// The largest [`StoredChunk::unpacked_bytes`] of those chunks.
     pub chunk_bytes: u64,
+    /// The ranks of this many chunks are read together.
+    pub chunks_at_once: u32,
     /// How many chunks of the data set come before these.
     pub first_chunk: u32,
     /// The objects that [`CountTerms`] has saved, in order.

@@ -78,7 +78,9 @@ impl Assembly {
         Self {
             is_large,
             // A slow node would have to send its runs twice.
-            prefers_mirrors: is_large && !cluster.members.up().any(|it| cluster.members.lags(it)),
+            prefers_mirrors: is_large
+                && cluster.slow_peers.is_empty()
+                && !cluster.members.up().any(|it| cluster.members.lags(it)),
             homes,
             running: Vec::new(),
             mirrors: Mirrors::default(),
@@ -182,6 +184,7 @@ impl Assembly {
                 }
             }
         }
+        self.homes.hold_laggards_back(cx.cluster);
         self.mirrors.collect(cx)
     }
 

@@ -10,32 +10,54 @@ use rotamax_algorithm::Shape;
 use rotamax_ingest::Run;
 use rotamax_wire::{Destination, NodeName};
 
+use super::parsing::NODES_FOR_A_LAGGARD;
 use crate::{cluster::Cluster, destinations::has_ample_space};
+
+/// A job is usually placed within this many failure timeouts of the end of its ingest.
+const TIMEOUTS_UNTIL_PLACED: u32 = 4;
 
 /// The homes of one data set's sections, which are its example blocks and then its pages, and the
 /// sections that each home still has to assemble.
 pub(super) struct Homes {
     /// In the order of the hash ring.
     nodes: Vec<NodeName>,
+    laggards: Vec<NodeName>,
     example_blocks: usize,
     pages: usize,
     wanted: Vec<BTreeSet<u32>>,
 }
 
 impl Homes {
-    /// Every node that can train is a home. No section is wanted yet.
+    /// Every node that can train is a home, but for a few slow ones. No section is wanted yet.
     pub fn new(cluster: &Cluster, shape: Shape) -> Self {
         let members = &cluster.members;
         let mut nodes = members.hash_ring().to_vec();
         nodes.retain(|node| !members.is_full_time_leader(node) && members[node].leaving.is_none());
-        nodes.retain(|node| !members.lags(&members[node]));
+        let is_slow =
+            |it: &&NodeName| members.lags(&members[*it]) || cluster.slow_peers.contains(it);
+        let mut laggards = Vec::from_iter(nodes.iter().filter(is_slow).cloned());
+        laggards.sort_by_key(|it| !members.lags(&members[it]));
+        laggards.truncate(members.up_count() / NODES_FOR_A_LAGGARD);
+        nodes.retain(|node| !laggards.contains(node));
         nodes.extend(nodes.is_empty().then(|| members.leader().clone()));
         let pages = Run::first_sample_section(shape) - shape.example_blocks;
-        Self::of_nodes(nodes, shape.example_blocks as usize, pages as usize)
+        Self { laggards, ..Self::of_nodes(nodes, shape.example_blocks as usize, pages as usize) }
     }
 
     fn of_nodes(nodes: Vec<NodeName>, example_blocks: usize, pages: usize) -> Self {
-        Self { wanted: vec![BTreeSet::new(); nodes.len()], nodes, example_blocks, pages }
+        Self {
+            wanted: vec![BTreeSet::new(); nodes.len()],
+            nodes,
+            laggards: Vec::new(),
+            example_blocks,
+            pages,
+        }
+    }
+
+    /// Keeps the slow nodes that are no homes quarantined, so that the first slices are cut to suit the homes.
+    pub fn hold_laggards_back(&self, cluster: &mut Cluster) {
+        let time = TIMEOUTS_UNTIL_PLACED * cluster.timeouts.failure_timeout;
+        self.laggards.iter().for_each(|node| cluster.members.note_laggard(node, time));
     }
 
     pub fn nodes(&self) -> &[NodeName] {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rotamax_algorithm::Shape;
 use rotamax_base::Result;
 use rotamax_features::Pages;
-use rotamax_ingest::{Run, Scatterer, check_row_count};
+use rotamax_ingest::{Run, Scatterer, check_row_count, rank_bytes};
 use rotamax_planner::{SPREADS_OF_EXCESS, assembling_bytes, usual_section_bytes};
 use rotamax_wire::{
     Assembled, IngestPhase, NodeName, NumberedData, Object, Parsed, Scatter, ShuffleSizes, StepName,
@@ -245,7 +245,7 @@ impl Shuffle {
                 && let Some(parsed) = parsing.require(cx, piece, &[Product::Rows])?
                 && has_ranks == Some(true)
                 && counting.ranks().can_read(starts[piece])
-                && let Some(on) = pick_scatterer(cx, parsed, data)
+                && let Some(mut on) = pick_scatterer(cx, parsed, data)
             {
                 let step = Scatter {
                     chunk_bytes: largest_chunk_bytes(parsed),
@@ -254,6 +254,7 @@ impl Shuffle {
                         .iter()
                         .map(|chunk| cx.cluster.locate(chunk.rows))
                         .collect(),
+                    chunks_at_once: chunks_at_once(cx.cluster, parsed, &mut on),
                     first_chunk: starts[piece],
                     shards: counting.ranks().sources(cx.cluster, &on.node, starts[piece]),
                     numbering: cx.cluster.locate(data.numbering),
@@ -309,6 +310,20 @@ fn page_table_bytes(data: &NumberedData) -> u64 {
 
 fn largest_chunk_bytes(parsed: &Parsed) -> u64 {
     parsed.chunks.iter().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0)
+}
+
+/// For how many chunks a step reads the ranks together, which takes two calls to every node. Its memory
+/// covers two, and is raised for more if its node has plenty.
+fn chunks_at_once(cluster: &Cluster, parsed: &Parsed, on: &mut Picked) -> u32 {
+    let list_bytes = parsed.chunks.iter().map(|chunk| chunk.term_list.bytes).max().unwrap_or(0);
+    let each_bytes = rank_bytes(list_bytes).max(1);
+    let more = (largest_chunk_bytes(parsed) / each_bytes)
+        .min(parsed.chunks.len().saturating_sub(2) as u64);
+    if cluster.tasks.free_memory_bytes(&cluster.members[&on.node]) < 3 * on.memory_bytes {
+        return 2;
+    }
+    on.memory_bytes += more * each_bytes;
+    2 + more as u32
 }
 
 /// Picks a node that has a piece's chunks and the numbering, unless that node is suspected or too small.

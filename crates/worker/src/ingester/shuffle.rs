@@ -15,9 +15,6 @@ use rotamax_wire::{
 
 use super::{StepContext, sources::Indexes};
 
-/// A step that scatters asks the shards for the ranks of this many chunks at once.
-const CHUNKS_ASKED_TOGETHER: usize = 2;
-
 /// Returns the data's statistics, and about how much memory they take.
 async fn read_stats(
     cx: &StepContext<'_>,
@@ -50,7 +47,7 @@ pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<
     cx.reserve(Scatterer::memory_bytes(step.numbering_bytes, step.chunk_bytes))?;
     let scatterer = share_scatterer(cx, &step.numbering).await?;
     let mut runs = Vec::new();
-    for chunks in step.chunks.chunks(CHUNKS_ASKED_TOGETHER) {
+    for chunks in step.chunks.chunks(step.chunks_at_once as usize) {
         let first = step.first_chunk + runs.len() as u32;
         let ranks = cx.gather(&step.shards, first..first + chunks.len() as u32, |_| 0).await?;
         for (place, chunk) in chunks.iter().enumerate() {

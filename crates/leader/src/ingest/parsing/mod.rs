@@ -22,6 +22,7 @@ use rotamax_wire::{
     StoredChunk, StoredSummary,
 };
 
+pub(super) use self::paces::NODES_FOR_A_LAGGARD;
 use self::{paces::Paces, summaries::SummaryTree};
 use super::{
     Context,

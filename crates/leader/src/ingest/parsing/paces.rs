@@ -12,7 +12,7 @@ const SLOWNESS: f64 = 2.0;
 /// It must also have lost this many seconds by that, or it may only have been unlucky.
 const LEAST_LOST_SECONDS: f64 = 1.0;
 /// At most one node in this many is said to lag, so a wrong guess costs little.
-const NODES_FOR_A_LAGGARD: usize = 12;
+pub(crate) const NODES_FOR_A_LAGGARD: usize = 12;
 
 /// What one node has parsed.
 #[derive(Default)]
