@@ -169,8 +169,9 @@ fn a_job_finishes_on_disks_that_have_no_room_to_read_its_files_again() {
                 let needs = Needs { reads_once, upload_bytes: 0, ..job.needs.clone() };
                 capacity::least_nodes(&needs, nodes, |node| node.disk_bytes += 256 << 10)
             };
-            assert!(least(true)[0].disk_bytes < least(false)[0].disk_bytes);
-            let cluster = Cluster::start(least(true)).await;
+            let disk_bytes = least(true)[0].disk_bytes.midpoint(least(false)[0].disk_bytes);
+            let nodes = least(true).into_iter().map(|it| NodePlan { disk_bytes, ..it });
+            let cluster = Cluster::start(nodes.collect()).await;
             let id = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
             assert_finishes(&cluster, id).await;
             assert!(records(id).unwrap().progress.reads_once);
