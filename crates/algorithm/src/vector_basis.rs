@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 /// When a dimension is measured, this share of its values at each end count only as much as the next.
 const OUTLYING_SHARE: f64 = 0.01;
 
+/// A dimension's spread counts as at least this share of the one that a quarter of its column's reach. Real
+/// embeddings have dead dimensions, where any rounding of a query would otherwise outweigh all the others.
+const LEAST_SPREAD: f64 = 1.0 / 128.0;
+
 /// No value is further from zero than this. A typical vector has length 1, so only a gross outlier
 /// is changed, which would otherwise overflow the sums of training.
 const LARGEST_VALUE: f32 = 64.0;
@@ -48,8 +52,11 @@ impl VectorBasis {
         let (means, spreads): (Vec<f64>, Vec<f64>) = (0..length).map(measure).unzip();
         // The sample says nothing of the size of a constant dimension's other values.
         let widest = spreads.iter().copied().reduce(f64::max).filter(|&it| it > 0.0).unwrap_or(1.0);
+        let mut varying = Vec::from_iter(spreads.iter().copied().filter(|&it| it > 0.0));
+        varying.sort_unstable_by(f64::total_cmp);
+        let least = varying.get(varying.len().saturating_sub(1) * 3 / 4).map_or(0.0, |it| LEAST_SPREAD * it);
         let factor = |&spread: &f64| {
-            let spread = if spread > 0.0 { spread } else { widest };
+            let spread = if spread > 0.0 { spread.max(least) } else { widest };
             (1.0 / (spread * (length as f64).sqrt())).min(f32::MAX.into()) as f32
         };
         Self {
@@ -136,9 +143,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_dead_dimension_is_not_magnified() {
+        let rows = (0..4000).map(|i| (mix(i) % 100) as f32 * if i % 8 == 0 { 1e-30 } else { 0.01 });
+        let mut rounded = [1e-4; 8];
+        VectorBasis::fit(8, &Vec::from_iter(rows)).apply(&mut rounded);
+        assert!(rounded[0] < 0.02, "{rounded:?}");
+    }
+
+    #[test]
     fn no_mean_unit_or_outlier_hides_a_dimension() {
         let noise = |seed: u64| (mix(seed) % 2001) as f32 / 1000.0 - 1.0;
-        let row = |i: u64| [1e4 + noise(4 * i), 1e-6 * noise(4 * i + 1), noise(4 * i + 2), 7.0];
+        let row = |i: u64| [1e4 + noise(4 * i), 0.01 * noise(4 * i + 1), noise(4 * i + 2), 7.0];
         let mut rows = Vec::from_iter((0..1000).map(row));
         rows[0][2] = 1e30;
         let basis = VectorBasis::fit(4, rows.as_flattened());

@@ -8,6 +8,9 @@ use rotamax_features::CatalogueHeader;
 /// relative changes can be together.
 const LARGEST_CHANGE: f32 = 0.1;
 
+/// A dimension is learnt afresh if it has grown or moved by this many of the parent's spreads.
+const MOST_SPREADS: f32 = 4.0;
+
 /// A child with this many times its parent's rows fits its own blend.
 const FAR_MORE_ROWS: u64 = 8;
 
@@ -79,6 +82,8 @@ impl VectorChanges {
         let Some((first, parent)) = self.parent.iter().rfind(|it| it.0 <= from) else { return };
         let Some((_, child)) = self.child.iter().rfind(|it| it.0 <= to) else { return };
         match parent.in_terms_of(child, (from - first) as usize) {
+            // The parent has never seen this dimension's values, so its weights say nothing of them.
+            Some((slope, offset)) if slope.max(offset.abs() * (child.length() as f32).sqrt()) > MOST_SPREADS => weights.fill(0.0),
             Some((slope, offset)) => {
                 for (weight, shift) in weights.iter_mut().zip(shift) {
                     *shift += *weight * offset;
