@@ -41,7 +41,8 @@ const LEAST_GAIN: f64 = 0.01;
 const MOST_EVIDENCE: f64 = 300.0;
 
 /// A parent has evidently learnt the rows if a part fits them best at this many times its own scale. A
-/// weak part does not show it, so one that starts with under the second of these is not believed either.
+/// weak part does not show it, so one that starts with under the second of these is not believed either,
+/// unless it beats the first blend by itself.
 const SCALE_OF_LEARNT_ROWS: f64 = 1.2;
 const MINOR_SHARE: f64 = 0.25;
 
@@ -153,16 +154,16 @@ impl BlendFit {
         let directions = self.directions();
         let (scales, losses): (Vec<f64>, Vec<f64>) =
             losses.as_chunks().0.iter().map(best_scale).unzip();
-        let scale_alone = |part: usize| {
+        let vertex = |part: usize| {
             let vertex = directions[1..].iter().position(|it| it[part] == 1.0);
-            scales[1 + vertex.expect("the lattice has each part alone")]
+            1 + vertex.expect("the lattice has each part alone")
         };
         let corrections = Vec::from_iter(
-            (0..alone.len()).map(|it| 1.0 / f64::from(alone[it].temperature) / scale_alone(it)),
+            (0..alone.len()).map(|it| 1.0 / f64::from(alone[it].temperature) / scales[vertex(it)]),
         );
         // Rows that a part has learnt flatter it, so they cannot earn it a larger share.
         let is_flattered = |part: usize| {
-            let is_minor = directions[0][part] < MINOR_SHARE;
+            let is_minor = directions[0][part] < MINOR_SHARE && losses[vertex(part)] > losses[0];
             self.parts[part].may_know_the_rows
                 && (is_minor || corrections[part] * SCALE_OF_LEARNT_ROWS < 1.0)
         };

@@ -47,9 +47,9 @@ pub struct Shape {
     /// How many features the vector columns have together. They are the last features.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub vector_features: u32,
-    /// How many vector columns follow the first. Release 0.5.0 did not count them.
+    /// How many vector columns there are, or zero in the data and the models of release 0.5.0.
     #[serde(default, skip_serializing_if = "is_zero")]
-    pub further_vectors: u32,
+    pub vectors: u32,
 }
 
 fn is_zero(count: &u32) -> bool {
@@ -57,15 +57,15 @@ fn is_zero(count: &u32) -> bool {
 }
 
 /// The binary form cannot leave a field out, and saved models' fingerprints cover it. So there
-/// `vector_features` is the upper half of the varint that holds `example_blocks`, and `further_vectors`
-/// is the five bits below that.
+/// `vector_features` is the upper half of the varint that holds `example_blocks`, and `vectors`
+/// is the six bits below that.
 impl Serialize for Shape {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
         let last = u64::from(self.vector_features) << 32
-            | u64::from(self.further_vectors << 27 | self.example_blocks);
+            | u64::from(self.vectors << 26 | self.example_blocks);
         (self.rows, self.nonzeros, self.features, self.classes, last).serialize(to)
     }
 }
@@ -77,16 +77,8 @@ impl<'de> Deserialize<'de> for Shape {
         }
         let (rows, nonzeros, features, classes, last) = <(_, _, _, _, u64)>::deserialize(from)?;
         let (low, vector_features) = (last as u32, (last >> 32) as u32);
-        let (example_blocks, further_vectors) = (low % (1 << 27), low >> 27);
-        Ok(Self {
-            rows,
-            nonzeros,
-            features,
-            classes,
-            example_blocks,
-            vector_features,
-            further_vectors,
-        })
+        let (example_blocks, vectors) = (low % (1 << 26), low >> 26);
+        Ok(Self { rows, nonzeros, features, classes, example_blocks, vector_features, vectors })
     }
 }
 
@@ -94,15 +86,7 @@ impl Shape {
     /// Makes the shape of new data of this size, and chooses its number of example blocks.
     pub fn new(rows: u64, nonzeros: u64, features: u32, classes: u32) -> Self {
         let example_blocks = example_block_count(rows, nonzeros, 0);
-        Self {
-            rows,
-            nonzeros,
-            features,
-            classes,
-            example_blocks,
-            vector_features: 0,
-            further_vectors: 0,
-        }
+        Self { rows, nonzeros, features, classes, example_blocks, vector_features: 0, vectors: 0 }
     }
 
     /// The shape of new data that also has some vector `columns`, with this many features together.
@@ -112,17 +96,14 @@ impl Shape {
             features: self.sparse_features().saturating_add(vector_features),
             example_blocks: example_block_count(self.rows, self.nonzeros, vector_features),
             vector_features,
-            further_vectors: columns.clamp(1, RowVector::MOST_COLUMNS as u32) - 1,
+            vectors: columns.min(RowVector::MOST_COLUMNS as u32),
             ..self
         }
     }
 
     /// How many vector columns there are.
     pub fn vector_columns(&self) -> u32 {
-        self.further_vectors
-            .saturating_add(1)
-            .min(RowVector::MOST_COLUMNS as u32)
-            .min(self.vector_features)
+        self.vectors.clamp(1, RowVector::MOST_COLUMNS as u32).min(self.vector_features)
     }
 
     /// How many softmax models the default recipe trains apart and then blends: one for each vector

@@ -23,6 +23,9 @@ const LEAST_SPREAD: f64 = 1.0 / 128.0;
 /// is changed, which would otherwise overflow the sums of training.
 const LARGEST_VALUE: f32 = 64.0;
 
+/// See [`VectorBasis::is_missing`].
+const SHORTEST_EMBEDDING: usize = 16;
+
 /// The centre and the factor of each dimension of one vector column.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VectorBasis {
@@ -54,7 +57,9 @@ impl VectorBasis {
         let widest = spreads.iter().copied().reduce(f64::max).filter(|&it| it > 0.0).unwrap_or(1.0);
         let mut varying = Vec::from_iter(spreads.iter().copied().filter(|&it| it > 0.0));
         varying.sort_unstable_by(f64::total_cmp);
-        let least = varying.get(varying.len().saturating_sub(1) * 3 / 4).map_or(0.0, |it| LEAST_SPREAD * it);
+        let least = varying
+            .get(varying.len().saturating_sub(1) * 3 / 4)
+            .map_or(0.0, |it| LEAST_SPREAD * it);
         let factor = |&spread: &f64| {
             let spread = if spread > 0.0 { spread.max(least) } else { widest };
             (1.0 / (spread * (length as f64).sqrt())).min(f32::MAX.into()) as f32
@@ -74,6 +79,13 @@ impl VectorBasis {
     /// whose vector is not missing.
     pub fn features(&self) -> u32 {
         self.length() as u32 + 1
+    }
+
+    /// Whether a vector counts as missing. Tables without nulls fill in zeros for an embedding, which may
+    /// lie far from all real ones. A short vector may truly be zero.
+    #[inline]
+    pub fn is_missing(vector: &[f32]) -> bool {
+        !(1..SHORTEST_EMBEDDING).contains(&vector.len()) && vector.iter().all(|&it| it == 0.0)
     }
 
     /// Turns one vector of finite numbers into the values of its features.
@@ -115,7 +127,10 @@ impl VectorBasis {
             from_zero += square(*number);
             typical_from_zero += square(*centre);
         }
-        [from_centre, from_zero / typical_from_zero].iter().any(|it| !(0.25..=4.0).contains(it))
+        !Self::is_missing(vector)
+            && [from_centre, from_zero / typical_from_zero]
+                .iter()
+                .any(|it| !(0.25..=4.0).contains(it))
     }
 
     /// Whether a basis that was read from bytes gives finite values.

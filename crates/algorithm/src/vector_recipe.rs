@@ -43,6 +43,11 @@ const SCORED_IN_A_JOB: f64 = 200.0;
 const FEWEST_SCORED: f64 = 16.0;
 const MOST_SCORED: f64 = 32.0;
 
+/// Large classes average the noise of the draws out. So from this many rows a class, those numbers fall with
+/// the root of the rows, down to the second of these.
+const LARGE_CLASS_ROWS: f64 = 128.0;
+const SCORED_FOR_LARGE_CLASSES: f64 = 8.0;
+
 /// This share of the draws goes by the class blocks' priors, because large classes have more mass in
 /// every row. The rest is even.
 const SHARE_BY_PRIOR: f64 = 0.5;
@@ -107,7 +112,9 @@ impl VectorRecipe {
         let usual_step = ((LEAST_TOTAL_STEP + further) / epochs).min(LARGEST_STEP);
         // No lap may shrink the weights by more than e to the 8th.
         let step = config.step.unwrap_or(usual_step).min(8.0 * c);
-        let scored = (SCORED_IN_A_JOB / epochs).clamp(FEWEST_SCORED, MOST_SCORED) as usize;
+        let scored = (SCORED_IN_A_JOB / epochs).clamp(FEWEST_SCORED, MOST_SCORED);
+        let scored = (scored * (LARGE_CLASS_ROWS / rows_per_class).sqrt())
+            .clamp(SCORED_FOR_LARGE_CLASSES, scored) as usize;
         let competition = (ln(shape.classes.into()) / ln(300.0)).min(1.0);
         let size = MARGIN * competition;
         let margin =

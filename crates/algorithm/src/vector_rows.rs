@@ -1,6 +1,6 @@
 //! Turns the vectors of a stored example block into the form that a job's tiles read.
 
-use rotamax_kernel::VectorRowsBuilder;
+use rotamax_kernel::{VectorRowsBuilder, hash_words};
 
 use crate::{ExampleBlock, Layout, Row, RowVector, vector_recipe::VectorRecipe};
 
@@ -48,6 +48,13 @@ pub(crate) fn whiten(
         recipe.whitener.whiten_into(vectors.map(|(unit, steps)| (true, unit, steps)), &mut out);
     }
     out
+}
+
+/// A hash that copies of a row share. It covers only enough of the row to tell most others apart.
+pub(crate) fn hash_of_row(seed: u64, (class, features, vector): (u32, &[u32], RowVector)) -> u64 {
+    let steps = vector.steps.iter().take(8).fold(0, |all, &it| all << 8 | u64::from(it as u8));
+    let features = features.iter().copied().map(u64::from).sum();
+    hash_words(&[seed, class.into(), features, steps, vector.unit.to_bits().into()])
 }
 
 /// Whether a stored `vector` is one of vector columns that have these `lengths`.

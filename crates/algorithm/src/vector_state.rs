@@ -25,6 +25,10 @@ const LARGEST_STEP_OF_A_PART: f64 = 4.0;
 /// See [`VectorState::add_part`].
 const STEPS_THAT_SETTLE_A_CLASS: f32 = 64.0;
 
+/// A large class's updates spill over to its whole block, in the same way in every part of a split lap. So
+/// each class counts as having at least this share of the largest one's rows.
+const SHARE_OF_ROWS_FELT: f32 = 0.3;
+
 /// The fixed-point representation of a loss of 1 under a candidate blend.
 const LOSS_ONE: f64 = 4096.0;
 
@@ -259,12 +263,15 @@ impl VectorState {
             .zip(&part.losses)
             .for_each(|(sum, it)| *sum = sum.saturating_add(*it));
         let parts = schedule.layout().block(header.index).parts as f32;
+        let class_rows =
+            schedule.classes_of(header.index).iter().map(|&it| schedule.class_rows(it));
+        let felt_rows = SHARE_OF_ROWS_FELT * class_rows.fold(0.0, f32::max);
         for (number, sums) in self.columns.iter_mut().enumerate() {
             let step =
                 schedule.vectors[number].rule(step_share(schedule, header, number, [0, 1])).step;
             let (mut shares, boost) = ([0.0; LANES], step_boost(schedule, header) as f32);
             for (share, &class) in shares.iter_mut().zip(schedule.classes_of(header.index)) {
-                let steps = step * schedule.class_rows(class) / parts;
+                let steps = step * schedule.class_rows(class).max(felt_rows) / parts;
                 *share =
                     1.0 / (boost + (parts - boost) * steps / (steps + STEPS_THAT_SETTLE_A_CLASS));
             }

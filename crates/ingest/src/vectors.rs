@@ -132,10 +132,10 @@ pub(crate) fn most_stored_bytes(vectors: &Vectors) -> usize {
 #[inline]
 pub(crate) fn write(vectors: &Vectors, out: &mut Vec<u8>) {
     if vectors.iter().len() > 0 {
-        let bits =
-            vectors.iter().enumerate().map(|(it, (vector, _))| u64::from(!vector.is_empty()) << it);
-        varint::write(out, bits.sum());
-        out.extend_from_slice(cast_slice(vectors.numbers()));
+        let present =
+            || vectors.iter().enumerate().filter(|(_, it)| !VectorBasis::is_missing(it.0));
+        varint::write(out, present().map(|(column, _)| 1 << column).sum());
+        present().for_each(|(_, (vector, _))| out.extend_from_slice(cast_slice(vector)));
     }
 }
 

@@ -5,27 +5,28 @@ use bytemuck::{Pod, Zeroable, cast_slice};
 
 use crate::{
     LANES, ROUNDER, prefetch,
-    simd::bytes::{BIAS, Quad, ROWS_AT_ONCE},
+    simd::bytes::{NARROW_BIAS, NARROW_QUADS, Quad},
 };
 
 /// The number of arrays that an example block has for its vectors.
 pub(crate) const VECTOR_ARRAYS: usize = 6;
 
-/// How many quads a row of this many numbers takes. Zeros fill it up to what an update handles at
+/// How many quads a row of this many numbers takes. Zeros fill it up to what a product handles at
 /// once.
 pub(crate) fn quads_of(length: usize) -> usize {
-    length.next_multiple_of(ROWS_AT_ONCE) / 4
+    length.div_ceil(4).next_multiple_of(NARROW_QUADS)
 }
 
-/// Rounds finite values to multiples of a unit, which it returns, and writes them plus [`BIAS`].
+/// Rounds finite values to multiples of a unit, which it returns. Their magnitudes are under `bias`, and
+/// they are written with that added.
 #[inline(always)]
-pub(crate) fn round_to_bytes(values: &[f32], bytes: &mut [u8]) -> f32 {
+pub(crate) fn round_to_bytes(values: &[f32], bytes: &mut [u8], bias: u8) -> f32 {
     // The bits of magnitudes are in the same order as the magnitudes.
     let largest = values.iter().fold(0, |most, value| most.max(value.abs().to_bits() as i32));
-    let unit = (f32::from_bits(largest as u32) / f32::from(i8::MAX)).max(1e-15);
+    let unit = (f32::from_bits(largest as u32) / f32::from(bias - 1)).max(1e-15);
     let per_unit = 1.0 / unit;
     for (byte, value) in bytes.iter_mut().zip(values) {
-        *byte = (value * per_unit + ROUNDER).to_bits() as u8 ^ BIAS;
+        *byte = ((value * per_unit + ROUNDER).to_bits() as u8).wrapping_add(bias);
     }
     unit
 }
@@ -103,7 +104,6 @@ impl<'a> VectorRows<'a> {
     pub fn prefetch(&self, row: u16) {
         let row = usize::from(row);
         prefetch(self.heads.as_ptr().wrapping_add(row), 1);
-        prefetch(self.heads.as_ptr().wrapping_add(row + 1), 1);
         prefetch(self.quads.as_ptr().wrapping_add(row * self.quads_of_a_row), 1);
     }
 
@@ -170,12 +170,12 @@ impl VectorRowsBuilder {
     #[inline(always)]
     pub(crate) fn push(&mut self, is_present: bool, values: &[f32]) {
         let (start, place) = (self.quads.len(), self.places.last().expect("a column was started"));
-        self.quads.resize(start + place.quads_of_a_row as usize, [BIAS; 4]);
+        self.quads.resize(start + place.quads_of_a_row as usize, [NARROW_BIAS; 4]);
         let bytes = self.quads[start..].as_flattened_mut();
-        let unit = if is_present { round_to_bytes(values, bytes) } else { 0.0 };
+        let unit = if is_present { round_to_bytes(values, bytes, NARROW_BIAS) } else { 0.0 };
         let mut squares = 0_u32;
         for &byte in &*bytes {
-            let number = i32::from((byte ^ BIAS) as i8);
+            let number = i32::from(byte.wrapping_sub(NARROW_BIAS) as i8);
             squares = squares.wrapping_add(number.wrapping_mul(number) as u32);
         }
         let squared_norm = squares as f32 * unit * unit;

@@ -58,7 +58,9 @@ impl Catalogue {
     ) {
         let columns = self.vector_columns().zip(&self.stats().vectors);
         for (((_, range), basis), (vector, _)) in columns.zip(vectors.iter()) {
-            if !vector.is_empty() {
+            // A model of release 0.5.0 has learnt zeros as an ordinary vector.
+            let is_missing = self.shape().vectors > 0 && VectorBasis::is_missing(vector);
+            if !vector.is_empty() && !is_missing {
                 let start = values.len();
                 features.extend(range);
                 values.extend(vector.iter().chain(&[1.0]));

@@ -34,7 +34,7 @@ impl ByteRows {
 
     /// Adds a row of finite `values`, and returns the unit of which it holds their multiples.
     pub fn push_rounded(&mut self, values: &[f32]) -> f32 {
-        round_to_bytes(values, self.push_zeros())
+        round_to_bytes(values, self.push_zeros(), BIAS)
     }
 
     fn push_zeros(&mut self) -> &mut [u8] {
@@ -112,7 +112,7 @@ impl<F: FnMut(usize, &[f32; LANES])> Routine for Product<'_, F> {
                 *quads = &quads[row.min(count - 1) * rows.quads_of_a_row + matrix.first_quad..];
             }
             for (row, products) in
-                (first..count).zip(S::products::<1>(left, &matrix.quads, &offsets, |_| ()))
+                (first..count).zip(S::products::<1>(left, &matrix.quads, &offsets, |_, _| ()))
             {
                 (self.visit)(row, &products.to_array());
             }

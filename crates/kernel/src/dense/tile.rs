@@ -15,17 +15,23 @@ use serde::{Deserialize, Serialize};
 use super::weights::{BATCH_ROWS, Batch, Lanes, VectorWeights};
 use crate::{
     BlockClasses, Examples, HeldOutRows, Kernel, LANES, MAX_ROWS, Mass, Normalizer, Normalizers,
-    Summing, Target, UNUSED_LANE, Work,
+    ROUNDER, Summing, Target, UNUSED_LANE, Work,
     elementary::fast_ln,
     gradient::{RowLoss, TrueClass},
     prefetch,
-    simd::{Routine, Simd, Vector, bytes::ROWS_AT_ONCE, list_set_bits, one_at},
+    simd::{Routine, Simd, bytes::ROWS_AT_ONCE, list_set_bits, one_at},
     tile::{SCREENED_COARSE_BITS, boosted, log_sum_exp, share_with_neighbours},
     vector_rows::VectorRows,
 };
 
 /// Rows are prefetched this many before they are scored.
 const ROWS_AHEAD: usize = 2 * ROWS_AT_ONCE;
+
+/// A near class of another block is *thinned* if it has over one in this many of an example block's rows,
+/// and at least as many. Only one in [`THINNING`] of them is scored, or its neighbours' laps would be by
+/// far the longest.
+const THINNED_FROM: usize = 128;
+const THINNING: usize = 8;
 
 /// How rows change the weights in one tile.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,46 +69,71 @@ pub struct VectorScratch {
     /// A bit for each row that is certain to be scored.
     marks: Vec<u32>,
     certain: Vec<u16>,
+    thinned: Vec<u16>,
     drawn: Vec<u16>,
 }
 
 impl VectorScratch {
     /// The memory that a `VectorScratch` takes, rounded up.
-    pub const MEMORY_BYTES: u64 = 5 * MAX_ROWS as u64;
+    pub const MEMORY_BYTES: u64 = 7 * MAX_ROWS as u64;
 }
 
 impl Default for VectorScratch {
     fn default() -> Self {
         let rows = || vec![0; MAX_ROWS + LANES];
-        Self { marks: vec![0; MAX_ROWS / LANES], certain: rows(), drawn: rows() }
+        Self { marks: vec![0; MAX_ROWS / LANES], certain: rows(), thinned: rows(), drawn: rows() }
     }
 }
 
 impl VectorScratch {
-    /// Chooses rows. Returns those that are certain, which include `also`, and then those that were
-    /// drawn, with the inverse of their probability.
+    /// Chooses rows. Returns those that are certain, which include `also`, those of thinned classes, and
+    /// those of the window. Each list has the inverse of its rows' probability.
     #[inline(always)]
     fn choose<S: Simd>(
         &mut self,
         rows: &VectorRows,
-        screen: VectorScreen,
+        (screen, class_block): (VectorScreen, u32),
         also: &[(u16, u16)],
-    ) -> (&[u16], &[u16], f32) {
+    ) -> [(&[u16], f32); 3] {
         let count = rows.heads.len();
-        let marks = &mut self.marks[..count.div_ceil(LANES)];
+        let marks = &mut self.marks[..count.div_ceil(LANES).next_multiple_of(LANES)];
         marks.fill(0);
         // Each pass makes one of the two dependent reads from main memory, and prefetches the next.
         screen.near_classes.iter().for_each(|&class| rows.prefetch_class(class));
         screen.near_classes.iter().for_each(|&it| prefetch(rows.rows_of_class(it).as_ptr(), 1));
-        let mut mark =
-            |row: u16| marks[usize::from(row) / LANES] |= 1 << (usize::from(row) % LANES);
+        let (mut large, mut large_count) = ([0; THINNED_FROM], 0);
         for &class in screen.near_classes {
-            rows.rows_of_class(class).iter().for_each(|&row| mark(row));
+            let of_class = rows.rows_of_class(class);
+            if of_class.len() > THINNED_FROM.max(count / THINNED_FROM)
+                && class / LANES as u32 != class_block
+            {
+                large[large_count] = class;
+                large_count += 1;
+            } else {
+                of_class.iter().for_each(|&row| _ = mark(marks, row));
+            }
         }
-        also.iter().for_each(|&(row, _)| mark(row));
+        also.iter().for_each(|&(row, _)| _ = mark(marks, row));
         let mut certain = 0;
-        for (number, &word) in marks.iter().enumerate() {
-            certain += list_set_bits::<S>(word, number, &mut self.certain[certain..]);
+        // With many classes, nearly all words are empty.
+        for (run, words) in marks.as_chunks::<LANES>().0.iter().enumerate() {
+            let mut empty = 0;
+            for (part, words) in words.as_chunks().0.iter().enumerate() {
+                empty |= S::lanes_equal(words, 0) << (8 * part);
+            }
+            for word in crate::set_bits(!empty) {
+                let list = &mut self.certain[certain..];
+                certain += list_set_bits::<S>(words[word], run * LANES + word, list);
+            }
+        }
+
+        let mut thinned = 0;
+        let first = ((u64::from(screen.window_start) * THINNING as u64) >> 32) as usize;
+        for &class in &large[..large_count] {
+            for (place, &row) in rows.rows_of_class(class).iter().enumerate() {
+                self.thinned[thinned] = row;
+                thinned += usize::from(mark(marks, row) & (place % THINNING == first));
+            }
         }
 
         let length = ((screen.window_share * count as f32).ceil() as usize).clamp(1, count);
@@ -118,8 +149,19 @@ impl VectorScratch {
                 drawn += list_set_bits::<S>(unmarked, number, &mut self.drawn[drawn..]);
             }
         }
-        (&self.certain[..certain], &self.drawn[..drawn], count as f32 / length as f32)
+        [
+            (&self.certain[..certain], 1.0),
+            (&self.thinned[..thinned], THINNING as f32),
+            (&self.drawn[..drawn], count as f32 / length as f32),
+        ]
     }
+}
+
+/// Sets a row's bit, and returns whether it was clear.
+#[inline(always)]
+fn mark(marks: &mut [u32], row: u16) -> bool {
+    let (word, bit) = (&mut marks[usize::from(row) / LANES], 1 << (usize::from(row) % LANES));
+    std::mem::replace(word, *word | bit) & bit == 0
 }
 
 /// Everything that one tile of vectors reads and writes. [`VectorTile::run_on`] runs it.
@@ -180,18 +222,25 @@ impl Routine for (Pass<'_>, &mut VectorScratch) {
         let VectorTile { screen, rule, held_out_rows, normalizers, .. } = pass.tile;
         let is_measuring = held_out_rows == HeldOutRows::Measured;
         let held_out = if is_measuring { &normalizers.held_out_rows[..] } else { &[] };
-        let (certain, drawn, boost) = scratch.choose::<S>(&pass.rows, screen, held_out);
-        pass.prefetch(certain, 0..ROWS_AHEAD);
-        pass.prefetch(drawn, 0..ROWS_AHEAD);
+        let lists = scratch.choose::<S>(&pass.rows, (screen, pass.tile.classes.index), held_out);
+        for (list, _) in lists {
+            pass.prefetch(list, 0..ROWS_AHEAD);
+        }
         pass.tile.weights.shrink::<S>(rule.decay);
         pass.tile.weights.round::<S>();
 
-        // The two lists take turns, so that they end together.
-        let (lists, mut done) = ([(certain, 1.0), (drawn, boost)], [0, 0]);
-        let mut rows_left = certain.len() + drawn.len();
+        // The lists take turns, so that they end together.
+        let (sizes, mut done) = (lists.map(|(list, _)| list.len()), [0; 3]);
+        let mut rows_left: usize = sizes.iter().sum();
+        pass.work.vector_rows = rows_left as u64;
         while rows_left > 0 {
-            let is_ahead = done[0] * drawn.len() > done[1] * certain.len();
-            let turn = usize::from(is_ahead || done[0] == certain.len());
+            let further_behind = |a: usize, b: usize| match done[a] == sizes[a]
+                || done[a] * sizes[b] > done[b] * sizes[a]
+            {
+                true => b,
+                false => a,
+            };
+            let turn = further_behind(further_behind(0, 1), 2);
             let (left, boost) = (&lists[turn].0[done[turn]..], lists[turn].1);
             pass.prefetch(left, ROWS_AHEAD..ROWS_AHEAD + ROWS_AT_ONCE);
             let group = &left[..left.len().min(ROWS_AT_ONCE)];
@@ -203,7 +252,6 @@ impl Routine for (Pass<'_>, &mut VectorScratch) {
                 pass.tile.weights.apply::<S>(&pass.rows, &mut pass.batch, limits);
             }
         }
-        pass.work.vector_rows = (certain.len() + drawn.len()) as u64;
         pass.work
     }
 }
@@ -240,10 +288,8 @@ impl Pass<'_> {
             special |= u32::from(is_own | target.is_held_out()) << place;
         }
         let mut masses = [0.0; ROWS_AT_ONCE];
-        for (masses, scores) in masses.chunks_mut(4).zip(scores.as_chunks::<4>().0) {
-            for (mass, terms) in masses.iter_mut().zip(scores.exp()) {
-                *mass = terms.sum();
-            }
+        for (mass, &scores) in masses.iter_mut().zip(&scores) {
+            *mass = rough_exp(scores).sum();
         }
         let (mut units, mut may_pass) = ([0; ROWS_AT_ONCE], 0);
         for place in 0..ROWS_AT_ONCE {
@@ -327,6 +373,20 @@ impl Pass<'_> {
     }
 }
 
+/// `exp` to within 4%, and right on average, which is finer than a screened mass is kept. It takes the
+/// whole part of `x / ln 2` as a float's exponent, and the rest as its mantissa.
+#[inline(always)]
+fn rough_exp<S: Simd>(x: S) -> S {
+    const STEPS: f32 = 256.0;
+    let origin = S::splat(ROUNDER + (127.0 - 0.0586) * STEPS);
+    let mut lanes = x.mul_add(S::splat(STEPS * std::f32::consts::LOG2_E), origin).to_array();
+    for lane in &mut lanes {
+        let [least, most] = [64.0, 190.0].map(|it| (ROUNDER + it * STEPS).to_bits() as i32);
+        *lane = f32::from_bits(((lane.to_bits() as i32).max(least).min(most) as u32) << 15);
+    }
+    S::from_array(&lanes)
+}
+
 /// The uniform numbers that decide whether a row makes an update, and how its mass is rounded. The rows
 /// are shuffled, so steps of an irrational share of the range serve as well as a hash, for less.
 #[inline(always)]
@@ -336,4 +396,19 @@ fn draws(key: u64, row: u32) -> (f32, f32) {
         (bits >> 8 | 1) as i32 as f32 / (1 << 24) as f32
     };
     (uniform(key, 0x9e37_79b9), uniform(key >> 32, 0x6a09_e667))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simd::Portable;
+
+    #[test]
+    fn the_rough_exp_is_close_and_right_on_average() {
+        let ratio = |x: f32| rough_exp::<Portable>([x; LANES])[0] / x.exp();
+        let ratios = Vec::from_iter((-4000..4000).map(|it| ratio(it as f32 / 100.0)));
+        assert!(ratios.iter().all(|ratio| (0.955..1.025).contains(ratio)));
+        assert!((ratios.iter().sum::<f32>() / 8000.0 - 1.0).abs() < 0.002);
+        assert!(rough_exp::<Portable>([UNUSED_LANE; LANES])[0] < 1e-18);
+    }
 }

@@ -6,7 +6,7 @@ use crate::{
     LANES, ROUNDER, prefetch,
     simd::{
         Simd,
-        bytes::{LaneQuads, Quad, ROWS_AT_ONCE},
+        bytes::{LaneQuads, NARROW_LARGEST, Quad, ROWS_AT_ONCE},
     },
     vector_rows::{VectorHead, VectorRows, quads_of},
 };
@@ -16,8 +16,8 @@ pub(super) const BATCH_ROWS: usize = 32;
 
 /// A class's largest weight is rounded to this many units, so that it can grow by a fifth before a
 /// new unit is needed.
-const FIRST_STEPS: f32 = 105.0;
-const MOST_STEPS: f32 = i8::MAX as f32;
+const FIRST_STEPS: f32 = 52.0;
+const MOST_STEPS: f32 = NARROW_LARGEST as f32;
 
 /// A number for each class of a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable)]
@@ -94,7 +94,7 @@ impl VectorWeights {
             }
             *rounded = S::pack(steps);
         }
-        self.offsets = S::offsets(&self.rounded);
+        self.offsets = S::narrow_offsets(&self.rounded);
     }
 
     /// Multiplies the weights, but not the intercepts, by `factor`.
@@ -123,19 +123,12 @@ impl VectorWeights {
             *start = rows.numbers(row).as_ptr();
         }
         let last = self.rounded.len() - 1;
-        S::products::<1>(
+        S::narrow_products::<1>(
             left,
             &self.rounded,
             &self.offsets,
             #[inline(always)]
-            |quad| {
-                // A line has 16 quads, so each row gets two turns for each of its lines.
-                prefetch(
-                    ahead[quad / 2 % ROWS_AT_ONCE]
-                        .wrapping_add(last.min((quad | 15).wrapping_add(1))),
-                    1,
-                );
-            },
+            |row, quad| prefetch(ahead[row].wrapping_add(last.min(quad.wrapping_add(16))), 1),
         )
     }
 
@@ -175,7 +168,7 @@ impl VectorWeights {
             (factors.0, largest) = (of_bytes.to_array(), largest.larger_magnitude(of_bytes));
         }
 
-        let quads = count.div_ceil(4);
+        let quads = quads_of(count);
         factors[count..4 * quads].fill(Lanes::default());
         let first_row = batch.rows[0];
         batch.rows[count..4 * quads].fill(first_row);
@@ -211,7 +204,7 @@ impl VectorWeights {
     /// Adds the transposed rows times `right` times `units` to the weights, and to their copy.
     #[inline(always)]
     fn add_product<S: Simd>(&mut self, right: &[LaneQuads], units: S) {
-        let (offsets, per_unit) = (S::offsets(right), S::from_array(&self.per_unit.0));
+        let (offsets, per_unit) = (S::narrow_offsets(right), S::from_array(&self.per_unit.0));
         let mut largest = [S::splat(0.0); 2];
         let numbers = self.numbers.as_chunks_mut::<ROWS_AT_ONCE>().0.iter_mut();
         let rounded = self.rounded.as_chunks_mut::<2>().0.iter_mut();
@@ -220,7 +213,7 @@ impl VectorWeights {
             for (number, quads) in left.iter_mut().enumerate() {
                 *quads = &quads[number..];
             }
-            let changes = S::products::<ROWS_AT_ONCE>(left, right, &offsets, |_| ());
+            let changes = S::narrow_products::<ROWS_AT_ONCE>(left, right, &offsets, |_, _| ());
             for half in 0..2 {
                 let mut steps = [per_unit; 4];
                 for (i, steps) in steps.iter_mut().enumerate() {
@@ -235,7 +228,7 @@ impl VectorWeights {
         if largest[0].larger_magnitude(largest[1]).mul(per_unit).largest() > MOST_STEPS {
             self.round::<S>();
         } else {
-            self.offsets = S::offsets(&self.rounded);
+            self.offsets = S::narrow_offsets(&self.rounded);
         }
     }
 }

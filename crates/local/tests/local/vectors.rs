@@ -106,11 +106,38 @@ fn a_vector_alone_comes_close_to_the_best_possible_also_if_screened_or_split() {
 }
 
 #[test]
+fn a_huge_class_does_not_spoil_the_small_ones_of_its_split_lap() {
+    // Class 0 has half of the rows, and each other class has about 60.
+    let skewed = |rows: Range<u64>| {
+        table(rows.filter(|&it| mix(it).is_multiple_of(300) || it % 300 == 0), 300)
+    };
+    let split = Split(skewed(0..5_400_000), skewed(6_000_000..6_600_000));
+    let [whole, in_parts] = [None, Some(1000)]
+        .map(|part_rows| split.measure("photo", &Config { part_rows, ..epochs(3) }).top1);
+    assert!(in_parts > whole - 0.03, "{in_parts} against {whole}");
+}
+
+#[test]
+fn an_embedding_of_zeros_counts_as_missing() {
+    let with_zeros = |fixture: &Fixture| {
+        let text = std::fs::read_to_string(&fixture.data[0]).unwrap();
+        Fixture::of(&text.replace(",,", &format!(",\"{:?}\",", [0; LENGTH as usize])))
+    };
+    let missing = Split::new(6000, 40);
+    let zeros = Split(with_zeros(&missing.0), with_zeros(&missing.1));
+    let [missing, zeros] = [missing, zeros].map(|it| it.measure("title rare", &Config::default()));
+    assert!(zeros.log_loss < 1.05 * missing.log_loss, "{zeros:?} against {missing:?}");
+}
+
+#[test]
 fn each_kind_of_column_counts_for_what_it_says() {
-    let split = Split::new(20_000, 200);
+    let draw = |it: u64| Split(table(it * 20_000..(it + 1) * 20_000, 200), table(TEST_ROWS, 200));
+    let draws = Vec::from_iter((0..8).map(draw));
     // The calibration of one job varies by more than a percent.
     let loss = |columns| {
-        let of_seed = |seed| split.measure(columns, &Config { seed, ..Config::default() }).log_loss;
+        let of_seed = |seed| {
+            draws[seed as usize].measure(columns, &Config { seed, ..Config::default() }).log_loss
+        };
         (0..8).map(of_seed).sum::<f64>() / 8.0
     };
     let (title, photo) = (loss("title"), loss("photo"));

@@ -83,7 +83,11 @@ impl VectorChanges {
         let Some((_, child)) = self.child.iter().rfind(|it| it.0 <= to) else { return };
         match parent.in_terms_of(child, (from - first) as usize) {
             // The parent has never seen this dimension's values, so its weights say nothing of them.
-            Some((slope, offset)) if slope.max(offset.abs() * (child.length() as f32).sqrt()) > MOST_SPREADS => weights.fill(0.0),
+            Some((slope, offset))
+                if slope.max(offset.abs() * (child.length() as f32).sqrt()) > MOST_SPREADS =>
+            {
+                weights.fill(0.0)
+            }
             Some((slope, offset)) => {
                 for (weight, shift) in weights.iter_mut().zip(shift) {
                     *shift += *weight * offset;

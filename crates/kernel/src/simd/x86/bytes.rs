@@ -7,7 +7,7 @@ use bytemuck::{must_cast, must_cast_ref};
 use super::{Avx2, Avx512};
 use crate::simd::{
     LANES,
-    bytes::{BIAS, Bytes, LaneQuads, Quad, ROWS_AT_ONCE},
+    bytes::{BIAS, Bytes, LaneQuads, NARROW_BIAS, NARROW_QUADS, Quad, ROWS_AT_ONCE},
 };
 
 /// Returns where each row starts. That it has this many `quads` is checked once here, and not in the
@@ -33,7 +33,7 @@ impl Bytes for [Avx2; 4] {
         left: [&[Quad]; ROWS_AT_ONCE],
         right: &[LaneQuads],
         _: &[i32; LANES],
-        meanwhile: impl Fn(usize),
+        _: impl Fn(usize, usize),
     ) -> [Self; ROWS_AT_ONCE] {
         let starts = starts::<STRIDE>(left, right.len());
         // SAFETY: the processor has AVX2, and `starts` has checked the rows' lengths.
@@ -43,9 +43,6 @@ impl Bytes for [Avx2; 4] {
             for pair in 0..ROWS_AT_ONCE / 2 {
                 let mut sums = [[_mm256_setzero_si256(); 4]; 2];
                 for (place, quads) in right.iter().enumerate() {
-                    if pair == 0 {
-                        meanwhile(place);
-                    }
                     let lanes: &[__m256i; 4] = must_cast_ref(quads);
                     for row in 0..2 {
                         let quad = starts[2 * pair + row].wrapping_add(place.wrapping_mul(STRIDE));
@@ -68,7 +65,51 @@ impl Bytes for [Avx2; 4] {
         }
     }
 
+    #[inline(always)]
+    fn narrow_products<const STRIDE: usize>(
+        left: [&[Quad]; ROWS_AT_ONCE],
+        right: &[LaneQuads],
+        offsets: &[i32; LANES],
+        meanwhile: impl Fn(usize, usize),
+    ) -> [Self; ROWS_AT_ONCE] {
+        let (starts, (groups, [])) = (starts::<STRIDE>(left, right.len()), right.as_chunks())
+        else {
+            panic!("a narrow product must have whole groups of quads")
+        };
+        // SAFETY: the processor has AVX2, and `starts` has checked the rows' lengths.
+        unsafe {
+            let mut products = [[Avx2(_mm256_setzero_ps()); 4]; ROWS_AT_ONCE];
+            for (row, (products, mut next)) in products.iter_mut().zip(starts).enumerate() {
+                let mut sums: [__m256i; 4] = must_cast(*offsets);
+                for (number, group) in groups.iter().enumerate() {
+                    if number % 4 == 0 {
+                        meanwhile(row, number.wrapping_mul(NARROW_QUADS));
+                    }
+                    let mut quads = [_mm256_setzero_si256(); NARROW_QUADS];
+                    for quad in &mut quads {
+                        (*quad, next) = (_mm256_set1_epi32(read(next)), next.wrapping_add(STRIDE));
+                    }
+                    add_narrow(&mut sums, quads, group);
+                }
+                for (product, sum) in products.iter_mut().zip(sums) {
+                    *product = Avx2(_mm256_cvtepi32_ps(sum));
+                }
+            }
+            products
+        }
+    }
+
     intrinsics! {
+        fn narrow_offsets(right: &[LaneQuads]) -> [i32; LANES] {
+            let mut sums = [_mm256_setzero_si256(); 4];
+            for group in right.as_chunks().0 {
+                add_narrow(&mut sums, [_mm256_set1_epi8(NARROW_BIAS as i8); NARROW_QUADS], group);
+            }
+            for sum in &mut sums {
+                *sum = _mm256_sub_epi32(_mm256_setzero_si256(), *sum);
+            }
+            must_cast(sums)
+        }
         fn pack(rounded: [Self; 4]) -> LaneQuads {
             let mut packed = [_mm256_setzero_si256(); 4];
             for vector in rounded {
@@ -85,6 +126,29 @@ impl Bytes for [Avx2; 4] {
                 ours.0 = _mm256_max_ps(_mm256_andnot_ps(sign, ours.0), _mm256_andnot_ps(sign, theirs.0));
             }
             self
+        }
+    }
+}
+
+/// Adds the products of one row's `quads`, each of which fills a register, to the `sums` of all lanes.
+///
+/// # Safety
+/// The processor must have AVX2.
+#[inline(always)]
+unsafe fn add_narrow(
+    sums: &mut [__m256i; 4],
+    quads: [__m256i; NARROW_QUADS],
+    right: &[LaneQuads; NARROW_QUADS],
+) {
+    let right: &[[__m256i; 4]; NARROW_QUADS] = must_cast_ref(right);
+    for (part, sum) in sums.iter_mut().enumerate() {
+        // SAFETY: the caller's promise.
+        unsafe {
+            let mut twos = _mm256_setzero_si256();
+            for (&quad, lanes) in quads.iter().zip(right) {
+                twos = _mm256_add_epi16(twos, _mm256_maddubs_epi16(quad, lanes[part]));
+            }
+            *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(twos, _mm256_set1_epi16(1)));
         }
     }
 }
@@ -111,11 +175,11 @@ unsafe fn vnni_products<const STRIDE: usize>(
     starts: &[*const i32; ROWS_AT_ONCE],
     right: &[LaneQuads],
     offsets: &[i32; LANES],
-    meanwhile: impl Fn(usize),
+    meanwhile: impl Fn(usize, usize),
 ) -> [[Avx512; 2]; ROWS_AT_ONCE] {
     let mut sums = [must_cast::<_, [__m512i; 2]>(*offsets); ROWS_AT_ONCE];
     for (place, quads) in right.iter().enumerate() {
-        meanwhile(place);
+        meanwhile(place / 2 % ROWS_AT_ONCE, place & !15);
         let [low, high]: [__m512i; 2] = *must_cast_ref(quads);
         for row in 0..ROWS_AT_ONCE {
             // SAFETY: the caller's promise.
@@ -151,7 +215,7 @@ impl Bytes for [Avx512; 2] {
         left: [&[Quad]; ROWS_AT_ONCE],
         right: &[LaneQuads],
         offsets: &[i32; LANES],
-        meanwhile: impl Fn(usize),
+        meanwhile: impl Fn(usize, usize),
     ) -> [Self; ROWS_AT_ONCE] {
         // SAFETY: the AVX-512 kernel is offered only with VNNI, and `starts` checks the lengths.
         unsafe {
