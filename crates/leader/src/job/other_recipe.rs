@@ -27,9 +27,10 @@ impl Job {
     }
 
     /// Sees to an unfinished job of another recipe, which a new leader has just restored. It starts
-    /// afresh with this build's recipe if it has no committed epoch, and is stopped otherwise.
+    /// afresh with this build's recipe if it has no committed epoch, and is stopped otherwise. A scoring
+    /// job goes on, and the nodes score its staged parts again.
     pub fn leave_other_recipe(&mut self, cluster: &mut Cluster) {
-        if !self.has_other_recipe() || !self.is_active() || self.is_damaged() {
+        if !self.has_other_recipe() || !self.is_active() || self.is_damaged() || self.is_scoring() {
             return;
         }
         let (id, recipe) = (self.id, self.submission.config.recipe);

@@ -235,3 +235,26 @@ fn a_name_that_no_node_has_had_cannot_be_forgotten_but_a_forgotten_node_can_be_a
         }
     }
 }
+
+#[test]
+fn a_scoring_job_of_an_earlier_release_goes_on() {
+    let mut submission = submission(1);
+    submission.config.recipe -= 1;
+    let model = serde_json::json!({"job": 9, "epoch": 1, "fingerprint": object().digest});
+    let request = serde_json::json!({"models": [model, model], "work": "compare"});
+    let mut etcd = records(0, 4);
+    etcd.retain(|key, _| !matches!(key, Key::Job(..)));
+    etcd.extend([
+        record(JobKey::Submission, &submission),
+        record(
+            JobKey::Progress,
+            &Progress { scoring: Some(Default::default()), ..Default::default() },
+        ),
+        record(JobKey::Scoring, &serde_json::json!({"request": request, "models": []})),
+    ]);
+    let view = Bench::new(etcd, "node-2", |_, _| None).job(1);
+    assert!(
+        view.scoring.is_some() && matches!(view.state, JobState::Loading | JobState::Scoring),
+        "{view:?}"
+    );
+}

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! FOLDER/_staging-TAG/7            part 7, once it is whole, and hidden from every reader of tables
-//! FOLDER/_staging-TAG/7.note       what its writer found, for a leader that has lost its reply
+//! FOLDER/_staging-TAG/7.note-8     what its writer found, for a leader that has lost its reply
 //! FOLDER/_staging-TAG/_SUCCESS
 //! FOLDER/part-00007-TAG.parquet    the same part, once the job has all of them
 //! FOLDER/_SUCCESS                  the last to appear
@@ -142,7 +142,7 @@ impl AnswerFolder {
 
     /// Returns what the writer of a part has [noted](Self::stage), if the part has been written.
     pub fn note_of(&self, part: u32) -> Result<Option<Vec<u8>>> {
-        let name = format!("{part}.note");
+        let name = note_name(part);
         match self.held {
             Some(_) => read_note(&self.staging()?.path(&name)).map_err(|it| self.explain(it)),
             None => self.read_object(&self.staged(&name)),
@@ -163,7 +163,7 @@ impl AnswerFolder {
     /// Durably keeps a part that is whole, and then the note about it. A part without rows has no file.
     pub fn stage(&self, part: u32, draft: Option<Draft>, note: &[u8]) -> Result<()> {
         draft.map_or(Ok(()), |draft| self.keep(draft, &part.to_string()))?;
-        self.keep_note(note, &format!("{part}.note"))
+        self.keep_note(note, &note_name(part))
     }
 
     fn keep_note(&self, note: &[u8], name: &str) -> Result<()> {
@@ -326,6 +326,11 @@ impl AnswerFolder {
         };
         error.at(&self.name)
     }
+}
+
+/// A note's name has the recipe, so that the parts which another release has staged are scored again.
+fn note_name(part: u32) -> String {
+    format!("{part}.note-{}", rotamax_algorithm::RECIPE)
 }
 
 /// Makes a folder and those above it, as far as they are missing and `access` allows.
