@@ -76,6 +76,13 @@ def test_compare_gives_one_verdict_for_old_and_new_test_labels(old: rotamax.Mode
     assert old.compare(rotamax.train(TRAIN, label_map=MAP), TEST)["test"] == found["test"]
 
 
+def test_compare_also_applies_the_old_models_map(old: rotamax.Model) -> None:
+    mapped = rotamax.train(TRAIN, label_map=MAP)
+    found = mapped.compare(old, TEST)["test"]
+    assert found == mapped.compare(old, TEST, label_map=MAP)["test"]
+    assert found["changed"]["value"] < 0.1
+
+
 def test_a_warm_start_inherits_renamed_classes(files: None, cluster: Path) -> None:
     # The step is too small to learn anything, so all that the child knows is inherited.
     job = ["train.csv", "--warm-start", "./old", "--epochs", 1, "--step", 1e-6]

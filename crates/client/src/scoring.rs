@@ -6,7 +6,7 @@ use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, QueryOptions, RowReader};
 use rotamax_model::{
     Abstention, Folder, LocalModel, Metrics, PredictionReport, Provenance, Report, ReportOptions,
-    ScoredRows, Scorer, ScoringWork, Tally, Taxonomy, check_label_map,
+    ScoredRows, Scorer, ScoringWork, Tally, Taxonomy,
     compare::{CompareOptions, Comparison, of_counts},
 };
 use rotamax_sources::{LabelMap, ReadOptions};
@@ -239,9 +239,8 @@ impl Blocking {
         let scored_with = [self.open_for_nodes(&models[0].1)?, self.open_for_nodes(&models[1].1)?];
         let (old, new) =
             (self.open_with_names(&scored_with[0])?, self.open_with_names(&scored_with[1])?);
-        if let Some(map) = &job.label_map {
-            check_label_map(map, &[old.catalogue(), new.catalogue()])?;
-        }
+        let label_map = Some(options.label_map_for(old.catalogue(), new.catalogue())?);
+        let job = &NewScoring { label_map, ..job.clone() };
         RowReader::open(&[""; 0], old.catalogue())?.numbered_for(new.catalogue())?;
         let (job, scored) =
             self.score(job, &scored_with.each_ref(), (ScoringWork::Compare, None), follow)?;

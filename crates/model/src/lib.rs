@@ -54,7 +54,7 @@ pub use part::{
     LoadedModel, PartScoring, PartSummary, PredictionReport, ScoredRows, ScoringWork, Tally, Wanted,
 };
 pub use predict::{Abstention, Prediction, Predictions, predict};
-pub use renaming::check_label_map;
+use renaming::check_label_map;
 pub use scorer::{
     Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes, score_all_classes,
 };

@@ -8,7 +8,7 @@ use rotamax_kernel::{exp, ln};
 use rotamax_sources::LabelMap;
 
 /// Fails if a map cannot have been meant for these models. One that any of them was trained with passes.
-pub fn check_label_map(map: &LabelMap, models: &[&Catalogue]) -> Result<()> {
+pub(crate) fn check_label_map(map: &LabelMap, models: &[&Catalogue]) -> Result<()> {
     match models.iter().any(|it| it.options().label_map == *map) || map.is_empty() {
         true => Ok(()),
         false => map.check_renames(models.iter().flat_map(|it| it.labels()).map(String::as_str)),

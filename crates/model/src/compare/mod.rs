@@ -15,7 +15,7 @@ mod test_set;
 use std::path::{Path, PathBuf};
 
 use rotamax_base::Result;
-use rotamax_features::QueryOptions;
+use rotamax_features::{Catalogue, QueryOptions};
 use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
@@ -48,7 +48,7 @@ pub struct CompareOptions {
     /// read the same files.
     pub old_data: Vec<PathBuf>,
     /// The new names of labels, which apply to the rows and to both models. By default they are
-    /// those that the new model was trained with.
+    /// those that either model was trained with.
     pub label_map: Option<LabelMap>,
     /// How far the models may differ.
     pub limits: Limits,
@@ -65,6 +65,16 @@ impl<T: Into<QueryOptions>> From<T> for CompareOptions {
     }
 }
 
+impl CompareOptions {
+    /// Returns the map that applies to a comparison of these models. It fails if that does not suit them.
+    pub fn label_map_for(&self, old: &Catalogue, new: &Catalogue) -> Result<LabelMap> {
+        match &self.label_map {
+            Some(given) => check_label_map(given, &[old, new]).map(|()| given.clone()),
+            None => Ok(new.options().label_map.after(&old.options().label_map)),
+        }
+    }
+}
+
 /// Compares two models, each of which comes with the name that the report should call it by. `data`
 /// are files of test rows, and may be empty.
 pub fn compare(
@@ -74,9 +84,9 @@ pub fn compare(
     options: impl Into<CompareOptions>,
 ) -> Result<Comparison> {
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
-    let CompareOptions { reading, old_data, label_map, limits } = options.into();
-    let map = label_map.as_ref().unwrap_or(&new.1.catalogue().options().label_map);
-    check_label_map(map, &[old.1.catalogue(), new.1.catalogue()])?;
+    let options: CompareOptions = options.into();
+    let map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
+    let CompareOptions { reading, old_data, limits, .. } = options;
     let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, map, limits);
     let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })
@@ -90,7 +100,7 @@ pub fn of_counts(
     options: &CompareOptions,
 ) -> Result<Comparison> {
     let own = new.1.catalogue().options();
-    let label_map = options.label_map.as_ref().unwrap_or(&own.label_map);
+    let label_map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
     let most_bad_rows = options.reading.max_bad_rows.or(own.max_bad_rows).unwrap_or(0);
     let models =
         test_set::Models { catalogues: [old.1.catalogue(), new.1.catalogue()], label_map, values };
