@@ -32,9 +32,10 @@ pub struct BlockWeights {
 }
 
 impl BlockWeights {
-    /// Lists the weights of a block. It fails if the block is damaged.
-    pub fn of(block: &impl Weights) -> Result<Self> {
-        let mut weights = Vec::new();
+    /// Lists the weights of a block. It fails if the block is damaged. `weights` is an earlier list,
+    /// whose memory is used again.
+    pub fn of(block: &impl Weights, mut weights: Vec<Weight>) -> Result<Self> {
+        weights.clear();
         block.each_row(|row| {
             let weight = |(lane, value)| Weight { feature: row.feature, lane: lane as u32, value };
             weights.extend(row.nonzeros().map(weight));
@@ -52,13 +53,16 @@ impl BlockWeights {
 pub struct Blocks<'a> {
     /// How many there are.
     pub count: u32,
-    /// Returns the block with this number.
-    pub read: Box<dyn Fn(u32) -> Result<BlockWeights> + Sync + 'a>,
+    /// Returns the block with this number, as [`BlockWeights::of`] does.
+    pub read: Box<dyn Fn(u32, Vec<Weight>) -> Result<BlockWeights> + Sync + 'a>,
 }
 
 impl<'a> Blocks<'a> {
     /// Gives access to `count` blocks through `read`.
-    pub fn new(count: usize, read: impl Fn(u32) -> Result<BlockWeights> + Sync + 'a) -> Self {
+    pub fn new(
+        count: usize,
+        read: impl Fn(u32, Vec<Weight>) -> Result<BlockWeights> + Sync + 'a,
+    ) -> Self {
         Self { count: count as u32, read: Box::new(read) }
     }
 }
@@ -86,11 +90,11 @@ impl BlockSpool {
 
     /// Gives access to the blocks that have been added.
     pub fn finish(self) -> Blocks<'static> {
-        Blocks::new(self.starts.len() - 1, move |block| {
+        Blocks::new(self.starts.len() - 1, move |block, room| {
             let [start, end] = [block, block + 1].map(|it| self.starts[it as usize]);
             let mut bytes = Buffer::zeroed((end - start) as usize);
             self.file.read_exact_at(&mut bytes, start)?;
-            BlockWeights::of(&ClassBlock::from_buffer(bytes)?)
+            BlockWeights::of(&ClassBlock::from_buffer(bytes)?, room)
         })
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     resident::{Resident, features_of},
     scorer::USUAL_BATCH_BYTES,
     scoring::FeatureSet,
-    threads::{rows_per_task, score_tables},
+    threads::{ample_batch_bytes, rows_per_task, score_tables},
 };
 
 /// The memory for the program itself, its threads and its readers.
@@ -25,7 +25,7 @@ const OVERHEAD_BYTES: u64 = 24 << 20;
 /// The most score tables that are built at once.
 const MAX_BUILDERS: u64 = 64;
 
-/// The memory for a batch of rows when the weights stay in memory, and the least that a batch gets.
+/// The least memory that a batch of rows gets.
 const SMALL_BATCH_BYTES: u64 = USUAL_BATCH_BYTES as u64;
 
 /// A saved model that is scored on this machine.
@@ -195,7 +195,7 @@ impl Scorer for LocalModel {
 
     fn blocks(&self, _: &Path) -> Result<Blocks<'_>> {
         let count = self.folder.manifest().class_blocks.len();
-        Ok(Blocks::new(count, |block| BlockWeights::of(&self.folder.block(block)?)))
+        Ok(Blocks::new(count, |block, room| BlockWeights::of(&self.folder.block(block)?, room)))
     }
 
     fn load_weights(&self) -> Result<()> {
@@ -205,12 +205,13 @@ impl Scorer for LocalModel {
     }
 
     fn batch_bytes(&self) -> usize {
-        self.batch_bytes as usize
+        let useful_bytes = self.resident.as_ref().map_or(usize::MAX, |_| ample_batch_bytes());
+        useful_bytes.min(self.batch_bytes as usize)
     }
 }
 
 /// Returns whether score tables of this `total` size fit in `memory`, less the `fixed` bytes, and
-/// how many bytes a batch of rows gets.
+/// how many bytes a batch of rows may have.
 fn plan(total: u64, fixed: u64, memory: Option<ByteSize>) -> Result<(bool, u64)> {
     let least = fixed + SMALL_BATCH_BYTES;
     let memory = memory.unwrap_or_else(|| ByteSize(default_memory().0.max(least)));
@@ -221,7 +222,7 @@ fn plan(total: u64, fixed: u64, memory: Option<ByteSize>) -> Result<(bool, u64)>
     }
     let spare = memory.0 - fixed;
     Ok(match spare - SMALL_BATCH_BYTES >= total {
-        true => (true, SMALL_BATCH_BYTES),
+        true => (true, SMALL_BATCH_BYTES.max((spare - total) / 4)),
         false => (false, SMALL_BATCH_BYTES.max(spare / 3 * 2)),
     })
 }

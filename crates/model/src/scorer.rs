@@ -14,7 +14,7 @@ use crate::{Blocks, Partial, Provenance, Query, Scored};
 pub(crate) const USUAL_BATCH_BYTES: usize = 8 << 20;
 
 /// One epoch of one model: a folder or a compact file on this machine, or a job on a cluster.
-pub trait Scorer {
+pub trait Scorer: Sync {
     /// Returns the model's fingerprint and what it was made from.
     fn provenance(&self) -> &Provenance;
     /// Returns the model's labels and features.

@@ -5,7 +5,7 @@
 
 use rayon::prelude::*;
 
-use crate::{Partial, Query, ScoreTable};
+use crate::{Partial, Query, ScoreTable, scorer::USUAL_BATCH_BYTES};
 
 /// Returns the result of `map` for each item, in order. A task has at least `items_per_task` of
 /// them.
@@ -32,6 +32,12 @@ pub(crate) fn score_tables(tables: &[ScoreTable], queries: &[Query], partials: &
         let tasks = queries.par_chunks(rows).zip(partials.par_chunks_mut(rows));
         tasks.for_each(|(queries, partials)| table.score(queries, partials));
     }
+}
+
+/// Returns the memory for a batch that keeps the threads busy, although they meet after each table.
+pub(crate) fn ample_batch_bytes() -> usize {
+    let threads = rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads());
+    USUAL_BATCH_BYTES * (threads / 4).max(1)
 }
 
 /// Returns how many rows one task scores. Several tasks for each thread even out the load.

@@ -446,7 +446,9 @@ impl Scorer for Model {
 
     fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>> {
         let Blocks { count, read } = self.scorer()?.blocks(scratch)?;
-        Ok(Blocks::new(count as usize, move |block| carry_on().and_then(|()| read(block))))
+        Ok(Blocks::new(count as usize, move |block, room| {
+            carry_on().and_then(|()| read(block, room))
+        }))
     }
 
     fn compaction(&self) -> Option<Compaction> {

@@ -30,8 +30,9 @@ pub(super) const LONG_STEP: u32 = 1 << (u16::BITS - WEIGHT_BITS);
 /// The vocabulary is compressed in pieces of this size, so that several threads can expand it.
 const FRAME_BYTES: usize = 1 << 20;
 const ZSTD_LEVEL: i32 = 12;
-/// Compressing a frame takes many times its size in memory.
-const FRAMES_AT_ONCE: usize = 4;
+/// Compressing a frame takes many times its size in memory. So beyond four frames at once, there is one for
+/// each this many features.
+const FEATURES_PER_COMPRESSOR: usize = 500_000;
 
 /// Where the header has the checksum.
 pub(super) const CHECKSUM_BYTES: Range<usize> = 8..40;
@@ -216,7 +217,7 @@ pub(super) struct VocabularyWriter<W> {
     out: W,
     plain: Vec<u8>,
     /// Each has many megabytes, which every thread's heap would retain if each frame had a new one.
-    compressors: [Compressor<'static>; FRAMES_AT_ONCE],
+    compressors: Vec<Compressor<'static>>,
     written_bytes: u64,
 }
 
@@ -224,7 +225,9 @@ impl<W: Write> VocabularyWriter<W> {
     /// Begins with the units and the lengths.
     pub fn new(out: W, units: &[f32], lengths: &[u32]) -> io::Result<Self> {
         let compressor = |_| Compressor::new(ZSTD_LEVEL).expect("the level is valid");
-        let compressors = std::array::from_fn(compressor);
+        let count =
+            (units.len() / FEATURES_PER_COMPRESSOR).min(rayon::current_num_threads()).max(4);
+        let compressors = (0..count).map(compressor).collect();
         let mut writer = Self { out, plain: Vec::new(), compressors, written_bytes: 0 };
         for numbers in [cast_slice::<_, u8>(units), cast_slice(lengths)] {
             by_byte(numbers).try_for_each(|bytes| writer.push(&bytes))?;
@@ -234,7 +237,7 @@ impl<W: Write> VocabularyWriter<W> {
 
     /// Adds the next bytes of the catalogue.
     pub fn push(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        let most_bytes = FRAMES_AT_ONCE * FRAME_BYTES;
+        let most_bytes = self.compressors.len() * FRAME_BYTES;
         while !bytes.is_empty() {
             let (now, later) = bytes.split_at(bytes.len().min(most_bytes - self.plain.len()));
             self.plain.extend_from_slice(now);

@@ -150,10 +150,14 @@ fn pass<S: Send>(
     each_weight: impl Fn(&mut S, Placed) + Sync,
 ) -> Result<()> {
     let (shares, mut next, mut first_position, mut at_once) = (shares(features), 0, 0, 1);
+    // A list for each block would have the threads queue for the kernel, to map and unmap its memory.
+    let mut rooms = Vec::new();
     while next < blocks.count {
         let numbers = next..blocks.count.min(next + at_once as u32);
         next = numbers.end;
-        let decoded = numbers.into_par_iter().map(|it| (blocks.read)(it)).collect::<Vec<_>>();
+        rooms.resize(numbers.len(), Vec::new());
+        let decoded: Vec<_> =
+            numbers.into_par_iter().zip(rooms).map(|(it, room)| (blocks.read)(it, room)).collect();
         let decoded = decoded.into_iter().collect::<Result<Vec<_>>>()?;
         shares.par_iter().zip(&mut *states).with_max_len(1).for_each(|(share, state)| {
             let mut first = first_position;
@@ -181,6 +185,8 @@ fn pass<S: Send>(
         }
         let largest = decoded.iter().map(|block| block.weights.len()).fold(1, usize::max);
         at_once = (WEIGHTS_AT_ONCE / largest).clamp(1, 2 * rayon::current_num_threads());
+        let lists = decoded.into_iter().map(|block| block.weights);
+        rooms = lists.filter(|it| it.capacity() <= 2 * WEIGHTS_AT_ONCE / at_once).collect();
     }
     Ok(())
 }

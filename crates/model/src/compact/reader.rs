@@ -24,7 +24,7 @@ use crate::{
     Blocks, Compaction, Partial, Provenance, Query, ScoreTable, Scorer,
     resident::{Resident, features_of},
     scoring::FeatureSet,
-    threads::score_tables,
+    threads::{ample_batch_bytes, score_tables},
 };
 
 fn fetch(address: &str) -> Result<File> {
@@ -196,6 +196,10 @@ impl Scorer for CompactModel {
 
     fn blocks(&self, _: &Path) -> Result<Blocks<'_>> {
         Err(Error::bad_input("the model is compact already; use its folder or its job instead"))
+    }
+
+    fn batch_bytes(&self) -> usize {
+        ample_batch_bytes()
     }
 
     fn compaction(&self) -> Option<Compaction> {

@@ -82,6 +82,8 @@ impl CompactSource for UnloadedFolder {
     }
 
     fn blocks(&self, _: &Path) -> Result<Blocks<'_>> {
-        Ok(Blocks::new(self.manifest().class_blocks.len(), |it| BlockWeights::of(&self.block(it)?)))
+        Ok(Blocks::new(self.manifest().class_blocks.len(), |it, room| {
+            BlockWeights::of(&self.block(it)?, room)
+        }))
     }
 }

@@ -83,7 +83,7 @@ impl Scorer for Listed {
     fn blocks(&self, _: &std::path::Path) -> Result<Blocks<'_>> {
         let shape = self.catalogue().shape();
         let (all, weight) = (Vec::from_iter((0..shape.classes).rev()), self.weight);
-        Ok(Blocks::new(all.len().div_ceil(32), move |block| {
+        Ok(Blocks::new(all.len().div_ceil(32), move |block, _| {
             let classes = all.chunks(32).nth(block as usize).unwrap();
             let row = |feature| {
                 let lanes = (0..).zip(classes);

@@ -145,9 +145,11 @@ impl Args {
         let taxonomy = separator.map(|it| Taxonomy::new(it, catalogue.labels())).transpose()?;
         let abstention = Abstention::new(self.min_probability, taxonomy.as_ref())?;
         let mut counts = ScoredRows { values: vec![Default::default()], ..Default::default() };
-        let mut answer = |batch: Batch| {
-            let answers =
-                Predictions::of(model, &batch.queries, top, abstention)?.without(&batch.bad_rows);
+        let answer = |batch: Batch| {
+            let answers = Predictions::of(model, &batch.queries, top, abstention)?;
+            Result::<_>::Ok((answers.without(&batch.bad_rows), batch))
+        };
+        let mut give = |(answers, batch): (Predictions<'a>, Batch)| {
             counts.values[0].add(&batch.counts);
             counts.rows += batch.queries.len() as u64;
             counts.bad_rows += batch.bad_rows.len() as u64;
@@ -159,22 +161,23 @@ impl Args {
             model.load_weights()?;
         }
         let id_column = self.id_column.clone();
-        // One batch is read while another is answered, so each gets half of the memory.
+        // One batch is read and answered while another is written, so each gets half of the memory.
         let bytes = model.batch_bytes() / 2;
         if self.reads_pipe() && self.out.is_none() {
             let paths = self.data.clone();
             let rows = Arrivals::start(paths, reading, id_column, catalogue.clone(), bytes, top);
             while let Some(batch) = rows.next_batch()? {
-                answer(batch)?;
+                give(answer(batch)?)?;
             }
         } else {
             let rows = RowReader::open(&self.data, catalogue)?.with_options(reading);
             let mut rows = Batches::new(rows.with_id_columns(id_column));
-            let mut next = rows.next_batch(bytes, top);
-            while let Some(batch) = std::mem::replace(&mut next, Ok(None))? {
+            let mut answer_next = || rows.next_batch(bytes, top)?.map(answer).transpose();
+            let mut next = answer_next();
+            while let Some(answered) = std::mem::replace(&mut next, Ok(None))? {
                 rayon::in_place_scope(|scope| {
-                    scope.spawn(|_| next = rows.next_batch(bytes, top));
-                    answer(batch)
+                    scope.spawn(|_| next = answer_next());
+                    give(answered)
                 })?;
             }
         }
