@@ -382,16 +382,18 @@ impl Catalogue {
                 if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
-        let with_run = |feature| (feature, self.run(feature));
         let searched = self.feature_by_key.search_unindexed(&row.keys, &self.keys);
-        let NumberedRow { mut features, mut values, .. } = if let Some(found) = searched {
-            self.number(&row.keys, &row.values, |key| found[&key].map(with_run))
-        } else {
+        if searched.is_none() {
             row.keys.iter().for_each(|&key| self.feature_by_key().prefetch(key));
-            self.number(&row.keys, &row.values, |key| self.feature_of(key).map(with_run))
-        };
+        }
+        let feature_of =
+            |key| searched.as_ref().map_or_else(|| self.feature_of(key), |it| it[&key]);
+        let find = |key| feature_of(key).map(|feature| (feature, self.run(feature)));
+        let NumberedRow { mut features, mut values, .. } =
+            self.number(&row.keys, &row.values, find);
         self.add_vectors(&row.vectors, &mut features, &mut values);
-        let (class, counts) = (self.class_of(&row.label), self.count_values(row));
+        let (class, counts) =
+            (self.class_of(&row.label), self.count_values(row, |key| feature_of(key).is_none()));
         Ok(EncodedRow { class, features, values, counts })
     }
 

@@ -45,8 +45,11 @@ pub struct UnseenValues {
 impl Catalogue {
     /// Counts the values of one row, and those that are unseen. The row must be of the model's
     /// kind.
-    pub(super) fn count_values(&self, row: &RawRow) -> ValueCounts {
-        let is_unknown = |key: u64| self.feature_of(key).is_none();
+    pub(super) fn count_values(
+        &self,
+        row: &RawRow,
+        is_unknown: impl Fn(u64) -> bool,
+    ) -> ValueCounts {
         let (Some(groups), Some(terms)) = (self.groups(), &row.text) else {
             let unseen = row.keys.iter().filter(|&&key| is_unknown(key)).count() as u64;
             let column = ColumnCounts { values: row.keys.len() as u64, unseen, rows_not_utf8: 0 };
