@@ -42,9 +42,10 @@ const MOST_EVIDENCE: f64 = 300.0;
 
 /// A parent has evidently learnt the rows if a part fits them best at this many times its own scale. A
 /// weak part does not show it, so one that starts with under the second of these is not believed either,
-/// unless it beats the first blend by itself.
+/// if its loss alone is over the third times the best part's.
 const SCALE_OF_LEARNT_ROWS: f64 = 1.2;
 const MINOR_SHARE: f64 = 0.25;
+const MINOR_LOSS: f64 = 1.2;
 
 /// The blend that has these `weights`, of which the first is the sparse part's if the job `has_sparse`.
 pub(crate) fn with_weights(weights: &[f32], has_sparse: bool) -> Blend {
@@ -161,9 +162,11 @@ impl BlendFit {
         let corrections = Vec::from_iter(
             (0..alone.len()).map(|it| 1.0 / f64::from(alone[it].temperature) / scales[vertex(it)]),
         );
+        let least_alone = (0..alone.len()).map(|it| losses[vertex(it)]).fold(f64::MAX, f64::min);
         // Rows that a part has learnt flatter it, so they cannot earn it a larger share.
         let is_flattered = |part: usize| {
-            let is_minor = directions[0][part] < MINOR_SHARE && losses[vertex(part)] > losses[0];
+            let is_minor = directions[0][part] < MINOR_SHARE
+                && losses[vertex(part)] > MINOR_LOSS * least_alone;
             self.parts[part].may_know_the_rows
                 && (is_minor || corrections[part] * SCALE_OF_LEARNT_ROWS < 1.0)
         };
