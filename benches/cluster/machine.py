@@ -89,7 +89,7 @@ def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | No
     all_memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
     memory = (args.memory_mib or int(MEMORY_SHARE * all_memory / count) >> 20) << 20
     threads = args.threads or max(os.cpu_count() // count, 1)
-    disk = shutil.disk_usage(args.dir).free * 9 // 10 // count
+    disk = (args.disk_mib or 0) << 20 or shutil.disk_usage(args.dir).free * 9 // 10 // count
     shared = ["--credentials", args.credentials, "--etcd", etcd_addresses(args.hosts)]
     found = {}
     if args.index < ETCD_MEMBERS:
@@ -407,6 +407,7 @@ def main() -> None:
         ("--nodes", dict(type=int, default=1, help="on this machine")),
         ("--threads", dict(type=int, help="of each node [default: its share of the cores]")),
         ("--memory-mib", dict(type=int, help="of each node [default: its share of the memory]")),
+        ("--disk-mib", dict(type=int, help="of each node [default: its share of the free disk]")),
         ("--listen", dict(default="0.0.0.0", help="the address to listen on")),
         ("--node-options", dict(default="", help="further options for `rotamax node`")),
         # It makes those two faults possible. It is off because calm runs do not need them. Turn it

@@ -233,7 +233,9 @@ fn make_hang(path: &Path) -> File {
     // The holder of a lease is sent a signal, and this one is ignored by default.
     for (command, value) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_WRLCK)] {
         // SAFETY: the descriptor is open, and both commands take an integer.
-        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, value) }, 0);
+        let is_set = || unsafe { libc::fcntl(file.as_raw_fd(), command, value) } == 0;
+        // No lease is granted while a child that another test has just forked still has the file open.
+        eventually(|| is_set().then_some(()).ok_or(std::io::Error::last_os_error().to_string()));
     }
     file
 }

@@ -70,7 +70,7 @@ impl Inheriting {
             made: Vec::new(),
         };
         let mut steps = StepScheduler::new(true);
-        steps.set_admitted_memory(admitted_memory_bytes);
+        steps.faults.set_admitted_memory(admitted_memory_bytes);
         Self {
             steps,
             schedule,
@@ -164,7 +164,7 @@ impl Inheriting {
     /// What the job is waiting for while some blocks are missing.
     pub fn waiting_for(&self) -> String {
         let usual = || "its first weights to be made from its parent's".to_owned();
-        self.steps.last_fault().unwrap_or_else(usual)
+        self.steps.faults.last_fault().unwrap_or_else(usual)
     }
 }
 

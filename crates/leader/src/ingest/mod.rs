@@ -251,11 +251,11 @@ impl Ingest {
     /// blocks and pages come out even, but not if they are as uneven as they can be. If one of them
     /// cannot even be made, the job fails with this `refusal`, or else with that step's error.
     pub fn put_on_trial(&mut self, refusal: Option<Error>) {
-        self.steps.put_on_trial(refusal);
+        self.steps.faults.put_on_trial(refusal);
     }
 
     pub fn is_on_trial(&self) -> bool {
-        self.steps.is_on_trial()
+        self.steps.faults.is_on_trial()
     }
 
     /// Why it cannot go on, if it cannot.
@@ -291,17 +291,17 @@ impl Ingest {
         progress: &Progress,
     ) -> Result<Option<DataRecord>> {
         if progress.shape.is_some() {
-            self.steps.admit();
-            self.steps.set_admitted_memory(progress.admitted_memory_bytes);
+            self.steps.faults.admit();
+            self.steps.faults.set_admitted_memory(progress.admitted_memory_bytes);
         }
         let is_admitted = progress.shape.is_some();
-        if let Some(error) = self.steps.take_lack_of_disk() {
+        if let Some(error) = self.steps.faults.take_lack_of_disk() {
             cluster.ingest_notes.drop_receipts();
             self.begin_sizing(cluster, is_admitted, error);
         }
         cluster.ingest_notes.note_ingesting();
         self.steps.begin_round();
-        let (waiting_for, steps) = (self.steps.last_fault(), &mut self.steps);
+        let (waiting_for, steps) = (self.steps.faults.last_fault(), &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
         if let State::Listing(listing) = &mut self.state
             && let cutting = plan::cutting(cx.cluster)
@@ -389,7 +389,7 @@ impl Ingest {
         self.preloading.iter().for_each(|it| it.add_desired(desired, replicas));
         if let Some(pipeline) = self.pipeline() {
             let add_to = |desired: &mut _| {
-                pipeline.add_desired(cluster, desired, self.steps.keeps_rows(), replicas)
+                pipeline.add_desired(cluster, desired, self.steps.faults.keeps_rows(), replicas)
             };
             add_to(desired);
             // A machine that leaves takes its own files with it, so it must hand on what it has made of them.

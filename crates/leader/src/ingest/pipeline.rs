@@ -137,7 +137,7 @@ impl Pipeline {
         if progress.shape.is_some_and(|admitted| admitted != data.shape) {
             return Err(changed_files());
         }
-        if !progress.started && !cx.steps.is_on_trial() {
+        if !progress.started && !cx.steps.faults.is_on_trial() {
             return Ok(None);
         }
         let shuffle =

@@ -36,7 +36,7 @@ pub(crate) struct Scheduling {
 impl Scheduling {
     pub fn new(memory: StepMemory, admitted_memory_bytes: u64) -> Self {
         let mut steps = StepScheduler::new(true);
-        steps.set_admitted_memory(admitted_memory_bytes);
+        steps.faults.set_admitted_memory(admitted_memory_bytes);
         Self { steps, memory, making: Slot::default(), reading: Slot::default() }
     }
 
@@ -146,7 +146,7 @@ impl Scheduling {
     /// What the job is waiting for, if the step is not simply running.
     pub fn waiting_for(&self) -> Option<String> {
         let idle = || self.is_idle().then(|| "its schedule to be made and saved".into());
-        self.steps.last_fault().or_else(idle)
+        self.steps.faults.last_fault().or_else(idle)
     }
 }
 

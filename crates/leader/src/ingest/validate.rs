@@ -67,7 +67,7 @@ impl Parts {
         for lost in self.tallies.collect(cluster, steps)? {
             self.slots[lost as usize].1.take_output();
         }
-        steps.take_lack_of_disk().map_or(Ok(()), Err)?;
+        steps.faults.take_lack_of_disk().map_or(Ok(()), Err)?;
         let outputs = Option::<Vec<_>>::from_iter(self.slots.iter().map(|it| it.1.output()));
         let tally = self.tallies.merge(cluster, steps, outputs.is_some(), 1);
         let Some((outputs, tally)) = outputs.zip(tally) else { return Ok(None) };
@@ -94,7 +94,7 @@ impl Validating {
         // The model is saved already, so a step that cannot fit or keeps failing is given up, as it
         // is for a job that has not been admitted. It waits only for a node that the job was admitted on.
         let mut steps = StepScheduler::new(false);
-        steps.set_admitted_memory(admitted_memory_bytes);
+        steps.faults.set_admitted_memory(admitted_memory_bytes);
         Self {
             steps,
             lacking_bytes: None,

@@ -56,6 +56,8 @@ struct PieceState {
     rows_hash: Option<RowsHash>,
     /// Whether no member has the memory to parse it.
     is_too_large: bool,
+    /// Whether its step gets all of a node's memory, so that no other step keeps it from being measured.
+    runs_alone: bool,
 }
 
 /// One reading of a job's pieces.
@@ -102,6 +104,7 @@ impl Parsing {
             first_chunks: None,
             rows_hash: None,
             is_too_large: false,
+            runs_alone: false,
         };
         let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
         for (index, Input { origin, .. }) in pieces.iter().enumerate() {
@@ -271,8 +274,9 @@ impl Parsing {
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for (&index, (node, began)) in &self.running {
-            let PieceState { input, slot, first_chunks, rows_hash, is_too_large, .. } =
-                &mut self.pieces[index];
+            let PieceState {
+                input, slot, first_chunks, rows_hash, is_too_large, runs_alone, ..
+            } = &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
                 slot.cancel();
             }
@@ -283,6 +287,10 @@ impl Parsing {
                 }
                 Err(error) => {
                     let bytes = cx.steps.refused_bytes(slot).ok_or(error)?;
+                    let is_measured = slot.forecast().is_some_and(|it| it.size.is_some());
+                    if !is_measured && !std::mem::replace(runs_alone, true) {
+                        continue;
+                    }
                     let step = format!("reading {}", input.name());
                     TooLarge::new(cx.cluster, &step, bytes).note(&mut self.too_large);
                     *is_too_large = true;
@@ -395,7 +403,16 @@ impl Parsing {
         if state.slot.task().is_some() || is_needless || state.is_too_large {
             return Ok(());
         }
-        let memory_bytes = 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20);
+        let memory_bytes = match state.runs_alone {
+            true => cx
+                .cluster
+                .members
+                .up()
+                .map(|it| cx.cluster.tasks.ingest_memory_bytes(it))
+                .max()
+                .unwrap_or(0),
+            false => 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20),
+        };
         let Some(on) = state.input.pick_reader(cx, &state.slot, memory_bytes)? else {
             return Ok(());
         };
@@ -415,7 +432,7 @@ impl Parsing {
             options: self.plan.options.clone(),
             chunk_bytes: self.plan.chunk_bytes,
             buckets: self.buckets,
-            keep: match (self.keeps_nothing, cx.steps.keeps_rows()) {
+            keep: match (self.keeps_nothing, cx.steps.faults.keeps_rows()) {
                 (true, _) => Keep::Nothing,
                 (false, false) => Keep::Counts,
                 (false, true) => Keep::Everything,

@@ -125,7 +125,7 @@ impl Scoring {
             .collect(cluster, &mut self.steps)?
             .into_iter()
             .for_each(|part| parts.repeat(part));
-        if let Some(error) = self.steps.take_lack_of_disk() {
+        if let Some(error) = self.steps.faults.take_lack_of_disk() {
             return Err(error);
         }
         let tally =
@@ -254,7 +254,7 @@ impl Scoring {
 
     /// What holds it up, in words that follow "waiting for".
     pub fn waiting_for(&self) -> Option<String> {
-        self.waiting_for.clone().or_else(|| self.steps.last_fault())
+        self.waiting_for.clone().or_else(|| self.steps.faults.last_fault())
     }
 
     /// See [`StepScheduler::take_blocked`]. A job that has parts running can do without more nodes.
