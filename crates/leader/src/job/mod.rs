@@ -56,6 +56,7 @@ use crate::{
     Write,
     cluster::Cluster,
     committed_epochs::{Committed, CommittedEpochs},
+    tasks::Urgency,
     training::Training,
     write_log::put,
 };
@@ -63,6 +64,10 @@ use crate::{
 /// A job is stopped when its work has crashed nodes this many times. One crash could be the fault
 /// of a machine, or of another job that had taken the memory.
 const MAX_CRASHES: usize = 3;
+
+/// A job should be done once each of the cluster's threads could have read its share of the files at this
+/// rate. That is several times what it takes on an idle cluster.
+const BYTES_DUE_PER_THREAD_SECOND: f64 = 3e6;
 
 /// Everything that etcd holds about one job. A [`Job`] is made from these.
 pub(crate) struct JobRecords {
@@ -146,6 +151,8 @@ pub(crate) struct Job {
     stall_state: StallState,
     /// When this leader took the submission. It is cleared once the loading time is recorded.
     submitted_at: Option<Duration>,
+    /// When this leader first had it.
+    arrived_at: Duration,
     /// When a node last said how long it had been working on the next epoch, and what it said.
     epoch_age: Option<(Duration, Duration)>,
     /// The nodes that have its next epoch from an earlier leader, until its training is told of them.
@@ -199,6 +206,7 @@ impl Job {
             disk_wait: None,
             stall_state: StallState::Unblocked,
             submitted_at: None,
+            arrived_at: cluster.now,
             epoch_age: None,
             to_adopt: Default::default(),
         }
@@ -288,6 +296,16 @@ impl Job {
             && self.progress.failure.is_none()
             && (self.progress.committed_epoch < self.planned_epochs()
                 || self.progress.scoring.as_ref().is_some_and(|it| !it.is_settled))
+    }
+
+    /// Small jobs are more urgent than large ones, but a large one does not wait for ever.
+    pub fn urgency(&self, threads: u32) -> Urgency {
+        let listed: f64 = self.progress.sources.iter().map(|source| source.bytes as f64).sum();
+        let bytes = listed.max(self.shape().map_or(0, |shape| shape.data_bytes()) as f64);
+        let seconds = bytes / BYTES_DUE_PER_THREAD_SECOND / f64::from(threads.max(1));
+        // A scoring job's parts take only the places that the jobs which train have left.
+        let millis = if self.is_scoring() { u64::MAX } else { (seconds * 1e3) as u64 };
+        (self.submission.priority, self.arrived_at + Duration::from_millis(millis))
     }
 
     /// Whether only a review or a request can give it anything to do.

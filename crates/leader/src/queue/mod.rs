@@ -303,7 +303,13 @@ impl JobQueue {
 
     /// Takes in what the nodes have finished for every job.
     pub fn collect(&mut self, cluster: &mut Cluster) {
-        cluster.tasks.begin_round();
+        let threads = cluster.members.up().map(|member| member.spec.threads).sum();
+        let urgencies = self.awake().map(|job| (job.id(), job.urgency(threads)));
+        cluster.tasks.begin_round(urgencies.collect());
+        for training in self.trainings().filter(|it| it.is_short()) {
+            let members = training.nodes().filter_map(|node| cluster.members.get(node));
+            members.for_each(|member| cluster.tasks.claim_cores(training.job(), member));
+        }
         self.for_each(|job| collect_if_recorded(job, cluster));
     }
 

@@ -52,6 +52,7 @@ use rotamax_wire::{
 };
 
 use self::step_turns::StepTurns;
+pub(crate) use self::step_turns::Urgency;
 use crate::{
     Action, SessionId,
     membership::{Member, Membership},
@@ -432,13 +433,14 @@ impl Tasks {
     }
 
     /// Whether the current [`JobScope`]'s job may start a step of `bytes` on a member. If that has no
-    /// room now, the job gets its next place ahead of the jobs that have more steps running.
+    /// room now, the job gets its next place ahead of the jobs that are less urgent.
     pub fn takes_turn(&self, member: &Member, bytes: u64, has_room: bool) -> bool {
         let (Some(job), Some(node)) = (JobScope::current().job(), member.session) else {
             return has_room;
         };
         if !has_room
             && self.step_turns.has_rival(job)
+            && self.stalled_steps(member).all(|(step, _)| step.job != Some(job))
             && self.ingest_memory_bytes(member) >= bytes
             && self.memory_held_for_files(member, bytes).is_none()
         {
@@ -448,8 +450,13 @@ impl Tasks {
     }
 
     /// Call it before the jobs are advanced, so that those which no longer wait lose their turns.
-    pub fn begin_round(&mut self) {
-        self.step_turns.begin_round();
+    pub fn begin_round(&mut self, urgencies: BTreeMap<JobId, Urgency>) {
+        self.step_turns.begin_round(urgencies);
+    }
+
+    /// Keeps the steps of less urgent jobs off a member in this round, because a short job trains there.
+    pub fn claim_cores(&self, job: JobId, member: &Member) {
+        member.session.into_iter().for_each(|node| self.step_turns.note_waiting(job, node));
     }
 
     fn abandoned_bytes(&self, member: &Member) -> u64 {

@@ -26,6 +26,11 @@ impl Training {
         self.costs.epoch_seconds() * f64::from(self.config.last_epoch())
     }
 
+    /// Whether it would soon end even on one thread.
+    pub fn is_short(&self) -> bool {
+        self.work_seconds() <= MOST_EXPECTED_SECONDS
+    }
+
     /// Each of its nodes, with the memory that its slices take there.
     pub fn memory_by_node(&self) -> impl Iterator<Item = (&NodeName, u64)> {
         self.placement.memory_by_node()
