@@ -61,14 +61,14 @@ impl Archiver {
     pub fn advance(&mut self, cluster: &mut Cluster, jobs: &mut JobQueue) {
         let Some(archive) = &self.archive else { return };
         self.attempts.retain(|&id, attempts| {
-            let job = jobs.get_mut(id).filter(|job| job.is_unarchived());
+            let job = jobs.get_mut(id).filter(|job| job.needs_archiver());
             job.is_some_and(|job| !attempts.collect(cluster, job))
         });
         let running = self.attempts.values().filter(|it| it.running.is_some());
         let mut busy = Vec::from_iter(running.filter_map(|it| it.last_node.clone()));
         let not_before = |job: &Job| self.attempts.get(&job.id()).map(|it| it.not_before);
         // Jobs that have not been tried go first, and the newest of them, which someone waits for.
-        let mut due = Vec::from_iter(jobs.awake().filter(|job| job.is_unarchived()));
+        let mut due = Vec::from_iter(jobs.awake().filter(|job| job.needs_archiver()));
         due.sort_by_key(|job| (not_before(job), std::cmp::Reverse(job.id())));
         for job in due {
             if busy.len() >= MOST_AT_ONCE {

@@ -321,8 +321,8 @@ impl Leader {
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if self.jobs.take_need_of_spare_metadata() {
-            self.dirty |= self.jobs.drop_oldest_cache(&mut self.cluster)
-                || self.accounts.drop_spare_events(&mut self.cluster);
+            self.dirty |=
+                self.jobs.drop_a_cache() || self.accounts.drop_spare_events(&mut self.cluster);
         }
         if let Some(totals) = totals {
             self.review(totals);

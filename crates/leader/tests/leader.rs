@@ -13,11 +13,12 @@ use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_leader::{Action, Event, Leader, Resignation};
 use rotamax_sources::Part;
 use rotamax_wire::{
-    AuditAction, AuditEvent, CancelJob, ChargeUpload, ClientRequest, ClientResponse, Command,
-    DeleteJob, Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster, GetJob,
-    GetModel, Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts, NodeSpec,
-    NormalizerShard, Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report, SavedBlock,
-    Scheduled, Source, StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts, VerifyCopies,
+    Archive, AuditAction, AuditEvent, CancelJob, ChargeUpload, ClientRequest, ClientResponse,
+    Command, DeleteJob, Durability, EpochTime, EpochView, FencingToken, ForgetNode, GetCluster,
+    GetJob, GetModel, Hello, Ingest, IngestStep, KeepJob, ListEvents, ListJobs, ListParts,
+    NodeSpec, NormalizerShard, Object, Outcome, Peer, Pin, PlaceUpload, ReadSchedule, Report,
+    SavedBlock, Scheduled, Source, StoredCopy, Submission, SubmitJob, Submitted, Task, Timeouts,
+    VerifyCopies,
     record::{ClusterRecord, DataRecord, JobKey, Key, LeaderMemory, Progress},
 };
 use serde::Serialize;
@@ -206,7 +207,8 @@ fn tell_at(
                     is_writing = true;
                 }
                 Action::Command(session, Command::Start(token, _, task)) => {
-                    if let Some(outcome) = read_schedule(&task) {
+                    let archived = matches!(*task, Task::Archive(_)).then(|| Archive::wrap(()));
+                    if let Some(outcome) = read_schedule(&task).or(archived) {
                         let report = Report::Finished(token, Ok(outcome));
                         leader.handle(now, Event::Reported(session, report));
                         is_writing = true;

@@ -34,7 +34,7 @@ request_enum! {
     }
 }
 
-/// Write a job's finished model to the archive. Doing so again replaces it with the same bytes.
+/// Write a job's finished model to the archive, unless it is there already and passes its checksums.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Archive {
     /// The job, whose last epoch is written.

@@ -4,7 +4,7 @@ use std::{fs::File, io, path::Path, process, thread};
 
 use rotamax_base::{Error, Result, address, guard};
 use rotamax_client::{Blocking, ModelName};
-use rotamax_model::Parts;
+use rotamax_model::{Folder, Parts, SavedBlocks};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{AdminChange, archive::MARK, limits::check_archive};
 
@@ -60,11 +60,16 @@ fn write(ArchiveOrder { task, cluster }: ArchiveOrder) -> Result<()> {
         );
         return Err(Error::not_found(problem).at(&task.archive));
     }
+    let out = Path::new(&task.address);
+    if Folder::fingerprint_at(out) == Ok(task.fingerprint)
+        && SavedBlocks::open(out).and_then(|model| model.verify()).is_ok()
+    {
+        return Ok(());
+    }
     let cluster = Blocking::connect_with(&cluster)?;
     let model = cluster.run(cluster.stored_model(ModelName { job: task.job, epoch: None }))?;
     if model.provenance().fingerprint != task.fingerprint {
         return Err(Error::fenced(format!("job {} has another model now", task.job)));
     }
-    let out = Path::new(&task.address);
     cluster.run(model.export_within(IN_FLIGHT_BYTES, out, Parts::All, &|| ())).map(drop)
 }

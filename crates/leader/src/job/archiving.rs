@@ -21,6 +21,8 @@ pub(super) struct Archiving {
     /// The cluster's archive, if it has one, with a slash at its end.
     root: Option<String>,
     last_error: Option<Error>,
+    /// Whether the cache is to be dropped as soon as a node has seen the model whole in the archive.
+    is_dropping: bool,
 }
 
 impl Job {
@@ -29,14 +31,30 @@ impl Job {
         let wanted = archive.map(|it| it.trim_end_matches('/'));
         if self.archiving.root.as_deref().and_then(|it| it.strip_suffix('/')) != wanted {
             self.archiving =
-                Archiving { root: wanted.map(|it| format!("{it}/")), last_error: None };
+                Archiving { root: wanted.map(|it| format!("{it}/")), ..Archiving::default() };
         }
     }
 
-    /// Whether its model is in the archive. A copy in a former archive does not count.
+    /// Whether its model is in the archive. A copy in a former archive does not count, and nor does one
+    /// that a node has since failed to find.
     pub(super) fn is_archived(&self) -> bool {
         let address = self.progress.archive_address.as_deref().unwrap_or_default();
         self.archiving.root.as_ref().is_some_and(|root| address.starts_with(root))
+            && self.archiving.last_error.is_none()
+    }
+
+    /// Has a node look at the archived model, or write it again, and then drops the cache.
+    pub fn begin_dropping(&mut self) {
+        self.archiving.is_dropping = true;
+    }
+
+    pub fn is_dropping(&self) -> bool {
+        self.archiving.is_dropping
+    }
+
+    /// Whether a node should run its [`archive_task`](Self::archive_task).
+    pub fn needs_archiver(&self) -> bool {
+        self.is_dropping() || self.is_unarchived()
     }
 
     /// Whether the nodes have a finished model of it that belongs in the archive, and is not there yet.
@@ -85,6 +103,9 @@ impl Job {
         cluster.log.announce(format!("job {} is archived at {address}", self.id));
         (self.progress.archive_address, self.archiving.last_error) = (Some(address), None);
         self.save_progress(cluster);
+        if std::mem::take(&mut self.archiving.is_dropping) {
+            self.drop_cache(cluster);
+        }
     }
 
     /// Keeps the reason for its status. Only the first of a run of failures is logged.
@@ -96,6 +117,6 @@ impl Job {
                 self.id
             );
         }
-        self.archiving.last_error = Some(error);
+        (self.archiving.last_error, self.archiving.is_dropping) = (Some(error), false);
     }
 }

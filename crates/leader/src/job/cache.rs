@@ -72,17 +72,25 @@ impl Job {
     /// Takes the place of `recover`, if the job [needs no model](Self::needs_no_model_on_nodes).
     pub(super) fn review_cache(&mut self, cluster: &mut Cluster) {
         self.stop(cluster);
-        let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
-        if self.progress.dropped.is_none()
-            && cluster.replicas.shortages().len() > 0
-            && self.cached_objects().chain(catalogue).any(|it| is_given_up(cluster, it))
-        {
-            self.drop_cache(cluster, "some of them were lost");
+        if self.progress.dropped.is_none() && self.has_broken_cache(cluster) {
+            self.begin_dropping();
         }
     }
 
-    /// Gives up the [cached objects](Self::cached_objects) for good.
-    pub fn drop_cache(&mut self, cluster: &mut Cluster, why: &str) {
+    fn has_broken_cache(&self, cluster: &Cluster) -> bool {
+        let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
+        cluster.replicas.shortages().len() > 0
+            && self.cached_objects().chain(catalogue).any(|it| is_given_up(cluster, it))
+    }
+
+    /// Gives up the [cached objects](Self::cached_objects) for good, unless they are wanted after all.
+    /// Call it only when a node has just seen the model in the archive.
+    pub(super) fn drop_cache(&mut self, cluster: &mut Cluster) {
+        let why = match self.has_broken_cache(cluster) {
+            true if self.relies_on_archive() => "some of them were lost",
+            false if self.has_cache() && !self.is_being_read() => "their room is needed",
+            _ => return,
+        };
         let has_files = self.files().is_some();
         // This goes first, and a new leader then takes the other records to be stale.
         self.progress.dropped =

@@ -316,7 +316,7 @@ impl Job {
             && !(self.is_scoring()
                 || self.has_steps()
                 || self.has_laps_to_run()
-                || self.is_unarchived())
+                || self.needs_archiver())
     }
 
     /// Whether nothing is run for it any more, not even to rebuild what it has lost.

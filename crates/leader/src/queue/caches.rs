@@ -31,9 +31,9 @@ impl JobQueue {
         if !self.iter().any(Job::has_cache) {
             return;
         }
-        while self.caches_burden_the_leader(cluster) && self.drop_oldest_cache(cluster) {}
+        while self.caches_burden_the_leader(cluster) && self.drop_oldest_cache_if(|_| true) {}
         if !self.reservations_fit(cluster) {
-            self.drop_oldest_cache(cluster);
+            self.drop_a_cache();
         }
         let is_short = |it: &Member| {
             cluster.members.is_crowded(it)
@@ -41,16 +41,17 @@ impl JobQueue {
         };
         let short = cluster.members.staying().filter(|it| is_short(it));
         let short = BTreeSet::from_iter(short.map(|it| it.name().clone()));
-        if !short.is_empty() {
-            self.drop_oldest_cache_if(cluster, |job, Cluster { replicas, .. }| {
-                let mut nodes = job.cached_objects().flat_map(|it| replicas.storage_nodes(it));
+        if !short.is_empty() && !self.iter().any(Job::is_dropping) {
+            self.drop_oldest_cache_if(|job| {
+                let mut nodes =
+                    job.cached_objects().flat_map(|it| cluster.replicas.storage_nodes(it));
                 nodes.any(|node| short.contains(node))
             });
         }
     }
 
     fn caches_burden_the_leader(&self, cluster: &Cluster) -> bool {
-        let caches = self.jobs.values().filter(|job| job.has_cache());
+        let caches = self.jobs.values().filter(|job| job.has_cache() && !job.is_dropping());
         let objects = caches.clone().rev().skip(1).map(|job| job.cached_objects().count());
         let metadata: Metadata = caches.clone().map(Job::cache_metadata).sum();
         let nodes = Vec::from_iter(cluster.members.iter().map(|member| &member.spec));
@@ -69,19 +70,14 @@ impl JobQueue {
         })
     }
 
-    /// Drops the oldest cache that nobody is reading, and returns whether there was one.
-    pub fn drop_oldest_cache(&mut self, cluster: &mut Cluster) -> bool {
-        self.drop_oldest_cache_if(cluster, |_, _| true)
+    /// Begins to drop a cache, unless one is being dropped already. Returns whether one is now.
+    pub fn drop_a_cache(&mut self) -> bool {
+        self.iter().any(Job::is_dropping) || self.drop_oldest_cache_if(|_| true)
     }
 
-    fn drop_oldest_cache_if(
-        &mut self,
-        cluster: &mut Cluster,
-        helps: impl Fn(&Job, &Cluster) -> bool,
-    ) -> bool {
-        let oldest =
-            self.iter_mut().find(|it| it.has_cache() && !it.is_being_read() && helps(it, cluster));
-        oldest.map(|job| job.drop_cache(cluster, "their room is needed")).is_some()
+    fn drop_oldest_cache_if(&mut self, helps: impl Fn(&Job) -> bool) -> bool {
+        let is_spare = |it: &Job| it.has_cache() && !it.is_dropping() && !it.is_being_read();
+        self.iter_mut().find(|it| is_spare(it) && helps(it)).map(Job::begin_dropping).is_some()
     }
 
     /// The jobs to delete because there are too many of which the nodes have nothing. Their models can

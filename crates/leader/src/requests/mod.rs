@@ -263,8 +263,8 @@ impl RequestHandler<'_> {
         let check = |cluster: &Cluster| self.jobs.check_first_records(cluster, &job);
         self.cluster.without_spare_metadata(check)?;
         while self.jobs.check_first_records(self.cluster, &job).is_err()
-            && (self.jobs.drop_oldest_cache(self.cluster)
-                || self.accounts.drop_spare_events(self.cluster))
+            && !self.jobs.drop_a_cache()
+            && self.accounts.drop_spare_events(self.cluster)
         {}
         self.record.next_job += 1;
         let mut writes = vec![put(Key::Cluster, self.record)];

@@ -304,7 +304,9 @@ impl Step {
     /// Checks that the nodes give up only what the archive or the job's files have.
     fn check_archive(&self, records: &JobRecords, new: &Progress) {
         let (id, job) = (self.id, &records.job);
-        if new.archive_address.is_none() && new.dropped.is_none() {
+        if new.archive_address == records.progress.archive_address
+            && new.dropped == records.progress.dropped
+        {
             return;
         }
         let archived = new.archive_address.as_deref().and_then(archive::model_at);

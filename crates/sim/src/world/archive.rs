@@ -35,6 +35,11 @@ pub fn set_fault(fault: Option<ArchiveFault>) {
     STORE.with_borrow_mut(|store| store.fault = fault);
 }
 
+/// Removes every model, as a bucket's rule of expiry would.
+pub fn remove_models() {
+    STORE.with_borrow_mut(|store| store.models.clear());
+}
+
 /// Returns the fingerprint of the model at this address, if there is one.
 pub(crate) fn model_at(address: &str) -> Option<Digest> {
     STORE.with_borrow(|store| store.models.get(address).copied())

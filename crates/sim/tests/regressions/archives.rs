@@ -58,6 +58,27 @@ fn a_model_is_rebuilt_while_the_archive_fails_and_is_archived_once_that_works() 
 }
 
 #[test]
+fn nothing_is_dropped_until_the_model_has_been_seen_in_the_archive_again() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let job = archived_job(&cluster, JobPlan::default(), true).await;
+        archive::set_fault(Some(ArchiveFault::Refuses));
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+        assert!(cluster.status(job).await.unwrap().archive_error.is_some());
+
+        archive::set_fault(None);
+        sleep(seconds(20)).await;
+        archive::remove_models();
+        destroy_a_class_block(job);
+        // The checker requires that the archive has the model again by then.
+        cluster.settle().await;
+        assert_eq!(dropped(job), Some(Dropped::ModelAndData));
+    });
+}
+
+#[test]
 fn losing_an_archived_models_copies_is_no_loss_and_its_uploaded_data_stays() {
     on_many_seeds(|| async {
         let cluster = start_with_archive(NodePlan::large(3)).await;
