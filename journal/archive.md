@@ -55,3 +55,26 @@ that is deleted while it is being written leaves unfinished files, which are no 
 - A job counted as archived if it had any address. So a new archive got none of the former one's models, which could then expire. It must now
   have an address under the present archive.
 - A mount point with nothing mounted on it passed for the archive. The folder must now have a mark, which is made when the policy is set.
+
+## The nodes' copies as a cache
+
+A finished job of 400 million rows on 1,000 nodes has about 2 MB of lists in etcd. The first plan was to store such lists as objects, with only
+their hashes in etcd. That was not built, because it leaves the larger cost. The leader holds about 540 bytes for each object to know where its
+copies are, against 100 to 160 for its place in a list, and visits each at every review. It would also add an object whose loss hides a whole model.
+
+So an archived job drops its copies and its lists together, oldest first, when a disk is three quarters full, when reservations need the room, or
+when the caches pass 50,000 objects. Admission counts no cache. Uploaded data is never dropped, since nothing else has it. Without an archive the
+former limits hold.
+
+With forged records of such jobs, which had one class block each, in a debug build on a busy machine:
+
+| | One job | 1,600 dropped jobs |
+|---|---|---|
+| Records | 1.9 MB with its lists | 8.0 MB |
+| A new leader reads them | | 87 to 155 ms |
+| One event, with every job advanced | 1.5 µs | 1,114 µs |
+| One event, now that idle jobs sleep between reviews | 0.5 µs | 0.5 µs |
+| One review | 0.1 ms | 7 ms |
+
+The first version trusted the recorded address. A tester removed a model from the archive, and the cluster then dropped its last copies. A node now
+checks the archived model against its checksums just before each drop, or writes it again. If it can do neither, the job is as if it had never been archived.

@@ -31,3 +31,11 @@ collected would remove it for most jobs, but a rebuild needs them to check each 
 A model's view also listed every epoch's normalizers, one span for each node. At 100 epochs on 1,000 nodes
 it came to 9.2 MB, more than a frame holds, so the model could be neither queried nor exported. An export
 now asks for one epoch's at a time. The price is that it needs a leader throughout.
+
+## Lists in messages
+
+Admission refused ten billion rows or five million classes, because a list of their blocks took over 22 MiB. Two things were wrong with that sum.
+No message lists more example blocks than one node can hold. And most of each entry was the names and addresses of its storage nodes, which are now
+sent once. An entry takes at most 46 bytes on 1,000 nodes, so `plan` admits both sizes together on 1,000 nodes of 16 GiB. No such job was run.
+
+A model's class blocks must still fit in one message. By arithmetic that allows 5.8 million classes, and about a third of that in a warm start.

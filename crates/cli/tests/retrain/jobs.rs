@@ -39,9 +39,11 @@ fn a_cancelled_job_keeps_its_model_and_a_deleted_one_leaves_nothing() {
 #[test]
 fn users_take_turns_and_the_queue_survives_a_restart() {
     let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --link-rate 200Mbit");
-    // Each of these holds a node. Only one will be cancelled, so the rest run one at a time.
+    // Each of these holds a node, which its priority keeps it from sharing. Only one will be
+    // cancelled, so the rest run one at a time.
     let [blocker, _] = ["ann", "cyd"].map(|user| {
-        let job = cluster.submit(&format!("data/train --epochs 1000 --user {user}"));
+        let job =
+            cluster.submit(&format!("data/train --epochs 1000 --priority high --user {user}"));
         cluster.committed(job, 1);
         job
     });
