@@ -50,6 +50,9 @@ class Job:
     stopped_revision: int | None = None  # It was cancelled, or it failed.
     deleted_revision: int | None = None
     was_admitted: bool = False
+    # When the nodes gave up an archived job's model, and its data.
+    model_dropped_revision: int | None = None
+    data_dropped_revision: int | None = None
 
     @property
     def inputs_released(self) -> int | None:
@@ -168,6 +171,11 @@ class Run:
                     job.validated_revision = job.validated_revision or revision.number
                 if kind == "progress" and value and value["shape"]:
                     jobs[number].was_admitted = True
+                if kind == "progress" and value and (dropped := value.get("dropped")):
+                    job = jobs[number]
+                    job.model_dropped_revision = job.model_dropped_revision or revision.number
+                    if dropped == "model_and_data":
+                        job.data_dropped_revision = job.data_dropped_revision or revision.number
                 if kind == "data" and value and not jobs[number].data:
                     jobs[number].data, jobs[number].data_revision = value, revision.number
                 elif kind == "schedule" and value and not jobs[number].schedule:

@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 from ..disks import digest_of
@@ -51,7 +52,7 @@ def _inputs(run: Run, job: Job):
     for piece, upload in job.submission.get("validation", []):
         what = f"validation rows in {piece['name']}"
         yield Need(job, what, upload["digest"], since, validated, False)
-    released = job.inputs_released
+    released = job.model_dropped_revision or job.inputs_released
     if job.starts_from_a_folder:
         for each in [*job.parent["catalogue"], job.parent["schedule"], *job.parent["blocks"]]:
             yield Need(job, "uploaded parent", each["digest"], since, released, False)
@@ -105,7 +106,7 @@ def _needs(run: Run):
 def _objects_of_jobs(run: Run):
     for job in run.jobs.values():
         yield from _inputs(run, job)
-        deleted = job.deleted_revision
+        deleted = job.model_dropped_revision or job.deleted_revision
         keeps_all = job.submit and "--keep-epochs" in job.submit["args"]
         for epoch, commit in job.commits.items():
             successor = job.commits.get(epoch + 1)
@@ -122,10 +123,9 @@ def _objects_of_jobs(run: Run):
             yield Need(job, "schedule", schedule["digest"], since, deleted, False)
         if job.data:
             tables = [*job.data["catalogue"], job.data["stats"], job.data["order"]]
+            released = job.data_dropped_revision or job.inputs_released
             for each in [*tables, *job.data["example_blocks"]]:
-                yield Need(
-                    job, "data", each["digest"], job.data_revision, job.inputs_released, False
-                )
+                yield Need(job, "data", each["digest"], job.data_revision, released, False)
 
 
 def _copies(run: Run) -> dict[str, list[Copy]]:
@@ -216,6 +216,21 @@ def saved_means_two_machines(run: Run):
             if len(nodes) < need.replicas:
                 yield f"{need}, saved by {start:.3f}, was only on {sorted(nodes)} at {high:.3f}"
                 break
+
+
+def only_caches_are_dropped(run: Run) -> Iterator[str]:
+    """The nodes give up only a model that the archive has, and only data that was not uploaded."""
+    for job in (job for job in run.jobs.values() if job.model_dropped_revision):
+        written = [it["written_at"] for it in run.of("archived") if it["job"] == job.number]
+        if min(filter(None, written), default=math.inf) > run.latest(job.model_dropped_revision):
+            yield f"job {job.number} dropped its model before the archive had it"
+        if job.submission["keep_epochs"]:
+            yield f"job {job.number} dropped the epochs that it was to keep"
+        origin = job
+        while lender := origin.option("--data-of"):
+            origin = run.jobs[int(lender)]
+        if job.data_dropped_revision and "Uploaded" in origin.submission["source"]:
+            yield f"job {job.number} dropped data that had been uploaded"
 
 
 def lost_copies_are_made_again(run: Run):

@@ -3,12 +3,14 @@
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from ..checks.run import job_key
 from ..clients import Client, Job
 from ..datasets import summarise_folder
 from ..hosts import run
+from ..record import STATE
 
 
 class Archive:
@@ -17,7 +19,7 @@ class Archive:
     def __init__(self, admin: Client, folder: Path) -> None:
         self.is_on = False
         self._admin, self._folder = admin, folder
-        self._addresses: dict[int, str | None] = {}
+        self._addresses: dict[int, str] = {}
         self._in_place = threading.Lock()
 
     def turn_on(self) -> None:
@@ -33,11 +35,16 @@ class Archive:
             yield
             run("umount", "--lazy", self._folder)
 
+    def note_address(self, key: str, value: dict | None) -> None:
+        """Listens to etcd, because a job may be archived and deleted before any `wait` returns."""
+        job, kind, _ = job_key(key.removeprefix(STATE))
+        if kind == "progress" and value and value.get("archive_address"):
+            self._addresses[job] = value["archive_address"]
+
     def wait_for(self, user: Client, job: Job) -> None:
         """Runs `wait`, and if that succeeds, reads the model at the address that it gives."""
         if view := user.wait(job)["answer"]:
-            self._addresses[job.number] = view["archive_address"]
-            self._read(job)
+            self._read(job, view["archive_address"])
 
     def read_out(self, jobs: list[Job]) -> None:
         """Reads every finished job's model, and again those of the jobs that were deleted."""
@@ -47,14 +54,13 @@ class Archive:
             list(pool.map(lambda job: self.wait_for(self._admin, job), done))
         for job in jobs:
             if job.deleted and job.number in self._addresses:
-                self._read(job)
+                self._read(job, self._addresses[job.number])
 
-    def _read(self, job: Job) -> None:
-        address = self._addresses[job.number]
-        try:
-            with self._in_place:
-                model = address and summarise_folder(Path(address))
-        except (OSError, ValueError):
-            model = None
+    def _read(self, job: Job, address: str | None) -> None:
+        model = written_at = None
+        with self._in_place, suppress(OSError, ValueError):
+            if address:
+                model = summarise_folder(Path(address))
+                written_at = max(path.stat().st_mtime for path in Path(address).rglob("*"))
         about = {"job": job.number, "spec": job.spec.name, "address": address}
-        self._admin.recorder.add("archived", model=model, **about)
+        self._admin.recorder.add("archived", model=model, written_at=written_at, **about)

@@ -251,6 +251,7 @@ CHECKS = [
     impossible_jobs_are_refused,
     scoring_jobs_finish_whole,
     archived_models_equal_the_reference,
+    checks.saved.only_caches_are_dropped,
     probes_end_in_time,
 ]
 

@@ -2,7 +2,7 @@
 
 import pickle
 
-from ..checks import Run
+from ..checks import Run, saved
 from . import checks
 
 _MUTATIONS = []  # Each is the check that must notice it, and the function.
@@ -104,6 +104,14 @@ def an_archived_model_vanishes(events: list[dict]) -> None:
 @_caught_by(checks.archived_models_equal_the_reference)
 def an_archived_model_has_another_byte(events: list[dict]) -> None:
     next(it for it in events if it["kind"] == "archived")["model"]["sha256"] = "another"
+
+
+@_caught_by(saved.only_caches_are_dropped)
+def models_are_dropped_before_they_are_archived(events: list[dict]) -> None:
+    for event in (event for event in events if event["kind"] == "revision"):
+        for key, value in event["changes"]:
+            if key.endswith("/progress") and value:
+                value["dropped"] = "model"
 
 
 @_caught_by(checks.probes_end_in_time)

@@ -26,6 +26,7 @@ class Profile:
         load = MixedLoad(cluster.client, seed, cluster.scratch, self.borrows_three_copies)
         cluster.traffic, cluster.node_options = load, self.node_options
         cluster.start(memory_bytes=96 * MIB, link_rate="100Mbit")
+        cluster.history.listeners.append(load.archive.note_address)
         if self.archives_at_once:
             load.archive.turn_on()
         load.begin(self.large_jobs)
@@ -90,6 +91,11 @@ PROFILES = {
     "ordinary": _ORDINARY,
     "spot": Profile(
         (*_DRAINS * 2, rounds.archive_is_away, rounds.blackout, "empty disk", "pause"),
+        archives_at_once=True,
+    ),
+    "caches": Profile(
+        (*[rounds.lost_caches] * 4, rounds.archive_is_away, rounds.reclaimed, rounds.blackout),
+        large_jobs=(),
         archives_at_once=True,
     ),
     "vectors": Profile(

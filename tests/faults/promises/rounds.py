@@ -313,6 +313,30 @@ def lost_weights_and_data_with_changed_files(cluster: Cluster):
     cluster.expect_soon("it can be deleted", lambda: cluster.client.delete(job)["exit"] == 0, 0.5)
 
 
+def lost_caches(cluster: Cluster) -> None:
+    """Every archived model loses a class block. The users go on using those jobs, as before.
+
+    A block is spared if it is also an upload or a warm start's parent, which may be irreplaceable.
+    """
+
+    def first_blocks() -> set[str]:
+        pages = [
+            cluster.job_state(job.number, f"blocks/{job.spec.last_epoch}/0")
+            for job in cluster.traffic.jobs
+            if (cluster.job_state(job.number, "progress") or {}).get("archive_address")
+        ]
+        return {page[0]["object"]["digest"] for page in pages if page}
+
+    cluster.expect_soon("a model is archived", first_blocks)
+    inject.freeze(cluster.nodes)
+    cluster.expect_fresh_view()
+    parents = [value for key, value in cluster.history.state().items() if key.endswith("/parent")]
+    uploads = [path.name for it in cluster.nodes for path in cluster.objects(it).glob("*.upload-*")]
+    spared = str(parents + uploads)
+    inject.lose_every_copy(cluster, sorted(it for it in first_blocks() if it not in spared))
+    cluster.sleep(4, 6)
+
+
 # Jobs that may harm the records. That shows when a new leader has to read them.
 
 
