@@ -98,6 +98,7 @@ PROFILES = {
         large_jobs=(),
         archives_at_once=True,
     ),
+    "copysets": Profile((rounds.gathering_is_interrupted,) * 6, large_jobs=()),
     "vectors": Profile(
         (*_HAND_OFFS, *rounds.ON_ONE_HOST, rounds.reclaimed), large_jobs=(LARGE_WITH_VECTORS,)
     ),

@@ -313,6 +313,27 @@ def lost_weights_and_data_with_changed_files(cluster: Cluster):
     cluster.expect_soon("it can be deleted", lambda: cluster.client.delete(job)["exit"] == 0, 0.5)
 
 
+def gathering_is_interrupted(cluster: Cluster) -> None:
+    """A node fails as a finished model begins to move. The model still ends up on one pair."""
+    job, _ = _target(cluster, epochs=3, committed=3)
+    cluster.traffic.jobs.remove(job)  # A model that the observers are reading is not moved.
+    page = cluster.job_state(job.number, f"blocks/{job.spec.last_epoch}/0")
+    objects = [it["object"] for it in page] + cluster.job_state(job.number, "data")["catalogue"]
+
+    def copysets() -> set[tuple[Host, ...]]:
+        return {tuple(_holders(cluster, each["digest"])) for each in objects}
+
+    def is_gathered() -> bool:
+        return list(map(len, copysets())) == [2]
+
+    moving = wait_for(lambda: [it for it in copysets() if len(it) > 2], 6, every=0.005)
+    host = cluster.rng.choice(moving[0] if moving else cluster.nodes)
+    with ON_ONE_HOST[cluster.rng.choice([*_PASSING, "empty disk"])](cluster, host):
+        cluster.sleep(1, 5)
+    cluster.expect_soon("the model is on one pair of nodes", is_gathered, every=0.3)
+    cluster.traffic.jobs.append(job)
+
+
 def lost_caches(cluster: Cluster) -> None:
     """Every archived model loses a class block. The users go on using those jobs, as before.
 
