@@ -68,7 +68,7 @@ pub use sample::rows_per_sampled_row;
 pub use scatter::{Run, Scatterer};
 pub use shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes};
 pub use size::{PieceSize, SHORT_NAME_BYTES};
-pub use sketch::{SummarySketch, numbering_memory_bytes};
+pub use sketch::{LABEL_BYTES, SummarySketch, numbering_memory_bytes};
 pub use spill_store::SpillStore;
 pub use summary::{FeatureChoice, Summary};
 pub use warnings::ReadReport;

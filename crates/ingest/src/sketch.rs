@@ -15,7 +15,7 @@ const HASHES: usize = 32;
 /// The estimate is raised by this factor, so that it is hardly ever too low.
 const MARGIN: f64 = 2.0;
 /// What a summary takes for a label, beside its name.
-const LABEL_BYTES: u64 = 48;
+pub const LABEL_BYTES: u64 = 48;
 
 /// A few numbers that describe a summary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 //!
 //! The leader gives these sums what it has measured, and `rotamax plan` gives them what is usual.
 
-use rotamax_algorithm::{Sampler, Shape};
-use rotamax_ingest::numbering_memory_bytes;
+use rotamax_algorithm::{RowSketch, Sampler, Shape};
+use rotamax_ingest::{LABEL_BYTES, numbering_memory_bytes};
 use rotamax_wire::{Measured, ShuffleSizes};
 
 /// The sizes from which ingest takes the paths that only large clusters and large jobs gain by.
@@ -30,8 +30,10 @@ impl IngestScale {
 /// Decoded, the statistics of the classes take up to this many times their stored size.
 pub const STATS_MEMORY_FACTOR: u64 = 4;
 
-/// What a label takes in a summary, beside its name.
-const SUMMARY_LABEL_BYTES: u64 = 40;
+/// What a label takes in a summary, beside its name, with the place at which the name ends.
+const SUMMARY_LABEL_BYTES: u64 = LABEL_BYTES + 8;
+/// What a class's sketch takes in the catalogue's header.
+const SKETCH_BYTES: u64 = size_of::<RowSketch>() as u64;
 /// What a class usually takes in the statistics. The catalogue's header has a copy of those.
 const STATS_CLASS_BYTES: u64 = 19;
 /// The length of a label, unless an earlier job has shown it. A number or a short code has about this.
@@ -56,7 +58,8 @@ pub(crate) fn numbering_bytes(shape: Shape, name_bytes: u64) -> u64 {
 
 /// The mean length of the labels, going by the size of the catalogue's header.
 pub(crate) fn name_bytes(shape: Shape, measured: Measured) -> u64 {
-    (measured.header_bytes / u64::from(shape.classes)).saturating_sub(2 * STATS_CLASS_BYTES)
+    (measured.header_bytes / u64::from(shape.classes))
+        .saturating_sub(2 * STATS_CLASS_BYTES + SKETCH_BYTES)
 }
 
 /// Adds what admission will measure of data of this shape to the sizes that are `known`.
@@ -64,7 +67,11 @@ pub(crate) fn with_usual_sizes(shape: Shape, known: Measured) -> Measured {
     let (classes, mut measured) = (u64::from(shape.classes), known);
     let stats_bytes = STATS_CLASS_BYTES * classes;
     if known.header_bytes == 0 {
-        measured = known.with_catalogue(stats_bytes + USUAL_NAME_BYTES * classes, 0, stats_bytes);
+        measured = known.with_catalogue(
+            stats_bytes + (USUAL_NAME_BYTES + SKETCH_BYTES) * classes,
+            0,
+            stats_bytes,
+        );
     }
     let assembling_bytes = assembling_bytes(0, usual_section_bytes(shape));
     // Chunks are cut to suit the nodes, so scattering them never takes more than numbering does.
