@@ -42,8 +42,9 @@ from the runs. The bytes are the same. These are seconds of assembling on 32 mac
 | 200 million listings | 5.0, 4.6, 4.8, 6.0 | 4.3, 4.6, 3.5 |
 | 200 million whole listings | 22.5 | 19.9 |
 
-We had expected twice that gain, but each machine's own link binds soon after the pair's. And a slow machine must send its runs twice, so mirrors are used only if no node is known to be slow,
-or if the disks lack room for the second copies now.
+We had expected twice that gain, but each machine's own link binds soon after the pair's. A slow machine must also send its runs twice.
+And where the cores bind, mirrors lose. With 25 million listings on 32 one-thread nodes of one idle machine, the first tile came after 179, 173 and 159 processor seconds with them (0337379f), and after
+158, 154 and 159 without (49847d36). So they are used only on nodes of at least four threads, none of which is known to be slow, or if the disks lack room for the second copies now.
 
 ## Stalls
 
@@ -87,5 +88,5 @@ Two slice replicas no longer fitted in memory, and the first epoch ran with one,
 - The links are idle while the nodes parse and scatter. Overlapping those phases with the exchanges could save about a sixth of ingest.
 - Two bytes for the commonest features would save about 6% of the traffic, and so would shorter entries in the term lists.
 - A leader that is elected after machines have left with their local parts cannot list those parts, and so cannot adopt the ingest.
-- A warm start still takes about 8 bytes for each feature on one node, and numbering about 440 for each class.
+- A warm start still takes about 8 bytes for each feature on one node, and numbering about 500 for each class.
 - The weights' reservation is a hard bound, so it does not shrink after an epoch.

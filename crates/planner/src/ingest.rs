@@ -11,20 +11,30 @@ use rotamax_wire::{Measured, ShuffleSizes};
 pub struct IngestScale {
     /// A step calls up to this many nodes, even if it wants little from each.
     pub most_peers: usize,
-    /// Example blocks are assembled on each node that keeps them, and indexed as they arrive,
-    /// if each node has this much of the data.
+    /// Example blocks are indexed as they arrive if each node has this much of the data.
     pub least_preloaded_bytes: u64,
+    /// They are then also assembled on each node that keeps them, if the nodes have this many threads. With
+    /// fewer, the cores bind before the links do.
+    pub least_mirroring_threads: u32,
     /// Several nodes put the classes in order if each of their threads then has this many.
     pub least_branch_classes: u32,
 }
 
 impl IngestScale {
     /// That of real nodes.
-    pub const REAL: Self =
-        Self { most_peers: 64, least_preloaded_bytes: 32 << 20, least_branch_classes: 8192 };
+    pub const REAL: Self = Self {
+        most_peers: 64,
+        least_preloaded_bytes: 32 << 20,
+        least_mirroring_threads: 4,
+        least_branch_classes: 8192,
+    };
     /// With this the simulator's tiny clusters and jobs take those paths too.
-    pub const MINIATURE: Self =
-        Self { most_peers: 1, least_preloaded_bytes: 0, least_branch_classes: 1 };
+    pub const MINIATURE: Self = Self {
+        most_peers: 1,
+        least_preloaded_bytes: 0,
+        least_mirroring_threads: 1,
+        least_branch_classes: 1,
+    };
 }
 
 /// Decoded, the statistics of the classes take up to this many times their stored size.

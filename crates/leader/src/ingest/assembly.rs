@@ -79,6 +79,10 @@ impl Assembly {
             is_large,
             // A slow node would have to send its runs twice.
             prefers_mirrors: is_large
+                && cluster
+                    .members
+                    .up()
+                    .all(|it| it.spec.threads >= cluster.scale.least_mirroring_threads)
                 && cluster.slow_peers.is_empty()
                 && !cluster.members.up().any(|it| cluster.members.lags(it)),
             homes,
