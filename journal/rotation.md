@@ -108,3 +108,57 @@ One run of each, the new build first. It was 980f812d, from before the extra che
 the same arithmetic. We have not found why. The old job's first epochs may be slow too, and we did not keep their times. Laps are now split
 less, which lengthens the longest. The leader had 57,386 reports in all, and the median node sent 2.4 GiB and peaked at 3.0 GiB.
 Parsing ended at 2.7 s, counting at 4.4, scattering at 7.1 and assembling at 12.0. The fingerprint was not compared with `train`'s.
+
+## Why epochs were slow on 64 machines
+
+We had nodes log every stage and hand-off, and wrote `benches/cluster/stages.py` to add the lines up. One traced run answered the question. Its epochs took
+9.9, 6.6 and 6.9 s for 2.4 s of arithmetic.
+
+| Suspect | What the trace showed |
+|---|---|
+| **The busiest node** | Every lap passes every slice, so one node sets the pace. About one machine in 30 was three times slow, and one in eight 1.4 times. The busiest node ran stages for 34 s, and the median for 18 |
+| **Stages never ended early** | The old leader could end a stage anywhere. Without that, the node after a slow one runs both its slices for every lap |
+| **The queue of hand-offs** | A node offered ten batches at once, oldest first. An offer took two round trips, which was 14 ms as a rule and 30 on busy machines. The last laps had spent up to 4.9 s in those queues |
+| **Two replicas** | A slow machine's partner must pass on the whole model, 800 MB. Plain TCP between neighbours gave 100 to 300 MB/s, and 50 to 90 on slow machines |
+| Finding a lap's next tile | `Iterator::nth` on a mapped range takes linear time. With 6,667 example blocks that was 5% as much as the tiles |
+| The longest lap | 2.5 s of arithmetic and 0.7 s of hops. It was not yet the limit |
+| The dealing limit, held-back reports, saves | Nothing. Nine laps in ten had begun by 0.3 s |
+
+With 24 offers at once, four network threads and CUBIC, the later epochs took 5.9 and 5.0 s. Only the first of those was kept, since offers took as long as before.
+
+### Routing by prices
+
+We tried policies in a throwaway model of 64 uneven nodes, fitted to the trace. It gave 5.6 s for the old router. A linear program gave the best that any routes could do
+for the processors: 3.5 s with two replicas, and 3.0 s if stages may end early. The cells are the model's seconds for an epoch's laps, as means of six clusters.
+
+| Policy | Two replicas | Three | Two, with ten times the arithmetic |
+|---|---|---|---|
+| The old router | 5.6 | 3.7 | |
+| With 24 offers at once | 4.7 | 3.6 | |
+| And the most urgent offered first, with the longest laps halved | 4.5 | 3.5 | 38 |
+| Early ends, with prices from the queues | 5.1 | 3.4 | 27 |
+| The same, with each node passing on its successors' prices | 5.4 | 3.5 | |
+| Early ends, with prices from **all the work so far** | 4.8 | 3.4 | 25 |
+| **And the time of hand-offs counted as work** | 4.4 | 3.0 | |
+
+- Queues make bad prices. They exist only at bottlenecks, and laps travel in convoys, so even equal nodes took detours.
+- A node with a slow link does little work, so it looked cheap, and filled all its senders' offers. That took 61 s where the old router took 55. Pricing slow hand-offs gave 39.
+- On real machines a lap had 30 stages where 22 would do, and the links then bound. A toll on detours took the model from 4.0 s to 3.7. It costs where hops are cheap, so it follows their share of the work.
+- Letting the longest laps ignore most of the price gained 0.2 to 0.4 s in the model.
+
+### On the machines
+
+These are from one set of 64 machines of 8 cores, with one run each. Processors differ by up to two times between machines, and traffic uses their cores.
+
+| Build | Whole job | From the end of ingest to the first tile | Epochs | Top-1 | Log-loss |
+|---|---|---|---|---|---|
+| Release 0.5.0 | 40.0 | 0.3 | 12.9, 8.0, 5.6 | 90.59 | 0.488 |
+| Prices, three replicas, and parts of at most 500,000 rows | 28.4 | 1.7 | 5.9, 3.8, 3.4 | 90.48 | 0.495 |
+| Prices, four replicas, and parts as before | 31.4 | 2.4 | 7.6, 3.9, 3.7 | 90.59 | 0.488 |
+
+**We dropped the smaller parts.** They split 94 more laps, and lost a tenth of a point. Without them the longest lap ended only 0.15 s after the light ones.
+
+### Questions for the next loan
+
+1. What do the toll, the rule for long laps, and hand-offs in one round trip gain on 64 machines? Only they have links that bind.
+2. How long does the job take as 512 nodes on those machines, now that most hops can stay on a machine?

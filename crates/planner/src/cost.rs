@@ -4,7 +4,7 @@
 //! worth of transfers, and the slice's share of the arithmetic. An epoch lasts as long as the slowest
 //! slice needs for that, or as long as the longest lap does alone, and then the mass is merged.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_algorithm::Layout;
 use rotamax_wire::{BlockRun, Workload};
@@ -168,7 +168,15 @@ impl Problem<'_> {
         let stage_seconds =
             self.workload.core_seconds + stages * hop_seconds_workload(self.workload, layout);
         let batches = (BATCHES_PER_THREAD * threads).min(self.laps as f64);
-        let cost = |node, run, share| self.replica_seconds(node, run, share, batches);
+        let starts = BTreeSet::from_iter(
+            replicas().filter_map(|(node, run)| Some((node.machine?, run.first()))),
+        );
+        let leaves = |(node, run): &&(&Candidate, BlockRun)| {
+            node.machine.is_none_or(|it| !starts.contains(&(it, run.end())))
+        };
+        let remote_share = replicas().filter(leaves).count() as f64 / replicas().count() as f64;
+        let cost =
+            |node, run, share| self.replica_seconds((node, run), share, batches, remote_share);
 
         let (mut slowest, mut lap_seconds, mut barrier) = (0.0, 0.0, 0.0);
         // For each slice, its share of the data, and the share that its replicas can do in a second
@@ -235,21 +243,24 @@ impl Problem<'_> {
             / self.workload.core_seconds.max(1e-9)
     }
 
-    /// How long a node that holds `run` would take to run every lap on this `share` of the data.
+    /// How long a node that holds `run` would take to run every lap on this `share` of the data. `remote_share` of all
+    /// hops go to another machine. The others take no link, and half the processor time.
     fn replica_seconds(
         &self,
-        node: &Candidate,
-        run: BlockRun,
+        (node, run): (&Candidate, BlockRun),
         share: f64,
         batches: f64,
+        remote_share: f64,
     ) -> Seconds {
         let (footprint, Workload { core_seconds, model_bytes }) = (self.footprint, self.workload);
         let hops = if share < 1.0 { 1.0 } else { 0.0 };
         // Laps that start here also read their blocks, and end by saving them.
-        let link_bytes = model_bytes * (hops + share * f64::from(self.disk_replicas - 1));
+        let link_bytes =
+            model_bytes * (hops * remote_share + share * f64::from(self.disk_replicas - 1));
         let work = core_seconds * share
             + model_bytes * (1.0 + hops * share) * seconds_per_opened_byte(footprint.layout())
-            + link_bytes * CORE_SECONDS_PER_TRANSFERRED_BYTE
+            + (link_bytes + model_bytes * hops * (1.0 - remote_share) / 2.0)
+                * CORE_SECONDS_PER_TRANSFERRED_BYTE
             + batches * REPLICA_SECONDS_PER_STAGE;
         let (work, link) =
             (work / node.throughput.speed, link_bytes / node.throughput.link_bytes_per_second);

@@ -26,6 +26,8 @@ pub struct Candidate {
     pub memory_bytes: u64,
     /// The node's `--threads`.
     pub threads: u32,
+    /// The number of its machine, if other candidates may be on the same one.
+    pub machine: Option<usize>,
     /// How fast it has been, or is assumed to be.
     pub throughput: Throughput,
     /// It is much slower than the rest, so placements without it are tried too.
@@ -49,5 +51,11 @@ impl Throughput {
     /// Assumed until a node has been measured: usual threads, and 625 Mbit/s for each.
     pub fn assumed(threads: u32) -> Self {
         Self { speed: 1.0, link_bytes_per_second: 78e6 * f64::from(threads) }
+    }
+
+    /// The same, if this many `nodes` share one machine's link. A larger machine has a faster link, but not in proportion.
+    #[must_use]
+    pub fn on_machine_of(self, nodes: usize) -> Self {
+        Self { link_bytes_per_second: self.link_bytes_per_second / (nodes as f64).sqrt(), ..self }
     }
 }

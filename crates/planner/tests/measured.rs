@@ -61,7 +61,15 @@ fn place_for(
     let start = |node: usize| (node * shape.example_blocks as usize / count) as u32;
     let node = |node: usize| {
         let stored = Some(BlockRun::new(start(node)..start(node + 2), shape.example_blocks));
-        Candidate { memory_bytes, threads, throughput, straggler: false, held: None, stored }
+        Candidate {
+            memory_bytes,
+            threads,
+            throughput,
+            machine: None,
+            straggler: false,
+            held: None,
+            stored,
+        }
     };
     problem.place(&Vec::from_iter((0..count).map(node))).expect("the job has run there")
 }

@@ -18,6 +18,7 @@ fn nodes(count: usize, memory_bytes: u64) -> Vec<Candidate> {
             memory_bytes,
             threads: 1,
             throughput,
+            machine: None,
             straggler: false,
             held: None,
             stored: None

@@ -128,7 +128,18 @@ impl Dialer {
         request: R,
         on_coming: impl Fn() + Sync,
     ) -> Result<R::Reply> {
-        let (call, received) = self.begin::<R>(address, request.into(), &on_coming).await?;
+        let (call, received) = self.begin::<R>(address, (request.into(), &[]), &on_coming).await?;
+        expect_reply::<R>(received).inspect(|_| call.end())
+    }
+
+    /// Like [`Self::call`], for a request that these byte strings follow at once.
+    pub async fn call_with_bytes<R: Variant>(
+        &self,
+        address: &str,
+        request: R,
+        strings: &[&[u8]],
+    ) -> Result<R::Reply> {
+        let (call, received) = self.begin::<R>(address, (request.into(), strings), &|| ()).await?;
         expect_reply::<R>(received).inspect(|_| call.end())
     }
 
@@ -138,21 +149,21 @@ impl Dialer {
         address: &str,
         request: R,
     ) -> Result<(Call<'_, R>, R::Reply)> {
-        let (call, received) = self.begin(address, request.into(), &|| ()).await?;
+        let (call, received) = self.begin(address, (request.into(), &[]), &|| ()).await?;
         Ok((call, expect_reply::<R>(received)?))
     }
 
     /// Begins a call in which the caller has more to send, and waits for the peer's go-ahead.
     pub async fn open_to_send<R: Variant>(&self, address: &str, request: R) -> Result<Call<'_, R>> {
-        let (call, received) = self.begin(address, request.into(), &|| ()).await?;
+        let (call, received) = self.begin(address, (request.into(), &[]), &|| ()).await?;
         expect_go_ahead::<R>(received).map(|()| call)
     }
 
-    /// Sends a request and waits for a reply or a go-ahead.
+    /// Sends a request with any bulk bytes, and waits for a reply or a go-ahead.
     async fn begin<R: Variant>(
         &self,
         address: &str,
-        request: R::Of,
+        (request, bytes): (R::Of, &[&[u8]]),
         on_coming: &(dyn Fn() + Sync),
     ) -> Result<(Call<'_, R>, Option<Replies<R>>)> {
         let mut reused = self.take_idle(address);
@@ -168,7 +179,7 @@ impl Dialer {
             }
             let started = self.runtime.now();
             let exchange = async {
-                connection.sender.send(&request).await?;
+                connection.sender.send_with_bytes(&request, bytes).await?;
                 connection.await_long_reply(on_coming).await
             };
             match exchange.await {

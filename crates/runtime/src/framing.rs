@@ -28,8 +28,8 @@ pub const PIECE_BYTES: usize = 128 << 10;
 const CHECKSUM_BYTES: usize = 4;
 /// The most bytes that are given to a stream in one write.
 pub const WRITE_BYTES: usize = QUEUED_BYTES + PIECE_BYTES + CHECKSUM_BYTES;
-/// The room in a write for the short replies that go before its bulk bytes.
-const QUEUED_BYTES: usize = 32;
+/// The room in a write for the short messages that go before its bulk bytes.
+const QUEUED_BYTES: usize = 1024;
 
 /// The least that a client and a node must move between them within a timeout. A client's link may be
 /// slow, and this is the most that TLS holds back before it hands any bytes over.
@@ -164,6 +164,19 @@ impl Sender {
     /// Sends one message.
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<()> {
         self.send_all(std::slice::from_ref(message)).await
+    }
+
+    /// Sends a message, and then the byte strings that it announces, if there are any.
+    pub(crate) async fn send_with_bytes<T: Serialize>(
+        &mut self,
+        message: &T,
+        strings: &[&[u8]],
+    ) -> Result<()> {
+        if strings.iter().all(|it| it.is_empty()) {
+            return self.send(message).await;
+        }
+        self.unsent = append_frame(std::mem::take(&mut self.unsent), message)?;
+        self.send_byte_strings(strings).await
     }
 
     /// Sends several messages in as few writes as their size allows, because a write costs far more

@@ -116,6 +116,8 @@ pub struct Successor {
     pub reach: u32,
     /// How many of the last example blocks of the sender's run it has too.
     pub overlap: u32,
+    /// Whether it is on the sender's machine.
+    pub is_local: bool,
 }
 
 /// Where the node on which a leg begins gets the class block.
@@ -186,8 +188,20 @@ pub struct HandOff {
     pub plan: FencingToken,
     /// The legs, each with the length of its class block.
     pub legs: Vec<(Leg, u64)>,
-    /// Whether the caller has nowhere better to go, so that the node should wait a while for room.
-    pub waits: bool,
+    /// How the caller goes about it.
+    pub manner: Manner,
+}
+
+/// How a batch is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    /// The node should say at once whether it has room.
+    Asks,
+    /// The caller has nowhere better to go, so the node should wait a while for room.
+    Waits,
+    /// The node has just had ample room, so the class blocks follow the request, and there is only the second
+    /// reply. If that is [`HandOffReply::Full`], the legs are lost.
+    Sends,
 }
 
 /// How busy a replica is in the present plan.
@@ -205,7 +219,12 @@ pub struct Load {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum HandOffReply {
     /// The node has set room aside for the batch.
-    Accepted(Load),
+    Accepted {
+        /// How busy it is.
+        load: Load,
+        /// How much more room it has.
+        free_bytes: u64,
+    },
     /// The node has no room for the batch, or has had no orders yet.
     Full {
         /// How long nothing has moved on the node, or on the full nodes that it is waiting for.

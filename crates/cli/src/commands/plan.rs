@@ -250,6 +250,7 @@ impl ClusterArgs {
             memory_bytes: memory.0,
             threads,
             throughput,
+            machine: None,
             straggler: false,
             held: None,
             stored: None,

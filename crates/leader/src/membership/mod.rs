@@ -19,6 +19,7 @@ mod heartbeats;
 mod member;
 mod quarantine;
 mod resources;
+mod ring;
 mod sessions;
 #[cfg(test)]
 mod tests;
@@ -62,8 +63,7 @@ pub(crate) struct Membership {
     /// For each name that a second process may have, the time until which that is expected to call.
     namesakes: BTreeMap<NodeName, Duration>,
     sessions: BTreeMap<SessionId, NodeName>,
-    /// The members that are up, ordered by the hashes of their names.
-    hash_ring: Vec<NodeName>,
+    hash_ring: ring::HashRing,
     /// The members that are leaving.
     leaving: BTreeSet<NodeName>,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
@@ -105,7 +105,7 @@ impl Membership {
             absent: BTreeSet::new(),
             namesakes: BTreeMap::new(),
             sessions: BTreeMap::new(),
-            hash_ring: Vec::new(),
+            hash_ring: ring::HashRing::default(),
             leaving: BTreeSet::new(),
             announced_suspects: BTreeSet::new(),
             unannounced_returns: Vec::new(),
@@ -201,7 +201,7 @@ impl Membership {
     }
 
     pub fn up_count(&self) -> usize {
-        self.hash_ring.len()
+        self.hash_ring().len()
     }
 
     pub fn is_up(&self, node: &NodeName) -> bool {
@@ -255,18 +255,17 @@ impl Membership {
     /// The nodes that are up, in a circular order that is unrelated to their names. A node's copies
     /// go to the few nodes that follow it, so that few pairs of nodes hold the only copies of anything.
     pub fn hash_ring(&self) -> &[NodeName] {
-        &self.hash_ring
+        self.hash_ring.nodes()
     }
 
     /// The node's index in the hash ring. If it is not up, the error is the index that it would have.
     pub fn place_in_hash_ring(&self, node: &NodeName) -> Result<usize, usize> {
-        let key = |name: &NodeName| Digest::of(name.as_bytes());
-        self.hash_ring.binary_search_by_key(&key(node), key)
+        self.hash_ring.index_of(node)
     }
 
     /// The node that comes before this one on the hash ring.
     pub fn predecessor(&self, node: &NodeName) -> Option<&NodeName> {
         let (Ok(place) | Err(place)) = self.place_in_hash_ring(node);
-        self.hash_ring[..place].last().or(self.hash_ring.last())
+        self.hash_ring()[..place].last().or(self.hash_ring().last())
     }
 }

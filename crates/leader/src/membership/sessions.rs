@@ -76,9 +76,7 @@ impl Membership {
     pub fn mark_up(&mut self, node: &NodeName) {
         self.get_mut(node).up = true;
         self.note_return(node);
-        if let Err(place) = self.place_in_hash_ring(node) {
-            self.hash_ring.insert(place, node.clone());
-        }
+        self.hash_ring.insert(&self.members[node].spec, self.members.values().map(|it| &it.spec));
         self.update_memories();
     }
 
@@ -86,7 +84,7 @@ impl Membership {
     /// ended already.
     pub fn leave(&mut self, session: SessionId) -> Option<NodeName> {
         let node = self.sessions.remove(&session)?;
-        self.hash_ring.retain(|other| *other != node);
+        self.hash_ring.remove(&node);
         self.leaving.remove(&node);
         for member in self.members.values_mut() {
             member.link_failures.remove(&node);

@@ -358,14 +358,21 @@ impl Training {
         let moving_averages =
             Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));
         let stored = self.stored_runs(cluster);
-        let candidate = |(member, (throughput, straggler)): (&&Member, _)| Candidate {
-            memory_bytes: member.memory_bytes,
-            threads: member.spec.threads,
-            throughput,
-            straggler,
-            held: self.placement.run_of(member.name()).or(member.slice_of(self.schedule)),
-            stored: stored.get(member.name()).copied(),
-        };
+        // Each machine's number, and how many of the nodes are on it.
+        let mut machines: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+        for (number, member) in members.iter().enumerate() {
+            machines.entry(&member.spec.host).or_insert((number, 0)).1 += 1;
+        }
+        let candidate =
+            |(member, (throughput, straggler)): (&&Member, (Throughput, _))| Candidate {
+                memory_bytes: member.memory_bytes,
+                threads: member.spec.threads,
+                machine: Some(machines[&*member.spec.host].0),
+                throughput: throughput.on_machine_of(machines[&*member.spec.host].1),
+                straggler,
+                held: self.placement.run_of(member.name()).or(member.slice_of(self.schedule)),
+                stored: stored.get(member.name()).copied(),
+            };
         members.iter().zip(throughputs(&moving_averages)).map(candidate).collect()
     }
 }

@@ -1,8 +1,9 @@
 //! Replicas that hand class blocks on by themselves, and new leaders that adopt their epoch.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use rotamax_sim::{count_of, network};
+use rotamax_wire::NodeName;
 
 use crate::*;
 
@@ -148,6 +149,47 @@ fn nodes_that_restart_get_their_places_back() {
             Trigger::AfterCommit.wait().await;
         }
         assert_eq!(replicas(job).len(), 12);
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+/// For each replica, the example blocks that it has been given.
+async fn runs(cluster: &Cluster, job: JobId) -> BTreeMap<NodeName, BTreeSet<u32>> {
+    let mut runs: BTreeMap<_, BTreeSet<u32>> = BTreeMap::new();
+    for slice in cluster.status(job).await.unwrap().slices {
+        for node in slice.replicas {
+            runs.entry(node).or_default().extend(slice.example_blocks.clone());
+        }
+    }
+    runs
+}
+
+/// Otherwise a partition that cut off a block's disks just then would stop the job.
+#[test]
+fn a_new_cut_leaves_every_example_block_in_some_nodes_memory() {
+    on_a_few_seeds(|| async {
+        // Six nodes hold half of the data each. Those that come later are too small to take the place of one.
+        let mut nodes = nodes_for_slices(14, &plan(1), 4);
+        nodes.splice(..6, nodes_for_slices(6, &plan(1), 2));
+        nodes.iter_mut().for_each(|node| node.longest_work *= 10);
+        let cluster = start_led_by(0, nodes).await;
+        (6..14).for_each(|node| cluster.crash(node));
+        sleep(seconds(30)).await;
+        let job = cluster.submit(&plan(8).prepare()).await.unwrap();
+        first_commit(job).await;
+        cluster.crash(1);
+        (6..14).for_each(|node| cluster.boot(node));
+        let (mut before, mut moves) = (runs(&cluster, job).await, 0);
+        let all = BTreeSet::from_iter(before.values().flatten().copied());
+        while counter(job) < 7 {
+            sleep(Duration::from_millis(100)).await;
+            let after = runs(&cluster, job).await;
+            let both = || before.iter().filter_map(|(node, old)| Some((old, after.get(node)?)));
+            assert_eq!(BTreeSet::from_iter(both().flat_map(|(old, new)| old & new)), all);
+            moves += both().filter(|(old, new)| old != new).count();
+            before = after;
+        }
+        assert!(moves > 0, "the data was never cut again");
         assert_finishes(&cluster, job).await;
     });
 }

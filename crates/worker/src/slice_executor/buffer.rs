@@ -90,6 +90,12 @@ impl BlockBuffer {
         });
     }
 
+    /// How much more room could be taken now.
+    pub fn untaken_bytes(&self) -> u64 {
+        let contents = self.0.lock();
+        contents.capacity_bytes.saturating_sub(contents.room_bytes)
+    }
+
     fn room(self: &Arc<Self>, bytes: u64) -> Room {
         Room { buffer: self.clone(), bytes }
     }

@@ -179,7 +179,8 @@ fn what_a_released_task_has_made_can_be_neither_read_nor_added_to() {
         let refusals = async || {
             let mass = Pull::Mass { accumulator: OPEN, blocks: 0..1 };
             let pulled = other.peers.pull(&peer("a"), mass).await.err().map(|it| it.error);
-            let offer = HandOff { plan: OPEN, legs: Vec::new(), waits: false };
+            let offer =
+                HandOff { plan: OPEN, legs: Vec::new(), manner: rotamax_wire::Manner::Asks };
             let offered = other.peers.dialer().open(&peer("a").address, offer).await.err();
             [pulled, offered].map(|error| error.map(|it| it.kind))
         };

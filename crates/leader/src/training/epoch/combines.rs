@@ -72,7 +72,8 @@ impl Combines {
                     <= member.budget.buffer_bytes
                     && tasks <= u64::from(member.budget.threads) + 1
                     && !cluster.members[node].is_suspected();
-                is_free.then(|| (placement.is_straggler(node), tasks, lacks_part, id))
+                let is_slow = placement.throughput_of(node).speed < 1.0;
+                is_free.then(|| (placement.is_straggler(node), tasks, is_slow, lacks_part, id))
             };
             let Some((.., replica)) = members.iter().filter_map(rank).min() else { continue };
             let Member { peer, task, .. } = &members[&replica];

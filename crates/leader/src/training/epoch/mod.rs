@@ -37,7 +37,8 @@
 //! That is rare, because the legs that are dealt take only about half of all the buffers. If they grow and it
 //! does happen, nothing moves for a failure timeout. A replica then returns a batch to the leader, which halves
 //! the room that it deals. At worst one batch travels alone, and that fits in any buffer. A leg that outgrows a
-//! buffer is returned too, but at most once, because it comes back with all the room that it can need.
+//! buffer is returned too, but at most once, because it comes back with all the room that it can need. A batch that
+//! was sent unasked, and finds no room after all, is lost. The next plan begins by asking.
 
 mod combines;
 mod crew;

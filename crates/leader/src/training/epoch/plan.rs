@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use rotamax_algorithm::Layout;
 use rotamax_base::Failpoint;
 use rotamax_wire::{
-    Durability, FencingToken, LapPosition, Leg, LegInput, Orders, Spent, Successor,
+    Durability, FencingToken, LapPosition, Leg, LegInput, Orders, Peer, Spent, Successor,
 };
 
 use super::{
@@ -96,7 +96,7 @@ impl Plan {
         placement: &SlicePlacement,
         inputs: Inputs,
     ) {
-        self.link(members);
+        self.link(cluster, members);
         let least_buffer_bytes = placement.least_buffer_bytes();
         let capacity = Capacity {
             threads: placement.threads(),
@@ -143,17 +143,19 @@ impl Plan {
     }
 
     /// Works out each replica's successors, if any replica has joined.
-    fn link(&mut self, members: &mut BTreeMap<ReplicaId, Member>) {
+    fn link(&mut self, cluster: &Cluster, members: &mut BTreeMap<ReplicaId, Member>) {
         if std::mem::replace(&mut self.linked_members, members.len()) == members.len() {
             return;
         }
         let (peers, runs): (Vec<_>, Vec<_>) =
             members.values().map(|it| (it.peer.clone(), it.run)).unzip();
+        let host = |peer: &Peer| &cluster.members[&peer.name].spec.host;
         for (member, found) in members.values_mut().zip(successors(&runs, &self.cut)) {
             let successor = |(index, reach, overlap): (usize, _, _)| Successor {
                 peer: peers[index].clone(),
                 reach,
                 overlap,
+                is_local: host(&peers[index]) == host(&member.peer),
             };
             let found = Vec::from_iter(found.into_iter().map(successor));
             member.needs_orders |= member.successors != found;

@@ -58,6 +58,7 @@ impl Batch {
             blocks_ahead,
             tiles: self.legs().map(Leg::tiles_left).max().unwrap_or(0),
             tile_seconds: self.legs().map(|leg| f64::from(leg.tile_seconds)).sum(),
+            room_bytes: self.laps.iter().map(|lap| lap.leg.room_bytes.max(lap.bytes())).sum(),
             hop_seconds: hop_core_seconds(self.bytes()),
         }
     }

@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_runtime::Responder;
-use rotamax_wire::{HandOff, HandOffReply, Leg};
+use rotamax_runtime::{PIECE_BYTES, Responder};
+use rotamax_wire::{HandOff, HandOffReply, Manner};
 
 use super::{
     Rotation,
@@ -66,12 +66,15 @@ impl Rotation {
             let during = sent_at.unwrap_or(now)..self.runtime.now();
             self.router.lock().unwrap().note_reply(peer, reply.clone().ok(), now..during.end);
             match reply {
-                Ok(HandOffReply::Accepted(_)) => {
+                Ok(HandOffReply::Accepted { .. }) => {
                     let (queued, offered) = (now - ready_at, during.start - now);
                     let (sent, to) = (during.end - during.start, &peer.name);
                     tracing::debug!(target: "stages", ?queued, ?offered, ?sent, %to, "handed on {batch}");
                     self.counters.count_transfer(Direction::Out, batch.bytes(), during);
                     return batch.leave();
+                }
+                Ok(HandOffReply::Full { .. }) if sent_at.is_some() => {
+                    return self.outbox.send_now(|news| news.has_lost_legs = true);
                 }
                 Ok(HandOffReply::Full { .. })
                     if self.still_for() < self.timeouts.failure_timeout => {}
@@ -107,17 +110,21 @@ impl Rotation {
     /// Makes one offer, and returns the last reply. It sets `sent_at` before it sends any class block.
     async fn offer(
         &self,
-        &Choice { ref peer, waits }: &Choice,
+        &Choice { ref peer, manner }: &Choice,
         batch: &Batch,
         sent_at: &mut Option<Duration>,
     ) -> Result<HandOffReply> {
         let legs = batch.laps.iter().map(|lap| (lap.leg.clone(), lap.bytes())).collect();
-        let request = HandOff { plan: self.plan, legs, waits };
-        let (mut call, mut reply) = self.peers.dialer().open(&peer.address, request).await?;
-        if matches!(reply, HandOffReply::Accepted(_)) {
+        let request = HandOff { plan: self.plan, legs, manner };
+        let blocks = Vec::from_iter(batch.laps.iter().flat_map(|lap| &lap.block).map(|it| &it[..]));
+        if manner == Manner::Sends {
             *sent_at = Some(self.runtime.now());
-            let blocks = batch.laps.iter().flat_map(|lap| &lap.block).map(|block| &block[..]);
-            call.sender.send_byte_strings(&Vec::from_iter(blocks)).await?;
+            return self.peers.dialer().call_with_bytes(&peer.address, request, &blocks).await;
+        }
+        let (mut call, mut reply) = self.peers.dialer().open(&peer.address, request).await?;
+        if matches!(reply, HandOffReply::Accepted { .. }) {
+            *sent_at = Some(self.runtime.now());
+            call.sender.send_byte_strings(&blocks).await?;
             reply = call.next_reply().await?;
         }
         call.end();
@@ -138,17 +145,22 @@ impl Rotation {
     async fn consider(
         self: &Arc<Self>,
         connection: &mut Responder<'_, HandOff>,
-        HandOff { legs, waits, .. }: HandOff,
+        hand_off: HandOff,
     ) -> Result<()> {
-        let room_bytes = legs.iter().map(|(leg, bytes)| leg.room_bytes.max(*bytes)).sum();
-        let room = self.epoch.slice().buffer().take(room_bytes);
-        let room = match waits {
-            true => self.runtime.within(self.timeouts.heartbeat() / 8, room.map(Ok)).await.ok(),
-            false => room.now_or_never(),
+        let room_bytes = hand_off.legs.iter().map(|(leg, bytes)| leg.room_bytes.max(*bytes)).sum();
+        let (room, heartbeat) =
+            (self.epoch.slice().buffer().take(room_bytes), self.timeouts.heartbeat());
+        let room = match hand_off.manner {
+            Manner::Asks => room.now_or_never(),
+            Manner::Waits => self.runtime.within(heartbeat / 8, room.map(Ok)).await.ok(),
+            Manner::Sends => self.runtime.within(4 * heartbeat, room.map(Ok)).await.ok(),
         };
         match room {
-            Some(room) => self.receive(connection, legs, room).await,
-            None => connection.reply(Ok(HandOffReply::Full { still_for: self.still_for() })).await,
+            Some(room) => self.receive(connection, hand_off, room).await,
+            None => {
+                skip_blocks(connection, &hand_off).await?;
+                connection.reply(Ok(HandOffReply::Full { still_for: self.still_for() })).await
+            }
         }
     }
 
@@ -166,12 +178,17 @@ impl Rotation {
     async fn receive(
         self: &Arc<Self>,
         connection: &mut Responder<'_, HandOff>,
-        legs: Vec<(Leg, u64)>,
+        HandOff { legs, manner, .. }: HandOff,
         room: Room,
     ) -> Result<()> {
         let _staging = self.outbox.begin(Doing::Staging);
-        let acceptance = || Ok(HandOffReply::Accepted(self.router.lock().unwrap().load()));
-        connection.reply(acceptance()).await?;
+        let acceptance = || {
+            let free_bytes = self.epoch.slice().buffer().untaken_bytes();
+            Ok(HandOffReply::Accepted { load: self.router.lock().unwrap().load(), free_bytes })
+        };
+        if manner != Manner::Sends {
+            connection.reply(acceptance()).await?;
+        }
         let (mut laps, began) = (Vec::new(), self.runtime.now());
         for (leg, bytes) in legs {
             let mut block = Buffer::zeroed(bytes as usize);
@@ -184,6 +201,18 @@ impl Rotation {
         self.admit(batch);
         connection.reply(acceptance()).await
     }
+}
+
+/// Reads and drops the class blocks of a hand-off that is refused, if they have been sent unasked.
+async fn skip_blocks(connection: &mut Responder<'_, HandOff>, hand_off: &HandOff) -> Result<()> {
+    for &(_, bytes) in hand_off.legs.iter().filter(|_| hand_off.manner == Manner::Sends) {
+        let mut piece = vec![0; PIECE_BYTES];
+        for start in (0..bytes as usize).step_by(PIECE_BYTES) {
+            piece.truncate(bytes as usize - start);
+            connection.receiver.receive_bytes(&mut piece).await?;
+        }
+    }
+    Ok(())
 }
 
 impl SliceExecutor {
@@ -200,10 +229,12 @@ impl SliceExecutor {
         let rotation = match found.await {
             Ok(Some(rotation)) => rotation,
             Ok(None) => {
+                skip_blocks(&mut connection, &hand_off).await?;
                 let what = format!("a transfer of class blocks under plan {plan}");
                 return Err(CallError::Refused(self.counters.reject(what)));
             }
             Err(_) => {
+                skip_blocks(&mut connection, &hand_off).await?;
                 let not_yet = HandOffReply::Full { still_for: Duration::ZERO };
                 return Ok(connection.reply(Ok(not_yet)).await?);
             }

@@ -8,7 +8,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use rotamax_wire::{HandOffReply, Load, Peer, Successor, Timeouts};
+use rotamax_wire::{HandOffReply, Load, Manner, Peer, Successor, Timeouts};
 
 /// Each stage's weight in a node's pace falls by this factor with every later stage.
 const PACE_MEMORY: f64 = 0.98;
@@ -23,8 +23,11 @@ const HEAD_START_STAGES: f64 = 4.0;
 /// A hop counts as this many times its processor time, because it also takes two links and delays its laps.
 const WEIGHT_OF_A_HOP: f64 = 6.0;
 /// Where hops are much of the work, detours would fill the links. So a detour pays for its extra hop again, this
-/// many times the share of a stage that a hop takes.
+/// many times the share of a stage that a hop takes, and at most [`HIGHEST_TOLL`] times.
 const TOLL_ON_DETOURS: f64 = 12.0;
+const HIGHEST_TOLL: f64 = 3.0;
+/// A successor on another machine costs this many times as much as one on this node's own, if there is any.
+const PRICE_OF_A_LINK: f64 = 2.0;
 /// A batch is critical if it alone needs this share of the time that a thread's work should still take. That
 /// time counts as at least [`LEAST_SHARE_LEFT`] of the whole.
 const CRITICAL_SHARE: f64 = 0.5;
@@ -33,6 +36,8 @@ const LEAST_SHARE_LEFT: f64 = 0.4;
 const TRANSFERS_REMEMBERED: f64 = 2.0;
 /// A successor's slowness is forgotten once it has been idle for this many of its stages. So it is tried again.
 const STAGES_REMEMBERED: f64 = 4.0;
+/// A node takes one part in this many of a successor's free room without asking, because others send to it too.
+const CREDITS_PER_FREE_ROOM: u64 = 8;
 /// So many batches may be on their way out at once, for each thread.
 pub(super) const OFFERS_PER_THREAD: u32 = 3;
 
@@ -47,13 +52,14 @@ pub(super) struct Demand {
     pub tile_seconds: f64,
     /// The expected processor time of one more stage that has no tiles.
     pub hop_seconds: f64,
+    /// The buffer that the next node must set aside for it.
+    pub room_bytes: u64,
 }
 
 /// Where to offer a batch.
 pub(super) struct Choice {
     pub peer: Peer,
-    /// Whether every successor has lately been full.
-    pub waits: bool,
+    pub manner: Manner,
 }
 
 /// A successor, and what this node has last heard from it.
@@ -64,6 +70,8 @@ struct Link {
     offers: u32,
     full_until: Duration,
     failed_until: Duration,
+    /// How much room may still be taken there without asking first.
+    credit_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -111,8 +119,15 @@ impl Router {
         self.links.retain(|link| successors.contains(&link.successor));
         for successor in successors {
             if self.link(&successor.peer).is_none() {
-                let (heard, offers, full_until, failed_until) = Default::default();
-                self.links.push(Link { successor, heard, offers, full_until, failed_until });
+                let (heard, offers, full_until, failed_until, credit_bytes) = Default::default();
+                self.links.push(Link {
+                    successor,
+                    heard,
+                    offers,
+                    full_until,
+                    failed_until,
+                    credit_bytes,
+                });
             }
         }
     }
@@ -213,7 +228,16 @@ impl Router {
         let (.., best) = links.map(rank).reduce(|a, b| if b < a { b } else { a })?;
         let link = &mut self.links[best];
         link.offers += 1;
-        Some(Choice { peer: link.successor.peer.clone(), waits: now < link.full_until })
+        let is_recent = link.heard.is_some_and(|it| now < it.at + self.timeouts.heartbeat());
+        let manner = match link.credit_bytes.checked_sub(demand.room_bytes) {
+            _ if now < link.full_until => Manner::Waits,
+            Some(left) if is_recent && u64::from(link.offers - 1) * demand.room_bytes <= left => {
+                link.credit_bytes = left;
+                Manner::Sends
+            }
+            _ => Manner::Asks,
+        };
+        Some(Choice { peer: link.successor.peer.clone(), manner })
     }
 
     /// What it costs to take a batch through one successor, and then as far as any successor would take it.
@@ -227,7 +251,8 @@ impl Router {
         let hop_seconds = WEIGHT_OF_A_HOP * demand.hop_seconds;
         let (price, reach) = (prices.of_links[place], self.longest_reach());
         let hop_share = demand.hop_seconds / (demand.hop_seconds + reach * demand.tile_seconds);
-        let toll = TOLL_ON_DETOURS * hop_share * (usual_price * price.max(prices.own)).sqrt();
+        let toll = HIGHEST_TOLL.min(TOLL_ON_DETOURS * hop_share)
+            * (usual_price * price.max(prices.own)).sqrt();
         let later_tile =
             usual_price * demand.tile_seconds + (usual_price + toll) * hop_seconds / reach;
         price * (hop_seconds + f64::from(run) * demand.tile_seconds)
@@ -269,7 +294,11 @@ impl Router {
         let own = Heard { at: now, load, transfer_seconds: 0.0 };
         let idle = Load { done_seconds: 0.0, wait_seconds: 0.0, ..load };
         let unheard = Heard { load: idle, transfer_seconds: quickest, ..own };
-        let of_link = |it: &Link| price(it.heard.unwrap_or(unheard), it.offers.into());
+        let can_stay = self.links.iter().any(|it| it.successor.is_local);
+        let of_link = |it: &Link| {
+            let factor = if can_stay && !it.successor.is_local { PRICE_OF_A_LINK } else { 1.0 };
+            factor * price(it.heard.unwrap_or(unheard), it.offers.into())
+        };
         Prices { own: price(own, 0.0), of_links: self.links.iter().map(of_link).collect() }
     }
 
@@ -288,8 +317,10 @@ impl Router {
         });
         let Some(link) = self.link(peer) else { return };
         link.offers = link.offers.saturating_sub(1);
+        link.credit_bytes = 0;
         match reply {
-            Some(HandOffReply::Accepted(load)) => {
+            Some(HandOffReply::Accepted { load, free_bytes }) => {
+                link.credit_bytes = free_bytes / CREDITS_PER_FREE_ROOM;
                 let transfer_seconds = now.saturating_sub(during.start).as_secs_f64();
                 link.heard = Some(Heard { at: now, load, transfer_seconds });
                 (link.full_until, link.failed_until) = Default::default();
@@ -305,15 +336,25 @@ mod tests {
     use super::*;
     use crate::testing::peer;
 
-    const DEMAND: Demand =
-        Demand { blocks_ahead: 0, tiles: 100, tile_seconds: 0.01, hop_seconds: 0.002 };
+    const DEMAND: Demand = Demand {
+        blocks_ahead: 0,
+        tiles: 100,
+        tile_seconds: 0.01,
+        hop_seconds: 0.002,
+        room_bytes: 30,
+    };
     const NOW: Duration = Duration::from_secs(100);
 
     /// A router that has worked for 10 s, and whose successors `far`, `middle` and `near` have the runs of three
     /// example blocks that begin 3, 2 and 1 after its own.
     fn router() -> Router {
         let mut router = Router::new(1, Timeouts::default(), Duration::ZERO);
-        let successor = |(name, reach)| Successor { peer: peer(name), reach, overlap: 3 - reach };
+        let successor = |(name, reach)| Successor {
+            peer: peer(name),
+            reach,
+            overlap: 3 - reach,
+            is_local: false,
+        };
         router.note_orders([("near", 1), ("middle", 2), ("far", 3)].map(successor).into(), 20.0);
         router.note_stage(10.0, 0.0, Duration::ZERO..Duration::from_secs(10));
         for name in ["near", "middle", "far"] {
@@ -330,7 +371,10 @@ mod tests {
     }
 
     fn accepted(done_seconds: f32, wait_seconds: f32, pace: f32) -> Option<HandOffReply> {
-        Some(HandOffReply::Accepted(Load { done_seconds, wait_seconds, pace }))
+        Some(HandOffReply::Accepted {
+            load: Load { done_seconds, wait_seconds, pace },
+            free_bytes: 800,
+        })
     }
 
     #[test]
@@ -345,6 +389,16 @@ mod tests {
             assert_eq!(offer(router, 2 * NOW, None), "far", "another has overtaken it");
         }
         assert!(router().choose(DEMAND, NOW, |_| true).is_none());
+    }
+
+    #[test]
+    fn class_blocks_go_unasked_only_to_a_node_that_has_just_had_ample_room() {
+        let router = &mut router();
+        let manner =
+            |it: &mut Router| it.choose(DEMAND, NOW, |it| *it != peer("far")).unwrap().manner;
+        assert_eq!(manner(router), Manner::Asks);
+        router.note_reply(&peer("far"), accepted(10.0, 0.0, 1.0), NOW..NOW);
+        assert_eq!([(); 3].map(|()| manner(router)), [Manner::Sends, Manner::Sends, Manner::Asks]);
     }
 
     #[test]
@@ -377,7 +431,7 @@ mod tests {
             let still_for = Duration::from_secs(seconds);
             offer(router, NOW, Some(HandOffReply::Full { still_for }));
         }
-        assert!(router.choose(DEMAND, NOW, |_| false).unwrap().waits);
+        assert_eq!(router.choose(DEMAND, NOW, |_| false).unwrap().manner, Manner::Waits);
         assert_eq!(router.still_for(NOW), Duration::from_secs(2));
     }
 }
