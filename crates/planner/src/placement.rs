@@ -303,11 +303,21 @@ impl<'a> Problem<'a> {
             in_order.sort_unstable_by_key(|&it| (nodes[it].held.map(BlockRun::first), it));
             let runs = self.lay_out(&in_order, chain, nodes);
             let runs = runs.or_else(|| self.lay_out(&usable[..count], chain, nodes))?;
-            let placement = self.assess(runs, &empty);
-            let risk =
-                if chain.run_slices == 1 && chain.slices > 1 { RISK_OF_NO_OVERLAP } else { 0.0 };
-            let price = self.score(&placement) * (1.0 + risk) * (count as f64).powf(PRICE_OF_NODES);
-            Some((price, placement))
+            let priced = |runs, risk: f64| {
+                let placement = self.assess(runs, &empty);
+                (
+                    self.score(&placement) * (1.0 + risk) * (count as f64).powf(PRICE_OF_NODES),
+                    placement,
+                )
+            };
+            let has_no_overlap = chain.run_slices == 1 && chain.slices > 1;
+            let may_extend =
+                has_no_overlap && chain.slices == count && self.replicas_per_slice.is_none();
+            let extended = may_extend.then(|| self.extend(&runs, nodes)).flatten();
+            let plain = priced(runs, if has_no_overlap { RISK_OF_NO_OVERLAP } else { 0.0 });
+            Some(
+                extended.map(|runs| priced(runs, 0.0)).filter(|it| it.0 < plain.0).unwrap_or(plain),
+            )
         };
         let best_with = |copies: &[usize]| {
             let options =
@@ -394,6 +404,32 @@ impl<'a> Problem<'a> {
                 Some(Vec::from_iter(runs)).filter(|runs| self.fits(runs, nodes))
             },
         )
+    }
+
+    /// Has each of these runs, which make one copy of the data, go on into the next as far as its node has ample
+    /// memory. Neighbours can then share their work, although a second copy does not fit. It is `None` if one does.
+    fn extend(
+        &self,
+        runs: &[(usize, BlockRun)],
+        nodes: &[Candidate],
+    ) -> Option<Vec<(usize, BlockRun)>> {
+        let (footprint, mut is_short) = (self.footprint, false);
+        let extend = |(&(node, run), next): (&(usize, BlockRun), &(usize, BlockRun))| {
+            let Candidate { memory_bytes, threads, .. } = nodes[node];
+            let taken_bytes = footprint.ample_overhead_bytes(threads) + footprint.slice_bytes(run);
+            let free_bytes = slice_budget_bytes(memory_bytes).saturating_sub(taken_bytes);
+            let more = next.1.count().min(footprint.slice_end(run.end(), free_bytes) - run.end());
+            is_short |= more < next.1.count();
+            (
+                node,
+                BlockRun::new(
+                    run.first()..run.first() + run.count() + more,
+                    footprint.example_blocks(),
+                ),
+            )
+        };
+        let extended = Vec::from_iter(runs.iter().zip(runs.iter().cycle().skip(1)).map(extend));
+        (is_short && extended != runs && self.fits(&extended, nodes)).then_some(extended)
     }
 
     /// The run of each of these sets of nodes, which are given by their speed and their least room.

@@ -111,3 +111,24 @@ fn nodes_that_come_back_join_the_slices_that_were_cut_without_them() {
     nodes.extend(self::nodes(9, 512 << 20));
     assert!(place(&nodes, None).nodes() >= 48);
 }
+
+/// Otherwise one slow node would set the pace of the whole job.
+#[test]
+fn a_long_job_that_has_no_room_for_a_second_copy_keeps_most_of_one() {
+    let shape = Shape::new(2_000_000_000, 150_000_000_000, 16_000_000, 100_000);
+    let footprint = Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)));
+    let mut nodes = nodes(100, footprint.all_slices_bytes() / 50);
+    for (index, node) in nodes.iter_mut().enumerate() {
+        node.threads = 8;
+        node.throughput =
+            Throughput { speed: [1.0, 0.8, 1.2][index % 3], ..Throughput::assumed(8) };
+    }
+    let placement = Problem::new(&footprint, 2, 10, None).place(&nodes).expect("it fits");
+    for e in [1, 2, 3, 10] {
+        let p = Problem::new(&footprint, 2, e, None).place(&nodes).unwrap();
+        println!("ZZ {e} {} {} {} {}", p.nodes(), p.slices.len(), p.load_seconds, p.epoch_seconds);
+    }
+    let held: u32 = placement.runs.iter().map(|(_, run)| run.count()).sum();
+    assert_eq!((placement.nodes(), placement.copies()), (100, 1));
+    assert!(2 * held > 3 * shape.example_blocks, "{held} example blocks are held");
+}

@@ -103,6 +103,9 @@ impl Job {
         if let (Some(data), Some(schedule)) = (&self.data, self.schedule) {
             let (blocks, replicas) = (&data.example_blocks, self.submission.replicas);
             rebuilds.promised.extend(self.rescue.review(cluster, schedule, blocks, replicas));
+        } else {
+            // Its tasks would keep their copies for ever.
+            self.rescue = Rescue::default();
         }
         if self.is_halted() || self.has_other_recipe() || self.needs_no_model_on_nodes() {
             return;

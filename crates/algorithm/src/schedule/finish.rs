@@ -1,0 +1,180 @@
+//! Makes the class block that ends a lap: calibrates it, shrinks its weights and drops the small ones.
+
+use rotamax_base::Result;
+use rotamax_kernel::{Calibration, LANES, WeightRow, hash_words, nonzero_lanes};
+
+use super::Schedule;
+use crate::{
+    ClassBlock, Column,
+    class_block::{FINISHED, HEADER_BYTES, Header, ScaledColumn, StoredVectors},
+    columns::Units,
+    encoding::RowWriter,
+    shrinkage::Shrinkage,
+};
+
+/// A class is small if it has fewer rows than this, and fewer than the mean class.
+const SMALL_CLASS_ROWS: f64 = 32.0;
+
+/// See [`Schedule::common_features`]. `journal/recipe-5.md` has the measurements.
+const COMMON_ROWS_IN_A_PART: u64 = 128;
+
+impl Schedule {
+    /// Marks the header of a block that has met every example block as finished.
+    pub(crate) fn finish_header(&self, header: &mut Header) {
+        // Epoch 1 scores a model that is changing fast, against normalizers that are only a guess.
+        // So the first held-out sums worth using are those that epoch 2 leaves for epoch 3.
+        let held_out = std::mem::take(&mut header.held_out);
+        // In a blend, the sparse part's own calibration is only an input of the fit.
+        let is_needed = self.blend_fit.as_ref().is_none_or(|it| it.epoch + 1 == header.epoch);
+        if is_needed && (3..=self.recipe.hold_out.epochs + 1).contains(&header.epoch) {
+            header
+                .set_calibration(held_out.fit(self.recipe.calibration, self.layout.shape.classes));
+            if header.epoch == self.epochs {
+                header.temperature =
+                    self.brevity(header.index).final_temperature(header.temperature);
+            }
+        }
+        (header.part, header.tiles_done) = (FINISHED, 0);
+    }
+
+    /// Makes the block that ends a lap or a part of one. `write_rows` must give the rows to its
+    /// argument in feature order, and `vectors` is what the block has for vector columns.
+    ///
+    /// Weights under `least` are dropped, except those of [common](Self::common_features)
+    /// features. If the block is then over the layout's bounds, the limit is raised for every
+    /// feature and `write_rows` is called again. `bytes` is working memory.
+    pub(crate) fn finish_block(
+        &self,
+        (mut header, vectors): (Header, &StoredVectors),
+        mut least: i16,
+        bytes: &mut Vec<u8>,
+        mut write_rows: impl FnMut(&mut FinalRows) -> Result<()>,
+    ) -> Result<ClassBlock> {
+        let (bounds, columns) = (self.layout.block(header.index), &self.recipe.units.columns);
+        let overhead = HEADER_BYTES
+            + vectors.section.len()
+            + (columns.len() + vectors.columns.len()) * size_of::<ScaledColumn>();
+        let mut kept_features = self.common_features(header.index);
+        loop {
+            bytes.clear();
+            let mut rows = FinalRows {
+                writer: RowWriter::new(bytes),
+                least,
+                kept_features,
+                units: &self.recipe.units,
+                shrinkage: self.shrinkage(&header),
+                max_bytes: bounds.max_stored_bytes as usize - overhead,
+                max_rows: bounds.max_features,
+                columns,
+                used_columns: Vec::new(),
+                centre_sums: [0.0; LANES],
+            };
+            write_rows(&mut rows)?;
+            if rows.is_over_bounds() && least < i16::MAX {
+                (least, kept_features) = (least.saturating_add(least / 4 + 1), 0);
+                continue;
+            }
+            assert!(!rows.is_over_bounds(), "only saturated weights are left, and still too many");
+            header.rows = rows.writer.rows();
+            for lane in (0..header.class_count as usize).filter(|_| header.part == FINISHED) {
+                let correction = f64::from(header.model_intercepts[lane]);
+                let shift = rows.centre_sums[lane] * header.unit - correction;
+                let intercept = f64::from(header.intercepts[lane]) - shift;
+                let shift = self.intercept_shift(header.calibration(), header.classes[lane]);
+                header.model_intercepts[lane] =
+                    (intercept / f64::from(header.temperature) + shift) as f32;
+            }
+            let columns = [&rows.used_columns[..], &vectors.columns].concat();
+            return Ok(ClassBlock::assemble(header, &vectors.section, &columns, bytes));
+        }
+    }
+
+    /// The [`Calibration::intercept_shift`] of a class.
+    pub(crate) fn intercept_shift(&self, calibration: Calibration, class: u32) -> f64 {
+        let shape = self.layout.shape;
+        let limit = (1.0 / f64::from(shape.classes)).min(SMALL_CLASS_ROWS / shape.rows as f64);
+        calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit)
+    }
+
+    /// The extra penalty on common features, if this block is ending a lap in which it has learnt
+    /// anything.
+    fn shrinkage(&self, header: &Header) -> Option<Shrinkage> {
+        let strength = self.recipe.common_feature_penalty * self.step(header.epoch, 0, 1);
+        let own_share =
+            self.layout.block(header.index).own_rows as f64 / self.layout.shape.rows as f64;
+        let key = hash_words(&[self.seed, header.epoch.into(), header.index.into()]);
+        (header.part == FINISHED && strength > 0.0)
+            .then(|| Shrinkage::new(&self.recipe, strength, own_share, key))
+    }
+
+    /// How many features, from the commonest, are common in a block's split lap. Chance alone puts
+    /// such a feature in about [`COMMON_ROWS_IN_A_PART`] or more of each part's own rows. A lap that
+    /// is not split has none.
+    pub(crate) fn common_features(&self, class_block: u32) -> u32 {
+        let block = self.layout.block(class_block);
+        if block.parts == 1 {
+            return 0;
+        }
+        let own_rows = COMMON_ROWS_IN_A_PART * u64::from(block.parts);
+        let rows = own_rows.saturating_mul(self.layout.shape.rows) / block.own_rows;
+        self.recipe.frequency_steps.get(rows.max(1).ilog2() as usize).copied().unwrap_or(0)
+    }
+
+    /// The smallest stored weight that is kept at the end of a lap, in a block with this unit.
+    pub(crate) fn least_kept_weight(&self, unit: f64) -> i16 {
+        (self.recipe.drop_below / unit).ceil() as i16
+    }
+}
+
+/// Takes the rows of a block that is being finished. See [`Schedule::finish_block`].
+pub(crate) struct FinalRows<'a> {
+    writer: RowWriter<'a>,
+    least: i16,
+    /// The features that are numbered under this keep their small weights.
+    kept_features: u32,
+    units: &'a Units,
+    shrinkage: Option<Shrinkage>,
+    max_bytes: usize,
+    max_rows: u32,
+    /// The rescaled columns that have not been passed yet.
+    columns: &'a [Column],
+    used_columns: Vec<ScaledColumn>,
+    /// For each lane, `Σ w · centre` over the rescaled columns, in multiples of the block's unit.
+    centre_sums: [f64; LANES],
+}
+
+impl FinalRows<'_> {
+    /// A row whose weights are all smaller than this is sure to be dropped.
+    pub fn least(&self) -> i16 {
+        if self.kept_features == 0 { self.least } else { 0 }
+    }
+
+    /// Shrinks a feature's row, drops its small weights, and writes it unless nothing is left.
+    #[inline]
+    pub fn push(&mut self, feature: u32, row: &WeightRow) {
+        let shrink = |it: &mut Shrinkage| it.apply(feature, row, self.units.penalty_share(feature));
+        let row = self.shrinkage.as_mut().map_or(*row, shrink);
+        let row = if feature < self.kept_features { row } else { row.without_small(self.least) };
+        if nonzero_lanes(&row.0) == 0 || self.is_over_bounds() {
+            return;
+        }
+        self.writer.push(feature, &row);
+        while let Some((column, rest)) = self.columns.split_first()
+            && column.feature <= feature
+        {
+            self.columns = rest;
+            if column.feature == feature {
+                self.used_columns.push(ScaledColumn { feature, factor: column.factor });
+                let centre = f64::from(column.factor) * f64::from(column.centre);
+                for (sum, weight) in self.centre_sums.iter_mut().zip(row.0) {
+                    *sum += f64::from(weight) * centre;
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn is_over_bounds(&self) -> bool {
+        self.writer.bytes() > self.max_bytes || self.writer.rows() > self.max_rows
+    }
+}

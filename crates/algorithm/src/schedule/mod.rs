@@ -1,0 +1,401 @@
+//! A job's schedule, which fixes everything about its training, and the pure functions that start
+//! and end its epochs and laps.
+
+mod examples;
+mod finish;
+mod normalizers;
+mod stored;
+
+use std::borrow::Cow;
+
+use rotamax_base::{Error, Result};
+use rotamax_kernel::{BlockClasses, LANES, ScreenState, UNUSED_LANE, exp, ln};
+use serde::{Deserialize, Serialize};
+
+pub use self::normalizers::LossSum;
+use crate::{
+    ClassBlock, ClassOrder, ClassWeight, Config, DataStats, InheritedColumns, Layout, Limit,
+    Novelty, ParentBlock, RECIPE, Shape,
+    blend::BlendFit,
+    block_members::{BlockMembers, group_classes},
+    brevity::Brevity,
+    class_block::{FINISHED, Header, StoredVectors},
+    columns::LEAST_TYPICAL_VALUE,
+    layout::{BlockContents, block_width},
+    recipe::{ClassRule, Recipe, RowWeights, Steps, WarmSteps},
+    shape::label_key,
+    vector_recipe::{self, VectorRecipe},
+};
+
+/// The prior probability of a class whose rows all have a weight of zero.
+const MIN_PRIOR: f64 = 1e-12;
+
+/// One job's class blocks and settings. Epochs count from 1, and epoch 0 is the initial state.
+///
+/// Every default is settled here, so a stored schedule keeps its meaning if the defaults change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schedule {
+    layout: Layout,
+    pub(crate) recipe: Recipe,
+    pub(crate) seed: u64,
+    epochs: u32,
+    /// The number of first epochs that change no weights. It is 1 for a warm start, whose
+    /// normalizers must be measured before anything is learnt, and otherwise 0.
+    measuring_epochs: u32,
+    /// The `λ` of the objective, which is the mean loss plus `λ·‖W‖²/2`.
+    penalty: f64,
+    /// The classes of each class block.
+    pub(crate) block_members: Vec<BlockMembers>,
+    /// For each class, its class block times [`LANES`], plus its lane.
+    positions: Vec<u32>,
+    /// For each class, the factor on its rows' own weights. The products average 1 over the data
+    /// set.
+    pub(crate) class_weights: Vec<f32>,
+    /// For each class, its share of the total weight.
+    priors: Vec<f32>,
+    /// For each class, the settings that follow from its size.
+    class_rules: Vec<ClassRule>,
+    /// The job's limits, in the units of the example blocks. They are stored after all the rest.
+    #[serde(skip)]
+    limits: Vec<Limit>,
+    /// Whether a weight of a split lap gets the same share of the parts' penalties as of their
+    /// changes. Otherwise it gets their sum, which the default `C` was tuned with. This is stored
+    /// last, and only if it is set, so that other jobs' schedules keep their bytes.
+    #[serde(skip)]
+    pub(crate) averages_penalty: bool,
+    /// How many numbers each vector column has. This, `vectors` and `blend_fit` follow
+    /// `averages_penalty`, if the job has any of them.
+    #[serde(skip)]
+    pub(crate) vector_lengths: Vec<u32>,
+    /// How each vector column is trained, unless the sparse tiles do that.
+    #[serde(skip)]
+    pub(crate) vectors: Vec<VectorRecipe>,
+    #[serde(skip)]
+    pub(crate) blend_fit: Option<BlendFit>,
+    /// The steps of a warm start's inherited classes. Since recipe 8 they are stored after the recipe's number.
+    #[serde(skip)]
+    pub(crate) warm_steps: WarmSteps,
+    /// It is under [`RECIPE`] if an earlier release made the schedule, which then only describes a
+    /// finished model. It is stored first.
+    #[serde(skip)]
+    recipe_number: u32,
+}
+
+impl Schedule {
+    /// Makes the schedule of a job to which all its rows are new.
+    pub fn new(
+        config: &Config,
+        stats: &DataStats,
+        order: &ClassOrder,
+        parent: &[ParentBlock],
+    ) -> Result<Self> {
+        Self::with_novelty(config, stats, order, parent, &Novelty::ALL)
+    }
+
+    /// Makes the schedule of any job. `parent` describes the class blocks of the model that a warm
+    /// start begins from, and is empty for a cold start.
+    pub fn with_novelty(
+        config: &Config,
+        stats: &DataStats,
+        order: &ClassOrder,
+        parent: &[ParentBlock],
+        novelty: &Novelty,
+    ) -> Result<Self> {
+        Self::check(config, stats)?;
+        let config = &config.with_share_of_epochs(stats.shape, novelty.effort());
+        let shape = Shape { vectors: stats.vectors.len() as u32, ..stats.shape };
+        let block_members =
+            group_classes(order, parent, shape.classes, block_width(config, shape))?;
+        let contents = |members: &BlockMembers| BlockContents {
+            rows: members.classes.iter().map(|&class| stats.classes[class as usize].rows).sum(),
+            nonzeros: members.classes.iter().map(|&class| order.nonzeros_of(class)).sum(),
+            inherited_bytes: members.parent.map_or(0, |block| parent[block as usize].bytes),
+        };
+        let contents = Vec::from_iter(block_members.iter().map(contents));
+        let layout = Layout::new(config, shape, stats.columns.len(), &contents);
+        let mut positions = vec![0; shape.classes as usize];
+        for (block, members) in block_members.iter().enumerate() {
+            for (lane, &class) in members.classes.iter().enumerate() {
+                positions[class as usize] = (block * LANES + lane) as u32;
+            }
+        }
+
+        let (factors, totals) = class_weights(config, stats)?;
+        let total: f64 = totals.iter().sum();
+        let weights = RowWeights::new(stats, &totals);
+        let priors = Vec::from_iter(totals.iter().map(|it| (it / total).max(MIN_PRIOR) as f32));
+        let mut vectors = VectorRecipe::of_columns(
+            (config, stats, &layout),
+            order,
+            (&positions, &priors, total),
+        )?;
+        let summaries = order.vectors(stats).unwrap_or_default();
+        let stats = &*sparse_stats(stats, &layout);
+        let steps = Steps::new(config, stats, &layout, parent.first().map(|_| novelty));
+        let mut recipe = Recipe::new(config, stats, &layout, (weights, steps), parent.first());
+        let class_rules = Vec::from_iter(
+            stats.classes.iter().map(|class| ClassRule::new(config, stats, class.rows)),
+        );
+        let rows_to_spare =
+            class_rules.iter().filter(|it| it.may_hold_out).map(ClassRule::rows).sum();
+        let blend_fit = vector_recipe::plan_blend(
+            &mut vectors,
+            (&layout, &summaries),
+            parent.first(),
+            (&mut recipe, rows_to_spare),
+        );
+        let penalty = 1.0 / (recipe.c * total);
+        if !penalty.is_finite() {
+            return Err(Error::bad_input(format!(
+                "C is {:e} and the rows' weights add up to {total:e}, so the penalty is infinite; \
+                 raise C or the weights",
+                recipe.c
+            )));
+        }
+        let limits = stats.limits.iter().filter(|_| config.has_limits());
+        Ok(Self {
+            limits: limits.map(|limit| limit.rescaled(&stats.columns)).collect(),
+            recipe_number: RECIPE,
+            warm_steps: steps.of_inherited_classes(novelty),
+            averages_penalty: config.c.is_some()
+                && (0..layout.class_blocks()).any(|block| layout.block(block).parts > 1),
+            layout,
+            seed: config.seed,
+            epochs: config.last_epoch(),
+            measuring_epochs: u32::from(config.parent.is_some()),
+            penalty,
+            recipe,
+            block_members,
+            positions,
+            class_weights: factors
+                .iter()
+                .map(|f| ((f / weights.mean) as f32).min(f32::MAX))
+                .collect(),
+            priors,
+            vector_lengths: stats.vectors.iter().map(|basis| basis.length() as u32).collect(),
+            vectors,
+            blend_fit,
+            class_rules,
+        })
+    }
+
+    /// Checks that a job with these options can be trained on this data.
+    pub fn check(config: &Config, stats: &DataStats) -> Result<()> {
+        config.validate()?;
+        let shape = stats.shape;
+        // Rows may also be short because their columns were scaled down.
+        let least_factor = stats.columns.iter().fold(1.0, |least, it| it.factor.min(least));
+        let typical_length = stats.typical_norm.sqrt() / f64::from(least_factor);
+        if shape.rows == 0 {
+            Err(Error::bad_input("the data has no rows"))
+        } else if shape.classes < 2 {
+            Err(Error::bad_input("the data has only one class; a classifier needs two or more"))
+        } else if stats.classes.len() != shape.classes as usize || shape.example_blocks == 0 {
+            Err(Error::damaged("the data set's statistics do not match its shape"))
+        } else if typical_length > 0.0 && typical_length < LEAST_TYPICAL_VALUE {
+            Err(Error::bad_input(format!(
+                "a typical row's values are only about {typical_length:.0e}, and the weights for \
+                 values under {LEAST_TYPICAL_VALUE:e} do not fit in 32-bit floats; multiply all \
+                 the values by the same large number"
+            )))
+        } else {
+            class_weights(config, stats).map(drop)
+        }
+    }
+
+    /// The approximate memory that the schedule takes.
+    pub fn memory_bytes(&self) -> usize {
+        let columns = self.recipe.units.memory_bytes() + size_of_val(&*self.limits);
+        let vectors: usize = self.vectors.iter().map(VectorRecipe::memory_bytes).sum();
+        32 * self.positions.len() + 64 * self.block_members.len() + columns + vectors
+    }
+
+    /// How the job is cut into class blocks and laps.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The number of the last epoch. See [`Config::last_epoch`].
+    pub fn epochs(&self) -> u32 {
+        self.epochs
+    }
+
+    /// How many epochs change the weights. That is [`Config::epochs`], or its default for this job.
+    pub fn learning_epochs(&self) -> u32 {
+        self.epochs - self.measuring_epochs
+    }
+
+    /// Whether the job clamps any column's values.
+    pub fn has_limits(&self) -> bool {
+        !self.limits.is_empty()
+    }
+
+    /// Gives a warm start the columns and the limits that it inherits. `stats` are those of its own data.
+    pub fn inherit_columns(&mut self, inherited: &InheritedColumns, stats: &DataStats) {
+        let limits = inherited.limits.iter().map(|limit| limit.rescaled(&stats.columns));
+        Limit::replace(&mut self.limits, limits);
+        self.recipe.units.inherit(inherited, &stats.columns);
+        self.layout.add_columns(self.recipe.units.columns.len() - stats.columns.len());
+    }
+
+    /// The options' `C`, or the default for this data.
+    pub fn c(&self) -> f64 {
+        self.recipe.c
+    }
+
+    /// The `λ` of the objective, which is the mean loss plus `λ·‖W‖²/2`.
+    pub fn penalty(&self) -> f64 {
+        self.penalty
+    }
+
+    /// The numbers of a class block's classes, lane by lane.
+    pub fn classes_of(&self, class_block: u32) -> &[u32] {
+        &self.block_members[class_block as usize].classes
+    }
+
+    /// Makes a class block for epoch 0 of a cold start. It has no weights, and each intercept is
+    /// the logarithm of its class's prior probability.
+    pub fn initial_block(&self, class_block: u32) -> ClassBlock {
+        self.finish_block(
+            (self.initial_header(class_block), &StoredVectors::default()),
+            0,
+            &mut Vec::new(),
+            |_| Ok(()),
+        )
+        .expect("writing no rows cannot fail")
+    }
+
+    /// The header of a class block at epoch 0, with the logarithms of the priors as its intercepts.
+    pub(crate) fn initial_header(&self, class_block: u32) -> Header {
+        let classes = self.classes_of(class_block);
+        let mut header = Header::blank();
+        (header.index, header.features) = (class_block, self.layout.shape.features);
+        (header.class_count, header.part) = (classes.len() as u32, FINISHED);
+        header.unit = self.recipe.unit;
+        header.set_calibration(self.recipe.calibration);
+        header.screen = ScreenState::default();
+        header.intercepts = [UNUSED_LANE; LANES];
+        for (lane, &class) in classes.iter().enumerate() {
+            header.classes[lane] = class;
+            header.intercepts[lane] = self.log_prior(class);
+        }
+        header
+    }
+
+    pub(crate) fn log_prior(&self, class: u32) -> f32 {
+        ln(self.priors[class as usize].into()) as f32
+    }
+
+    /// How short the job is for a class block. One that is inherited has had its parent's epochs too, as
+    /// far as the data is the same.
+    pub(crate) fn brevity(&self, class_block: u32) -> Brevity {
+        match (self.layout.screened, self.parent_block(class_block)) {
+            (false, _) => Brevity::NONE,
+            (true, None) => Brevity::of(self.learning_epochs()),
+            (true, Some(_)) => Brevity::of(self.learning_epochs()).times(self.warm_steps.share),
+        }
+    }
+
+    /// See [`ClassRule::rows`].
+    pub(crate) fn class_rows(&self, class: u32) -> f32 {
+        self.class_rules[class as usize].rows()
+    }
+
+    pub(crate) fn block_classes(&self, index: u32) -> BlockClasses {
+        let classes = self.classes_of(index);
+        let mut block = BlockClasses {
+            index,
+            count: classes.len(),
+            margins: [0.0; LANES],
+            admission: [1.0; LANES],
+            step_factors: [1.0; LANES],
+            unseen_row_factors: [1.0; LANES],
+        };
+        for (lane, &class) in classes.iter().enumerate() {
+            let rule = &self.class_rules[class as usize];
+            (block.margins[lane], block.admission[lane]) = (rule.margin, rule.admission);
+            block.step_factors[lane] =
+                self.brevity(index).step_factor(rule.rows(), self.layout.shape);
+            if self.parent_block(index).is_some() {
+                block.step_factors[lane] *= self.warm_steps.factor(class);
+                if self.layout.screened {
+                    block.unseen_row_factors[lane] = self.warm_steps.unseen_row_factor(class);
+                }
+            }
+        }
+        block
+    }
+
+    /// The step size of tile number `tile` out of the `tiles` that a part of a lap has. It falls
+    /// to zero over the job, and does so linearly unless [`Recipe::damping`] or
+    /// [`Recipe::long_row_fall`] makes it fall faster.
+    pub(crate) fn step(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
+        if epoch <= self.measuring_epochs {
+            return 0.0;
+        }
+        let left = self.share_left(epoch, tile, tiles);
+        let (linear, damping, progress) =
+            (self.recipe.first_step * left, self.recipe.damping, 1.0 - left);
+        let damped = linear / (damping * (1.0 + (damping - 1.0) * progress));
+        let [first, last] = self.recipe.long_row_fall;
+        damped * exp(-(first + (last - first) * progress))
+    }
+
+    /// The share of the job that is left in the middle of a tile, as far as its step is concerned.
+    /// The arguments are those of [`Self::step`].
+    pub(crate) fn share_left(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
+        // The calibration must fit the final model, which a large step would hide under its noise.
+        let epoch = if epoch == self.recipe.hold_out.epochs { self.epochs - 1 } else { epoch };
+        let epochs_left = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
+        epochs_left / f64::from(self.epochs - self.measuring_epochs)
+    }
+
+    /// The logarithm of the factor by which the L2 penalty shrinks the weights in a tile with this
+    /// step. Every tile counts as an equal share of the rows, whether it scores them or not.
+    pub(crate) fn log_decay(&self, step: f64) -> f64 {
+        let shape = self.layout.shape;
+        -step * self.penalty * shape.rows as f64 / f64::from(shape.example_blocks)
+    }
+}
+
+/// The statistics of what the sparse tiles see of the data.
+fn sparse_stats<'a>(stats: &'a DataStats, layout: &Layout) -> Cow<'a, DataStats> {
+    if stats.vectors.is_empty() {
+        return Cow::Borrowed(stats);
+    }
+    // A typical vector has a length of 1, and so has its presence feature.
+    let added = if layout.exact { 2.0 * stats.vectors.len() as f64 } else { 0.0 };
+    let mut sparse = DataStats { shape: layout.sparse_shape(), ..stats.clone() };
+    let muted = sparse.muted.iter_mut().flat_map(|it| [&mut it.typical_norm, &mut it.long_norm]);
+    muted.chain([&mut sparse.typical_norm, &mut sparse.long_norm]).for_each(|norm| *norm += added);
+    Cow::Owned(sparse)
+}
+
+/// Returns two numbers for each class: the factor that the options put on its sample weights, and
+/// its total weight after that.
+pub(crate) fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f64>, Vec<f64>)> {
+    let classes = &stats.classes;
+    let even_share = classes.iter().map(|class| class.weight).sum::<f64>() / classes.len() as f64;
+    let mut factors: Vec<f64> = classes
+        .iter()
+        .map(|class| match config.class_weight {
+            ClassWeight::Balanced if class.weight > 0.0 => even_share / class.weight,
+            _ => 1.0,
+        })
+        .collect();
+    for (label, weight) in &config.label_weights {
+        let key = label_key(label);
+        let class = classes.iter().position(|class| class.label_key == key).ok_or_else(|| {
+            Error::bad_input(format!(
+                "`{label}` has a weight, but no row has that label; check its spelling"
+            ))
+        })?;
+        factors[class] *= weight;
+    }
+    let totals = Vec::from_iter(classes.iter().zip(&factors).map(|(class, f)| class.weight * f));
+    let total: f64 = totals.iter().sum();
+    if !(total > 0.0 && total.is_finite()) {
+        return Err(Error::bad_input("every row's weight is zero; some must be positive"));
+    }
+    Ok((factors, totals))
+}

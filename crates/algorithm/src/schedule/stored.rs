@@ -1,0 +1,78 @@
+//! The form in which a schedule is stored.
+
+use rotamax_base::{Error, Result};
+
+use super::Schedule;
+use crate::{config::check_stored_recipe, recipe::WarmSteps};
+
+/// [`Schedule::stand_in_bytes`] start with this, which is no recipe's number.
+const STAND_IN: u32 = 0;
+
+impl Schedule {
+    /// The bytes to store, which start with the version of the recipe.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let start = (self.recipe_number, &self.warm_steps, self, &self.limits);
+        let bytes = match &self.recipe.units.adjustments[..] {
+            adjustments if !self.vector_lengths.is_empty() || !self.vectors.is_empty() => {
+                let vectors = (&self.vector_lengths, &self.vectors);
+                let start = (start, adjustments, self.averages_penalty, vectors);
+                match &self.blend_fit {
+                    Some(fit) => postcard::to_stdvec(&(start, fit)),
+                    None => postcard::to_stdvec(&start),
+                }
+            }
+            adjustments if self.averages_penalty => {
+                postcard::to_stdvec(&(start, adjustments, true))
+            }
+            [] => postcard::to_stdvec(&start),
+            adjustments => postcard::to_stdvec(&(start, adjustments)),
+        };
+        bytes.expect("it can be serialized")
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let damaged = |_| Error::damaged("a job's schedule is damaged");
+        let (recipe_number, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+        check_stored_recipe(recipe_number)?;
+        let (warm_steps, rest) = match recipe_number {
+            ..8 => (WarmSteps::default(), rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
+        let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+        let mut schedule = Self { limits, recipe_number, warm_steps, ..schedule };
+        if !rest.is_empty() {
+            let (adjustments, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            schedule.recipe.units.adjustments = adjustments;
+            schedule.averages_penalty =
+                !rest.is_empty() && postcard::from_bytes(rest).map_err(damaged)?;
+            if rest.len() > 1 {
+                let (vectors, rest) = postcard::take_from_bytes(&rest[1..]).map_err(damaged)?;
+                (schedule.vector_lengths, schedule.vectors) = vectors;
+                if !rest.is_empty() {
+                    schedule.blend_fit = Some(postcard::from_bytes(rest).map_err(damaged)?);
+                }
+            }
+        }
+        Ok(schedule)
+    }
+
+    /// The bytes that stand in for the schedule of a parent model whose own is of an earlier recipe.
+    /// They hold only the classes of each class block, which is all that a warm start reads.
+    pub fn stand_in_bytes(classes_by_block: &[Vec<u32>]) -> Vec<u8> {
+        postcard::to_stdvec(&(STAND_IN, classes_by_block)).expect("it can be serialized")
+    }
+
+    /// Reads the classes of each class block, from what [`Self::to_bytes`] or
+    /// [`Self::stand_in_bytes`] wrote.
+    pub fn classes_by_block(bytes: &[u8]) -> Result<Vec<Vec<u32>>> {
+        match postcard::take_from_bytes(bytes) {
+            Ok((STAND_IN, rest)) => postcard::from_bytes(rest).map_err(Error::damaged),
+            _ => Ok(Self::from_bytes(bytes)?
+                .block_members
+                .into_iter()
+                .map(|it| it.classes)
+                .collect()),
+        }
+    }
+}
