@@ -81,7 +81,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [retrain.md](retrain.md) | Earlier: measurements of a local cluster in which class blocks moved around fixed rings of nodes. |
 | [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |
 | [scale.md](scale.md) | Earlier: runs on 1,000 processes and on up to 200 machines. |
-| [rotation.md](rotation.md) | Nodes hand class blocks on without the leader, and a new leader adopts the epoch. |
+| [rotation.md](rotation.md) | Nodes hand class blocks on without the leader, and a new leader adopts the epoch. Prices share the work between uneven machines. |
 | [shuffle.md](shuffle.md) | Every node takes part in the shuffle, and example blocks are stored where they are trained on. |
 | [two-billion-rows.md](two-billion-rows.md) | Ingest reserves only the disk that it has alive at once, each holder assembles its own copy of a block, and slow machines are spared. |
 | [adopting-ingest.md](adopting-ingest.md) | Nodes keep receipts for their steps, so that a new leader need not begin an ingest again. |

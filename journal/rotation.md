@@ -162,3 +162,28 @@ These are from one set of 64 machines of 8 cores, with one run each. Processors 
 
 1. What do the toll, the rule for long laps, and hand-offs in one round trip gain on 64 machines? Only they have links that bind.
 2. How long does the job take as 512 nodes on those machines, now that most hops can stay on a machine?
+
+These ran on a third set of machines, once each. The jobs of three epochs had release 0.5.0's fingerprint.
+
+| | Whole job | Target | Ingest | First tile | Epochs | Arithmetic in a later epoch |
+|---|---|---|---|---|---|---|
+| 64 nodes, three epochs | 26.1 | 19, **missed** | 11.2 | 13.0 | 6.1, 3.5, 3.4 | 1.6 |
+| Ten epochs, on the 59 nodes that the planner chose | 50.9 | 35, **missed** | 10.0 | 12.0 | 5.8, and then 3.1 to 4.4 | 1.8 |
+| 512 nodes, three epochs | 37.4, or 1.43 times | 1.2 times, **missed** | 14.7 | 17.7 | 8.4, 5.9, 5.3 | 2.1 |
+
+- A lap now had 28 stages, and nine in ten had ended by 2.4 s, against 2.6 and 3.0 before. The longest ended at 3.1 s, and merging took 0.4 s more. The machines differed, so this does not separate the changes.
+- **Sending a batch without asking first gained little here:** a median hand-off took 16 ms in place of 18, because the links bind. We kept it for 1,000 nodes, where a lap has over 300 hops. The model gave 12.3 s there in place of 14.6.
+- With 512 nodes, the median hand-off took 1 ms, since the hash ring now keeps seven hops in eight on their machine. We did not time that size without it.
+- In the simulator, a slow replica now costs 1.07 times the calm run, and a lost one 1.13, where it cost 1.242.
+
+### Part of a second copy
+
+When a rehearsal of `whole` lost an eighth of its machines, two replicas no longer fitted, and the job fell to one. No work can then move. So each run of such a placement now goes on into
+the next as far as its node's memory allows. Only the planner's test and the simulator have run that.
+
+### What is left now
+
+- **The links bind.** A node sends 340 MB of class blocks in an epoch, at about 150 MB/s. In the model, blocks that were 30% smaller gave epochs that were a quarter shorter.
+- Loading the third replica makes the first epoch about 4.5 s longer than the others. Laps cannot pass a slice until one of its replicas has loaded its whole run.
+- The lap with 56 parts is combined on one thread. The slowest combination of an epoch took 1 to 2.7 s, and was sometimes the last thing to end. It now skips the features that a part and the start both lack, which we have not timed.
+- A survey still stops all replicas until the slowest has answered.

@@ -30,7 +30,6 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::Digest;
 use rotamax_planner::Overhead;
 use rotamax_wire::{Leaving, NodeName, Timeouts, record::AbsentNode};
 
