@@ -141,7 +141,7 @@ impl Outbox {
         let [_, staging, saving] = state.batches;
         let is_due = |news: &News| {
             news.wants_legs
-                || (staging == 0 && (saving == 0 || !news.ended.is_empty()))
+                || (staging == 0 && (saving as usize <= news.saved.len() || !news.ended.is_empty()))
                 || (state.has_part && staging < self.threads)
                 || (state.leader_has_more
                     && state.freed_bytes >= self.buffer_bytes / REPORTS_PER_BUFFER)
