@@ -23,7 +23,7 @@ A fresh page cost 1.2 to 2.2 s a GB, and a huge page that had just been freed mo
 | The runs need room beside only one copy of the blocks. If the disks are short, the other copies wait until the runs are gone | With the next two, about 1,500 |
 | The term lists go before the runs fill the disks | |
 | Ingest uses the room that is kept for the blocks, the normalizers and the weights | |
-| The indexes and the ranks count as measured, and not as at least an eighth of the data | 150 |
+| While the rows are scattered, the indexes and the ranks count as measured. Doing that for assembling too made `submit` admit jobs that `plan` refused | 150 |
 
 400 million rows on 104 nodes now reserve 485 GiB, which is 1,302 bytes a row, where 62.5 million had reserved 3,386 a row. Once the data is stored, its real size replaces the bound.
 

@@ -121,12 +121,8 @@ impl Needs {
     fn ingest_bytes(&self, retained_bytes: u64, nodes: u64) -> u64 {
         let (shape, measured) = (self.footprint.layout().shape, self.measured);
         let data_bytes = self.most_data_bytes();
-        let mut indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
-        let mut ranks = measured.rank_bytes;
-        if measured.chunks == 0 {
-            // `plan` has measured nothing, so it needs figures that are usually enough.
-            (indexes, ranks) = (data_bytes / 8, data_bytes / 8 + shape.rows * COUNTED_ROW_BYTES);
-        }
+        let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
+        let ranks = measured.rank_bytes;
         let rows = data_bytes + shape.rows * RUN_ROW_BYTES + indexes;
         let names = self.catalogue_bytes() + 4 * u64::from(shape.features);
         let names_and_sample = names + Sampler::most_sample_bytes(shape);
@@ -149,9 +145,13 @@ impl Needs {
         }
 
         // If the disks are short, the example blocks get further copies only once the runs are gone.
-        let assembling = one_copy(rows + data_bytes) + self.on_disk(names_and_sample);
-        let beside = ranks + self.upload_bytes + self.data_set_bytes() - data_bytes;
-        (scattering.max(assembling) + self.on_disk(beside)).saturating_sub(retained_bytes)
+        // `plan` has measured nothing, so both it and admission allow at least what is usually enough.
+        let rows = rows + (data_bytes / 8).saturating_sub(indexes);
+        let usual_ranks = ranks.max(data_bytes / 8 + shape.rows * COUNTED_ROW_BYTES);
+        let assembling = one_copy(rows + data_bytes) + self.on_disk(names_and_sample + usual_ranks);
+        let beside = self.upload_bytes + self.data_set_bytes() - data_bytes;
+        (assembling.max(scattering + self.on_disk(ranks)) + self.on_disk(beside))
+            .saturating_sub(retained_bytes)
     }
 
     /// The part of the nodes' disks that cannot hold their shares of the copies. Every node keeps the
