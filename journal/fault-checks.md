@@ -730,3 +730,25 @@ drains on 12 nodes; and reordered rows on 2 to 9 nodes. Another tester found all
 
 The first tester also read every change to `tests/faults` and the simulator's tests, and found each as strict as before. Two other tests had become
 less strict, and were mended ([row-order.md](row-order.md)).
+
+## Release 0.6.0
+
+The mixed load had no vectors, no Parquet, no scoring job, no drain and no archive. It now has them, and the profiles `spot`, `caches`, `copysets`,
+`vectors` and `scoring` aim at them. `make test` gained no run: its short profile turns the archive on after the last fault, so that every new check is
+also shown to fail there. A drained node's disk used to excuse missing copies as any destroyed disk does, and no longer does.
+
+A tester who wrote none of the code found three faults. **Random faults found none of them.** Each came from a short script of plain use, in which
+two features met:
+
+| Commit | What happened | The two features |
+|---|---|---|
+| 65ef2ccf | A model had been removed from the archive, or the archive was not mounted. The nodes still dropped their copies, and `wait` succeeded | Caches, and an archive that others tidy |
+| 65ef2ccf | A scoring job that was under way during an upgrade ended as done, with no rows and no files | Scoring jobs, and the fresh start of a job of another recipe |
+| 18a120f8 | A name meant the user's own deleted job, and not another user's newer job on the cluster | Names in the archive, and `delete` |
+
+Two first runs failed through the harness's own mistakes. The large job with vectors did not fit on nodes of 96 MiB with split laps, and was rightly
+refused. The first `lost_caches` destroyed the only copies of parents whose jobs had been deleted, which no promise covers.
+
+An old reproduction, `rereading-files-waits-for-own-slices`, can no longer set its case up. It kills two of three nodes and waits for the status to name the lost
+example blocks. Since 0.5.0 the status says instead that a commit needs two machines. With that one wait changed, 31 objects were only on the lost
+disks, and the job read its files again and went on.
