@@ -1,9 +1,11 @@
-"""Cases in which a model with vector columns was far less accurate than it could be."""
+"""Cases in which a model with vector columns is, or was, far less accurate than it could be."""
 
 import json
 from pathlib import Path
 
 import numpy as np
+
+from known_issues import known_issue, symptom
 
 from .clusters import run
 
@@ -49,3 +51,17 @@ def test_a_warm_start_learns_a_new_embedding() -> None:
         cold = top1(*VECTOR, out=out)
     warm = top1("--warm-start", "parent")
     assert warm >= cold - 0.02
+
+
+@known_issue("vectors-of-uneven-length")
+def test_vectors_of_uneven_length_are_learnt_badly() -> None:
+    write_rows("train", 4000, 200, apart=0.6)
+    write_rows("test", 2000, 200, apart=0.6)
+    even, random = top1(*VECTOR), np.random.default_rng(0)
+    for path in Path("train.jsonl"), Path("test.jsonl"):
+        rows = [json.loads(line) for line in path.read_text().splitlines()]
+        for row in rows:
+            row["photo"] = (random.lognormal() * np.array(row["photo"])).tolist()
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    uneven = top1(*VECTOR)
+    symptom(uneven < even - 0.05, f"top-1 is {uneven}, and {even} if all lengths are alike")

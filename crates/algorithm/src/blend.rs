@@ -47,6 +47,9 @@ const SCALE_OF_LEARNT_ROWS: f64 = 1.2;
 const MINOR_SHARE: f64 = 0.25;
 const MINOR_LOSS: f64 = 1.2;
 
+/// Wrong labels can hide that too. So beside an inherited part, a new one keeps this much of its first share.
+const KEPT_BY_A_NEW_PART: f64 = 0.7;
+
 /// The blend that has these `weights`, of which the first is the sparse part's if the job `has_sparse`.
 pub(crate) fn with_weights(weights: &[f32], has_sparse: bool) -> Blend {
     let (sum, of_columns) = (weights.iter().sum::<f32>(), &weights[usize::from(has_sparse)..]);
@@ -170,8 +173,12 @@ impl BlendFit {
             self.parts[part].may_know_the_rows
                 && (is_minor || corrections[part] * SCALE_OF_LEARNT_ROWS < 1.0)
         };
+        let has_rival = self.parts.iter().any(|part| part.may_know_the_rows);
         let allowed = Vec::from_iter((0..directions.len()).filter(|&it| {
-            (0..alone.len()).all(|p| !is_flattered(p) || directions[it][p] <= directions[0][p])
+            self.parts.iter().enumerate().all(|(p, part)| match part.may_know_the_rows {
+                true => !is_flattered(p) || directions[it][p] <= directions[0][p],
+                false => !has_rival || directions[it][p] >= KEPT_BY_A_NEW_PART * directions[0][p],
+            })
         }));
 
         let parts_in = |it: usize| directions[it].iter().filter(|&&weight| weight > 0.0).count();

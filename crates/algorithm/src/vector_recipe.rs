@@ -60,6 +60,9 @@ const USUAL_WEIGHTS: [f32; 3] = [0.9, 1.5, 5.0];
 /// What a warm start's new column is taken to get alone, since it has no held-out rows.
 const WEIGHT_OF_A_NEW_COLUMN: f32 = 0.85;
 
+/// A parent's part may have had little weight only because of another part, which is gone. It then gets this.
+const LEAST_WEIGHT_ALONE: f32 = 0.6;
+
 /// The blend is measured on held-out rows if there are this many, and otherwise in the first epoch.
 const FEWEST_HELD_OUT_ROWS: f64 = 24.0;
 
@@ -182,6 +185,13 @@ pub(crate) fn plan_blend(
     let (has_sparse, alone) = (layout.blends_sparse_part(), 1.0 / recipe.calibration.temperature);
     let inherited = parent.map_or(&[][..], |parent| &parent.vector_weights);
     let largest = inherited.iter().flatten().fold(alone, |most, it| it.max(most));
+    let largest = match parent.is_some_and(|it| it.has_other_parts) && !layout.exact {
+        true => largest.max(LEAST_WEIGHT_ALONE),
+        false => largest,
+    };
+    if columns.is_empty() && largest > alone && inherited.is_empty() {
+        recipe.calibration.temperature = 1.0 / largest;
+    }
     let may_know_the_rows = parent.is_some_and(|it| !it.had_few_rows);
     let usual = |weight: f32| Calibration { temperature: 1.0 / weight, ..recipe.calibration };
     let sparse = Part { first_weight: alone, usual: usual(largest), trust: 1.0, may_know_the_rows };
@@ -196,7 +206,12 @@ pub(crate) fn plan_blend(
             weight.filter(|it| !layout.blends() || !blend::is_left_out(it * trust, largest));
         let is_new = parent.is_some() && weight.is_none();
         let by_itself = if is_new { WEIGHT_OF_A_NEW_COLUMN } else { largest };
-        let in_a_blend = trust * USUAL_WEIGHTS[usize::from(summary.say_most) << u8::from(is_new)];
+        let usual_weight = match parent.filter(|_| is_new) {
+            // The parent's other parts already have the weights that suit such a column.
+            Some(parent) if !parent.has_other_parts => 1.0,
+            _ => USUAL_WEIGHTS[usize::from(summary.say_most) << u8::from(is_new)],
+        };
+        let in_a_blend = trust * usual_weight;
         let first_weight =
             weight.unwrap_or(by_itself * if layout.blends() { in_a_blend } else { 1.0 });
         (column.first_weight, column.inherits) = (first_weight, weight.is_some());

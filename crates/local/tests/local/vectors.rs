@@ -283,6 +283,18 @@ fn a_warm_start_weighs_a_new_column_whether_or_not_its_parent_has_learnt_the_row
     }
 }
 
+#[test]
+fn a_warm_start_without_the_vector_gives_the_text_its_weight_back() {
+    let split = Split::new(3000, 40);
+    split.measure("babble photo", &Config::default());
+    let options =
+        Options { warm_start: Some(split.0.path("babble photo")), ..split.options("babble title") };
+    let mut report = split.0.train(&Config::default(), &options).unwrap();
+    let warm = report.epochs.pop().unwrap().validation.unwrap().log_loss;
+    let cold = split.measure("babble title", &Config::default()).log_loss;
+    assert!(warm < 1.3 * cold, "{warm} against {cold}");
+}
+
 /// Each of the vector's numbers twice, as numbered features that are not centred.
 fn matrix(rows: Range<u64>) -> Fixture {
     let mut text = String::new();
