@@ -25,11 +25,7 @@ pub struct LabelledRows {
 
 impl LabelledRows {
     /// Reads all the rows. It fails if none of them has a label that the model knows.
-    pub fn read(reader: RowReader) -> Result<Self> {
-        Self::read_within(reader, |_| Ok(()))
-    }
-
-    /// Like [`read`](Self::read), but stops if `check` refuses the
+    /// It stops if `check` refuses the
     /// [`memory_bytes`](Self::memory_bytes) of the rows so far.
     pub fn read_within(reader: RowReader, check: impl Fn(u64) -> Result<()>) -> Result<Self> {
         let mut bytes = 0;

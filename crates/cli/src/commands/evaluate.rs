@@ -140,7 +140,8 @@ fn class_table(classes: &[ClassMetrics], width: usize) -> String {
             if measure_text_width(&line) + 2 + measure_text_width(&wrong) <= width {
                 line += if rank == 0 { "  " } else { ", " };
             } else {
-                lines.push(std::mem::replace(&mut line, "  -> ".to_owned()));
+                let start = if rank == 0 { "  taken for " } else { "  or " };
+                lines.push(std::mem::replace(&mut line, start.to_owned()));
             }
             line += &wrong;
         }

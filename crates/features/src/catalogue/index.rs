@@ -40,18 +40,15 @@ impl LazyIndex {
         self.index.get_or_init(|| KeyIndex::new(keys))
     }
 
-    /// Finds the position of each of the `wanted` keys by going through all the `keys`. It does so only for
-    /// a model's first rows, which may be its last, and then need not pay for the index's memory.
-    #[inline]
-    pub fn search_unindexed(
-        &self,
-        wanted: &[u64],
-        keys: &[u64],
-    ) -> Option<HashMap<u64, Option<u32>>> {
+    /// Finds the position of each of the `wanted` keys. For a model's first rows, which may be its last, it
+    /// goes through all the `keys`, and so saves the index's memory.
+    pub fn find_all(&self, wanted: &[u64], keys: &[u64]) -> Vec<Option<u32>> {
         if self.index.get().is_some()
             || self.searches.fetch_add(1, Ordering::Relaxed) >= Self::MOST_SEARCHES
         {
-            return None;
+            let index = self.get(keys);
+            wanted.iter().for_each(|&key| index.prefetch(key));
+            return wanted.iter().map(|&key| index.get(key, keys)).collect();
         }
         let mut found = HashMap::from_iter(wanted.iter().map(|&key| (key, None)));
         for (position, key) in (0..).zip(keys) {
@@ -59,7 +56,7 @@ impl LazyIndex {
                 place.get_or_insert(position);
             }
         }
-        Some(found)
+        wanted.iter().map(|key| found[key]).collect()
     }
 }
 

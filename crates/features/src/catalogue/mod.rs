@@ -382,32 +382,26 @@ impl Catalogue {
                 if self.is_text() { ("text", "numbers") } else { ("numbers", "text") };
             return Err(Error::bad_input(format!("the model reads {model}, but was given {row}")));
         }
-        let searched = self.feature_by_key.search_unindexed(&row.keys, &self.keys);
-        if searched.is_none() {
-            row.keys.iter().for_each(|&key| self.feature_by_key().prefetch(key));
-        }
-        let feature_of =
-            |key| searched.as_ref().map_or_else(|| self.feature_of(key), |it| it[&key]);
-        let find = |key| feature_of(key).map(|feature| (feature, self.run(feature)));
+        let found = self.feature_by_key.find_all(&row.keys, &self.keys);
+        let with_runs = found.iter().map(|it| it.map(|feature| (feature, self.run(feature))));
         let NumberedRow { mut features, mut values, .. } =
-            self.number(&row.keys, &row.values, find);
+            self.number(&row.keys, &row.values, with_runs);
         self.add_vectors(&row.vectors, &mut features, &mut values);
-        let (class, counts) =
-            (self.class_of(&row.label), self.count_values(row, |key| feature_of(key).is_none()));
+        let (class, counts) = (self.class_of(&row.label), self.count_values(row, &found));
         Ok(EncodedRow { class, features, values, counts })
     }
 
-    /// Turns a row's keys into features. `find` gives a key's feature and its run, if it has one.
+    /// Turns a row's keys into features. `found` has each key's feature and its run, if it has one.
     #[inline]
     fn number<'a>(
         &self,
         keys: &[u64],
         values: &[f32],
-        find: impl Fn(u64) -> Option<(u32, &'a FeatureRun)>,
+        found: impl Iterator<Item = Option<(u32, &'a FeatureRun)>>,
     ) -> NumberedRow {
         let mut numbered = NumberedRow::with_capacity(keys.len());
-        for (&key, &value) in keys.iter().zip(values) {
-            if let Some((feature, &FeatureRun { group, factor, .. })) = find(key) {
+        for ((&key, &value), found) in keys.iter().zip(values).zip(found) {
+            if let Some((feature, &FeatureRun { group, factor, .. })) = found {
                 let damping = self.groups().map_or(1.0, |groups| groups.damping(group, || key));
                 numbered.push(feature, group, value * factor * damping);
             }

@@ -131,7 +131,7 @@ impl<T: Send> PagedEncoder<T> {
                     .inspect(|(_, run)| catalogue.count_as_seen(&mut row.counts, run.group, value));
             }
             let NumberedRow { mut features, mut values, .. } =
-                catalogue.number(&keys, &row.values, find);
+                catalogue.number(&keys, &row.values, keys.iter().map(|&key| find(key)));
             vectors.inspect(|vectors| catalogue.add_vectors(vectors, &mut features, &mut values));
             (kept, EncodedRow { features, values, ..row })
         })

@@ -45,25 +45,21 @@ pub struct UnseenValues {
 impl Catalogue {
     /// Counts the values of one row, and those that are unseen. The row must be of the model's
     /// kind.
-    pub(super) fn count_values(
-        &self,
-        row: &RawRow,
-        is_unknown: impl Fn(u64) -> bool,
-    ) -> ValueCounts {
+    pub(super) fn count_values(&self, row: &RawRow, found: &[Option<u32>]) -> ValueCounts {
         let (Some(groups), Some(terms)) = (self.groups(), &row.text) else {
-            let unseen = row.keys.iter().filter(|&&key| is_unknown(key)).count() as u64;
+            let unseen = found.iter().filter(|it| it.is_none()).count() as u64;
             let column = ColumnCounts { values: row.keys.len() as u64, unseen, rows_not_utf8: 0 };
             return ValueCounts { rows: 1, by_column: vec![column] };
         };
         let inputs = self.featuriser.inputs();
         let mut by_column = vec![ColumnCounts::default(); inputs.len()];
         terms.inputs_not_utf8.iter().for_each(|&input| by_column[input].rows_not_utf8 = 1);
-        for (position, (&key, &value)) in row.keys.iter().zip(&row.values).enumerate() {
+        for (position, &value) in row.values.iter().enumerate() {
             let group = terms.places[position].group;
             let column = inputs.partition_point(|input| input.groups.end <= usize::from(group));
             by_column[column].values += 1;
             by_column[column].unseen +=
-                u64::from(is_unknown(key) || groups.is_outside_bins(group, value));
+                u64::from(found[position].is_none() || groups.is_outside_bins(group, value));
         }
         let first_vector = inputs.len() - self.featuriser.vector_inputs().len();
         let columns = by_column[first_vector..].iter_mut().zip(&self.stats().vectors);
