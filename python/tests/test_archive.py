@@ -244,3 +244,13 @@ def test_a_parent_is_not_deleted_before_it_is_archived(
     Path("away").rename("archive")
     client.delete(client.wait(parent))
     assert command("audit", client.wait(child).id, catalogue.train)["passed"]
+
+
+def test_a_deleted_job_does_not_hide_another_users_job_of_its_name(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    client = Client("cluster")
+    client.delete(client.submit(catalogue.test, name="weekly", wait=True))
+    live = client.submit(catalogue.train, name="weekly", user="ann", epochs=1, wait=True)
+    assert client.model("weekly").fingerprint == live.fingerprint

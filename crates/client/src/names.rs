@@ -41,8 +41,8 @@ struct NamedJob {
 
 impl Blocking {
     /// Finds the model that `JOB` or `JOB@EPOCH` stands for, where `JOB` is a job's number or its name.
-    /// A name that several jobs have means [`SharedName::NewestDone`], for which the archive's models count
-    /// as done jobs that are older than those of the cluster.
+    /// A name that several jobs have means [`SharedName::NewestDone`]. It means an archived model if no job
+    /// has it, or if the caller has such a model and only unfinished jobs.
     pub fn find_model(&self, text: &str) -> Result<FoundModel> {
         if let Ok(numbered) = text.parse() {
             return self.locate(numbered);
@@ -52,8 +52,8 @@ impl Blocking {
         let (name, epoch) = split_epoch(text).map_or((text, None), |it| (it.0, Some(it.1)));
         let is_unknown = chosen.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound);
         let job = chosen.as_ref().ok().and_then(|model| jobs.iter().find(|it| it.job == model.job));
-        let is_settled = job.is_some_and(|it| it.is_done && it.user == self.user());
-        if (is_unknown || (epoch.is_none() && !is_settled))
+        let is_own_and_unfinished = job.is_some_and(|it| !it.is_done && it.user == self.user());
+        if (is_unknown || (epoch.is_none() && is_own_and_unfinished))
             && let Some(archive) = self.archive()?
         {
             let has_epoch = |path: &PathBuf| -> Result<bool> {
