@@ -78,3 +78,21 @@ With forged records of such jobs, which had one class block each, in a debug bui
 
 The first version trusted the recorded address. A tester removed a model from the archive, and the cluster then dropped its last copies. A node now
 checks the archived model against its checksums just before each drop, or writes it again. If it can do neither, the job is as if it had never been archived.
+
+## Reading from the archive
+
+The client decides where a model is read (`client/src/names.rs`). It takes the nodes' copy unless the leader has none, or lists an object
+that no node has. So the leader needed no new message, and never reads the archive. The price is that the user's machine must reach it.
+
+For a scoring job or a warm start, the client uploads the archived model. The nodes could have read it themselves, which saves a hop, but
+only after a second way of loading a model, with its own rules for access. The upload also lets a scoring job take any model's folder.
+
+A name is found by listing `ARCHIVE/NAME`. We first ranked a user's own archived models above other users' jobs, as their own jobs are.
+A tester then found that one deleted trial hid a colleague's live job of that name for good. So a done job now always comes first.
+A repeated `--key` finds its archived parent by fingerprint, because the name has meanwhile come to mean the job itself.
+
+One surprise: uploading an archived model gives the nodes the very objects that its job had lost, so the job can answer again, but without
+its normalizers. `export` therefore falls back on the archive after a failure too, and not only before it starts.
+
+`delete` never touches the archive, and says where the model stays. It refuses only a parent that is still to be archived. That check is the
+client's, so a child that is submitted at the same moment can slip past it.

@@ -24,3 +24,24 @@ features themselves. No table that Spark wrote has been tried.
 The manifest's `sources` has each table's address and version, as the listing found them. At first it had every file's absolute path too.
 The history checker then found that `export` no longer wrote `train`'s bytes, in 73 of 157 cases, because the nodes had read another copy
 of the same files. So plain local files are recorded by name and size only. A compact file records no sources, for the same reason.
+
+## Logs that the reader cannot see
+
+Three ways still led to a table's stale files.
+
+| Way | Now |
+|---|---|
+| A node's data root is a partition's folder | The node checks whether a log exists above it, although it may not read that, and refuses |
+| A folder of links to a table's files | Each link is checked as a named file is |
+| S3 credentials that allow only a partition, or only some objects | Refused, if a Parquet file has a UUID in its name |
+
+The last is a guess, because no answer of the store can tell. To refuse every hidden log would lock out all policies that allow one prefix.
+Only the folder above the partitions' folders can be the table, so only its log must be visible. Spark's plain Parquet has such names too, and
+is refused under such a policy. Files that were copied or hard-linked out of a table, and hidden Iceberg or Hudi logs, still pass.
+
+## Columns that older files lack
+
+Taking any absent column for nulls would hide a misspelt name. A list of all the table's columns in each piece would not fit a submission's
+record. The log's statistics name only a file's first 32 columns, and reading every footer would take minutes in S3. So the listing reads one
+footer, the oldest file's, and a piece carries only the columns that the table has gained since. A newer file that leaves out an old column is
+still an error. `delta_kernel` would delete none of this, since our own reader must still be told the columns.

@@ -27,3 +27,12 @@ weights are exact, and the members may lie in different class blocks. We did not
 ## Limit
 
 The map travels among the reading options, so it is in the submission's record, which may have 1 MiB. Labels that stay take no room.
+
+## A map that does nothing, and one that is forgotten
+
+A map whose old names are all gone is not a mistake, since teams keep one file for years. So `evaluate` and `compare` refuse a map only if
+no model has any of its names, old or new, or if its only matches differ in capitals or spaces. Training only warns, because a warm start
+inherits its map and could not drop it. Training sees labels after the map, so it misses a misspelt old name whose new name exists.
+
+A tester found that the gate went blind a week after a rename. The new model had no map, so the old one was scored against names that it
+lacked, and nearly anything passed. `compare` now applies the old model's map and then the new one's.

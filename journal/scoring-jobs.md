@@ -68,3 +68,28 @@ that could not *read* the model during a short outage was taken to be unable to 
 - A slow node's part is not given to a second node. A thread has about six parts, which limits the wait.
 - An evaluation starts again under a new leader, since its tallies are not staged.
 - A new leader lists the files again, so the job then fails if one has been added to their folder.
+
+## Four of those faults, mended
+
+**Two jobs on tight memory.** The second job found no room for its model, and so fetched it for every part, while taking the first job's
+threads. It now waits if it could run more parts on a node without the others' models, and jobs of a lower priority give way to it. These are
+the nodes' processor seconds for two jobs of 500,000 listings, on two nodes of two threads, in one run on a busy machine. The weights took 56 MB.
+
+| A node's memory | 0.5.0 | Now | |
+|---|---|---|---|
+| 160 MiB | 70 | 68 | No node can hold a model, so only the faster scorer shows |
+| 256 MiB | 51 | 48 | The same |
+| 512 MiB | 49 | 32 | The jobs take turns |
+| 700 MiB | 45 | 30 | The same |
+
+The simulator's nodes "of 19 MiB" turned out to have 27 for tasks, so its faults had never met a job that fetches its model. Now they do.
+
+**Late writers in a bucket.** One object stands for the staging folder, and is removed first. A writer looks for it before and after each
+write, and removes its own object if it is gone. Only a writer that dies between those two can still leave a hidden object.
+
+**Added files.** A cut-off by time fails for S3, whose versions have none here, and for folders that are moved in. The plan now has a short hash
+of each file's name, up to 16,384 files. A new leader leaves out the others, and the plan's digest still decides whether the rest are unchanged.
+
+**`--validation`.** Uploaded rows are cut into parts, whose tallies a scoring job's code adds up. Each part fetches the model, so it has at least
+a byte of rows for 128 of weights. Making it a real scoring job would have changed what admission promises. So if the parts fail for good, one
+step scores all the rows as before. The gain was not measured.

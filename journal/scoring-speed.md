@@ -77,3 +77,52 @@ target of 43,000 rows a second**, and no run on a quiet machine has yet said by 
 
 `compact` took 26 s and 40 s at that load, where 0.3.0 had taken 39 s and 78 s at a lower one. The listings' new file
 printed the same answers as the old one for 100,000 rows.
+
+## A second look, on AVX2
+
+These runs are on a Zen 3 at 3.26 GHz, with models of 0.5.0. A row of listings adds 5,300 entries of 32 weights, and one of `kernel` 8,000.
+
+**Can classes be skipped?** We gave an oracle each block's true mass, and asked what share of the blocks it must score exactly to keep the
+best probability within 3e-6. No bound can do better. The manual promises 1e-5.
+
+| The other blocks' mass is | Listings | `kernel` | `many-classes` |
+|---|---|---|---|
+| Left out | 76% | 90% | 96% |
+| Estimated to 10% | 50% | 81% | 92% |
+| Estimated to 1% | 18% | 60% | 77% |
+
+Nor does a precomputed base help: a row touches each block two or three times. So every class needs its exponential.
+
+**The limit.** In a loop of their own, a block's exponentials took 18 cycles. Scheduled by hand they took 16, and 12.5 without any guard against
+large or small scores. An entry took 8.5 cycles, or 6.3 with its scores in the first-level cache. At 16 and 6.3, a row of listings takes **23 µs**
+and one of `kernel` 27, before the rare features, the reading and the loading. Three times 0.3.0's speed allows 27 and 39 µs for everything.
+
+The variants below took turns in one process on a busy machine, so only their ratios count.
+
+| Change | Time, listings | `kernel` | |
+|---|---|---|---|
+| Find notable blocks by each run's peak, which also replaces the upper clamp; a monic polynomial; sums by shuffles | 0.85 | 0.91 | Kept. The three were not measured apart |
+| Then explicit vectors | 0.99 | 0.96 | Kept |
+| Tables of 128 blocks | 1.08 | 1.05 | |
+| Tables of 512 blocks | 0.98 | 1.00 | Dropped: building one takes twice the memory |
+| No prefetch during the exponentials | 1.05 | 1.02 | |
+| Multiples interleaved in 32-bit words, in place of sign extension | 1.00 | 1.03 | |
+| Multiples as 16-bit floats | 1.01 | 0.99 | |
+| Rows sorted by their features, or each repeated 64 times | 1.0 | 1.0 | So memory is not the limit |
+| Scores in 16-bit fixed point, with a quadratic exponential | 0.53 | 0.64 | Only timed. Its answers were wrong, and at best would be good to about 1e-3 |
+
+So only giving up the promised precision could come near the target, and we kept the precision. Probabilities moved by under 1e-7.
+
+These are rows a second of the whole `predict --threads 1`, in three alternating runs on a quiet machine. Each release trained its own models, and the
+newer listings model has over twice the weights. **The target of three times is missed.**
+
+| | Rows | 0.3.0, compact | Now, compact | Now, folder |
+|---|---|---|---|---|
+| Listings | 1,000,000 | 12,260 to 12,370 | 19,860 to 20,690 | 18,480 to 19,090 |
+| `kernel` | 796,680 | 8,570 to 8,690 | 14,340 to 15,420 | 13,780 to 14,190 |
+| `many-classes` | 1,000,000 | 23,500 to 23,820 | 33,440 to 36,540 | 31,750 to 34,220 |
+
+**One row.** A model's first two rows now find their keys by going through all of them, which saves the index. A compact file's units and lengths stay
+in their stored order, without the pages that are zeros. For listings that is 252 MiB from the folder and 308 from the compact file of 468, against 357
+and 459 before. The file of 0.3.0's smaller model has 257 MiB, and one row from it still takes 303. Our first version saved less, because counting the
+unseen values built the index after all.
