@@ -81,6 +81,16 @@ impl Job {
         let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
         cluster.replicas.shortages().len() > 0
             && self.cached_objects().chain(catalogue).any(|it| is_given_up(cluster, it))
+            && !self.is_answering(cluster)
+    }
+
+    /// Whether a client is reading its model and the nodes have all of that, whatever else they have lost.
+    fn is_answering(&self, cluster: &Cluster) -> bool {
+        let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
+        let blocks = self.committed_epochs.epochs.last().into_iter().flat_map(|it| &it.blocks);
+        let mut model =
+            blocks.map(|it| &it.object).chain(catalogue).chain(self.scheduled_objects());
+        self.is_being_read() && model.all(|it| cluster.replicas.has(it))
     }
 
     /// Gives up the [cached objects](Self::cached_objects) for good, unless they are wanted after all.
