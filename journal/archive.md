@@ -45,8 +45,7 @@ promises to change nothing but the start of expiry.
 
 ## Not built
 
-The nodes' copies are not yet a cache: they stay until the job is deleted, and a job's model is read from the nodes even
-if it is archived. Nothing finds a model by name in the archive. A parent that was uploaded from a folder is not
+A parent that was uploaded from a folder is not
 archived. `tune` does not wait for the archive, so only those of its trials are archived that last long enough. A job
 that is deleted while it is being written leaves unfinished files, which are no model, and which nothing removes.
 
