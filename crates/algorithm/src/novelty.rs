@@ -11,6 +11,9 @@ pub const SKETCH_SUMS: usize = 6;
 /// A job gets a cold start's step and epochs once a sixth of its rows have been replaced.
 const FULL_EFFORT_NOVELTY: f64 = 1.0 / 6.0;
 
+/// A chain of warm starts takes larger steps once it has fallen this far behind its data.
+const ALLOWED_LEFT_OVER: f64 = 0.05;
+
 /// A few numbers from which to estimate in how many rows two sets differ.
 ///
 /// Each row adds 1 or −1 to each sum, by one bit of its hash. The rows that two sets share cancel in
@@ -44,18 +47,21 @@ impl RowSketch {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Novelty {
     pub(crate) of_all_rows: f64,
-    /// The same share for each of the child's classes. It is empty if all is new.
+    /// What is left of the novelty of earlier warm starts in a chain, which their small steps have not learnt.
+    pub(crate) left_over: f64,
+    /// The first share for each of the child's classes. It is empty if all is new.
     pub(crate) by_class: Vec<f32>,
 }
 
 impl Novelty {
     /// The novelty of a cold start, and of a warm start about whose parent too little is known.
-    pub const ALL: Self = Self { of_all_rows: 1.0, by_class: Vec::new() };
+    pub const ALL: Self = Self { of_all_rows: 1.0, left_over: 0.0, by_class: Vec::new() };
 
     /// The share of a cold start's step and epochs that the job needs. For a few percent of new rows it is
     /// their share, and from about a tenth it rises faster.
     pub(crate) fn effort(&self) -> f64 {
-        let share = (self.of_all_rows / FULL_EFFORT_NOVELTY).min(1.0);
+        let novelty = self.of_all_rows + (self.left_over - ALLOWED_LEFT_OVER).max(0.0);
+        let share = (novelty / FULL_EFFORT_NOVELTY).min(1.0);
         share * share.max(1.0 / 3.0)
     }
 }

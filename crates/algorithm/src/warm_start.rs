@@ -59,7 +59,7 @@ impl Schedule {
             - shared_rows / (parent.layout().shape.rows + stats.shape.rows) as f64)
             .max(difference(parent.layout().shape.nonzeros as f64, stats.shape.nonzeros as f64))
             .max(of_option(parent.c(), c_of(config, typical_norm(config, stats), weights)));
-        Ok(Novelty { of_all_rows, by_class })
+        Ok(Novelty { of_all_rows, left_over: parent.warm_steps.left_over, by_class })
     }
 
     /// The parent's class block that had this block's classes. A block of new classes has none, and

@@ -13,6 +13,8 @@ pub(crate) struct RowHash {
     row: u128,
     /// The hash of the label alone.
     pub label: LabelHash,
+    /// A hash of all but the label, which stays the same if the class is renamed.
+    pub unlabelled: u64,
 }
 
 impl RowHash {
@@ -28,7 +30,13 @@ impl RowHash {
             None => (xxh3_64_with_seed(row.label.as_bytes(), weight), 0),
         };
         let values = xxh3_128_with_seed(cast_slice(&row.values[ones..]), seed);
-        Self { row: xxh3_128(cast_slice(&row.keys)) ^ values, label }
+        let keys = xxh3_128(cast_slice(&row.keys));
+        let seed = row.vectors.hash_with(keys as u64 ^ weight);
+        Self {
+            row: keys ^ values,
+            label,
+            unlabelled: xxh3_64_with_seed(cast_slice(&row.values[ones..]), seed),
+        }
     }
 
     pub fn halves(self) -> (u64, u64) {

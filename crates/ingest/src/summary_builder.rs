@@ -164,7 +164,7 @@ impl SummaryBuilder {
                 key: ClassStats::new(&row.label, 0, 0.0).label_key,
             };
         }
-        let signs = RowSketch::signs(hash.halves().1);
+        let signs = RowSketch::signs(hash.unlabelled);
         if row.weight == 1.0 && label.plain_rows < i8::MAX as u8 {
             label.plain_rows += 1;
             label.sketch = std::array::from_fn(|sum| label.sketch[sum] + signs[sum]);

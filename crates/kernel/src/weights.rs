@@ -19,7 +19,7 @@ const SLOTS_AT_ONCE: usize = 8192;
 /// Rows are inserted this many at a time, so that their buckets can be prefetched.
 const ROWS_AT_ONCE: usize = 128;
 
-/// A changed row is prefetched this many rows before its peaks are worked out.
+/// In a pass over scattered rows, each is prefetched this many rows ahead.
 const ROWS_AHEAD: usize = 12;
 
 /// The rows of weights of the features that one class block uses.
@@ -158,7 +158,13 @@ impl WeightTable {
             Slots::Full(slots) => slots.in_order(&self.changed),
         };
         let rows = self.rows();
-        slots.into_iter().map(|slot| (self.slots.feature(slot), &rows[slot as usize]))
+        (0..slots.len()).map(move |i| {
+            prefetch(
+                rows.as_ptr().wrapping_add(slots[(i + ROWS_AHEAD).min(slots.len() - 1)] as usize),
+                1,
+            );
+            (self.slots.feature(slots[i]), &rows[slots[i] as usize])
+        })
     }
 
     /// Removes the `count` rows whose largest magnitude is least, and any that tie with them.

@@ -61,6 +61,9 @@ const UNIT: f64 = 1.0 / 32.0;
 /// Weights under this are dropped at the end of a lap.
 const DROP_BELOW: f64 = 0.3;
 
+/// A job of ten epochs or more with fewer class blocks than this drops weights only from as little as half that.
+const FEW_CLASS_BLOCKS: f64 = 64.0;
+
 /// A weight of zero stays zero unless a row changes it by this much.
 const LEAST_FIRST_CHANGE: f64 = 0.06;
 
@@ -270,7 +273,9 @@ impl Recipe {
             temperature: if config.epochs_for(shape) == 1 { 1.0 } else { USUAL_TEMPERATURE },
             odds_compression: (USUAL_ODDS_COMPRESSION * competition(shape)) as f32,
         };
-        self.calibration = parent.map_or(usual, |block| block.calibration);
+        // A parent with a temperature of exactly 1 had the exact recipe or one epoch, and fitted none.
+        let inherited = parent.map(|block| block.calibration).filter(|it| it.temperature != 1.0);
+        self.calibration = inherited.unwrap_or(usual);
         if parent.is_none() {
             self.hold_out = HoldOut::new(shape.rows, config.epochs_for(shape));
         }
@@ -291,7 +296,13 @@ impl Recipe {
         let many_blocks = (ln(f64::from(layout.class_blocks()) / 128.0) / ln(4.0)).clamp(0.0, 1.0);
         let large_classes = (ln(rows_per_class(layout.shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0);
         let extra_screening = (many_blocks * large_classes) as f32;
-        let certain_mass = CERTAIN_MASS * (1.0 + extra_screening);
+        // Small data in few classes is cheap anyway, so it scores more rows and keeps smaller weights.
+        let length = f64::from(config.epochs_for(layout.shape)) / USUAL_EPOCHS;
+        let size =
+            if length < 1.0 { 1.0 } else { f64::from(layout.class_blocks()) / FEW_CLASS_BLOCKS };
+        let coarseness = size.clamp(0.5, 1.0);
+        let certain_mass =
+            CERTAIN_MASS * (1.0 + extra_screening) * (2.0 * size as f32).clamp(0.5, 1.0);
         self.update.neighbour_share *= 1.0 + 0.5 * extra_screening;
         self.screen = Some(ScreenRule {
             certain_mass,
@@ -306,7 +317,6 @@ impl Recipe {
         self.update.sample_other_rows_below *= 2.0;
         self.update.sample_own_rows_below *= 2.0;
         // A short job has little time to learn again what this penalty takes.
-        let length = f64::from(config.epochs_for(layout.shape)) / USUAL_EPOCHS;
         self.common_feature_penalty *= length.min(1.0);
         // Its model also changes too much in an epoch for the old normalizers to be worth keeping.
         self.normalizer_memory = (0.3 * many_blocks * (length * length).min(1.0)) as f32;
@@ -317,7 +327,7 @@ impl Recipe {
         // A longer job takes smaller steps, so it has finer weights and keeps smaller ones.
         let scale = 1.0 / (length.max(1.0) * norm.sqrt());
         self.unit = (UNIT * scale).min(largest_change / 8.0);
-        self.drop_below = (DROP_BELOW * scale).min(2.0 * largest_change);
+        self.drop_below = (DROP_BELOW * coarseness * scale).min(2.0 * largest_change);
         self.update.least_first_change =
             ((LEAST_FIRST_CHANGE * scale).min(largest_change / 4.0) / self.units.scale) as f32;
         let steps = self.frequency_steps.iter().skip(ALWAYS_ADMITTED_LOG_ROWS + 1);

@@ -61,6 +61,8 @@ pub(crate) struct WarmSteps {
     /// Whether the job learns its data as fully as the default options do, so that a warm start from its
     /// model needs to learn only what is new.
     pub learns_all: bool,
+    /// The [`Novelty::left_over`] of a warm start from its model.
+    pub left_over: f64,
 }
 
 impl WarmSteps {
@@ -129,6 +131,8 @@ impl Steps {
                 Vec::new()
             },
             learns_all: self.learns_all,
+            left_over: (novelty.of_all_rows + novelty.left_over)
+                * (1.0 - novelty.effort().max(self.first / self.cold)),
         }
     }
 }

@@ -220,3 +220,14 @@ fn classes_that_the_parent_merged_stay_merged_until_a_map_names_them() {
         );
     }
 }
+
+#[test]
+fn renamed_classes_have_no_new_rows() {
+    let fixture = Fixture::small();
+    fixture.train(&Config::default(), &fixture.saving("parent")).unwrap();
+    let label_map =
+        LabelMap::new((0..200).map(|it| (it.to_string(), format!("new {it}")))).unwrap();
+    let read = ReadOptions { label_map, ..ReadOptions::default() };
+    let options = Options { warm_start: Some(fixture.path("parent")), read, ..Options::default() };
+    assert_eq!(fixture.train(&Config::default(), &options).unwrap().committed_epoch, 3);
+}
