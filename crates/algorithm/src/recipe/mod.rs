@@ -314,8 +314,10 @@ impl Recipe {
             hint_cost_share: 0.35,
             threshold_step: 1.0 + (2.0 / tiles).clamp(0.02, 0.1),
         });
-        self.update.sample_other_rows_below *= 2.0;
-        self.update.sample_own_rows_below *= 2.0;
+        // The large step of a short cold start hides the noise of sampling more of the updates.
+        let is_short = length <= 0.5 && config.parent.is_none();
+        self.update.sample_other_rows_below *= if is_short { 4.0 } else { 2.0 };
+        self.update.sample_own_rows_below *= if is_short { 3.0 } else { 2.0 };
         // A short job has little time to learn again what this penalty takes.
         self.common_feature_penalty *= length.min(1.0);
         // Its model also changes too much in an epoch for the old normalizers to be worth keeping.
