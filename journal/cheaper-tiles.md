@@ -48,3 +48,47 @@ a row after the first change, which is over three times the 0.39 that was estima
 The larger waste is statistical. `kernel` scores 20 other blocks for a row, whose masses add up to less than 1, because a hint
 is a poor guess at which of them matter. Non-zeros still take four bytes, where three would do for common features. And a
 node still reserves 44 bytes of state for a row, 18 of them for an old epoch that may have to run again.
+
+## Prefetches that were dropped
+
+On an AMD EPYC with AVX2, a fifth of a tile's samples were on loads that had been prefetched. We think that it drops part of a burst of prefetches.
+The machine was too busy for two runs to be compared. So one run chose each variant at random for each of 275,000 tiles of `many-classes`, timed the tiles by the thread's clock, and
+divided by their counted work.
+
+| Change | A tile's time |
+|---|---|
+| **The next batch's rows are asked for again between dot products** | −6.4% |
+| **A list's rows are asked for again, six lists ahead** | −4.9% |
+| **They are first asked for as each header is read, not in a burst** | −3.9% |
+| **The directory is prefetched 16 lists ahead, not all at once** | −3.1% |
+| **Headers are asked for again, 12 lists ahead** | −2.2% |
+| **Changed rows are prefetched before their peaks are found** | −0.7% |
+| **AVX2 lists a mask's bits by a table** | −0.5% |
+| No burst for rows at all | +0.6% |
+| Prefetching within long lists | +0.5% |
+| Weights 32 terms ahead, not 96 | +1.6%, and +5% on whole listings |
+
+On 2 million whole listings, sorting the index by ranges of 1,024 features took building it from 2,556 samples to 942. Inserting rows in prefetched
+batches, with the hash table in huge pages, took the removal of weak rows from 1,931 to 746.
+
+Whole commands on 32 threads of a quiet machine, in processor seconds, three runs in turns:
+
+| | Release 0.3.0 | These changes | Ratio of the medians | Target |
+|---|---|---|---|---|
+| `kernel` | 1,750, 1,882, 1,873 | 753, 688, 724 | 2.6 | 3, missed |
+| `many-classes` | 294, 325, 279 | 153, 115, 157 | 1.9 | 2.5, missed |
+| `short-rows` | 81, 94, 79 | 41, 40, 44 | 2.0 | 2.5, missed |
+
+## Doing less work
+
+| Change | Gain | Cost |
+|---|---|---|
+| **Updates are sampled from 0.12, in five epochs or fewer** | 22% fewer updates and 5% less time on a quarter of `kernel` | None there or on listings |
+| Probabilities under 0.1 fall by their square root too | With the first, `kernel` took 625 s, or 3.0 times less than 0.3.0 | Its log-loss is then 2.1% over that release's. Half as much raised that of 5 million listings by 3.5% |
+| Screening twice as hard at a large step | 14% on a quarter of `kernel` | 0.5% of log-loss, and 0.16 points on `many-classes` |
+| Five epochs for `many-classes` | About 10% | Top-1 0.4 under release 0.3.0 |
+| A row's level also counts `ln R − ln Z` | 4% fewer rows scored | None, but too little to keep |
+| Smaller hints, cheaper hints or smaller margins | 4% or less | Up to 0.5% of log-loss |
+| Dropping weights under 0.48, not 0.3 | A model that is a third smaller, in the same time | 0.06 points on `short-rows` |
+
+A better hint is what is missing. On `many-classes` the sum of a scored row's peaks is about 12 above its `ln Z`, and only an eighth of those rows have mass that matters.

@@ -80,3 +80,28 @@ Those runs came before three last changes, which checks on ten smaller sets led 
   smaller data does, raised the mean of three seeds to 46.35, and lowered log-loss by 1.2%.
 
 No real product titles were at hand. [The benchmarks](../docs/benchmarks.md) have the other sets, with their times.
+
+## Two epochs for very large data
+
+We had no real set of hundreds of millions of rows, so we tried sets with thousands of rows in a class. Two epochs cannot fit a calibration, so they got a temperature of 1.1.
+
+| | Three epochs | Two |
+|---|---|---|
+| 6 million listings in 1,000 classes | 90.91, 89.92, 0.503 | 90.96, 90.02, 0.507 |
+| 5 million lines of `kernel`, labelled by their top folders, with `--min-count 10` | 74.66, 47.11, 1.118 | 73.68, 44.85, 1.198 |
+
+Two are enough only for made-up rows, so three stay the fewest. Release 0.3.0's ten epochs reach 75.44 on the second set, so even three may lose on real data that is large enough to get them.
+
+## Small sets with few classes
+
+Several had lost 0.1 to 1 point since release 0.3.0. Holding no rows out did not bring that back, and nor did sampling fewer updates. Keeping weights down to 0.15 did, at
+1.7 times the size of a model of about 1 MB. It gained nothing on `wordnet` or on large sets, so it fades out from 32 to 64 class blocks. Top-1, as the mean of four seeds:
+
+| | `german` | `thai` | `chinese` | `maintainers` | `sections` | `chinese-documents` |
+|---|---|---|---|---|---|---|
+| Release 0.3.0 | 73.45 | 72.46 | 74.45 | 77.63 | 79.41 | 79.18 |
+| Before | 73.16 | 72.09 | 74.39 | 77.54 | 79.27 | 78.22 |
+| Smaller weights are kept | 73.45 | 72.46 | 74.60 | 77.95 | 79.17 | 78.76 |
+| And twice as many rows are scored, as now with up to 16 blocks | 73.57 | 72.46 | 74.56 | | 79.31 | 78.76 |
+
+`chinese-documents` still misses, by about two test rows, and `sections` has lost 0.52 of macro recall.

@@ -51,7 +51,7 @@ start's, so it fades out from 64 rows a class.
 **A chain still falls behind cold starts,** most with few rows in a class. To close the gap, a model would have to know which rows
 it has seen, for example by a filter of their hashes. Each week's new classes also add a class block.
 
-## Why it is not the default
+## Why it was not the default in release 0.5.0
 
 Someone who had not written it tried changes that leave the classes' sizes alone. The job then took the small step for two epochs, and
 ended with status 0. Five older tests of moved columns failed too.
@@ -65,4 +65,46 @@ ended with status 0. Five older tests of moved columns failed too.
 
 More tests of the two catalogues would each catch one such change. The rule that would end the kind is to know which rows the parent has
 seen, from a sample of their lowest hashes, and no model stores one yet. So a warm start has the usual step and epochs again.
-[The patch](warm-starts-small-step.diff) puts the small step back.
+
+## Measuring what is new
+
+| Design | Why not, or why |
+|---|---|
+| The parent's loss on the new rows | It is known only after an epoch, but the leader needs the number of epochs before. Ambiguous old rows have a high loss too |
+| A sample of the lowest hashes of all rows | It gives one share. Two small classes that swap their labels would get the small step |
+| **Six sums of ±1 for each class, from its rows' hashes** | The squared differences of two models' sums estimate how many rows differ, class by class, and so also in all |
+
+Only the last was built. The sums ride in the table of labels, whose entries stayed at 32 bytes. The hash leaves the label out:
+with it, renaming a third of the classes gave a full job, which failed the gate. The same rows can also need learning again, so all count as new
+after another recipe, `--step`, too few epochs or another `C`.
+
+Cells have the answers that changed, in percent, and top-1, from one run with 5% new rows. A sixth of those are in new classes.
+
+| | `places` | `wordnet` | `function-names` | A sixteenth of `kernel` |
+|---|---|---|---|---|
+| The parent | 45.39 | 58.08 | 84.33 | 74.67 |
+| A cold start | 17.9, 46.39 | 12.4, 58.77 | 4.5, 84.81 | 11.2, 75.59 |
+| A step of three times the new share | 8.9, 46.12 | 5.6, 58.30 | 2.3, 84.66 | 6.7, 75.48 |
+| That, with a cold step for unseen rows' rare features in large classes | 8.9, 46.12 | 5.8, 58.33 | 2.4, 84.69 | 6.9, 75.51 |
+| That, with a third of the step | 7.1, 46.02 | 6.3, 58.29 | 2.5, 84.62 | 6.3, 75.56 |
+| That, with 0.3 of the step for unseen rows, and a first `ln Z` of 1 | 5.4, 46.04 | 3.5, 58.37 | 2.2, 84.66 | 5.7, 75.53 |
+
+We kept nearly the last: 0.35 for unseen rows, a `ln Z` of 2, and no rule for rare features. It costs 0.4 of a cold start's
+processor time on the three small sets, and 0.7 on the fourth. **That one still only about reaches the half.** With 1% new rows and a step of 0.003 of the usual, it changed
+3.3% against a cold start's 9.5. Most of those rows are lines such as `#include <linux/init.h>`, whose best classes have under 2% each. Freezing
+the common features might hold them, but a chain would then never learn a drift, so we did not try it.
+
+| Much changed data: top-1 | Warm | Cold |
+|---|---|---|
+| Every label of `wordnet` permuted | 57.98 | 58.64 |
+| The same in 1.5 million made-up titles | 89.72 | 89.90 |
+| A matrix from a new encoder | 57.74 | 56.84 |
+| Every value negated, in 10,000 made-up rows | 64.3 | 66.3 |
+| Two classes of device names swapped, on their own rows, in two epochs | 82.9 | 78.4 |
+
+Ten weeks of 3% more device names ended at 78.0, against a cold start's 79.3. So a schedule now records the novelty that its small step has left
+unlearnt, and what exceeds 0.05 counts as new in the next job. A draft that forgave less of it reached 79.3.
+
+**What is left.** When 2% of the labels were corrected, spread over all classes, the warm start got 55% of those rows right, and a cold start 96%. A sketch
+cannot say which rows of a large class are new. That needs a filter of all the rows' hashes. A warm start that trains in full also keeps its parent's
+temperature, which costs 3 to 8% of log-loss there.
