@@ -101,7 +101,7 @@ fn a_finished_job_is_rebuilt_though_later_jobs_have_taken_all_that_they_could() 
 #[test]
 fn a_job_is_refused_if_its_files_would_wait_in_the_capacity_of_one_that_runs() {
     on_many_seeds(|| async {
-        let first = JobPlan { epochs: 8, ..heavy_job() }.prepare();
+        let first = JobPlan { epochs: 24, ..heavy_job() }.prepare();
         let (cluster, first) = start_tightly(&first, 2, 0).await;
         until_committed(first, 1).await;
         // It would fit beside the first job's model, but not beside its next epoch too.
