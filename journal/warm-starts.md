@@ -90,7 +90,8 @@ Cells have the answers that changed, in percent, and top-1, from one run with 5%
 | That, with 0.3 of the step for unseen rows, and a first `ln Z` of 1 | 5.4, 46.04 | 3.5, 58.37 | 2.2, 84.66 | 5.7, 75.53 |
 
 We kept nearly the last: 0.35 for unseen rows, a `ln Z` of 2, and no rule for rare features. It costs 0.4 of a cold start's
-processor time on the three small sets, and 0.7 on the fourth. **That one still only about reaches the half.** With 1% new rows and a step of 0.003 of the usual, it changed
+processor time on the three small sets, and 0.7 on the fourth. With 3% new rows the four change 0.20, 0.28, 0.46 and 0.47 as many answers as a cold start.
+**With 5% the fourth misses the half,** at 0.53. With 1% new rows and a step of 0.003 of the usual, it changed
 3.3% against a cold start's 9.5. Most of those rows are lines such as `#include <linux/init.h>`, whose best classes have under 2% each. Freezing
 the common features might hold them, but a chain would then never learn a drift, so we did not try it.
 
@@ -103,7 +104,8 @@ the common features might hold them, but a chain would then never learn a drift,
 | Two classes of device names swapped, on their own rows, in two epochs | 82.9 | 78.4 |
 
 Ten weeks of 3% more device names ended at 78.0, against a cold start's 79.3. So a schedule now records the novelty that its small step has left
-unlearnt, and what exceeds 0.05 counts as new in the next job. A draft that forgave less of it reached 79.3.
+unlearnt, and what exceeds 0.05 counts as new in the next job. That reaches 78.5. Counting more of it as unlearnt reached 79.3, but one week of a rolling window
+then changed 0.52 as many answers as a cold start.
 
 **What is left.** When 2% of the labels were corrected, spread over all classes, the warm start got 55% of those rows right, and a cold start 96%. A sketch
 cannot say which rows of a large class are new. That needs a filter of all the rows' hashes. A warm start that trains in full also keeps its parent's
