@@ -275,6 +275,6 @@ mod tests {
         let mut inherited = plan(2);
         inherited.parts[0].may_know_the_rows = true;
         let [learnt, new] = [2.0, 0.9].map(|scale| fit(&inherited, &[scale, 0.0]));
-        assert!(learnt[0] <= learnt[1] && new[0] > 10.0 * new[1], "{learnt:?} {new:?}");
+        assert!(learnt[0] <= learnt[1] && new[0] > 1.5 * new[1], "{learnt:?} {new:?}");
     }
 }

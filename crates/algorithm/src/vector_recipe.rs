@@ -207,6 +207,12 @@ pub(crate) fn plan_blend(
         let is_new = parent.is_some() && weight.is_none();
         let by_itself = if is_new { WEIGHT_OF_A_NEW_COLUMN } else { largest };
         let usual_weight = match parent.filter(|_| is_new) {
+            // The parent measured that this very column adds nothing, so only the fit may raise it.
+            Some(parent)
+                if !parent.has_other_parts && matches!(inherited.get(number), Some(Some(_))) =>
+            {
+                0.01
+            }
             // The parent's other parts already have the weights that suit such a column.
             Some(parent) if !parent.has_other_parts => 1.0,
             _ => USUAL_WEIGHTS[usize::from(summary.say_most) << u8::from(is_new)],
