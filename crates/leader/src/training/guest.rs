@@ -36,12 +36,12 @@ impl Training {
         self.placement.memory_by_node()
     }
 
-    /// Whether it needs nothing but memory to train, and has not been a guest for too long.
+    /// Whether it needs nothing but memory or another try, and has not been a guest for too long.
     pub fn may_be_guest(&self, cluster: &Cluster, committed_epochs: &CommittedEpochs) -> bool {
         self.guest_since.is_none_or(|since| cluster.now < since + LONGEST_STAY)
-            && cluster.now >= self.backoff_until
             && self.to_adopt.is_empty()
-            && self.waiting_for(cluster, committed_epochs).is_none()
+            && !self.is_replaying()
+            && (self.last_fault.is_some() || self.waiting_for(cluster, committed_epochs).is_none())
     }
 
     /// Makes a job that has no nodes a guest, if it would then end soon. `rooms` lists nodes, best
@@ -53,6 +53,9 @@ impl Training {
         mut rooms: Vec<(NodeName, u64)>,
     ) {
         let Some(least) = self.footprint.slice_count(rooms.iter().map(|it| it.1)) else { return };
+        if cluster.now < self.backoff_until {
+            return;
+        }
         rooms.retain(|&(_, bytes)| self.can_use_memory(bytes));
         rooms.truncate(least.max(self.useful_nodes(cluster, committed_epochs)));
         let threads: u32 = rooms.iter().map(|(node, _)| cluster.members[node].spec.threads).sum();
