@@ -126,3 +126,15 @@ newer listings model has over twice the weights. **The target of three times is 
 in their stored order, without the pages that are zeros. For listings that is 252 MiB from the folder and 308 from the compact file of 468, against 357
 and 459 before. The file of 0.3.0's smaller model has 257 MiB, and one row from it still takes 303. Our first version saved less, because counting the
 unseen values built the index after all.
+
+**Python and the server** gave the command's probabilities for each of 40,000 rows. These are their µs of processor time for a row, in one run on a busy
+machine, without loading. The whole listings have a vector, and only 9,802 classes.
+
+| | Listings | `kernel` | `many-classes` | Whole listings |
+|---|---|---|---|---|
+| Python | 59 | 79 | 32 | 92 |
+| The server, 1,000 rows a request | 55 | 70 | 30 | 93 |
+
+**Many threads.** On 32 quiet cores, `predict` kept only 16 busy, and `compact` of the listings 4.5, for 11 to 13 s. `predict` now writes one batch while it
+scores the next, and its batches grow with the threads. `compact` has more compressors, and uses its lists of weights again, which cut its page faults from
+1.8 to 1.1 million. Neither change has been timed on a quiet machine.
