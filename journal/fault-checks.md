@@ -752,3 +752,7 @@ refused. The first `lost_caches` destroyed the only copies of parents whose jobs
 An old reproduction, `rereading-files-waits-for-own-slices`, can no longer set its case up. It kills two of three nodes and waits for the status to name the lost
 example blocks. Since 0.5.0 the status says instead that a commit needs two machines. With that one wait changed, 31 objects were only on the lost
 disks, and the job read its files again and went on.
+
+**One check was wrong.** `outages` failed on dbb50e16 and on release 0.5.0 alike, because a finished job showed the documented warning that its data is only
+on forgotten nodes, and the check allowed only the warnings of `train`. It now allows that warning during a long outage, if it names a node that was killed
+then. The failed record was checked again, and the run was not repeated.

@@ -1,6 +1,7 @@
 """The checks that need the rounds and the probes. Like the others, they read only the record."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -13,6 +14,9 @@ from ..record import STATE
 from .load import ODD
 
 _QUICK_OPS, _QUICK_SECONDS = ("status", "cancel", "delete", "keep", "events"), 30
+_ONLY_ON_FORGOTTEN_NODES = re.compile(
+    r"the model could not be rebuilt .* unless on (node-\d+).* down for longer than --forget-after"
+)
 
 
 def prepare(events: list[dict]) -> list[dict]:
@@ -38,6 +42,7 @@ def prepare(events: list[dict]) -> list[dict]:
     for _, value in submissions:
         value["name"] = keys.get(value["key"], value["name"])
     _allow_refusals_while_records_are_full(events)
+    _allow_warnings_of_long_outages(events, calls)
     for event in revisions:
         changes = event["changes"]
         event["changes"] = [
@@ -56,6 +61,23 @@ def _allow_refusals_while_records_are_full(events: list[dict]):
         if any(it.get("purpose") == "odd job" and it["exit"] == 3 for it in during):
             for call in during:
                 call["too_large"] = True
+
+
+def _allow_warnings_of_long_outages(events: list[dict], calls: list[dict]) -> None:
+    """Takes out the warning of docs/recovery.md that data is only on forgotten nodes.
+
+    `train` has no such warning. It stays, and so fails the run, unless it came during a long outage
+    and names a node that was killed in that outage.
+    """
+    exits = [event for event in events if event["kind"] == "exit"]
+    for each in (event for event in events if event["kind"] == "round"):
+        if not each["faults"][0].startswith(("long_outage", "staggered_start")):
+            continue
+        for call in (it for it in calls if each["t"] < it["end"] and it["t"] < each["end"]):
+            killed = {it["host"] for it in exits if each["t"] < it["t"] < call["end"]}
+            for warning in list(call["answer"].get("warnings", [])):
+                if (match := _ONLY_ON_FORGOTTEN_NODES.match(warning)) and match[1] in killed:
+                    call["answer"]["warnings"].remove(warning)
 
 
 class _Lives:
