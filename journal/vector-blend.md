@@ -38,3 +38,7 @@ A parent may have learnt the rows, and then its parts look better than they are.
 column is new or has changed, or there are eight times the rows. An inherited part may not gain share if it fits the rows best at a
 larger scale than its own. That test missed a parent of useless text, which kept 7 points from a new vector. So a part that starts with
 a minor share may not gain either, and a new column starts with the major share if the probes of the class order favour it.
+
+A new column also keeps most of its first share, because wrong labels may hide that the rows were learnt. That was meant to mend a vector
+that is filled in after being almost always missing, and did not: 68.9, against 80.5 cold. The catalogues would have to compare how
+many rows have the vector.

@@ -79,8 +79,39 @@ A tenth of the classes took 45 to 55 s.
 - **A dense matrix** as vectors gives 51.4 / 2.15 / 8.6 on WordNet, against 49.0 / 2.28 / 48. No rule for scaling columns
   could go: sparse data, narrow matrices, a given `C` and `--exact` need them all.
 
+## Release 0.6.0
+
+These are single runs on a very busy machine with only AVX2. [The blend](vector-blend.md) has its own entry.
+
+**Narrow numbers.** Rows now have 6 bits and weights 7, so AVX2 adds four products in 16 bits: 2.5 instructions for 32
+multiply-adds, and not 4. With a rougher `exp` for screened rows and a faster scan of the chosen ones, which were not timed apart,
+WordNet's vector went from 12.3 to 8.4 processor seconds, and Places' from 37 to 26. Each lost 0.25 points of top-1 at the same log-loss.
+Halving the rows' precision again cost 0.13, and the weights' or the updates' nothing. So most of the loss may come from the dead
+dimensions below, which changed in the same build. The screened tile makes 66 billion products a second, of 157 at the nominal clock.
+
+**Fewer blocks for large classes.** Top-1 / processor seconds of the vector alone, in three epochs:
+
+| Near and drawn blocks | 32 each | 16 | 8 |
+|---|---|---|---|
+| 100,000 classes of 80 rows | 68.15 / 161 | 67.65 / 111 | 67.22 / 82 |
+| 16,000 classes of 1,250 rows | 90.14 / 278 | | 90.05 / 136 |
+| 4,000 classes of 1,500 rows | 73.74 / 63 | | 73.66 / 34 |
+
+So the number falls from 32 at 128 rows a class to 8 at 2,048. Many large classes at once were not measured.
+A block now also scores only an eighth of a huge near class, whose neighbours had the most rows to score. That gave 90.04 / 129.
+
+**A huge class spoilt its split lap.** On 8 million whole listings, the vector alone had a top-1 of 48, and 68 without split laps. One tiny class
+won over a quarter of all rows. It shared the huge class's updates in every part, and the parts' changes were added up because it had few rows.
+Counting it as large gave 68.15. Not sharing updates in split laps did as well.
+
+**Flaws of real embeddings.** MiniLM has three dead dimensions, which the basis magnified: queries rounded to 16-bit floats lost 3 points,
+and noise of 1e-4 lost all. Spreads now have a floor. Zeros that stood for no photograph made text with a vector no better than text, 28.2.
+As missing vectors they give 43.4. With each row three times, the held-out rows had been learnt: log-loss 4.59. Held out by content, they give 2.92.
+
+Not taken: sampling updates below 0.1 saved a tenth of the time for up to 0.07 points. A total step of 4 gained 0.1 points on large classes
+and lost 0.6 of macro recall.
+
 ## Still open
 
-- Under 256 rows or three epochs the blend is not fitted, and can be far worse than the vector alone.
-- Several vector columns share one weight, so a useless one costs accuracy.
-- A warm start keeps its parent's blend, and notices a new embedding model only by its means and spreads.
+- Vectors of very uneven length are learnt badly.
+- A warm start notices a new embedding model only by its means and spreads. After a fine-tuned one it ended 1.7 points under its parent.
