@@ -63,6 +63,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [drains.md](drains.md) | Machines that give notice lose nothing, because a leaving node's copies stop counting as saved. |
 | [archive.md](archive.md) | Who writes finished models to the archive, and its layout. |
 | [copysets.md](copysets.md) | A finished model is gathered on a few machines, so that few sets of lost disks can harm it. |
+| [small-jobs.md](small-jobs.md) | Small jobs train beside large ones, and go first in ingest. |
 | [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |
 | [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
