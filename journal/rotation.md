@@ -181,9 +181,22 @@ These ran on a third set of machines, once each. The jobs of three epochs had re
 When a rehearsal of `whole` lost an eighth of its machines, two replicas no longer fitted, and the job fell to one. No work can then move. So each run of such a placement now goes on into
 the next as far as its node's memory allows. Only the planner's test and the simulator have run that.
 
+### Processor time on one machine
+
+One run each, on a busy machine, with four epochs. Every fingerprint was that of its build's `train`, which has become quicker too.
+
+| | Release 0.5.0 | Now | Target |
+|---|---|---|---|
+| 25M rows on 32 nodes of 1 GiB: processor seconds, and against `train` | 505, 1.8 | 502, 2.0 | 1.4, **missed** |
+| Reports for each node: in the first epoch, and in later ones | 110, and 48 to 64 | 101, and 37 to 39 | 60, **missed in the first** |
+| 5M rows on 112 nodes of 160 MiB: processor seconds, and against `train` | 237, 3.9 | 216, 3.7 | 3, **missed** |
+| Reports for each node and epoch | 33 to 47 | 31 to 42 | 60 |
+
+Routing cannot mend these. The excess is in hops, and in indexing each replica's data into fresh pages.
+
 ### What is left now
 
 - **The links bind.** A node sends 340 MB of class blocks in an epoch, at about 150 MB/s. In the model, blocks that were 30% smaller gave epochs that were a quarter shorter.
 - Loading the third replica makes the first epoch about 4.5 s longer than the others. Laps cannot pass a slice until one of its replicas has loaded its whole run.
 - The lap with 56 parts is combined on one thread. The slowest combination of an epoch took 1 to 2.7 s, and was sometimes the last thing to end. It now skips the features that a part and the start both lack, which we have not timed.
-- A survey still stops all replicas until the slowest has answered.
+- A survey still stops all replicas until the slowest has answered. A bad day and a model of 5 GB have still not been timed.
