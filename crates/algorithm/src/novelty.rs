@@ -2,6 +2,8 @@
 //! that, so that a few new rows change few answers, and changed data is learnt in full.
 //! `journal/warm-starts.md` has the measurements.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
@@ -10,6 +12,10 @@ pub const SKETCH_SUMS: usize = 6;
 
 /// A job gets a cold start's step and epochs once a sixth of its rows have been replaced.
 const FULL_EFFORT_NOVELTY: f64 = 1.0 / 6.0;
+
+/// A class's own step rises to a cold start's over this range of its novelty. Under it lie the many
+/// small classes that have gained a row or two.
+pub(crate) const CHANGED_CLASS: Range<f32> = 0.1..0.4;
 
 /// A chain of warm starts takes larger steps once it has fallen this far behind its data.
 const ALLOWED_LEFT_OVER: f64 = 0.05;
@@ -37,8 +43,16 @@ impl RowSketch {
     /// Estimates how many rows are in only one of the two sets. If one set has `n` more copies of a row,
     /// they count as `n²` rows.
     pub fn differing_rows(self, other: Self) -> f64 {
-        let differences = self.0.iter().zip(other.0).map(|(a, b)| f64::from(a.wrapping_sub(b)));
-        differences.map(|it| it * it).sum::<f64>() / SKETCH_SUMS as f64
+        self.distances(other).map(f64::from).map(|it| it * it).sum::<f64>() / SKETCH_SUMS as f64
+    }
+
+    /// At least this many rows are in only one of the two sets, because a row moves each sum by 1.
+    pub fn least_differing_rows(self, other: Self) -> u64 {
+        self.distances(other).fold(0, u32::max).into()
+    }
+
+    fn distances(self, other: Self) -> impl Iterator<Item = u32> {
+        self.0.into_iter().zip(other.0).map(|(a, b)| a.wrapping_sub(b).unsigned_abs())
     }
 }
 
@@ -75,6 +89,9 @@ pub struct ClassChange {
     pub parent_rows: u64,
     /// About how many rows only one of the two data sets has.
     pub differing_rows: f64,
+    /// Whether more rows differ than the class has grown by, which proves that some were relabelled,
+    /// edited or removed. A few such rows can hide among many new ones.
+    pub has_lost_rows: bool,
 }
 
 #[cfg(test)]

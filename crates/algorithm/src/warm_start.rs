@@ -5,6 +5,7 @@ use rotamax_kernel::{Calibration, LANES, WeightRow};
 
 use crate::{
     ClassBlock, ClassChange, Column, Config, DataStats, Novelty, RECIPE, Schedule,
+    novelty::CHANGED_CLASS,
     recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
     vector_state::VectorState,
@@ -25,8 +26,9 @@ impl Schedule {
     /// Works out how much a warm start has to learn. Its parent is the model of `parent_epoch` of the job
     /// with the stored `parent_schedule`, and `changes` has an entry for each of its classes, if that is known.
     ///
-    /// A row also counts as new as far as its class's weight has changed. All do if `C` has, or if the
-    /// parent was trained by another recipe, or for fewer epochs than the default.
+    /// A row also counts as new as far as its class's weight has changed. All do if `C` has, if a class has
+    /// lost rows but would not get a cold start's step, or if the parent was trained by another recipe,
+    /// or for fewer epochs than the default.
     pub fn novelty(
         (config, stats): (&Config, &DataStats),
         changes: Option<&[ClassChange]>,
@@ -53,6 +55,10 @@ impl Schedule {
                 .clamp(difference(old_rows, new_rows), 1.0)
                 .max(of_option(old_weight.into(), factors[class] / weights.mean));
             by_class[class] = novelty as f32;
+            // A small step cannot undo what a class has learnt from a row with a wrong label.
+            if old.has_lost_rows && by_class[class] < CHANGED_CLASS.end {
+                return Ok(Novelty::ALL);
+            }
             shared_rows += (1.0 - novelty) * (old_rows + new_rows);
         }
         let of_all_rows = (1.0

@@ -6,7 +6,10 @@ use rotamax_kernel::ln;
 use serde::{Deserialize, Serialize};
 
 use super::class_rule::{rows_per_class, worth_of_a_row};
-use crate::{Config, DataStats, Layout, Novelty, brevity::USUAL_EPOCHS, layout::is_dense};
+use crate::{
+    Config, DataStats, Layout, Novelty, brevity::USUAL_EPOCHS, layout::is_dense,
+    novelty::CHANGED_CLASS,
+};
 
 /// The default first step of the exact recipe.
 const EXACT_STEP: f64 = 4.0;
@@ -18,10 +21,6 @@ const LARGEST_STEP: f64 = 16.0;
 /// A warm start's new classes take this many times a cold start's step, because they must overtake
 /// classes that hardly give way.
 const NEW_CLASS_SPEEDUP: f64 = 2.0;
-
-/// A class's own step rises to a cold start's over this range of its novelty. Under it lie the many
-/// small classes that have gained a row or two.
-const CHANGED_CLASS: Range<f32> = 0.1..0.4;
 
 /// A row that a warm start's parent has not learnt gets this share of a cold start's step.
 const UNSEEN_ROW_SHARE: f32 = 0.35;

@@ -174,6 +174,26 @@ fn a_few_classes_that_were_swapped_or_merged_are_learnt_in_a_short_job() {
 }
 
 #[test]
+fn scattered_labels_that_were_corrected_are_learnt() {
+    let (text, config) = (synth_text(10_000, 20_000, 100), Config::default());
+    let (this_week, misfiled) = (Fixture::of(&text), relabelled(|class| (class + 37) % 100));
+    for gap in [50, 200, 1000] {
+        let rows = text.lines().enumerate();
+        let rows = rows.map(|(row, it)| if row % gap == 0 { misfiled(it) } else { it.to_owned() });
+        let last_week = Fixture::of(&Vec::from_iter(rows).join("\n"));
+        last_week.train(&config, &last_week.saving("model")).unwrap();
+        let corrected = Fixture::of(&Vec::from_iter(text.lines().step_by(gap)).join("\n"));
+        let [warm, cold] = [Some(last_week.path("model")), None].map(|warm_start| {
+            let validation = corrected.data.to_vec();
+            let options = Options { warm_start, validation, ..Options::default() };
+            let report = this_week.train(&config, &options).unwrap();
+            (report.committed_epoch, report.epochs.last().unwrap().validation.unwrap().top1)
+        });
+        assert!(warm.0 == cold.0 + 1 && warm.1 > cold.1 - 0.03, "{warm:?} against {cold:?}");
+    }
+}
+
+#[test]
 fn the_same_rows_are_learnt_again_only_if_the_parent_was_trained_otherwise() {
     let fixture = Fixture::small();
     let usual = Config::default;

@@ -165,11 +165,14 @@ fn class_changes(
 ) -> Option<Vec<ClassChange>> {
     let change = |(class, &child_class): (usize, &Option<u32>)| {
         let (old, parent_rows) = (parent.sketches.get(class)?, parent.stats().classes[class].rows);
-        let differing_rows = match child_class {
-            Some(class) => old.differing_rows(*child.sketches.get(class as usize)?),
-            None => parent_rows as f64,
+        let (differing_rows, has_lost_rows) = match child_class.map(|it| it as usize) {
+            Some(class) => {
+                let (&new, rows) = (child.sketches.get(class)?, child.stats().classes[class].rows);
+                (old.differing_rows(new), rows < parent_rows + old.least_differing_rows(new))
+            }
+            None => (parent_rows as f64, parent_rows > 0),
         };
-        Some(ClassChange { child_class, parent_rows, differing_rows })
+        Some(ClassChange { child_class, parent_rows, differing_rows, has_lost_rows })
     };
     child_classes.iter().enumerate().map(change).collect()
 }
