@@ -110,3 +110,27 @@ then changed 0.52 as many answers as a cold start.
 **What is left.** When 2% of the labels were corrected, spread over all classes, the warm start got 55% of those rows right, and a cold start 96%. A sketch
 cannot say which rows of a large class are new. That needs a filter of all the rows' hashes. A warm start that trains in full also keeps its parent's
 temperature, which costs 3 to 8% of log-loss there.
+
+## Corrected labels
+
+A row moves each of a class's sums by 1. So if a sum has moved further than the class has grown, rows have certainly left it. Growth alone never
+looks like that, even with repeated rows, which would mislead a test of the estimated variance. Such a job now trains in full.
+
+Cells have top-1 on the rows whose labels were shuffled in the parent's data, from one run on the device names.
+
+| Corrected | The small step | With the rule | That, with 3% new rows too | A cold start |
+|---|---|---|---|---|
+| 2%, or 841 rows | 57.3 | 96.3 | 96.8 | 96.4 |
+| 0.5% | 54.1 | 97.7 | 97.3 | 97.3 |
+| 0.1% | 69.1 | 100 | 100 | 100 |
+
+With only 1, 3 and 5% new rows, the job still has two epochs, and changes 1.2, 1.7 and 2.4% of the answers, against a cold start's 4.5, 5.3 and 5.8.
+
+At first any class that lost rows gave a full job. A label map that merged ten classes then failed the gate, as in release 0.5.0. So the rule leaves out
+classes that are gone, and those that have changed enough to get a cold start's step of their own. That job passes.
+
+**The cost is that a rolling window is no longer steady,** because a sketch cannot tell an expired row from a misfiled one. Moving the window by 3%
+changed 2.0% of the answers, and now changes 5.7%, against a cold start's 5.9%.
+
+**The rule misses corrections if every class that loses a row also gains several.** With 50 made-up classes that each grew from 400 rows to 420, the warm
+start got 1 of 20 corrected rows right, and a cold start all. That is the known issue `corrections-hide-among-new-rows`.
