@@ -73,3 +73,8 @@ ended on 732 slices and five epochs took 134 s. The new one ended on 367 slices 
   Clients now learn the nodes' timeouts ([typed-replies.md](typed-replies.md)). The run on 1,000 processes has not been repeated since.
 - A new leader starts ingest again, so the rehearsals did not kill the leader.
 - Training needs a second holder for each slice, or every pause stops the whole ring. For this job that takes nodes of at least 384 MiB.
+
+## A question for 1,000 machines
+
+The rehearsal held, but its nodes shared 128 cores and most of a machine's links. Only 1,000 machines can show whether the full job keeps its bits and its memory cap
+there, calm and under faults, and what it costs in core-seconds.
