@@ -29,7 +29,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [mass.md](mass.md) | Earlier: mass is added up as 32-bit fixed-point numbers, so that the order of the additions does not matter. |
 | [normalizers.md](normalizers.md) | A normalizer is stored in two bytes, which makes merging, saving and exporting them cheaper. |
 | [peers.md](peers.md) | How rotamax was compared with other learners, and where they are better. |
-| [benchmarks.md](benchmarks.md) | Every benchmark run up to release 0.3.0, with its commit, and the targets that were met and missed. |
+| [benchmarks.md](benchmarks.md) | Every benchmark run, with its commit, and the targets that were met and missed. |
 | [epochs.md](epochs.md) | Large data gets fewer epochs, and what a short job needs to reach the same quality. |
 | [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
 | [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. |

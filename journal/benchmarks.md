@@ -1,7 +1,7 @@
-# Benchmark runs up to release 0.3.0
+# Benchmark runs
 
-[The manual](../docs/benchmarks.md) gives only the latest figure of each kind. This entry keeps every run that led up to
-release 0.3.0, with the targets that were met and missed. The program changed between
+[The manual](../docs/benchmarks.md) gives only the latest figure of each kind. This entry keeps every run,
+with the targets that were met and missed. The program changed between
 measurements, so each table names its commit. Times from different tables come from different machines, and should not
 be compared.
 
@@ -198,3 +198,127 @@ These figures are from about commit a9b8a45, on a busy machine, with four cores 
 - **Small dense data can end a few percent from the optimum** after the default 10 epochs. See
   [columns.md](columns.md).
 - **Probabilities are only roughly calibrated on small data.** See [calibration.md](calibration.md).
+
+## The cost of a retrain, for release 0.6.0
+
+Release 0.3.0 (48848879) and df87465a took turns, three times each, on a 32-core AMD EPYC with AVX2 that ran nothing else. Each turn ran
+`benches/learner/compare.py DIR NAME --threads T --learner x=BINARY` for every set, with 32 threads for `listings` and `kernel` and 8 for the
+others. `listings` is `synth --listings --rows 40000000 --classes 80000`. After those two, a name without `.tsv` means numbered features.
+
+| Data | Commit | Epochs | Seconds | Processor seconds | Ratio of the medians | Top-1, macro recall, log-loss |
+|---|---|---|---|---|---|---|
+| `listings` | 48848879 | 10 | 59.11, 64.61, 66.83 | 1489.27, 1654.11, 1687.03 | | 90.21, 89.73, 0.543 |
+| | df87465a | 3 | 23.89, 23.31, 19.19 | 544.17, 535.09, 442.81 | 3.09 | 90.20, 89.76, 0.545 |
+| `kernel` | 48848879 | 10 | 60.19, 71.39, 83.67 | 1804.16, 2082.62, 2131.07 | | 45.84, 45.68, 2.783 |
+| | df87465a | 4 | 30.80, 30.13, 24.66 | 822.57, 826.99, 683.66 | 2.53 | 45.87, 45.32, 2.825 |
+| `short-rows.tsv` | 48848879 | 10 | 7.09, 9.19, 9.34 | 52.79, 68.94, 70.35 | | 73.40, 66.05, 1.438 |
+| | df87465a | 5 | 4.13, 3.96, 3.34 | 29.81, 28.54, 23.94 | 2.42 | 73.41, 66.74, 1.448 |
+| `many-classes.tsv` | 48848879 | 10 | 29.30, 31.22, 37.57 | 225.78, 239.76, 289.54 | | 54.85, 50.19, 3.051 |
+| | df87465a | 6 | 14.86, 13.80, 12.75 | 112.65, 103.87, 96.16 | 2.31 | 54.69, 50.21, 3.049 |
+| `function-names.tsv` | 48848879 | 10 | 1.61, 1.66, 2.14 | 11.15, 11.47, 14.54 | | 84.77, 77.64, 0.851 |
+| | df87465a | 10 | 1.49, 1.41, 1.55 | 10.19, 9.72, 10.25 | 1.13 | 84.81, 77.78, 0.848 |
+| `comments.tsv` | 48848879 | 10 | 8.22, 8.20, 9.82 | 62.26, 61.99, 74.17 | | 66.24, 46.50, 1.776 |
+| | df87465a | 10 | 7.58, 6.44, 6.26 | 56.77, 48.25, 46.99 | 1.29 | 66.14, 46.53, 1.778 |
+| `long-rows.tsv` | 48848879 | 10 | 7.72, 7.86, 9.72 | 57.37, 58.45, 72.38 | | 81.84, 67.26, 0.899 |
+| | df87465a | 10 | 7.91, 6.27, 6.32 | 58.78, 46.24, 47.03 | 1.24 | 81.95, 67.45, 0.889 |
+| `chinese-documents.tsv` | 48848879 | 10 | 0.16, 0.17, 0.19 | 0.44, 0.41, 0.51 | | 78.52, 74.65, 0.889 |
+| | df87465a | 10 | 0.17, 0.17, 0.15 | 0.45, 0.46, 0.39 | 0.98 | 77.80, 75.39, 0.901 |
+| `wordnet.tsv` | 48848879 | 10 | 2.89, 2.74, 3.46 | 19.98, 18.91, 24.62 | | 58.59, 55.42, 1.998 |
+| | df87465a | 10 | 2.78, 2.70, 2.23 | 19.21, 18.43, 15.34 | 1.08 | 58.77, 55.55, 1.993 |
+| `wordnet-words.tsv` | 48848879 | 10 | 1.06, 1.04, 1.34 | 6.18, 6.12, 7.82 | | 30.79, 27.41, 4.355 |
+| | df87465a | 10 | 1.16, 1.18, 0.89 | 6.58, 6.55, 5.07 | 0.94 | 31.19, 28.01, 4.356 |
+| `no-spaces.tsv` | 48848879 | 10 | 3.34, 3.18, 3.95 | 24.32, 23.34, 28.97 | | 55.34, 51.41, 2.181 |
+| | df87465a | 10 | 3.32, 3.09, 2.37 | 24.45, 22.31, 16.97 | 1.09 | 55.38, 51.62, 2.161 |
+| `wordnet-topics.tsv` | 48848879 | 10 | 2.18, 2.05, 2.70 | 6.62, 6.21, 7.67 | | 79.88, 62.14, 0.710 |
+| | df87465a | 10 | 2.49, 3.50, 2.29 | 4.76, 5.85, 3.92 | 1.39 | 79.70, 64.10, 0.706 |
+| `places.tsv` | 48848879 | 10 | 1.83, 1.84, 2.33 | 12.24, 12.34, 15.30 | | 46.46, 45.52, 4.102 |
+| | df87465a | 10 | 2.26, 2.50, 1.78 | 14.97, 16.46, 11.58 | 0.82 | 46.39, 45.47, 4.062 |
+| `three-rows.tsv` | 48848879 | 10 | 0.65, 0.62, 0.70 | 2.90, 2.87, 3.34 | | 30.86, 30.86, 6.007 |
+| | df87465a | 10 | 0.74, 0.72, 0.51 | 3.42, 3.35, 2.36 | 0.87 | 30.88, 30.88, 6.031 |
+| `countries.tsv` | 48848879 | 10 | 1.85, 1.53, 1.94 | 6.84, 5.94, 7.22 | | 61.67, 43.82, 1.721 |
+| | df87465a | 10 | 1.71, 1.76, 1.23 | 6.50, 6.57, 4.82 | 1.05 | 61.72, 43.65, 1.726 |
+| `sections.tsv` | 48848879 | 10 | 1.26, 1.31, 1.68 | 2.65, 2.71, 3.09 | | 79.25, 72.45, 0.830 |
+| | df87465a | 10 | 1.51, 1.48, 0.97 | 2.99, 3.04, 2.00 | 0.91 | 79.15, 72.13, 0.834 |
+| `maintainers.tsv` | 48848879 | 10 | 0.91, 0.86, 1.04 | 5.27, 5.10, 6.13 | | 77.78, 63.84, 1.229 |
+| | df87465a | 10 | 0.94, 0.89, 0.65 | 5.08, 4.95, 3.49 | 1.06 | 77.71, 64.09, 1.234 |
+| `package-names.tsv` | 48848879 | 10 | 0.80, 0.86, 0.88 | 1.37, 1.46, 1.55 | | 85.78, 73.09, 0.580 |
+| | df87465a | 10 | 0.90, 0.97, 0.66 | 1.49, 1.59, 1.13 | 0.98 | 85.80, 73.11, 0.579 |
+| `unicode-names.tsv` | 48848879 | 10 | 0.51, 0.54, 0.55 | 1.65, 1.71, 1.66 | | 70.12, 70.89, 1.112 |
+| | df87465a | 10 | 0.58, 0.65, 0.47 | 1.61, 1.76, 1.38 | 1.03 | 70.22, 70.81, 1.117 |
+| `german.tsv` | 48848879 | 10 | 1.18, 1.14, 1.16 | 2.92, 2.92, 2.99 | | 73.33, 52.48, 1.013 |
+| | df87465a | 10 | 1.38, 1.18, 1.01 | 3.11, 2.88, 2.25 | 1.01 | 73.80, 53.23, 1.011 |
+| `chinese.tsv` | 48848879 | 10 | 0.83, 0.90, 0.86 | 1.70, 1.81, 1.80 | | 75.86, 56.58, 0.988 |
+| | df87465a | 10 | 0.91, 1.00, 0.79 | 1.83, 2.08, 1.62 | 0.98 | 75.91, 57.10, 0.986 |
+| `japanese.tsv` | 48848879 | 10 | 0.87, 0.89, 0.89 | 1.88, 1.84, 1.90 | | 75.18, 53.41, 0.999 |
+| | df87465a | 10 | 0.94, 1.00, 0.79 | 2.03, 2.13, 1.73 | 0.93 | 75.56, 53.59, 1.000 |
+| `thai.tsv` | 48848879 | 10 | 0.31, 0.33, 0.33 | 0.33, 0.34, 0.34 | | 75.58, 49.66, 0.892 |
+| | df87465a | 10 | 0.35, 0.42, 0.25 | 0.35, 0.43, 0.26 | 0.97 | 74.27, 48.59, 0.897 |
+| `wordnet` | 48848879 | 10 | 0.42, 0.45, 0.46 | 2.78, 2.94, 3.01 | | 55.23, 52.18, 2.217 |
+| | df87465a | 10 | 0.45, 0.46, 0.37 | 2.86, 2.85, 2.32 | 1.03 | 54.90, 51.74, 2.203 |
+| `places` | 48848879 | 10 | 1.82, 1.92, 1.89 | 13.13, 13.89, 13.77 | | 46.50, 45.40, 4.097 |
+| | df87465a | 10 | 2.03, 2.11, 1.55 | 14.69, 15.13, 11.03 | 0.94 | 46.42, 45.33, 4.059 |
+| `long-rows` | 48848879 | 10 | 1.96, 2.08, 1.99 | 13.27, 14.05, 13.43 | | 82.20, 65.16, 0.887 |
+| | df87465a | 10 | 2.19, 2.27, 1.59 | 14.79, 14.88, 10.41 | 0.91 | 82.21, 64.76, 0.877 |
+| `next-word` | 48848879 | 10 | 2.20, 2.19, 2.31 | 15.88, 15.79, 16.49 | | 15.59, 5.57, 6.012 |
+| | df87465a | 10 | 2.26, 2.49, 1.76 | 15.91, 17.29, 12.25 | 1.00 | 15.41, 5.60, 6.027 |
+| `lopsided` | 48848879 | 10 | 0.49, 0.50, 0.49 | 2.22, 2.15, 2.35 | | 65.40, 46.86, 1.521 |
+| | df87465a | 10 | 0.62, 0.63, 0.41 | 2.12, 2.25, 1.62 | 1.05 | 65.46, 46.43, 1.511 |
+| `dense` | 48848879 | 10 | 3.05, 3.28, 3.22 | 22.05, 23.72, 23.38 | | 24.30, 16.34, 4.359 |
+| | df87465a | 10 | 1.02, 1.02, 0.84 | 6.26, 6.36, 4.75 | 3.73 | 24.67, 16.60, 4.251 |
+
+- **All four targets for large data are missed:** 3.1 for 4, 2.5 for 3, and 2.4 and 2.3 for 2.5. The ratios of the epochs alone are 3.3, 2.5, 2 and 1.7.
+- The host had other tenants. The old build's last turn was its slowest and the new build's last its fastest, each by about a fifth. So the
+  smaller sets show no clear change, except `dense`, which is now trained as a vector. 12 of the 25 have a ratio under 1.
+- `chinese-documents.tsv`, `thai.tsv` and `wordnet` lose more than 0.2 points of top-1.
+- `translations.tsv` has no new figures. One of its labels is `None`, which is now refused without `--missing-label`. The old build took 64.25, 70.72 and
+  71.28 processor seconds.
+
+**The learner changed twice more after these runs** (9b3afb58 and a9c02944), and was not timed again in this way. Its quality was, at 2d1d5ded, as the
+mean of three seeds on 21 of the smaller sets. Nineteen were within the limits, among them `thai.tsv` and `wordnet`. `chinese-documents.tsv` lost 0.56 points of
+top-1, and `sections.tsv` 0.66 of macro recall. The sets of messages had other rows on that machine.
+
+### Sets that nobody tuned on
+
+These were made from Debian's `pci.ids`, `usb.ids`, `enamdict`, `trans-de-en` and `dict-gcide`, and from the installed Rust and Python libraries. Their script
+is not in the repository. A cell has top-1, macro recall and log-loss, from one run.
+
+| Task | Rows, with the test rows | Epochs now | 48848879 | 2d1d5ded |
+|---|---|---|---|---|
+| A quotation → its author | 34,000 | 10 | 24.33, 3.46, 4.431 | 24.52, 3.61, 4.425 |
+| A device's name → its vendor | 54,000 | 10 | 79.28, 50.25, 1.185 | 79.27, 50.43, 1.193 |
+| A dictionary's entry → its subject | 207,000 | 10 | 68.39, 52.49, 1.203 | 69.41, 54.88, 1.159 |
+| A Japanese name → its kind | 741,000 | 10 | 77.31, 32.18, 0.685 | 77.76, 35.66, 0.662 |
+| A name's reading → its first character | 1.3 million | 6 | 49.45, 21.59, 2.287 | **49.16**, 22.38, 2.312 |
+| Seven words → the one left out among them | 1.6 million | 5 | 27.98, 23.31, 4.363 | 27.98, 23.54, 4.381 |
+| A line of Python → its file | 3.1 million | 5 | 44.93, 36.05, 3.154 | **44.69**, 36.44, 3.166 |
+| A line of Rust → its crate | 3.2 million | 5 | 83.64, 59.51, 0.672 | 83.46, 61.93, 0.664 |
+
+The bold figures miss the limit of 0.2 points. A short job tends to trade a little top-1 for macro recall.
+
+### Beside other learners
+
+These ran in the same turns, with `benches/peers/rivals.toml`: the other learners in the old build's turns, and df87465a in its own. Each run had 8 cores,
+and four ran at a time. `report.plot` drew the README's chart from these figures.
+
+| Data | Learner | Options | Seconds | Top-1 | Median MiB |
+|---|---|---|---|---|---|
+| `wordnet` | rotamax | None | 0.514, 0.503, 0.429 | 54.90, 54.90, 54.90 | 5.8 |
+| `wordnet` | rotamax | `--epochs 3` | 0.289, 0.302, 0.251 | 54.84, 54.84, 54.84 | 6.9 |
+| `wordnet` | rotamax | `--epochs 1` | 0.231, 0.207, 0.177 | 50.92, 50.92, 50.92 | 4.6 |
+| `wordnet` | rotamax | `--exact` | 1.607, 1.624, 1.344 | 52.97, 52.97, 52.97 | 32.7 |
+| `wordnet` | Omikuji | `HyperParam(n_trees=1)` | 1.661, 1.398, 1.519 | 52.59, 52.08, 52.61 | 10.8 |
+| `wordnet` | Omikuji | `HyperParam()` | 2.923, 3.119, 3.0 | 54.85, 54.62, 54.24 | 32.6 |
+| `wordnet` | napkinXC | `PLT(loss='l2', liblinear_c=1)` | 3.862, 3.847, 4.084 | 52.37, 52.36, 52.30 | 10.1 |
+| `wordnet` | napkinXC | `PLT(loss='l2', liblinear_c=1, ensemble=3)` | 10.634, 10.686, 10.81 | 54.36, 54.33, 54.35 | 30.1 |
+| `wordnet` | fastText | `epoch=10, lr=1.0, dim=100` | 66.166, 56.545, 55.335 | 47.17, 47.51, 47.74 | 18.8 |
+| `wordnet` | fastText | `loss='ns', neg=20, epoch=25, lr=0.5` | 6.051, 6.232, 6.067 | 41.24, 40.76, 41.01 | 18.8 |
+| `places` | rotamax | None | 2.495, 2.61, 2.08 | 46.42, 46.42, 46.42 | 22.9 |
+| `places` | rotamax | `--epochs 3` | 1.2, 1.35, 0.914 | 45.52, 45.52, 45.52 | 28.5 |
+| `places` | rotamax | `--epochs 1` | 0.78, 1.14, 0.582 | 38.57, 38.57, 38.57 | 23.8 |
+| `places` | rotamax | `--exact` | 23.953, 25.467, 18.611 | 43.39, 43.39, 43.39 | 285.8 |
+| `places` | Omikuji | `HyperParam(n_trees=1)` | 5.557, 3.923, 4.75 | 43.87, 43.99, 43.89 | 80.0 |
+| `places` | Omikuji | `HyperParam()` | 10.683, 7.338, 10.284 | 46.71, 46.49, 46.30 | 240.8 |
+| `places` | napkinXC | `PLT(loss='l2', liblinear_c=2)` | 17.428, 12.258, 16.853 | 44.68, 44.68, 44.69 | 72.9 |
+| `places` | napkinXC | `PLT(loss='l2', liblinear_c=2, ensemble=3)` | 48.95, 43.52, 46.897 | 47.02, 47.01, 47.04 | 217.9 |
+| `places` | fastText | `loss='ns', neg=20, epoch=100, lr=0.5` | 71.715, 63.404, 69.405 | 64.21, 64.11, 64.02 | 84.0 |
+| `places` | fastText | `loss='ns', neg=20, epoch=25, lr=0.5` | 21.173, 19.825, 20.213 | 54.95, 55.19, 54.97 | 84.0 |
