@@ -756,3 +756,17 @@ disks, and the job read its files again and went on.
 **One check was wrong.** `outages` failed on dbb50e16 and on release 0.5.0 alike, because a finished job showed the documented warning that its data is only
 on forgotten nodes, and the check allowed only the warnings of `train`. It now allows that warning during a long outage, if it names a node that was killed
 then. The failed record was checked again, and the run was not repeated.
+
+On 2d1d5ded the three faults above were gone, and all 15 profiles passed at their first run, with seeds 290100 to 290106: 2,616 jobs and 208 faults.
+The failpoints were not run. A second checker passed seven of eight profiles. In the eighth it objected that a refused job's key gave a new job, which
+is documented. The later change to warm starts, 614ec548, was not in that build.
+
+The benchmarks of sharing and of reclaimed machines ran once each on a million rows, on a machine whose load was about 100 or more. Every job had `train`'s bits.
+The times are only indications: the calm job takes 5 to 8 s, so fixed costs weigh heavily.
+
+| | Release 0.5.0 | 2d1d5ded | Target |
+|---|---|---|---|
+| `bursts` on 6 nodes: the 90th percentile against `train` | 10.4 | 6.9 | 5 |
+| `behind` on 6 nodes: the worst small job, and the large one | 15.0, +16% | 2.2, +16% | 5, +10% |
+| `reclaim` on 8 nodes, against calm | 1.11 | 1.40 | 1.25 |
+| `reclaim-without-notice` | 1.58 | 2.12 | 1.5 |
