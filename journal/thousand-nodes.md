@@ -74,7 +74,25 @@ ended on 732 slices and five epochs took 134 s. The new one ended on 367 slices 
 - A new leader starts ingest again, so the rehearsals did not kill the leader.
 - Training needs a second holder for each slice, or every pause stops the whole ring. For this job that takes nodes of at least 384 MiB.
 
+## After the leader left the rotation
+
+Release 0.5.0 trained 100 million listings on 1,008 nodes of 448 MiB, which shared 16 machines of 8 cores. It took 78.4 s, and 82.4 s with kills and pauses, for the same
+fingerprint. Only 425 nodes got a slice, and the leader used 30 s of processor.
+
+We also looked there for data that gives 50 GB of weights. One epoch of `--exact` on 4 million rows of 200 non-zeros, with 3 million features and 20,000 classes, took 160 s and gave only 3.3 GB.
+A job that plans more epochs has [a finer grid](grid.md), and so should store more.
+
 ## A question for 1,000 machines
 
 The rehearsal held, but its nodes shared 128 cores and most of a machine's links. Only 1,000 machines can show whether the full job keeps its bits and its memory cap
 there, calm and under faults, and what it costs in core-seconds.
+
+**A cluster of 1,000 was refused, so we ran 500.** Three had four cores and ran etcd, and the rest had one. Every node had one thread and 448 MiB, against 613 MiB of weights. These are single runs of 1b3b3b37 on 400 million listings:
+
+| | First tile, s | Epochs, s | Whole job, s | Slices at the end | Largest peak, MiB |
+|---|---|---|---|---|---|
+| Calm | 15.9 | 15.8, 12.1, 13.2 | 57.1 | 219 | 354 |
+| One machine three times slow, three kills and three pauses | 22.7 | 21.7, 14.3, 15.6 | 74.5 | 533 | 356 |
+
+Both gave eed6dcd0f7f7, which was not compared with `train`'s or with another cluster's. The calm run cost 29,000 core-seconds, which is 2.6 times the median of a slightly later build on 64 machines.
+An epoch's arithmetic took 4 s. A lap's hops bind, so 1,000 machines would probably cost nearly twice as much, and miss the target of three times.
