@@ -5,6 +5,7 @@ those hosts. The caller then injects a fault into them.
 """
 
 import itertools
+import threading
 import time
 from contextlib import ExitStack, suppress
 
@@ -36,12 +37,15 @@ def _when(
 
     The victims are frozen inside the listener, because another thread would wake too late.
     """
-    victims = []
+    victims, fired = [], threading.Lock()
 
     def listener(*event):
-        if not victims and condition(*event):
+        # Each source calls this from its own thread, and only the first may choose.
+        if not fired.locked() and condition(*event) and fired.acquire(blocking=False):
             victims.extend(choose())
             freeze(victims)
+            if not victims:
+                fired.release()
 
     with ExitStack() as stack:
         for source in sources:
