@@ -44,15 +44,16 @@ These are single runs of 2d1d5ded, with three epochs. A cell is top-1 / top-5.
 | 30 million | 3,000 | | | 74.1 / 93.1 |
 | 4 million | 100,000 | 80.6 / 91.4 | 69.0 / 82.6 | |
 | 30 million | 100,000 | | | 71.9 / 91.1 |
-| **180 million** | 100,000 | **75.1 / 90.5** | | |
+| **180 million** | 100,000 | **75.1 / 90.5** | 71.6 / 86.0 | 71.4 / 91.3 |
 | **2 billion** | 100,000 | **71.9 / 86.2** | | |
 
-The full-size model scores as a model without the vector does. So we suspect that the blend gives the vector too little weight, or that the vector's own model is
-spoilt. **We have not read the fitted weights, and have not found the cause.** The smallest known case is `whole:180e6`, which takes two minutes on 12 machines of 8 cores.
+The full-size model scores as a model without the vector does. At 180 million rows the vector alone still ranks well, but **its log-loss is 2.99,** against 1.77 at 30 million. Unsplit laps give 3.04, so
+splitting is not the cause. The blend is fitted by log-loss, and so probably leaves the vector out. With **six epochs,** all columns give 82.4 / 93.3.
+We have not read the fitted weights, nor found why that loss grows. The smallest known case is `whole:180e6`, which takes two minutes on 12 machines of 8 cores.
 
 - Three epochs in place of five do not cause it in small jobs, nor do 20,000 rows a class, nor does a tight `--max-features`, which cost 0.4 to 0.9 points.
 - The blend is measured in the second of three epochs, when the vector's running loss is still far above its last.
 - Many large classes are scored against only 16 class blocks a row, which was never measured alone.
-- Split laps can still spoil a vector. On 400,000 rows in 10,000 classes it gets 65.2 unsplit, 65.4 with `--part-rows 1000` and 18.5 with 100. We do not know whether that is the same fault.
+- Split laps can still spoil a vector. On 400,000 rows in 10,000 classes it gets 65.2 unsplit, 65.4 with `--part-rows 1000` and 18.5 with 100. That is another fault.
 
 Every rehearsal checked time and bits, and none checked quality. The next should use `--evaluate`.
