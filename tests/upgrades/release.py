@@ -3,6 +3,7 @@
 import base64
 import json
 import shutil
+import socket
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -170,4 +171,12 @@ class OldCluster(LocalCluster):
             self._processes[member].terminate()
         for member in MEMBERS:
             self._processes[member].wait()
+        # etcd is a child of the process that has ended, and may keep its port a little longer.
+        for port in self.settings["etcd_ports"]:
+            eventually(f"port {port} is free", lambda it=port: not _is_listening(it))
         self.up(*PATIENT)
+
+
+def _is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
