@@ -124,10 +124,6 @@ fn a_long_job_that_has_no_room_for_a_second_copy_keeps_most_of_one() {
             Throughput { speed: [1.0, 0.8, 1.2][index % 3], ..Throughput::assumed(8) };
     }
     let placement = Problem::new(&footprint, 2, 10, None).place(&nodes).expect("it fits");
-    for e in [1, 2, 3, 10] {
-        let p = Problem::new(&footprint, 2, e, None).place(&nodes).unwrap();
-        println!("ZZ {e} {} {} {} {}", p.nodes(), p.slices.len(), p.load_seconds, p.epoch_seconds);
-    }
     let held: u32 = placement.runs.iter().map(|(_, run)| run.count()).sum();
     assert_eq!((placement.nodes(), placement.copies()), (100, 1));
     assert!(2 * held > 3 * shape.example_blocks, "{held} example blocks are held");

@@ -126,7 +126,8 @@ fn files_that_overflow_the_disks_are_refused_and_dropped_at_once() {
 
 #[test]
 fn a_job_that_fits_only_later_is_queued() {
-    // The disks have a little more than the first job needs, and too little for both.
+    // The disks have a little more than the first job needs, and too little for both. That includes
+    // its room to read the files again, which `plan` leaves out and smaller disks would not reserve.
     let shape = "--rows 60000 --features 4000 --classes 600 --nnz 20";
     let plan = Scratch::new().json(&format!("plan {shape} --nodes 2 --memory 96MiB --epochs 200"));
     let disk = plan["peak_disk_bytes"].as_u64().unwrap() / 2 + (12 << 20);
