@@ -122,8 +122,14 @@ def test_an_unclear_map_is_refused(files: None, old: rotamax.Model, text: str, c
 
 def test_a_map_that_matches_no_label_is_noticed(old: rotamax.Model) -> None:
     new = rotamax.train(renamed(TRAIN))
-    with pytest.warns(Warning, match="matches no label"):
-        rotamax.train(TRAIN, label_map={"cups": "mugs"})
+    for parent in None, old:
+        with pytest.raises(BadInputError, match="matches no label"):
+            rotamax.train(TRAIN, label_map={"cups": "mugs"}, warm_start=parent)
+    with pytest.raises(BadInputError, match="`K3` where the label is `k3`"):
+        rotamax.train(TRAIN, label_map={"K3": "k4"})
+    # A map may outlive its old names, and an inherited one its new names too.
+    mapped = rotamax.train(renamed(TRAIN), label_map=MAP)
+    rotamax.train(TRAIN[~TRAIN.label.isin([*MAP, *MAP.values()])], warm_start=mapped)
     with pytest.raises(BadInputError, match="matches no label"):
         old.evaluate(TEST, label_map={"cups": "mugs"})
     with pytest.raises(BadInputError, match="`K3` where the label is `k3`"):

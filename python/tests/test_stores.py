@@ -1,5 +1,6 @@
 """What is listed in folders and buckets, and a store's settings and refusals."""
 
+import io
 import json
 import os
 import ssl
@@ -11,6 +12,8 @@ from pathlib import Path
 from urllib.parse import parse_qs, unquote, urlsplit
 from xml.sax.saxutils import escape
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import COMMAND, command
 
@@ -217,6 +220,39 @@ def test_what_may_be_a_delta_tables_file_is_refused_while_its_log_is_hidden(stor
     for address in key, "t/day=1", "t/day=1/":
         assert_refused(store.train(f"s3://shop/{address}"), "s3://shop/t/_delta_log/")
     assert rows_of(store.train("s3://shop/t/day=1/rows.svm")) == 20
+
+
+UUID = "f4496267-1239-44b5-93e3-4bf4d7e0729d"
+
+
+@pytest.mark.parametrize(
+    ("key", "has_ids", "kind"),
+    [
+        (f"data/day=1/00000-12-{UUID}-00001.parquet", False, "Iceberg"),
+        (f"data/day=1/{UUID}.parquet", True, "Iceberg"),
+        (f"data/day=1/{UUID}-0_3-27-104_20260102030405678.parquet", False, "Hudi"),
+        (f"data/day=1/part-00000-{UUID}-c000.snappy.parquet", False, None),
+        ("data/day=1/rows_2026-01-02.parquet", True, None),
+    ],
+)
+def test_a_tables_files_are_known_without_its_log(
+    key: str, has_ids: bool, kind: str | None, store: Store, tmp_path: Path
+) -> None:
+    schema = pa.schema(
+        pa.field(name, pa.string(), metadata={"PARQUET:field_id": id_} if has_ids else None)
+        for name, id_ in [("label", "1"), ("text", "2")]
+    )
+    file = io.BytesIO()
+    pq.write_table(pa.table([["cup", "mug"] * 10] * 2, schema=schema), file)
+    store.objects = {f"t/{key}": file.getvalue()}
+    store.refuse = lambda verb, key: None if key.startswith("t/data/") else (403, "AccessDenied")
+    write(tmp_path, store.objects)
+    for place in "t/data", "t/data/day=1/", f"t/{key}":
+        for done in store.train(f"s3://shop/{place}"), train(tmp_path / place):
+            if kind:
+                assert_refused(done, f"{kind} table")
+            else:
+                assert rows_of(done) == 20
 
 
 def test_a_store_that_asks_for_fewer_requests_is_waited_for(store: Store) -> None:

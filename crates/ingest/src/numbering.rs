@@ -26,7 +26,7 @@ use rotamax_features::{
     CatalogueHeader, Contents, FeatureGroups, FeatureRun, Featuriser, Pages, TermCounts,
     frequency_steps, push_run,
 };
-use rotamax_sources::ReadOptions;
+use rotamax_sources::{Clue, ReadOptions};
 
 /// The shards' indices are read for about this many features at a time.
 const INDICES_AT_ONCE: usize = 1 << 18;
@@ -483,6 +483,9 @@ impl NumberedFeatures {
     pub fn finish(self) -> Result<Numbered> {
         let Self { counts, groups, mut chosen, search, .. } = self;
         let Counts { summary, options, .. } = &counts;
+        if !options.label_map_is_inherited && !summary.evidence.has(Clue::RenamedLabel) {
+            options.label_map.check_renames(Vec::from_iter(summary.labels.keys()).into_iter())?;
+        }
         let mut labels = Vec::from_iter(summary.labels.iter());
         labels.sort_by_cached_key(|(label, _)| label_order(label));
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
@@ -543,9 +546,6 @@ impl NumberedFeatures {
         let mut report = summary.report(options);
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
         report.warnings.extend(summary.labels.look_alike_warning());
-        // This is no error, because a map may be inherited, or be kept for a larger catalogue.
-        let unmatched = options.label_map.check_matches(summary.labels.keys()).err();
-        report.warnings.extend(unmatched.map(|error| error.message));
         report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
         let contents = Contents {
             stats: stats.clone(),

@@ -69,6 +69,8 @@ pub enum Clue {
     UnknownLaterLabel,
     /// In a query, a line has one of the model's labels.
     KnownLabel,
+    /// The label map has renamed a row's label.
+    RenamedLabel,
 }
 
 /// A set of clues.
@@ -76,7 +78,7 @@ pub enum Clue {
 pub(crate) struct Clues(u32);
 
 impl Clues {
-    const ALL: [Clue; 25] = [
+    const ALL: [Clue; 26] = [
         Clue::RowsAsOneValue,
         Clue::ValueOfLines,
         Clue::NeededQuotes,
@@ -102,6 +104,7 @@ impl Clues {
         Clue::UnknownFirstLabelOfWord,
         Clue::UnknownLaterLabel,
         Clue::KnownLabel,
+        Clue::RenamedLabel,
     ];
 
     pub fn of(clue: Clue) -> Self {

@@ -55,6 +55,22 @@ impl Lakehouse {
         }
     }
 
+    /// Returns the format that alone gives such a name, without its extension, to a data file.
+    pub fn that_named(stem: &str) -> Option<Self> {
+        // The number of digits in each of the numbers between dashes.
+        let digits = |text: &str| -> Option<Vec<usize>> {
+            let count = |it: &str| it.bytes().all(|it| it.is_ascii_digit()).then_some(it.len());
+            text.split('-').map(count).collect()
+        };
+        // Iceberg's is `PARTITION-TASK-UUID`, and Hudi's `UUID-N_TASK-STAGE-ATTEMPT_TIME`.
+        if let Some([5, _, 0]) = uuid_in(stem).and_then(|at| digits(&stem[..at])).as_deref() {
+            return Some(Self::Iceberg);
+        }
+        let (rest, time) = stem.rsplit_once('_').filter(|_| uuid_in(stem) == Some(0))?;
+        let numbers = [digits(rest.rsplit_once('_')?.1)?, digits(time)?].concat();
+        matches!(numbers[..], [_, _, _, 14 | 17]).then_some(Self::Hudi)
+    }
+
     /// If the file at `path` is in a table's log, returns the format, and the start of `path` that is
     /// the table's folder. A table in a hidden folder under `listed`, whose files are not read, is ignored.
     pub fn with_file<'a>(path: &'a str, listed: &str) -> Option<(Self, &'a str)> {
@@ -97,4 +113,13 @@ impl Lakehouse {
              would read too; export the table to plain Parquet in another folder"
         )))
     }
+}
+
+/// Returns where the first UUID in a name starts.
+pub(super) fn uuid_in(name: &str) -> Option<usize> {
+    name.as_bytes().windows(36).position(|text| {
+        let groups = || text.split(|&it| it == b'-');
+        groups().map(<[u8]>::len).eq([8, 4, 4, 4, 12])
+            && groups().flatten().all(u8::is_ascii_hexdigit)
+    })
 }

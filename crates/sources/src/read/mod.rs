@@ -376,6 +376,7 @@ impl<'a> PieceReader<'a> {
                 row.label.clear();
             } else if let Some(new) = self.label_map.new_name(&row.label) {
                 new.clone_into(&mut row.label);
+                self.note_all(Clues::of(Clue::RenamedLabel));
             }
             row.tidy().map_err(ReadError::BadRow)?;
         } else if let Some(change) = change_of(&self.file) {

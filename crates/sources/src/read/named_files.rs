@@ -8,14 +8,15 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, Result, address::S3};
+use rotamax_base::{Error, ErrorKind, Result, address::S3};
 
 use super::{
     delta::Snapshot,
-    lakehouse::Lakehouse,
-    s3,
+    lakehouse::{Lakehouse, uuid_in},
+    parquet, s3,
     store::{self, Entry, FileAccess},
 };
+use crate::OpenFile;
 
 /// Fails if one of these files or objects is inside a table, unless that is a Delta table whose log
 /// shows all the file's rows to be present. That table is noted in the entry. Each folder and each log
@@ -46,6 +47,33 @@ pub(super) fn check<'a>(
     Ok(())
 }
 
+/// Fails if one of these files shows by itself that it is an Iceberg or a Hudi table's. The table's log may
+/// be hidden, or have been left behind by a copy. Iceberg requires ids for the columns, which are looked for
+/// in one file of each folder called `data`.
+pub(super) fn check_writers<'a>(
+    names: impl Iterator<Item = &'a str>,
+    access: FileAccess,
+) -> Result<()> {
+    let mut opened = BTreeSet::new();
+    for path in names {
+        let Some(stem) = path.rsplit('/').next().and_then(|it| it.strip_suffix(".parquet")) else {
+            continue;
+        };
+        let mut writer = Lakehouse::that_named(stem);
+        let data_folder = Path::new(path).ancestors().find(|it| it.ends_with("data"));
+        if writer.is_none() && uuid_in(stem).and(data_folder).is_some_and(|it| opened.insert(it)) {
+            match OpenFile::open(path, access).and_then(|file| parquet::has_column_ids(&file)) {
+                Ok(has_ids) => writer = has_ids.then_some(Lakehouse::Iceberg),
+                // The file's parser will report this.
+                Err(error) if error.kind == ErrorKind::BadInput => {}
+                Err(error) => return Err(error.at(path)),
+            }
+        }
+        writer.map_or(Ok(()), |it| it.check_is_read(format_args!("the origin of {path}")))?;
+    }
+    Ok(())
+}
+
 /// Fails if one of these is an object that may belong to a Delta table, and the credentials do not show
 /// whether there is one.
 pub(super) fn check_no_log_is_hidden<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
@@ -66,15 +94,10 @@ pub(super) fn check_no_log_is_hidden<'a>(names: impl Iterator<Item = &'a str>) -
 /// of every file, and keep it in the table's folder or under partitions' folders there.
 fn possible_table(object: &str) -> Option<&str> {
     let (mut folder, name) = object.strip_suffix(".parquet")?.rsplit_once('/')?;
-    let is_uuid = |text: &[u8]| {
-        let groups = || text.split(|&it| it == b'-');
-        groups().map(<[u8]>::len).eq([8, 4, 4, 4, 12])
-            && groups().flatten().all(u8::is_ascii_hexdigit)
-    };
     while let Some((above, _)) = folder.rsplit_once('/').filter(|it| it.1.contains('=')) {
         folder = above;
     }
-    name.as_bytes().windows(36).any(is_uuid).then(|| &object[..=folder.len()])
+    uuid_in(name).map(|_| &object[..=folder.len()])
 }
 
 /// Returns a file's real path. For a link it also returns the link's own, since either may be in a table.

@@ -140,7 +140,9 @@ fn list_each(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Vec<E
     });
     named_files::check(unchecked, access)?;
     let plain = lists.iter().flatten().filter(|entry| entry.table.is_none());
-    named_files::check_no_log_is_hidden(plain.map(|entry| &*entry.name))?;
+    let plain = plain.filter(|entry| !matches!(entry.kind, Kind::Pipe)).map(|entry| &*entry.name);
+    named_files::check_writers(plain.clone(), access)?;
+    named_files::check_no_log_is_hidden(plain)?;
     Ok(lists)
 }
 

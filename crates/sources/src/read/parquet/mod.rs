@@ -168,6 +168,16 @@ pub(super) fn column_names(file: &OpenFile) -> Result<Vec<String>> {
     })
 }
 
+/// Whether each of a file's columns has an id beside its name.
+pub(super) fn has_column_ids(file: &OpenFile) -> Result<bool> {
+    let source = Source::open(file, None)?;
+    guarded(|| {
+        let file = read_footer(&source)?;
+        let fields = file.metadata().file_metadata().schema().get_fields();
+        Ok(fields.iter().map(|it| it.get_basic_info()).all(|it| it.has_id() && it.id() > 0))
+    })
+}
+
 /// Parses the footer, once it has been checked and its memory has been granted.
 fn read_footer(source: &Source) -> Result<SerializedFileReader<Source>> {
     let stored_bytes = footer_bytes(source)?;
