@@ -2,8 +2,8 @@
 
 use rotamax_base::Result;
 use rotamax_kernel::{
-    Blend, BlendTile, BlockClasses, LANES, Lanes, UNUSED_LANE, VectorScratch, VectorScreen,
-    VectorTile, WeightTable, ln,
+    Blend, BlendTile, BlockClasses, ClassFactors, LANES, Lanes, UNUSED_LANE, VectorScratch,
+    VectorScreen, VectorTile, WeightTable, ln,
 };
 
 use crate::{
@@ -26,6 +26,7 @@ pub(crate) struct VectorRunner {
 #[derive(Clone)]
 struct ColumnOfBlock {
     classes: BlockClasses,
+    factors: ClassFactors,
     near_classes: Vec<u32>,
     window_share: f32,
 }
@@ -37,6 +38,7 @@ impl VectorRunner {
             (VectorState::new(schedule)?, schedule.layout().blends_sparse_part());
         let column = ColumnOfBlock {
             classes: schedule.block_classes(0),
+            factors: ClassFactors::default(),
             near_classes: Vec::new(),
             window_share: 1.0,
         };
@@ -59,6 +61,8 @@ impl VectorRunner {
         for (column, recipe) in self.columns.iter_mut().zip(&schedule.vectors) {
             column.window_share = recipe.screen(index, &mut column.near_classes);
             column.classes = schedule.block_classes(index);
+            let rows = classes.iter().map(|&it| schedule.class_rows(it));
+            column.factors = recipe.class_factors(rows, schedule.layout().block(index).parts);
             for (margin, &class) in column.classes.margins.iter_mut().zip(classes) {
                 *margin = recipe.margins[class as usize];
             }
@@ -135,6 +139,7 @@ impl VectorRunner {
                     column,
                     [header.tiles_done as usize, tiles],
                 )),
+                factors: &of_block.factors,
                 held_out_rows: schedule.recipe.hold_out.in_epoch(header.epoch),
                 summing: schedule.summing(header.epoch),
                 key: !key,

@@ -4,7 +4,7 @@
 //! measurements behind the defaults.
 
 use rotamax_base::Result;
-use rotamax_kernel::{LANES, VectorRule, Whitener, exp, ln};
+use rotamax_kernel::{ClassFactors, LANES, VectorRule, Whitener, exp, ln};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,6 +26,14 @@ const LEAST_TOTAL_STEP: f64 = 10.0;
 const FURTHER_TOTAL_STEP: f64 = 7.0;
 const STEP_EXPONENT: f64 = 0.8;
 const LARGEST_STEP: f64 = 8.0;
+
+/// A class takes the full step if it has up to this many rows for each of the vector's numbers, or up to the
+/// second of these. With more, its step falls with the root of its rows.
+const ROWS_AT_FULL_STEP_PER_NUMBER: f32 = 1.0 / 6.0;
+const FEWEST_ROWS_AT_FULL_STEP: f32 = 16.0;
+
+/// A class's neighbours learn as much from it as from at most this many rows.
+const ROWS_PASSED_ON: f32 = 32.0;
 
 /// The margin of a class of 32 rows among many classes. It falls with this power of its rows.
 const MARGIN: f64 = 3.0;
@@ -149,6 +157,21 @@ impl VectorRecipe {
             decay: exp(f64::from(self.first_rule.decay) * share) as f32,
             ..self.first_rule
         }
+    }
+
+    /// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`.
+    ///
+    /// They keep two sums from growing with the rows: the variance of a class's steps, and what it gets
+    /// from its neighbours. Screening pushes a stray class back only weakly, so either would carry it off.
+    pub fn class_factors(&self, rows: impl Iterator<Item = f32>, parts: u32) -> ClassFactors {
+        let at_full_step = ROWS_AT_FULL_STEP_PER_NUMBER * self.whitener.length() as f32;
+        let at_full_step = at_full_step.max(FEWEST_ROWS_AT_FULL_STEP) * parts as f32;
+        let mut factors = ClassFactors::default();
+        for (lane, rows) in rows.enumerate() {
+            factors.steps.0[lane] = (at_full_step / rows).min(1.0).sqrt();
+            factors.passed_on.0[lane] = (ROWS_PASSED_ON / rows).min(1.0);
+        }
+        factors
     }
 
     /// Returns the share of the rows that are in a class block's windows, and overwrites `positions`

@@ -23,9 +23,9 @@ const MOST_INHERITED_STEP: f64 = 0.5;
 const LARGEST_STEP_OF_A_PART: f64 = 4.0;
 
 /// See [`VectorState::add_part`].
-const STEPS_THAT_SETTLE_A_CLASS: f32 = 64.0;
+const STEPS_THAT_SETTLE_A_CLASS: f32 = 8.0;
 
-/// A large class's updates spill over to its whole block, in the same way in every part of a split lap. So
+/// A large class's rows push its whole block, in the same way in every part of a split lap. So
 /// each class counts as having at least this share of the largest one's rows.
 const SHARE_OF_ROWS_FELT: f32 = 0.3;
 

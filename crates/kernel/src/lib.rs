@@ -30,8 +30,8 @@ mod work;
 
 pub use calibration::{Calibration, HeldOutSums, lowering_of_best_score};
 pub use dense::{
-    Blend, BlendTile, ByteMatrix, ByteRows, Lanes, VectorRule, VectorScratch, VectorScreen,
-    VectorTile, VectorWeights, Whitener,
+    Blend, BlendTile, ByteMatrix, ByteRows, ClassFactors, Lanes, VectorRule, VectorScratch,
+    VectorScreen, VectorTile, VectorWeights, Whitener,
 };
 pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};

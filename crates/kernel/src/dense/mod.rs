@@ -11,6 +11,6 @@ mod whitener;
 
 pub use blend::{Blend, BlendTile};
 pub use matrix::{ByteMatrix, ByteRows};
-pub use tile::{VectorRule, VectorScratch, VectorScreen, VectorTile};
+pub use tile::{ClassFactors, VectorRule, VectorScratch, VectorScreen, VectorTile};
 pub use weights::{Lanes, VectorWeights};
 pub use whitener::Whitener;

@@ -52,6 +52,15 @@ pub struct VectorRule {
     pub most_movement: f32,
 }
 
+/// What differs between the classes of a block, as factors on the [`VectorRule`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClassFactors {
+    /// The factor on each class's step.
+    pub steps: Lanes,
+    /// The factor on the share of each class's gradient that its neighbours get.
+    pub passed_on: Lanes,
+}
+
 /// Which rows a class block scores.
 #[derive(Clone, Copy, Debug)]
 pub struct VectorScreen<'a> {
@@ -182,6 +191,8 @@ pub struct VectorTile<'a> {
     pub screen: VectorScreen<'a>,
     /// How rows change the weights.
     pub rule: VectorRule,
+    /// How the rule differs by class.
+    pub factors: &'a ClassFactors,
     /// What is done with the rows that are marked as held out.
     pub held_out_rows: HeldOutRows,
     /// How the masses will be added up.
@@ -363,7 +374,10 @@ impl Pass<'_> {
                 let reach = step * (head.squared_norm + rule.intercept_share);
                 gradient = loss.gradient_of_copies(target.weight, reach);
             }
-            let shared = share_with_neighbours(gradient, tile.classes.count, rule.neighbour_share);
+            let passed_on = gradient.mul(S::from_array(&tile.factors.passed_on.0));
+            let kept = passed_on.mul_add(S::splat(-1.0), gradient);
+            let shared = share_with_neighbours(passed_on, tile.classes.count, rule.neighbour_share);
+            let shared = shared.add(kept).mul(S::from_array(&tile.factors.steps.0));
             let factors = shared.mul(S::splat(-step * (rule.sample_below / size).max(1.0)));
             let batch = &mut self.batch;
             (batch.rows[batch.count], batch.factors[batch.count].0) = (row, factors.to_array());
