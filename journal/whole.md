@@ -57,3 +57,7 @@ We have not read the fitted weights, nor found why that loss grows. The smallest
 - Split laps can still spoil a vector. On 400,000 rows in 10,000 classes it gets 65.2 unsplit, 65.4 with `--part-rows 1000` and 18.5 with 100. That is another fault.
 
 Every rehearsal checked time and bits, and none checked quality. The next should use `--evaluate`.
+
+## The question after the fix
+
+With [steps that fall with a class's rows](vector-runaways.md), does the blend keep its vector in 250 million rows on 16 machines, and then in 2 billion on 128?
