@@ -83,11 +83,10 @@ def test_a_warm_start_ignores_a_vector_that_was_filled_in() -> None:
     symptom(warm < cold - 0.03, f"top-1 is {warm}, and {cold} without the parent")
 
 
-@known_issue("finely-split-laps-spoil-a-vector")
-def test_finely_split_laps_spoil_a_vector() -> None:
+def test_finely_split_laps_do_not_spoil_a_vector() -> None:
     run("synth", "--listings", "--whole", "--rows", 400_000, "--classes", 10_000, "--out", "data")
     job = ["data/train", "--label-column=category", "--vector-column=embedding", "--epochs", 3]
     run("train", *job, "--threads", 2, "--out", "usual")
     run("train", *job, "--threads", 2, "--part-rows", 100, "--out", "split")
     usual, split = (run("evaluate", it, "data/test.parquet")["top1"] for it in ("usual", "split"))
-    symptom(split < usual - 0.05, f"top-1 is {split}, and {usual} with the default parts")
+    assert split >= usual - 0.05

@@ -9,6 +9,7 @@ use rotamax_kernel::{
 use crate::{
     ClassBlock, Examples, Kernel, Mass, Normalizers, Schedule, Work,
     class_block::Header,
+    vector_recipe::class_factors,
     vector_state::{VectorState, step_share},
 };
 
@@ -62,7 +63,7 @@ impl VectorRunner {
             column.window_share = recipe.screen(index, &mut column.near_classes);
             column.classes = schedule.block_classes(index);
             let rows = classes.iter().map(|&it| schedule.class_rows(it));
-            column.factors = recipe.class_factors(rows, schedule.layout().block(index).parts);
+            column.factors = class_factors(rows, schedule.layout().block(index).parts);
             for (margin, &class) in column.classes.margins.iter_mut().zip(classes) {
                 *margin = recipe.margins[class as usize];
             }

@@ -27,13 +27,8 @@ const FURTHER_TOTAL_STEP: f64 = 7.0;
 const STEP_EXPONENT: f64 = 0.8;
 const LARGEST_STEP: f64 = 8.0;
 
-/// A class takes the full step if it has up to this many rows for each of the vector's numbers, or up to the
-/// second of these. With more, its step falls with the root of its rows.
-const ROWS_AT_FULL_STEP_PER_NUMBER: f32 = 1.0 / 6.0;
-const FEWEST_ROWS_AT_FULL_STEP: f32 = 16.0;
-
-/// A class's neighbours learn as much from it as from at most this many rows.
-const ROWS_PASSED_ON: f32 = 32.0;
+/// See [`class_factors`].
+const ROWS_IN_FULL: f32 = 64.0;
 
 /// The margin of a class of 32 rows among many classes. It falls with this power of its rows.
 const MARGIN: f64 = 3.0;
@@ -159,21 +154,6 @@ impl VectorRecipe {
         }
     }
 
-    /// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`.
-    ///
-    /// They keep two sums from growing with the rows: the variance of a class's steps, and what it gets
-    /// from its neighbours. Screening pushes a stray class back only weakly, so either would carry it off.
-    pub fn class_factors(&self, rows: impl Iterator<Item = f32>, parts: u32) -> ClassFactors {
-        let at_full_step = ROWS_AT_FULL_STEP_PER_NUMBER * self.whitener.length() as f32;
-        let at_full_step = at_full_step.max(FEWEST_ROWS_AT_FULL_STEP) * parts as f32;
-        let mut factors = ClassFactors::default();
-        for (lane, rows) in rows.enumerate() {
-            factors.steps.0[lane] = (at_full_step / rows).min(1.0).sqrt();
-            factors.passed_on.0[lane] = (ROWS_PASSED_ON / rows).min(1.0);
-        }
-        factors
-    }
-
     /// Returns the share of the rows that are in a class block's windows, and overwrites `positions`
     /// with those of its near classes.
     pub fn screen(&self, class_block: u32, positions: &mut Vec<u32>) -> f32 {
@@ -261,6 +241,20 @@ pub(crate) fn plan_blend(
     let epoch =
         if on_held_out_rows { recipe.hold_out.epochs } else { 1 + u32::from(parent.is_some()) };
     (layout.blends() && !is_settled).then_some(BlendFit { epoch, on_held_out_rows, parts })
+}
+
+/// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`.
+///
+/// Beyond [`ROWS_IN_FULL`] rows they keep two sums from growing: the variance of a class's steps, and what
+/// it passes on to its neighbours. Screening pushes a stray class back only weakly, so either would carry
+/// classes off. `journal/vector-runaways.md` has the measurements.
+pub(crate) fn class_factors(rows: impl Iterator<Item = f32>, parts: u32) -> ClassFactors {
+    let mut factors = ClassFactors::default();
+    for (lane, rows) in rows.enumerate() {
+        factors.steps.0[lane] = (ROWS_IN_FULL * parts as f32 / rows).min(1.0).sqrt();
+        factors.passed_on.0[lane] = (ROWS_IN_FULL / rows).min(1.0);
+    }
+    factors
 }
 
 /// Chooses each class block's near classes and the size of its window. Each class is `near` to that
