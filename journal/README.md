@@ -37,6 +37,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |
 | [vector-learner.md](vector-learner.md) | Vectors are trained apart in 8-bit tiles, screened by class, and blended with the other columns. |
 | [vector-blend.md](vector-blend.md) | Each vector column gets a fitted weight, with any rows and epochs, and how whitening leaked the labels. |
+| [vector-runaways.md](vector-runaways.md) | Small classes ran away in large jobs, and steps that fall with the rows of a class ended that. |
 
 | The cluster | What it decides or measures |
 |---|---|
