@@ -200,6 +200,9 @@ pub struct DataStats {
     /// The basis of each vector column, in the order of their names. No other field but `shape`
     /// covers those columns.
     pub vectors: Vec<VectorBasis>,
+    /// How many copies a typical row has, if the rows have been repeated, as by a join. It is zero if
+    /// rows are equal only as often as chance explains, and in a stored catalogue.
+    pub repeats: u8,
 }
 
 impl DataStats {
@@ -208,11 +211,10 @@ impl DataStats {
         postcard::to_stdvec(self).expect("the statistics are plain data")
     }
 
-    /// Reads what [`Self::to_bytes`] wrote. The bytes of release 0.3.0 end before the last three fields,
-    /// and those of 0.4.0 before the last. So zeros are added, which stand for an unknown ratio and
-    /// for empty lists.
+    /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack up to four of the last
+    /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 2]].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 3]].concat()).map_err(Error::damaged)
     }
 
     /// Whether the `vectors` that were read from bytes are sound, and agree with the shape.

@@ -11,6 +11,7 @@
 use bytemuck::{Pod, Zeroable};
 use rotamax_algorithm::shuffle_key;
 use rotamax_kernel::scale_hash;
+use serde::{Deserialize, Serialize};
 
 use crate::{radix, rows_hash::RowHash};
 
@@ -88,4 +89,87 @@ pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
     let mut entries = Vec::with_capacity(rows.len());
     entries.extend(equal_rows.flat_map(|equal| equal.chunks(u8::MAX.into())).map(entry));
     (entries, rows.drain(..).map(|(hash, _, position)| HashedRow { hash, position }).collect())
+}
+
+/// Entry `k` is how many distinct rows have more than `k` copies. It ends at [`Self::MOST_COPIES`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CopyCounts(Vec<u64>);
+
+impl CopyCounts {
+    const MOST_COPIES: usize = 128;
+
+    /// Counts `more` copies of a row that has had `earlier` ones.
+    #[inline]
+    pub fn add(&mut self, earlier: u32, more: u8) {
+        let end = Self::MOST_COPIES.min(earlier as usize + usize::from(more));
+        if self.0.len() < end {
+            self.0.resize(end, 0);
+        }
+        self.0[end.min(earlier as usize)..end].iter_mut().for_each(|count| *count += 1);
+    }
+
+    /// Works out [`rotamax_algorithm::DataStats::repeats`] from the counts of all shards.
+    ///
+    /// Let `n(k)` distinct rows have exactly `k` copies. If rows are drawn independently, from whatever
+    /// distribution, then `k·n(k)² ≤ (k + 1)·n(k − 1)·n(k + 1)` in expectation. New rows will then be
+    /// copies as often as these are. The rows have been repeated if the commonest number of copies is over
+    /// one, and the counts up to it clearly break that rule.
+    pub fn repeats<'a>(shards: impl Iterator<Item = &'a Self>) -> u8 {
+        /// Three standard deviations of the square root of a count.
+        const NOISE: f64 = 1.5;
+        let mut all = [0_u64; Self::MOST_COPIES];
+        for shard in shards {
+            all.iter_mut().zip(&shard.0).for_each(|(sum, &it)| *sum = sum.saturating_add(it));
+        }
+        let exactly = |k: usize| all[k - 1].saturating_sub(all[k]);
+        let root = |k: usize| (exactly(k) as f64).sqrt();
+        let breaks_rule = |k: usize| {
+            let (least, factor) = ((root(k) - NOISE).max(0.0), (1.0 + 1.0 / k as f64).sqrt());
+            least * least > factor * (root(k - 1) + NOISE) * (root(k + 1) + NOISE)
+        };
+        let rows = |&k: &usize| exactly(k).saturating_mul(k as u64);
+        let typical = (1..Self::MOST_COPIES).max_by_key(rows).unwrap_or(1);
+        if (2..=typical).any(breaks_rule) { typical as u8 } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_kernel::mix;
+
+    use super::*;
+
+    /// The repeats of rows that are given by their numbers.
+    fn repeats(rows: impl Iterator<Item = u64>) -> u8 {
+        let (mut shards, mut seen) =
+            (<[CopyCounts; 3]>::default(), std::collections::HashMap::new());
+        for row in rows {
+            let earlier = seen.entry(row).or_insert(0);
+            shards[row as usize % 3].add(*earlier, 1);
+            *earlier += 1;
+        }
+        CopyCounts::repeats(shards.iter())
+    }
+
+    #[test]
+    fn rows_that_are_equal_by_chance_have_no_repeats() {
+        for kinds in [2, 100, 1000, 5000, 20_000, 50_000, 1 << 40] {
+            assert_eq!(repeats((0..100_000).map(|it| mix(it) % kinds)), 0, "{kinds} even kinds");
+            let uneven = |it| mix(it) % (1 + mix(!it) % kinds);
+            assert_eq!(repeats((0..100_000).map(uneven)), 0, "{kinds} uneven kinds");
+        }
+    }
+
+    #[test]
+    fn repeated_rows_are_noticed() {
+        let with = |copies: fn(u64) -> u64| {
+            repeats((0..2000).flat_map(|it| std::iter::repeat_n(it, copies(it) as usize)))
+        };
+        assert_eq!(with(|_| 2), 2);
+        assert_eq!(with(|_| 100), 100);
+        assert_eq!(with(|it| 2 + it % 4), 5);
+        assert_eq!(with(|it| 1 + it % 2), 2);
+        assert_eq!(with(|it| if it == 0 { 50_000 } else { 3 }), 3);
+        assert_eq!(with(|it| if it % 50 == 0 { 2 } else { 1 }), 0);
+    }
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chunk::NUMBERED,
+    copies::CopyCounts,
     shard::{EqualTerms, Indices, ShardSummary},
     summary::RowNorms,
 };
@@ -532,6 +533,7 @@ impl NumberedFeatures {
             summaries,
             seen_spreads,
             vectors,
+            repeats: CopyCounts::repeats(counts.shards.iter().map(|shard| &shard.copies)),
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chunk::{ListedTerm, Magnitude, NUMBERED},
-    copies::ListedRows,
+    copies::{CopyCounts, ListedRows},
     radix,
     sections::SectionWriter,
     table::Table,
@@ -79,6 +79,7 @@ pub(crate) struct ShardSummary {
     /// For each group, how many times a row has one of its terms, including the terms that were
     /// dropped.
     pub occurrences: BTreeMap<u16, u64>,
+    pub copies: CopyCounts,
 }
 
 impl ShardSummary {
@@ -154,7 +155,7 @@ impl BucketCounter {
     }
 
     /// Appends the number of each entry's earlier copies to `reply`.
-    fn add_rows(&mut self, listed: &[ListedRows], reply: &mut Vec<u32>) {
+    fn add_rows(&mut self, listed: &[ListedRows], reply: &mut Vec<u32>, counts: &mut CopyCounts) {
         for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
             self.copies.reserve(self.rows + listed.len());
             listed.iter().for_each(|entry| self.copies.prefetch(entry.identity().0));
@@ -163,6 +164,7 @@ impl BucketCounter {
                 let slot = self.copies.find_by(hash, |value| value >> 32 == u64::from(check));
                 let copies = slot.value as u32;
                 self.rows += usize::from(slot.is_free());
+                counts.add(copies, entry.copies);
                 // Numbers that wrap are still the same ones in any order.
                 slot.value =
                     u64::from(check) << 32 | u64::from(copies.wrapping_add(entry.copies.into()));
@@ -231,7 +233,7 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
             let (terms, rows) = ListedTerm::all_in(term_lists[chunk][bucket])?;
             counter.add_terms(terms, summary.distinct_terms as u32, reply);
             term_counts.push(terms.len() as u32);
-            counter.add_rows(rows, reply);
+            counter.add_rows(rows, reply, &mut summary.copies);
         }
         summary.distinct_terms += counter.terms as u64;
         if summary.distinct_terms >= Rank::DROPPED.into() {

@@ -42,7 +42,7 @@ impl ClassRule {
         let capacity = (ln(stats.shape.features.into()) / ln(FEATURES_FOR_FULL_MARGIN)).max(0.5);
         let margin = by_size * competition(stats.shape).min(capacity);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
-        Self { margin: margin as f32, admission, may_hold_out: rows >= 3 }
+        Self { margin: margin as f32, admission, may_hold_out: rows as f64 >= 3.0 * copies(stats) }
     }
 
     /// The class's number of rows. Only the default recipe records it.
@@ -68,7 +68,14 @@ pub(super) fn rows_per_class(shape: Shape) -> f64 {
 /// and most of those have not been met in its class before. So its class needs more rows before
 /// they can be told from chance. Dense rows all have the same features.
 pub(super) fn worth_of_a_row(stats: &DataStats) -> f64 {
-    if is_dense(stats.shape) { 1.0 } else { SHORT_ROW / stats.row_length.max(SHORT_ROW) }
+    let length = if is_dense(stats.shape) { SHORT_ROW } else { stats.row_length.max(SHORT_ROW) };
+    SHORT_ROW / length / copies(stats)
+}
+
+/// How many rows count as one in the default recipe. Repeating the rows adds no evidence, so it should
+/// not make the model fit them more closely. See `journal/repeated-rows.md`.
+pub(super) fn copies(stats: &DataStats) -> f64 {
+    stats.repeats.max(1).into()
 }
 
 /// Measures how plentiful the data is. It rises from 0 at 32 rows a class to 1 at 256, and is 0 for

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rotamax_kernel::ln;
 use serde::{Deserialize, Serialize};
 
-use super::class_rule::{rows_per_class, worth_of_a_row};
+use super::class_rule::{copies, rows_per_class, worth_of_a_row};
 use crate::{
     Config, DataStats, Layout, Novelty, brevity::USUAL_EPOCHS, layout::is_dense,
     novelty::CHANGED_CLASS,
@@ -140,6 +140,7 @@ impl Steps {
 fn usual_step(stats: &DataStats, layout: &Layout) -> f64 {
     let least = if layout.screened { 2.0 } else { 3.0 };
     (2.7 * (32.0 / (rows_per_class(layout.shape) * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0)
+        / copies(stats)
 }
 
 /// The default first step of a cold start. A short job takes larger steps.
@@ -207,6 +208,7 @@ mod tests {
             typical_norm: 1.0,
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
+            repeats: 0,
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             row_length: row_length as f64,

@@ -1,5 +1,6 @@
 //! Turns a stored example block into the form that tiles read.
 
+use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{Examples, ExamplesBuilder, MAX_ROWS, Target, hash_words, mix};
 
@@ -34,6 +35,7 @@ impl Schedule {
             self.recipe.units.convert(features, values);
         };
         let key = hash_words(&[self.seed, index.into()]);
+        let draws_of_copies = self.draws_of_copies(block);
         let (mut blend_rows, most_blend_rows) =
             (Vec::new(), self.layout.blend_rows(block.rows() as u64) as usize);
         for (number, row) in block.iter().enumerate() {
@@ -59,7 +61,10 @@ impl Schedule {
             // Copies of a row are held out together, or the blend would be fitted to rows that were learnt.
             let draw = match row.vector.filter(|_| !self.vectors.is_empty()) {
                 Some(vector) => vector_rows::hash_of_row(self.seed, (row.class, &features, vector)),
-                None => mix(key.wrapping_add(number as u64)),
+                None => match draws_of_copies.get(number) {
+                    Some(&Some(shared)) => shared,
+                    _ => mix(key.wrapping_add(number as u64)),
+                },
             };
             let draw = draw as f64 / u64::MAX as f64;
             let is_held_out = draw < self.recipe.hold_out.share
@@ -89,5 +94,23 @@ impl Schedule {
             ));
         }
         Ok(builder.finish(index, self.layout.class_blocks(), self.recipe.hinted_features))
+    }
+
+    /// If the data's rows have been repeated, returns for each row of the `block` a draw that all its
+    /// copies share. They must be held out together, or the calibration would be fitted to rows that
+    /// were learnt. A row that is far commoner than the repeats explain gets none: it will come again
+    /// in new data, and its copies would outnumber the other held-out rows.
+    fn draws_of_copies(&self, block: &ExampleBlock) -> Vec<Option<u64>> {
+        if self.repeats == 0 {
+            return Vec::new();
+        }
+        let add = |hash, (feature, value): (u32, f32)| {
+            mix(hash ^ (u64::from(feature) << 32 | u64::from(value.to_bits())))
+        };
+        let draw = |row: Row| row.nonzeros().fold(hash_words(&[self.seed, row.class.into()]), add);
+        let (draws, mut copies) = (Vec::from_iter(block.iter().map(draw)), HashMap::default());
+        draws.iter().for_each(|&draw| *copies.entry(draw).or_insert(0) += 1);
+        let is_usual = |draw: &u64| copies[draw] <= 2 * u32::from(self.repeats);
+        draws.into_iter().map(|draw| Some(draw).filter(is_usual)).collect()
     }
 }

@@ -75,6 +75,9 @@ pub struct Schedule {
     /// The steps of a warm start's inherited classes. Since recipe 8 they are stored after the recipe's number.
     #[serde(skip)]
     pub(crate) warm_steps: WarmSteps,
+    /// The data's [`DataStats::repeats`], which are stored after the `warm_steps`.
+    #[serde(skip)]
+    repeats: u8,
     /// It is under [`RECIPE`] if an earlier release made the schedule, which then only describes a
     /// finished model. It is stored first.
     #[serde(skip)]
@@ -156,6 +159,7 @@ impl Schedule {
         Ok(Self {
             limits: limits.map(|limit| limit.rescaled(&stats.columns)).collect(),
             recipe_number: RECIPE,
+            repeats: stats.repeats,
             warm_steps: steps.of_inherited_classes(novelty),
             averages_penalty: config.c.is_some()
                 && (0..layout.class_blocks()).any(|block| layout.block(block).parts > 1),

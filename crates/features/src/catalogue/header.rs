@@ -102,6 +102,8 @@ struct StoredStats {
     seen_spreads: Vec<SeenSpread>,
     #[serde(skip)]
     vectors: Vec<VectorBasis>,
+    #[serde(skip)]
+    repeats: u8,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

@@ -174,6 +174,7 @@ fn convert(
         typical_norm,
         long_norm: 0.0,
         mean_norm_ratio: 0.0,
+        repeats: 0,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,

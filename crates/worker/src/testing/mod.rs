@@ -225,6 +225,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         typical_norm: 1.0,
         long_norm: 1.0,
         mean_norm_ratio: 1.0,
+        repeats: 0,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,
