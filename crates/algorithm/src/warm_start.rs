@@ -4,7 +4,7 @@ use rotamax_base::Result;
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
 use crate::{
-    ClassBlock, ClassChange, Column, Config, DataStats, Novelty, RECIPE, Schedule,
+    ClassBlock, ClassChange, ClassWeight, Column, Config, DataStats, Novelty, RECIPE, Schedule,
     novelty::CHANGED_CLASS,
     recipe::{RowWeights, c_of},
     schedule::class_weights,
@@ -41,6 +41,9 @@ impl Schedule {
         };
         let parent = Self::from_bytes(parent_schedule)?;
         if !parent.warm_steps.learns_all || parent_epoch < parent.epochs() {
+            return Ok(Novelty::ALL);
+        }
+        if parent.balancing.is_empty() != (config.class_weight == ClassWeight::Uniform) {
             return Ok(Novelty::ALL);
         }
         let (factors, totals) = class_weights(config, stats)?;

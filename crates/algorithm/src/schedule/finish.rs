@@ -89,11 +89,13 @@ impl Schedule {
         }
     }
 
-    /// The [`Calibration::intercept_shift`] of a class.
+    /// The [`Calibration::intercept_shift`] of a class, and its shift for [balancing](super::balancing).
     pub(crate) fn intercept_shift(&self, calibration: Calibration, class: u32) -> f64 {
         let shape = self.layout.shape;
         let limit = (1.0 / f64::from(shape.classes)).min(SMALL_CLASS_ROWS / shape.rows as f64);
-        calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit)
+        let shift = calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit);
+        let balancing = self.balancing.get(class as usize);
+        balancing.map_or(shift, |it| shift + f64::from(it / calibration.temperature))
     }
 
     /// The extra penalty on common features, if this block is ending a lap in which it has learnt

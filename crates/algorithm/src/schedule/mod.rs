@@ -30,6 +30,9 @@ use crate::{
 /// The prior probability of a class whose rows all have a weight of zero.
 const MIN_PRIOR: f64 = 1e-12;
 
+/// [`balancing`] counts each class as having this many more rows, because little is known of a tiny one.
+const BALANCING_EXTRA_ROWS: f64 = 8.0;
+
 /// One job's class blocks and settings. Epochs count from 1, and epoch 0 is the initial state.
 ///
 /// Every default is settled here, so a stored schedule keeps its meaning if the defaults change.
@@ -78,6 +81,9 @@ pub struct Schedule {
     /// The data's [`DataStats::repeats`], which are stored after the `warm_steps`.
     #[serde(skip)]
     repeats: u8,
+    /// Each class's [`balancing`] shift, if the job has any. They are stored after the `repeats`.
+    #[serde(skip)]
+    pub(crate) balancing: Vec<f32>,
     /// It is under [`RECIPE`] if an earlier release made the schedule, which then only describes a
     /// finished model. It is stored first.
     #[serde(skip)]
@@ -160,6 +166,7 @@ impl Schedule {
             limits: limits.map(|limit| limit.rescaled(&stats.columns)).collect(),
             recipe_number: RECIPE,
             repeats: stats.repeats,
+            balancing: balancing(config, stats),
             warm_steps: steps.of_inherited_classes(novelty),
             averages_penalty: config.c.is_some()
                 && (0..layout.class_blocks()).any(|block| layout.block(block).parts > 1),
@@ -375,6 +382,23 @@ fn sparse_stats<'a>(stats: &'a DataStats, layout: &Layout) -> Cow<'a, DataStats>
     Cow::Owned(sparse)
 }
 
+/// Returns what the default recipe adds to each class's score to balance the classes, or nothing if they
+/// are not to be balanced.
+///
+/// Weighting a class multiplies its odds by its weight, and so does this shift. But heavy rows would be
+/// memorised, with all the common features that they happen to have. `journal/row-weights.md` has the
+/// measurements.
+fn balancing(config: &Config, stats: &DataStats) -> Vec<f32> {
+    if config.exact || config.class_weight == ClassWeight::Uniform {
+        return Vec::new();
+    }
+    let classes = stats.classes.iter();
+    let even_share = classes.clone().map(|it| it.weight).sum::<f64>() / classes.len() as f64;
+    let extra_rows = BALANCING_EXTRA_ROWS * f64::from(stats.repeats.max(1));
+    let weights = classes.map(|it| it.weight * (1.0 + extra_rows / it.rows.max(1) as f64));
+    weights.map(|weight| if weight > 0.0 { ln(even_share / weight) as f32 } else { 0.0 }).collect()
+}
+
 /// Returns two numbers for each class: the factor that the options put on its sample weights, and
 /// its total weight after that.
 pub(crate) fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f64>, Vec<f64>)> {
@@ -383,7 +407,9 @@ pub(crate) fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f
     let mut factors: Vec<f64> = classes
         .iter()
         .map(|class| match config.class_weight {
-            ClassWeight::Balanced if class.weight > 0.0 => even_share / class.weight,
+            ClassWeight::Balanced if config.exact && class.weight > 0.0 => {
+                even_share / class.weight
+            }
             _ => 1.0,
         })
         .collect();

@@ -11,7 +11,8 @@ const STAND_IN: u32 = 0;
 impl Schedule {
     /// The bytes to store, which start with the version of the recipe.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let start = (self.recipe_number, &self.warm_steps, self.repeats, self, &self.limits);
+        let since_recipe_8 = (&self.warm_steps, self.repeats, &self.balancing);
+        let start = (self.recipe_number, since_recipe_8, self, &self.limits);
         let bytes = match &self.recipe.units.adjustments[..] {
             adjustments if !self.vector_lengths.is_empty() || !self.vectors.is_empty() => {
                 let vectors = (&self.vector_lengths, &self.vectors);
@@ -35,12 +36,13 @@ impl Schedule {
         let damaged = |_| Error::damaged("a job's schedule is damaged");
         let (recipe_number, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
         check_stored_recipe(recipe_number)?;
-        let ((warm_steps, repeats), rest) = match recipe_number {
-            ..8 => ((WarmSteps::default(), 0), rest),
+        let ((warm_steps, repeats, balancing), rest) = match recipe_number {
+            ..8 => ((WarmSteps::default(), 0, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
-        let mut schedule = Self { limits, recipe_number, warm_steps, repeats, ..schedule };
+        let mut schedule =
+            Self { limits, recipe_number, warm_steps, repeats, balancing, ..schedule };
         if !rest.is_empty() {
             let (adjustments, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
             schedule.recipe.units.adjustments = adjustments;

@@ -13,6 +13,10 @@ use crate::rows::{Fixture, class_block, epochs, exact, synth_text};
 fn run(text: &str, config: &Config) -> (Metrics, u64) {
     let lines = Vec::from_iter(text.lines());
     let (train, test) = lines.split_at(lines.len() * 2 / 3);
+    run_on(train, test, config)
+}
+
+fn run_on(train: &[&str], test: &[&str], config: &Config) -> (Metrics, u64) {
     let (train, test) = (Fixture::of(&train.join("\n")), Fixture::of(&test.join("\n")));
     let options = Options { validation: test.data.to_vec(), ..train.saving("model") };
     let metrics = train.train(config, &options).unwrap().epochs.pop().unwrap().validation.unwrap();
@@ -180,4 +184,34 @@ fn the_units_of_the_weights_do_not_matter() {
     let [usual, tiny] = [epochs(5), Config { label_weights: tiny, ..epochs(5) }]
         .map(|config| run(&text, &config).0);
     assert!((usual.top1 - tiny.top1).abs() < 0.01, "{usual:?} against {tiny:?}");
+}
+
+#[test]
+fn repeating_every_row_costs_neither_accuracy_nor_calibration() {
+    let text = synth_text(16_000, 20_000, 300);
+    let lines = Vec::from_iter(text.lines());
+    let (train, test) = lines.split_at(6000);
+    let (once, _) = run_on(train, test, &Config::default());
+    for copies in [2, 3, 10] {
+        let (repeated, _) = run_on(&train.repeat(copies), test, &Config::default());
+        let is_as_good =
+            repeated.top1 > once.top1 - 0.01 && repeated.log_loss < 1.03 * once.log_loss;
+        assert!(is_as_good, "{copies} copies: {repeated:?} against {once:?}");
+    }
+}
+
+#[test]
+fn balancing_a_long_tail_of_tiny_classes_gains_macro_recall_and_costs_little_top1() {
+    // Half of the classes are merged into five, so those have many rows of many kinds.
+    let merge = |line: &str| {
+        let (class, rest) = line.split_once(' ').unwrap();
+        let class: u32 = class.parse().unwrap();
+        format!("{} {rest}", if class.is_multiple_of(2) { class % 10 } else { class })
+    };
+    let text = Vec::from_iter(synth_text(30_000, 20_000, 4000).lines().map(merge)).join("\n");
+    let (usual, _) = run(&text, &epochs(10));
+    let (balanced, _) = run(&text, &Config { class_weight: ClassWeight::Balanced, ..epochs(10) });
+    let is_worth_it =
+        balanced.macro_recall > usual.macro_recall + 0.02 && balanced.top1 > usual.top1 - 0.1;
+    assert!(is_worth_it, "{balanced:?} against {usual:?}");
 }
