@@ -68,3 +68,29 @@ The product's balanced test log-loss follows, after 10 epochs of `--exact -C 1`.
 | Text | about 70,000 | 20 | 0.991 | 0.996 | 0.994 |
 
 Two sets are still 4% above. In the prototype, fresh normalizers closed the rest of the gap on the one with 3 classes, and 30 epochs nearly closed it on both.
+
+## The default recipe balances by a shift
+
+On the names of PCI and USB devices, `--class-weight balanced` cost 24 points of top-1 and gained no macro recall. Release 0.3.0 lost 26, and `--exact` reaches only 64.6, so
+the fault is mostly the objective's. A class of one row gets that row's common words with the weight of a whole class, and a large class's rows become too light to be learnt.
+
+At the optimum, weighting a class multiplies its odds by the weight. So the default recipe now trains without the weights, and adds their logarithms to the intercepts. Cells have top-1 and macro recall, from one run.
+*Two classes* is WordNet's definitions, of which 1.1% have one topic.
+
+| | Devices | `maintainers` | `german` | `sections` | Two classes |
+|---|---|---|---|---|---|
+| Not balanced | 79.3, 50.4 | 77.9, 65.6 | 73.5, 54.7 | 79.3, 72.1 | 99.1, 63.4 |
+| Weights, as before | 54.9, 50.7 | 60.3, 67.5 | 66.9, 59.7 | 77.7, 75.7 | 98.8, 75.5 |
+| Their square roots | 75.8, 51.5 | 76.0, 68.2 | 72.4, 58.5 | 78.9, 74.6 | |
+| A shift | 71.7, 52.1 | 69.6, 68.6 | 66.7, 62.1 | 75.7, 75.8 | 75.6, 84.4 |
+| As if each class had 8 more rows | 74.6, 52.5 | 71.2, 68.1 | 67.2, 61.9 | 76.0, 75.9 | 75.9, 84.6 |
+| **And divided by the temperature** | 76.3, 52.2 | 73.1, 68.0 | 69.7, 61.6 | 77.2, 76.2 | 94.4, 87.4 |
+
+The temperature has divided the log prior that the shift is to take out, which is why the whole shift overshot. These sets had no part in the choice:
+
+| | `thai` | `japanese` | `chinese` | `package-names` | `wordnet-topics` | `countries` |
+|---|---|---|---|---|---|---|
+| Weights | 68.5, 65.6 | 68.1, 59.1 | 69.4, 58.1 | 84.6, 75.5 | 78.2, 66.3 | 45.3, 52.7 |
+| The shift | 69.8, 65.3 | 70.3, 60.8 | 71.3, 60.8 | 84.7, 77.3 | 77.6, 69.5 | 54.7, 52.7 |
+
+With few classes the shift costs more top-1 than the weights did, because it really balances them: the model had memorised the heavy rows. Weights that are given by label or by row stay weights.

@@ -55,7 +55,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         The step size at the start, for a row of typical length. By default it follows from the
         data and the number of epochs, as in `rotamax train`.
     class_weight : "balanced" or dict, default=None
-        As in scikit-learn.
+        As in scikit-learn, but without `exact`, "balanced" shifts the classes' scores instead.
     block_width : int, default=None
         The number of classes in a class block. By default it follows from the data.
     text_column, category_column, number_column, vector_column : str or list of str, default=None

@@ -55,7 +55,8 @@ pub enum ClassWeight {
     /// Every row counts by its own weight alone.
     #[default]
     Uniform,
-    /// Every class gets the same total weight, as in scikit-learn.
+    /// Every class counts equally. The exact recipe weights the rows, as scikit-learn does, and the
+    /// default recipe shifts the classes' scores.
     Balanced,
 }
 

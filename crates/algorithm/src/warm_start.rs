@@ -6,7 +6,7 @@ use rotamax_kernel::{Calibration, LANES, WeightRow};
 use crate::{
     ClassBlock, ClassChange, ClassWeight, Column, Config, DataStats, Novelty, RECIPE, Schedule,
     novelty::CHANGED_CLASS,
-    recipe::{RowWeights, c_of},
+    recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
     vector_state::VectorState,
 };
@@ -67,7 +67,7 @@ impl Schedule {
         let of_all_rows = (1.0
             - shared_rows / (parent.layout().shape.rows + stats.shape.rows) as f64)
             .max(difference(parent.layout().shape.nonzeros as f64, stats.shape.nonzeros as f64))
-            .max(of_option(parent.c(), c_of(config, stats, weights)));
+            .max(of_option(parent.c(), c_of(config, typical_norm(config, stats), weights)));
         Ok(Novelty { of_all_rows, left_over: parent.warm_steps.left_over, by_class })
     }
 

@@ -128,7 +128,7 @@ impl CopyCounts {
             least * least > factor * (root(k - 1) + NOISE) * (root(k + 1) + NOISE)
         };
         let rows = |&k: &usize| exactly(k).saturating_mul(k as u64);
-        let typical = (1..Self::MOST_COPIES).max_by_key(rows).unwrap_or(1);
+        let typical = (1..Self::MOST_COPIES - 1).max_by_key(rows).unwrap_or(1);
         if (2..=typical).any(breaks_rule) { typical as u8 } else { 0 }
     }
 }
@@ -167,6 +167,7 @@ mod tests {
         };
         assert_eq!(with(|_| 2), 2);
         assert_eq!(with(|_| 100), 100);
+        assert_eq!(with(|_| 400), 0);
         assert_eq!(with(|it| 2 + it % 4), 5);
         assert_eq!(with(|it| 1 + it % 2), 2);
         assert_eq!(with(|it| if it == 0 { 50_000 } else { 3 }), 3);

@@ -20,7 +20,7 @@ pub(crate) use self::{
     step::{Steps, WarmSteps},
 };
 use self::{
-    class_rule::{ALWAYS_ADMITTED_LOG_ROWS, abundance, competition, copies, rows_per_class},
+    class_rule::{ALWAYS_ADMITTED_LOG_ROWS, abundance, competition, rows_per_class},
     hold_out::HoldOut,
     step::long_row_fall,
 };
@@ -132,7 +132,7 @@ impl Recipe {
             _ => (&[][..], (stats.typical_norm, stats.long_norm)),
         };
         let norm = typical_norm(config, stats);
-        let (c, step) = (c_of(config, stats, weights), first_steps.first);
+        let (c, step) = (c_of(config, norm, weights), first_steps.first);
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
         let first_step = steps.0.min(steps.1);
         let options = UnitOptions {
@@ -338,14 +338,14 @@ impl Recipe {
 }
 
 /// The `‖x‖²` of a typical row, as the job sees it.
-fn typical_norm(config: &Config, stats: &DataStats) -> f64 {
+pub(crate) fn typical_norm(config: &Config, stats: &DataStats) -> f64 {
     let muted = stats.muted.as_ref().filter(|_| config.c.is_none());
     let norm = muted.map_or(stats.typical_norm, |it| it.typical_norm);
     if norm > 0.0 { norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE) } else { 1.0 }
 }
 
-/// The options' `C`, or else the default for this data and these weights.
-pub(crate) fn c_of(config: &Config, stats: &DataStats, weights: RowWeights) -> f64 {
-    let default = if config.exact { EXACT_C } else { DEFAULT_C / copies(stats) };
-    config.c.unwrap_or(default / typical_norm(config, stats) / weights.mean).clamp(1e-100, 1e100)
+/// The options' `C`, or else the default for rows with this typical `‖x‖²` and these weights.
+pub(crate) fn c_of(config: &Config, norm: f64, weights: RowWeights) -> f64 {
+    let default = if config.exact { EXACT_C } else { DEFAULT_C };
+    config.c.unwrap_or(default / norm / weights.mean).clamp(1e-100, 1e100)
 }

@@ -136,11 +136,19 @@ impl Steps {
     }
 }
 
-/// The first step of ten epochs of the default recipe. Small classes get larger steps.
+/// The first step of ten epochs of the default recipe. Small classes get larger steps. The copies of a row
+/// share one step, except as far as they fall in different parts, whose changes are averaged.
 fn usual_step(stats: &DataStats, layout: &Layout) -> f64 {
     let least = if layout.screened { 2.0 } else { 3.0 };
     (2.7 * (32.0 / (rows_per_class(layout.shape) * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0)
-        / copies(stats)
+        / (copies(stats) / mean_parts(layout)).max(1.0)
+}
+
+/// How many parts the lap of a row's own class block has, on average over the rows.
+fn mean_parts(layout: &Layout) -> f64 {
+    let blocks = (0..layout.class_blocks()).map(|index| layout.block(index));
+    let parts: f64 = blocks.map(|block| block.own_rows as f64 * f64::from(block.parts)).sum();
+    (parts / layout.shape.rows as f64).max(1.0)
 }
 
 /// The default first step of a cold start. A short job takes larger steps.

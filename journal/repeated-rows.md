@@ -1,0 +1,36 @@
+# Rows that have been repeated
+
+## The problem
+
+A join, or two exports that overlap, gives every row some copies. A held-out row then had a copy that was learnt, so the calibration was fitted to rows that the model knew.
+Three copies raised the log-loss on new rows by up to half, in release 0.3.0 too. They also tripled the sum of the steps, which cost up to 3 points of top-1.
+
+## Telling repeats from chance
+
+Copies cannot always be held out together. In a table of a few categories every row has hundreds of copies, and new rows will be copies too. Holding them all out would measure a model that had never
+seen the label with those values. And a million copies of one row would outnumber all other held-out rows.
+
+If rows are drawn independently, their numbers of copies follow a mixture of Poisson distributions, whatever the rows' distribution is. That bounds the number of rows with `k` copies by those with `k − 1` and `k + 1`.
+The shards [number the copies](row-order.md) anyway, so they now also count them. The rows count as repeated if the commonest number of copies is over one, and the bound is clearly broken up to there.
+All other data keeps its bits.
+
+## What each change gains
+
+Cells have top-1 and log-loss on new rows, from one run. Every training row has three copies, except in the first line.
+
+| | `wordnet-words` | `german` | `sections` | Devices |
+|---|---|---|---|---|
+| Each row once | 31.19, 4.356 | 73.54, 1.023 | 79.30, 0.834 | 79.27, 1.193 |
+| Release 0.3.0 | 28.34, 6.146 | 73.15, 1.482 | 79.82, 1.122 | 79.46, 1.277 |
+| Before | 28.07, 6.386 | 73.15, 1.432 | 79.50, 1.244 | 79.42, 1.317 |
+| Copies are held out together | 28.14, 4.543 | 73.02, 1.045 | 79.59, 0.829 | 79.28, 1.230 |
+| And a class's size counts them once | 27.52, 4.609 | 73.13, 1.048 | 79.70, 0.833 | 79.26, 1.276 |
+| **And they share one step** | 30.01, 4.426 | 73.65, 1.019 | 79.77, 0.831 | 79.55, 1.202 |
+| And `C` is divided by three | 30.21, 4.405 | 73.71, 1.016 | 79.77, 0.827 | 79.64, 1.196 |
+
+The last gains too little to change the documented `C`. With 100 copies of `thai`, a hundredth of the step lost 2.7 points. Its laps were split, and the parts' changes are averaged. So only the copies in one part share a step.
+
+## What is left
+
+Ingest still counts every copy. So `--min-count` keeps terms that only one distinct row has, which may be the point that `wordnet-words` still loses. And 30 copies of `german` pass for large data, which gets no runs of
+characters: its top-1 is then about 66. Rows that differ in an unused word are not copies, and over 126 copies of every row are not noticed.
