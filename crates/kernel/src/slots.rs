@@ -64,9 +64,11 @@ impl Bucket {
 /// Features get slots in the order in which they are added. That depends on where a lap was last
 /// interrupted, so no result may depend on it.
 pub(crate) struct SparseSlots {
-    /// The slot of each of the [`COMMON_FEATURES`]. Then each bucket has two words of a filter, in
-    /// which every hashed feature has set one bit.
+    /// The slot of each of the [`COMMON_FEATURES`]. Then comes a filter of up to two words for each
+    /// bucket, in which every hashed feature has set one bit.
     words: ArenaArray<u32>,
+    /// One less than the filter's number of words, which is a power of two.
+    filter_mask: u32,
     /// These share huge pages with the `words`. Only the first `bucket_count` are in use.
     buckets: ArenaArray<Bucket>,
     bucket_count: usize,
@@ -81,6 +83,7 @@ impl SparseSlots {
         let arena = Arena::new(4 * words + buckets * size_of::<Bucket>(), 2);
         let mut slots = Self {
             words: arena.zeroed(words),
+            filter_mask: 0,
             buckets: arena.zeroed(buckets),
             bucket_count: 0,
             feature_by_slot: Vec::with_capacity(capacity as usize + 1),
@@ -96,18 +99,18 @@ impl SparseSlots {
             + 16 * u64::from(capacity)
     }
 
-    /// The number of a hashed feature's word in the filter, and its bit there (Fibonacci hashing).
+    /// The place of a feature's word, and its bit there if it is hashed. Features that are about equally
+    /// common are in random order, so the filter needs no hash, and its busiest bits lie together.
     #[inline(always)]
-    fn place_in_filter(&self, feature: u32) -> (u32, u32) {
-        let words = 2 * self.bucket_count as u32;
-        let scaled = u64::from(feature.wrapping_mul(0x9e37_79b9)) * u64::from(words);
-        ((scaled >> 32) as u32, 1 << (feature % 32))
+    fn word_and_bit(&self, feature: u32) -> (u32, u32) {
+        let in_filter = COMMON_FEATURES.wrapping_add((feature / 32) & self.filter_mask);
+        (select_unpredictable(feature < COMMON_FEATURES, feature, in_filter), 1 << (feature % 32))
     }
 
-    /// The first bucket in which to look for a hashed feature.
+    /// The first bucket in which to look for a hashed feature (Fibonacci hashing).
     #[inline(always)]
     fn home(&self, feature: u32) -> usize {
-        self.place_in_filter(feature).0 as usize / 2
+        ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * self.bucket_count as u64) >> 32) as usize
     }
 
     /// Prefetches the bucket that has a hashed feature, or that will get it.
@@ -119,9 +122,8 @@ impl SparseSlots {
     /// The feature's slot, or 0 if it has none.
     #[inline(always)]
     fn find<S: Simd>(&self, feature: u32) -> u32 {
-        let ((word, bit), is_common) = (self.place_in_filter(feature), feature < COMMON_FEATURES);
-        let word =
-            self.words[select_unpredictable(is_common, feature, COMMON_FEATURES + word) as usize];
+        let ((place, bit), is_common) = (self.word_and_bit(feature), feature < COMMON_FEATURES);
+        let word = self.words[place as usize];
         match word & select_unpredictable(is_common, 0, bit) {
             0 => select_unpredictable(is_common, word, 0),
             _ => self.find_hashed::<S>(feature),
@@ -140,36 +142,33 @@ impl SparseSlots {
         slot
     }
 
-    /// Implements [`Slots::find_all`]. Each loop over the lanes compiles to vector code.
+    /// Implements [`Slots::find_all`]. The words are read one by one, in a pass of their own, because a
+    /// vector cannot be loaded from several stores that have just been made.
     #[inline(always)]
     fn find_all<S: Simd>(&self, features: &[u32], slots: &mut [u32]) {
-        let mut unsettled = [0; FEATURES_AT_ONCE];
+        let (mut places, mut unsettled) = ([0; FEATURES_AT_ONCE], [0; FEATURES_AT_ONCE]);
         for (features, slots) in
             features.chunks(FEATURES_AT_ONCE).zip(slots.chunks_mut(FEATURES_AT_ONCE))
         {
+            for (place, &feature) in places.iter_mut().zip(features) {
+                *place = self.word_and_bit(feature).0;
+            }
+            S::gather(&self.words, &places[..features.len()], slots);
             let mut count = 0;
             let vectors =
                 features.as_chunks::<LANES>().0.iter().zip(slots.as_chunks_mut::<LANES>().0);
             for (number, (&features, slots)) in vectors.enumerate() {
-                let (mut places, mut may_be_hashed) = ([0; LANES], [0; LANES]);
-                for lane in 0..LANES {
-                    let in_filter =
-                        COMMON_FEATURES.wrapping_add(self.place_in_filter(features[lane]).0);
-                    places[lane] =
-                        if features[lane] < COMMON_FEATURES { features[lane] } else { in_filter };
-                }
-                let words = S::gather(&self.words, &places);
+                let (words, mut may_be_hashed) = (*slots, [0; LANES]);
                 for lane in 0..LANES {
                     let is_common = features[lane] < COMMON_FEATURES;
-                    let is_set = words[lane] & self.place_in_filter(features[lane]).1 != 0;
-                    may_be_hashed[lane] = i16::from(is_set & !is_common);
                     slots[lane] = if is_common { words[lane] } else { 0 };
+                    may_be_hashed[lane] = (words[lane] ^ slots[lane]) >> (features[lane] % 32) & 1;
                 }
-                count += list_set_bits::<S>(
-                    S::lanes_above(&may_be_hashed, 0),
-                    number,
-                    &mut unsettled[count..],
-                );
+                let mut mask = 0;
+                for (quarter, lanes) in may_be_hashed.as_chunks().0.iter().enumerate() {
+                    mask |= S::lanes_equal(lanes, 1) << (8 * quarter);
+                }
+                count += list_set_bits::<S>(mask, number, &mut unsettled[count..]);
             }
             let unsettled = &unsettled[..count];
             for &place in unsettled.iter().take(BUCKETS_AHEAD) {
@@ -195,8 +194,8 @@ impl SparseSlots {
                 self.words[feature as usize] = slot;
                 continue;
             }
-            let ((word, bit), mut place) = (self.place_in_filter(feature), self.home(feature));
-            self.words[(COMMON_FEATURES + word) as usize] |= bit;
+            let ((word, bit), mut place) = (self.word_and_bit(feature), self.home(feature));
+            self.words[word as usize] |= bit;
             loop {
                 let bucket = &mut self.buckets[place];
                 let entry = bucket.used as usize;
@@ -230,7 +229,8 @@ impl SparseSlots {
     fn rebuild(&mut self, expected: usize) {
         self.bucket_count = Self::buckets_for(expected).min(self.buckets.len());
         self.buckets[..self.bucket_count].fill(Bucket::zeroed());
-        self.words[..Self::words_for(self.bucket_count)].fill(0);
+        self.filter_mask = (1 << (2 * self.bucket_count).ilog2()) - 1;
+        self.words[..=(COMMON_FEATURES + self.filter_mask) as usize].fill(0);
         self.insert_from(1);
     }
 

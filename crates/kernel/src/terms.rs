@@ -149,6 +149,13 @@ impl Terms {
         without as f32 / all as f32
     }
 
+    /// Only prefetches what [`Self::dot`] would.
+    #[inline(always)]
+    pub fn skip(&self, rows: &[WeightRow], terms: Range<usize>) {
+        let ahead = self.slots[WEIGHTS_AHEAD..][terms].as_chunks::<GROUP>().0;
+        ahead.iter().for_each(|group| prefetch_rows(rows, group));
+    }
+
     /// Returns `W·x` for the row that has these terms, in the units of the weights and of the row's
     /// values. It also prefetches the weights of later terms.
     #[inline(always)]

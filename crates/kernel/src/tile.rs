@@ -306,7 +306,14 @@ impl Tile<'_> {
             if let Some(later) = chosen.get(place + 2 * count) {
                 rows.prefetch_head(later.row.into());
             }
-            let dot: S = self.scratch.batch.dot(weights, starts[place]..starts[place + 1]);
+            let terms = starts[place]..starts[place + 1];
+            // `train_row` scores the block's own rows.
+            if rows.head(row).target.class_block() == self.classes.index {
+                scored[place] = Scored { first_term: terms.start, ..Scored::default() };
+                self.scratch.batch.skip(weights, terms);
+                continue;
+            }
+            let dot: S = self.scratch.batch.dot(weights, terms);
             let unit = unit * rows.head(row).value_unit();
             let scores = dot.mul_add(S::splat(unit), intercepts);
             let masses = scores.add(S::splat(-self.normalizers.values[row].log_total())).exp();

@@ -158,14 +158,16 @@ pub(crate) trait Simd: Vector + bytes::Bytes {
         (0..8).fold(0, |mask, lane| mask | u32::from(values[lane] == wanted) << lane)
     }
 
-    /// The entry of `table` at each of `places`, which must all be within it.
+    /// Writes the entry of `table` at each of `places` to `found`. The places must fill whole vectors, and
+    /// all be within the table.
     #[inline(always)]
-    fn gather(table: &[u32], places: &[u32; LANES]) -> [u32; LANES] {
-        let mut found = [0; LANES];
-        for lane in 0..LANES {
-            found[lane] = table[places[lane] as usize];
+    fn gather(table: &[u32], places: &[u32], found: &mut [u32]) {
+        for (places, found) in places.as_chunks::<16>().0.iter().zip(found.as_chunks_mut::<16>().0)
+        {
+            for lane in 0..16 {
+                found[lane] = table[places[lane] as usize];
+            }
         }
-        found
     }
 
     /// For each of `limits`, how many of the `ascending` numbers are no greater.
