@@ -212,6 +212,6 @@ fn balancing_a_long_tail_of_tiny_classes_gains_macro_recall_and_costs_little_top
     let (usual, _) = run(&text, &epochs(10));
     let (balanced, _) = run(&text, &Config { class_weight: ClassWeight::Balanced, ..epochs(10) });
     let is_worth_it =
-        balanced.macro_recall > usual.macro_recall + 0.02 && balanced.top1 > usual.top1 - 0.1;
+        balanced.macro_recall > usual.macro_recall + 0.02 && balanced.top1 > usual.top1 - 0.03;
     assert!(is_worth_it, "{balanced:?} against {usual:?}");
 }
