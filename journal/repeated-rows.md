@@ -11,8 +11,11 @@ Copies cannot always be held out together. In a table of a few categories every 
 seen the label with those values. And a million copies of one row would outnumber all other held-out rows.
 
 If rows are drawn independently, their numbers of copies follow a mixture of Poisson distributions, whatever the rows' distribution is. That bounds the number of rows with `k` copies by those with `k − 1` and `k + 1`.
-The shards [number the copies](row-order.md) anyway, so they now also count them. The rows count as repeated if the commonest number of copies is over one, and the bound is clearly broken up to there.
+The shards [number the copies](row-order.md) anyway, so they now also count them. The rows count as repeated if nine distinct rows in ten have copies, the counts have one peak, and the bound is clearly broken.
 All other data keeps its bits.
+
+Our first rule went by the commonest number of copies. It cost 6 to 11 points of top-1 where only a tenth of the rows, or only the small classes, had been oversampled, because the other rows got far too small a step.
+Such data needs no help as badly: with 20 copies of a tenth of `maintainers`, the log-loss is 1.231, against 1.219.
 
 ## What each change gains
 

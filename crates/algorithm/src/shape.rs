@@ -200,8 +200,8 @@ pub struct DataStats {
     /// The basis of each vector column, in the order of their names. No other field but `shape`
     /// covers those columns.
     pub vectors: Vec<VectorBasis>,
-    /// How many copies a typical row has, if the rows have been repeated, as by a join. It is zero if
-    /// rows are equal only as often as chance explains, and in a stored catalogue.
+    /// Nearly every row has at least this many copies, because rows were repeated, as by a join. It is zero
+    /// if rows are equal only as often as chance explains, and in a stored catalogue.
     pub repeats: u8,
 }
 

@@ -112,8 +112,9 @@ impl CopyCounts {
     ///
     /// Let `n(k)` distinct rows have exactly `k` copies. If rows are drawn independently, from whatever
     /// distribution, then `k·n(k)² ≤ (k + 1)·n(k − 1)·n(k + 1)` in expectation. New rows will then be
-    /// copies as often as these are. The rows have been repeated if the commonest number of copies is over
-    /// one, and the counts up to it clearly break that rule.
+    /// copies as often as these are. The rows count as repeated if nine in ten have copies, and the counts
+    /// clearly break that rule. The counts must also have only one peak. With several, as at 2, 4 and 6,
+    /// many rows were equal even before they were repeated.
     pub fn repeats<'a>(shards: impl Iterator<Item = &'a Self>) -> u8 {
         /// Three standard deviations of the square root of a count.
         const NOISE: f64 = 1.5;
@@ -127,9 +128,12 @@ impl CopyCounts {
             let (least, factor) = ((root(k) - NOISE).max(0.0), (1.0 + 1.0 / k as f64).sqrt());
             least * least > factor * (root(k - 1) + NOISE) * (root(k + 1) + NOISE)
         };
-        let rows = |&k: &usize| exactly(k).saturating_mul(k as u64);
-        let typical = (1..Self::MOST_COPIES - 1).max_by_key(rows).unwrap_or(1);
-        if (2..=typical).any(breaks_rule) { typical as u8 } else { 0 }
+        let counts = Vec::from_iter((1..Self::MOST_COPIES).map(exactly));
+        let quarter = counts.iter().max().map_or(0, |most| most / 4);
+        let peaks = counts.split(|&count| count <= quarter).filter(|it| !it.is_empty()).count();
+        let least = all.iter().take_while(|&&rows| rows >= all[0] - all[0] / 10).count();
+        let is_repeated = least > 1 && peaks == 1 && (2..Self::MOST_COPIES - 1).any(breaks_rule);
+        if is_repeated { least as u8 } else { 0 }
     }
 }
 
@@ -158,6 +162,7 @@ mod tests {
             let uneven = |it| mix(it) % (1 + mix(!it) % kinds);
             assert_eq!(repeats((0..100_000).map(uneven)), 0, "{kinds} uneven kinds");
         }
+        assert_eq!(repeats((0..100_000).map(|it| mix(it / 2) % 5000)), 0, "and each twice");
     }
 
     #[test]
@@ -168,8 +173,9 @@ mod tests {
         assert_eq!(with(|_| 2), 2);
         assert_eq!(with(|_| 100), 100);
         assert_eq!(with(|_| 400), 0);
-        assert_eq!(with(|it| 2 + it % 4), 5);
-        assert_eq!(with(|it| 1 + it % 2), 2);
+        assert_eq!(with(|it| 2 + it % 4), 2);
+        assert_eq!(with(|it| 1 + it % 2), 0);
+        assert_eq!(with(|it| if it % 4 == 0 { 20 } else { 1 }), 0);
         assert_eq!(with(|it| if it == 0 { 50_000 } else { 3 }), 3);
         assert_eq!(with(|it| if it % 50 == 0 { 2 } else { 1 }), 0);
     }

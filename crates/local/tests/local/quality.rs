@@ -215,3 +215,13 @@ fn balancing_a_long_tail_of_tiny_classes_gains_macro_recall_and_costs_little_top
         balanced.macro_recall > usual.macro_recall + 0.02 && balanced.top1 > usual.top1 - 0.03;
     assert!(is_worth_it, "{balanced:?} against {usual:?}");
 }
+
+#[test]
+fn oversampling_some_rows_does_not_keep_the_others_from_being_learnt() {
+    let text = synth_text(16_000, 20_000, 300);
+    let lines = Vec::from_iter(text.lines());
+    let (train, test) = lines.split_at(6000);
+    let [once, oversampled] = [train, &[train, &train[..600].repeat(20)].concat()]
+        .map(|rows| run_on(rows, test, &Config::default()).0);
+    assert!(oversampled.top1 > once.top1 - 0.03, "{oversampled:?} against {once:?}");
+}
