@@ -47,19 +47,19 @@ impl Lists {
 
     /// Counts the entries' bytes, and replaces each one's feature by its rank.
     fn count<const BYTES: usize>(&mut self, entries: &mut [(u32, [u8; BYTES])]) {
-        for (feature, _) in entries {
+        visit_nearly_in_order(entries, |(feature, _)| {
             let rank = self.features.rank(*feature).expect("it is a member");
             self.starts[rank + 2] += BYTES as u32;
             *feature = rank as u32;
-        }
+        });
     }
 
     fn fill<const BYTES: usize>(&mut self, entries: &mut Vec<(u32, [u8; BYTES])>) {
-        for (rank, entry) in &*entries {
+        visit_nearly_in_order(entries, |(rank, entry)| {
             let next = &mut self.starts[*rank as usize + 1];
             self.bytes[*next as usize..][..BYTES].copy_from_slice(entry);
             *next += BYTES as u32;
-        }
+        });
         entries.clear();
     }
 
@@ -85,6 +85,23 @@ impl Lists {
 
     pub fn memory_bytes(&self) -> u64 {
         (self.bytes.len() + size_of_val(&*self.starts)) as u64 + self.features.own_bytes()
+    }
+}
+
+/// Visits items whose keys form long rising runs, one range of keys after another, so that whatever is kept
+/// for those keys stays in the cache. Items with equal keys keep their order. Low keys are the commonest, so
+/// the ranges grow.
+#[inline(always)]
+fn visit_nearly_in_order<T>(items: &mut [(u32, T)], mut visit: impl FnMut(&mut (u32, T))) {
+    let (mut runs, mut last) = (Vec::from_iter(items.chunk_by_mut(|a, b| a.0 <= b.0)), 0_u32);
+    while !runs.is_empty() {
+        last = last.saturating_add(256 + last / 8);
+        runs.retain_mut(|run| {
+            while run.first().is_some_and(|item| item.0 <= last) {
+                visit(run.split_off_first_mut().expect("it was just seen"));
+            }
+            !run.is_empty()
+        });
     }
 }
 
