@@ -131,6 +131,8 @@ def test_a_map_that_matches_no_label_is_noticed(old: rotamax.Model) -> None:
     mapped = rotamax.train(renamed(TRAIN), label_map=MAP)
     rotamax.train(TRAIN[~TRAIN.label.isin([*MAP, *MAP.values()])], warm_start=mapped)
     with pytest.raises(BadInputError, match="matches no label"):
+        rotamax.train(TRAIN, label_map={"cups": "mugs"}, warm_start=mapped)
+    with pytest.raises(BadInputError, match="matches no label"):
         old.evaluate(TEST, label_map={"cups": "mugs"})
     with pytest.raises(BadInputError, match="`K3` where the label is `k3`"):
         old.compare(new, TEST, label_map={"K3": "tableware"})

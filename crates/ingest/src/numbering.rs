@@ -484,8 +484,10 @@ impl NumberedFeatures {
     pub fn finish(self) -> Result<Numbered> {
         let Self { counts, groups, mut chosen, search, .. } = self;
         let Counts { summary, options, .. } = &counts;
-        if !options.label_map_is_inherited && !summary.evidence.has(Clue::RenamedLabel) {
-            options.label_map.check_renames(Vec::from_iter(summary.labels.keys()).into_iter())?;
+        let map = options.own_label_map.as_ref().unwrap_or(&options.label_map);
+        match summary.evidence.has(Clue::RenamedLabel) || map.is_empty() {
+            true => map.check_matches(summary.labels.keys())?,
+            false => map.check_renames(Vec::from_iter(summary.labels.keys()).into_iter())?,
         }
         let mut labels = Vec::from_iter(summary.labels.iter());
         labels.sort_by_cached_key(|(label, _)| label_order(label));

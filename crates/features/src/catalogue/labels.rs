@@ -30,7 +30,7 @@ impl CatalogueHeader {
     /// missing values, such as `None`, are this model's classes.
     pub fn options_for_training(&self) -> ReadOptions {
         let mut options = self.options.clone();
-        options.label_map_is_inherited = !options.label_map.is_empty();
+        options.own_label_map = (!options.label_map.is_empty()).then(Default::default);
         if options.missing_labels.is_empty() {
             options.mark_classes =
                 self.labels().iter().filter(|it| is_missing_mark(it)).cloned().collect();

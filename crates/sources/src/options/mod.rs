@@ -137,9 +137,9 @@ pub struct ReadOptions {
     /// Marks such as `None` that are known to be classes, because a parent or an audited model has
     /// them. No model keeps it.
     pub mark_classes: Vec<String>,
-    /// Whether the label map is a parent's or an audited model's, and so need not match any of these
-    /// rows. No model keeps it.
-    pub label_map_is_inherited: bool,
+    /// If some of the label map is a parent's or an audited model's, the pairs that the user gave. Only
+    /// those must match the rows. No model keeps it.
+    pub own_label_map: Option<LabelMap>,
     /// Whether the model's data was read by rotamax 0.3.0 or earlier, which kept each text's Unicode
     /// spelling, and ended a word at the marks of some scripts. Its queries are still read in that
     /// way. The catalogue's header stores it.
@@ -313,8 +313,11 @@ impl ReadOptions {
             options.mark_classes.clone_from(&parent.mark_classes);
         }
         options.label_map = self.label_map.after(&parent.label_map);
-        options.label_map_is_inherited =
-            options.label_map == parent.label_map && !parent.label_map.is_empty();
+        if !parent.label_map.is_empty() {
+            let adds_pairs = options.label_map != parent.label_map;
+            let own = if adds_pairs { self.label_map.clone() } else { LabelMap::default() };
+            options.own_label_map = (own != options.label_map).then_some(own);
+        }
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
@@ -360,7 +363,7 @@ impl ReadOptions {
             features_were_chosen: false,
             numbered_table: None,
             mark_classes: Vec::new(),
-            label_map_is_inherited: false,
+            own_label_map: None,
             ..self.clone()
         };
         if is_text && self.column_flag().is_some() && !self.has_feature_columns() {
