@@ -27,6 +27,9 @@ use crate::{
     threads::{ample_batch_bytes, score_tables},
 };
 
+/// With fewer classes, reading a row takes about as long as scoring it exactly.
+const ESTIMATED_FROM_CLASSES: u32 = 10_000;
+
 fn fetch(address: &str) -> Result<File> {
     let missing = || Error::bad_input("there is no such model").at(address);
     Key::new(address)?.download()?.ok_or_else(missing)
@@ -140,6 +143,11 @@ impl CompactModel {
             first_vector_feature: shape.sparse_features(),
             start: sections.lists.start,
             has_wide_entries: header.version == 1,
+            // An earlier release's file goes on giving that release's probabilities. The time of a vector
+            // column is in its product of matrices, which estimating would not save.
+            estimates: header.version >= 5
+                && shape.classes >= ESTIMATED_FROM_CLASSES
+                && shape.vector_features == 0,
         };
         let (path, checksum) = (path.to_owned(), Digest(header.checksum));
         Ok(Self {

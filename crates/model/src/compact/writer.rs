@@ -120,8 +120,6 @@ fn write(
     let mut bytes = unsafe { rest.offset(sections.classes.start as u64).map_mut(file) }?;
     let room = &mut bytes[sections.lists.start - sections.classes.start..];
     description.kept_weights = lists.fill(room)?;
-    bytes.flush()?;
-    drop(bytes);
     let mut text = json(&description);
     text.resize(sections.description.len(), b' ');
     for (start, contents) in [
@@ -132,7 +130,9 @@ fn write(
     ] {
         file.write_all_at(contents, start as u64)?;
     }
-    let checksum = Stored::new(file.try_clone()?, false)?.checksum();
+    let (flushed, stored) =
+        rayon::join(move || bytes.flush(), || Stored::new(file.try_clone()?, false));
+    let checksum = flushed.map_err(Error::from).and(stored)?.checksum();
     file.write_all_at(&checksum.0, CHECKSUM_BYTES.start as u64)?;
     let Description { source_weights, kept_weights, .. } = description;
     Ok(Compaction {

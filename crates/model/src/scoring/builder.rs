@@ -1,11 +1,15 @@
 //! Makes score tables, from class blocks or from weights that are arranged by feature already.
 
-use rotamax_algorithm::FeatureWeights;
+use std::ops::Range;
+
+use rotamax_algorithm::{FeatureWeights, LANES};
 use rotamax_base::Result;
 
 use super::{
     Columns, ScoreTable, TableSize, Weights,
     entries::Entries,
+    estimate::width_of,
+    groups::{GROUP, Group, write_list},
     lists::{Lists, SortedLists},
     matrix::Unplaced,
 };
@@ -89,6 +93,11 @@ pub(crate) struct SortedBuilder {
 }
 
 impl SortedBuilder {
+    /// Sets aside addresses for this many bytes of lists. Memory that is moved as it grows loses its huge pages.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.lists.reserve(bytes);
+    }
+
     /// Adds one feature's weights for the columns from `first` on.
     #[inline(always)]
     pub fn add_row(&mut self, first: usize, row: FeatureWeights, is_of_vector: bool) {
@@ -96,14 +105,53 @@ impl SortedBuilder {
             return self.vector_rows.push(Unplaced::new(first, row));
         }
         if row.feature != self.feature {
-            self.lists.push(std::mem::replace(&mut self.feature, row.feature), &mut self.entries);
+            self.end_list();
+            self.feature = row.feature;
         }
         self.entries.push(row.feature, first, row.multiples, row.unit);
     }
 
+    /// Adds all of one feature's weights, to a table whose first column is at the position `start`.
+    pub fn add_groups(
+        &mut self,
+        feature: u32,
+        unit: f32,
+        groups: &[Group],
+        start: usize,
+        is_of_vector: bool,
+    ) {
+        let position = |group: &Group| group.0 as usize * GROUP;
+        for block in groups.chunk_by(|a, b| position(a) / LANES == position(b) / LANES) {
+            let mut multiples = [0; LANES];
+            for group in block {
+                multiples[position(group) % LANES..][..GROUP]
+                    .copy_from_slice(&group.1.map(i16::from));
+            }
+            let row = FeatureWeights { feature, multiples: &multiples, unit };
+            self.add_row(position(&block[0]) / LANES * LANES - start, row, is_of_vector);
+        }
+    }
+
+    /// The same, for a table of these `positions` that will be made by [`Self::finish_to_estimate`].
+    pub fn add_groups_to_estimate(
+        &mut self,
+        feature: u32,
+        unit: f32,
+        groups: &[Group],
+        positions: Range<usize>,
+    ) {
+        let (first, width) = ((positions.start / GROUP) as u32, width_of(positions.len()));
+        self.lists.push(feature, |bytes| write_list(unit, groups, first, width, bytes));
+    }
+
+    #[inline(always)]
+    fn end_list(&mut self) {
+        self.lists.push(self.feature, |bytes| self.entries.move_to(bytes));
+    }
+
     /// Takes the weights of later features. It must itself have had rows only in this way.
     pub fn append(&mut self, later: &mut Self) {
-        later.lists.push(later.feature, &mut later.entries);
+        later.end_list();
         self.lists.append(&mut later.lists);
         self.vector_rows.append(&mut later.vector_rows);
     }
@@ -111,5 +159,10 @@ impl SortedBuilder {
     /// Makes a table of what has been [appended](Self::append).
     pub fn finish(self, columns: Columns, features: u32) -> Result<ScoreTable> {
         Ok(ScoreTable::assemble(columns, self.lists.finish(features)?, &self.vector_rows))
+    }
+
+    /// Like [`Self::finish`], for a table that [estimates](super::estimate).
+    pub fn finish_to_estimate(self, columns: Columns, features: u32) -> Result<ScoreTable> {
+        Ok(ScoreTable::estimating(columns, self.lists.finish(features)?))
     }
 }

@@ -3,7 +3,10 @@
 use rotamax_base::{Error, Result};
 use rotamax_kernel::prefetch;
 
-use super::{entries::Entries, feature_set::FeatureSet};
+use super::{Query, entries::Entries, feature_set::FeatureSet};
+
+/// How many bytes of a list are prefetched as soon as it is found.
+pub(super) const PREFETCHED_BYTES: usize = 256;
 
 /// Each feature's list, end to end. See [`super::entries`].
 #[derive(Debug)]
@@ -63,28 +66,54 @@ impl Lists {
         entries.clear();
     }
 
-    /// Returns the number of a feature's list, if it has one, and begins to fetch where that is.
-    #[inline(always)]
-    pub fn find(&self, feature: u32) -> Option<usize> {
-        let rank = self.features.rank(feature)?;
-        prefetch(self.starts.as_ptr().wrapping_add(rank), 1);
-        Some(rank)
-    }
-
-    /// Begins to fetch what [`Self::find`] will read.
-    #[inline(always)]
-    pub fn prepare_to_find(&self, feature: u32) {
-        self.features.prefetch(feature);
-    }
-
-    /// Returns the list with this number.
-    #[inline(always)]
-    pub fn get(&self, rank: usize) -> &[u8] {
-        &self.bytes[self.starts[rank] as usize..self.starts[rank + 1] as usize]
-    }
-
     pub fn memory_bytes(&self) -> u64 {
         (self.bytes.len() + size_of_val(&*self.starts)) as u64 + self.features.own_bytes()
+    }
+}
+
+/// A feature's list, and its value in a query.
+pub(super) type Term<'a> = (&'a [u8], f32);
+
+/// Finds the lists of one query after another. Finding a rare feature's takes three reads that miss the
+/// cache, so each of those is begun a round before the next.
+pub(super) struct Lookahead<'a> {
+    lists: &'a Lists,
+    queries: &'a [Query],
+    ranks: Vec<(usize, f32)>,
+    terms: Vec<Term<'a>>,
+    next_terms: Vec<Term<'a>>,
+}
+
+impl<'a> Lookahead<'a> {
+    /// The first query is ready in the round with this number.
+    pub const ROUNDS: usize = 3;
+
+    pub fn new(lists: &'a Lists, queries: &'a [Query]) -> Self {
+        Self { lists, queries, ranks: Vec::new(), terms: Vec::new(), next_terms: Vec::new() }
+    }
+
+    /// Returns the terms of the query that is ready in this round, and those of the next.
+    #[inline(always)]
+    pub fn advance(&mut self, round: usize) -> (&[Term<'a>], &[Term<'a>]) {
+        let (Lists { features, starts, bytes }, queries) = (self.lists, self.queries);
+        let nonzeros = |row: usize| queries.get(row).map_or(&[][..], |query| &query.nonzeros);
+        prefetch(nonzeros(round + 1).as_ptr(), nonzeros(round + 1).len());
+        nonzeros(round).iter().for_each(|&(feature, _)| features.prefetch(feature));
+        std::mem::swap(&mut self.terms, &mut self.next_terms);
+        self.next_terms.clear();
+        for (rank, value) in self.ranks.drain(..) {
+            let list = &bytes[starts[rank] as usize..starts[rank + 1] as usize];
+            prefetch(list.as_ptr(), list.len().min(PREFETCHED_BYTES));
+            self.next_terms.push((list, value));
+        }
+        for &(feature, value) in nonzeros(round.wrapping_sub(1)) {
+            // Readers give only finite values. Any other is skipped.
+            if let Some(rank) = features.rank(feature).filter(|_| value.is_finite()) {
+                prefetch(starts.as_ptr().wrapping_add(rank), 1);
+                self.ranks.push((rank, value));
+            }
+        }
+        (&self.terms, &self.next_terms)
     }
 }
 
@@ -114,11 +143,16 @@ pub(super) struct SortedLists {
 }
 
 impl SortedLists {
-    /// Takes all the entries of the next feature.
+    pub fn reserve(&mut self, bytes: usize) {
+        // If that fails, there may still be room for the lists themselves.
+        let _ = self.bytes.try_reserve_exact(bytes);
+    }
+
+    /// Has `append` write the list of the next feature.
     #[inline(always)]
-    pub fn push(&mut self, feature: u32, entries: &mut Entries) {
+    pub fn push(&mut self, feature: u32, append: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
-        entries.move_to(&mut self.bytes);
+        append(&mut self.bytes);
         if self.bytes.len() > start {
             self.sizes.push((feature, (self.bytes.len() - start) as u32));
         }

@@ -1,25 +1,35 @@
 //! Scores rows a few class blocks at a time. This module knows nothing about files or threads.
 //!
 //! Each class block adds its share to a [`Partial`] for each [`Query`]. Partials merge in any
-//! order to the same bits, so a cluster's answer is one machine's answer.
+//! order to the same bits, so a cluster's answer is one machine's answer. Only a compact file, which
+//! no cluster scores, may have tables that [estimate].
 
 mod block_sums;
 mod builder;
+mod columns;
 mod entries;
+mod estimate;
 mod exp_sum;
 mod feature_set;
+mod groups;
 mod lists;
 mod matrix;
 mod partial;
 mod selection;
 mod size;
+mod steps;
 mod table;
 mod weights;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    builder::SortedBuilder, feature_set::FeatureSet, table::Columns, weights::MAX_WIDTH,
+    builder::SortedBuilder,
+    columns::Columns,
+    estimate::ESTIMATED_TABLE_CLASSES,
+    feature_set::FeatureSet,
+    groups::{GROUP, Group},
+    weights::MAX_WIDTH,
 };
 pub use self::{
     builder::TableBuilder,

@@ -196,6 +196,31 @@ impl Partial {
         self.others.add(ExpSum::of(sums.as_flattened().as_chunks().0));
     }
 
+    /// Adds some classes to the denominator: a few by their finished `scores`, which must include any that can
+    /// take the lead, and the others by the positive sum of their exponentials.
+    #[inline(always)]
+    pub(super) fn add_estimate(&mut self, scores: &[f32], others: f32) {
+        self.others.add(ExpSum::of_one(others));
+        let Some(largest) = scores.iter().copied().reduce(f32::max) else { return };
+        let mut rest = -1.0;
+        for &score in scores {
+            rest += if score == largest { 1.0 } else { f64::from(fast_exp(score - largest)) };
+        }
+        self.contest_lead(LeadingBlock { largest, rest: rest as f32, quick_sum: UNTRUSTED });
+    }
+
+    /// Returns the largest score so far.
+    pub(super) fn leading_score(&self) -> f32 {
+        self.leading.largest
+    }
+
+    /// Returns how many classes it lists, and the least score that could join them, unless it must be shown
+    /// [every score](Self::add_every_score).
+    pub(super) fn short_list(&self) -> Option<(usize, f32)> {
+        (self.top > 0 && !self.keeps_many())
+            .then(|| (self.top as usize, self.least_notable_score()))
+    }
+
     /// Returns the least score that could take the lead, or be among a short list of best classes.
     #[inline(always)]
     fn least_notable_score(&self) -> f32 {
@@ -238,7 +263,7 @@ impl Partial {
 
     /// Does the work that needs every score: a long list of best classes, or the sum of all scores.
     #[inline(always)]
-    fn add_every_score(&mut self, classes: &[Box<[u32]>], raw: &[[f32; LANES]]) {
+    pub(super) fn add_every_score(&mut self, classes: &[Box<[u32]>], raw: &[[f32; LANES]]) {
         let blocks = classes.iter().zip(raw);
         let blocks =
             blocks.map(|(classes, raw)| (classes, BlockScores::new(raw, classes.len()).scores));
@@ -263,10 +288,18 @@ impl Partial {
         if !self.keeps_many() {
             return classes.for_each(|scored| self.offer(scored));
         }
-        let admitted = Vec::from_iter(classes.filter(|&scored| self.admits(scored)));
+        let mut admitted = Vec::from_iter(classes.filter(|&scored| self.admits(scored)));
+        let order =
+            |a: &Scored, b: &Scored| b.score.total_cmp(&a.score).then(a.class.cmp(&b.class));
+        if admitted.is_empty() {
+            return;
+        } else if admitted.len() > self.top as usize {
+            admitted.select_nth_unstable_by(self.top as usize, order);
+            admitted.truncate(self.top as usize);
+        }
         self.best.extend(admitted);
         // This sort notices that the front of the list is in order already.
-        self.best.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.class.cmp(&b.class)));
+        self.best.sort_by(order);
         self.best.truncate(self.top as usize);
         self.best.shrink_to(2 * self.top as usize);
     }
@@ -277,7 +310,7 @@ impl Partial {
     }
 
     #[inline]
-    fn offer(&mut self, scored: Scored) {
+    pub(super) fn offer(&mut self, scored: Scored) {
         if self.admits(scored) {
             self.best.truncate(self.top as usize - 1);
             let place = self.best.partition_point(|better| better.beats(scored));

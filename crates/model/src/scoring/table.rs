@@ -2,20 +2,20 @@
 
 use std::cell::RefCell;
 
-use foldhash::HashMap;
 use pulp::{Simd, WithSimd};
 use rotamax_kernel::{LANES, prefetch};
 
 use super::{
     Partial, Query,
-    block_sums::{LEAST_TRUSTED_SUM, NO_SCORE, RUN, RowAdder, RunSums, finished, quick_sums},
-    entries::{MAX_COLUMNS, Scores, add_list},
-    lists::Lists,
+    block_sums::{LEAST_TRUSTED_SUM, RUN, RowAdder, RunSums, finished, quick_sums},
+    columns::Columns,
+    entries::{Scores, add_list},
+    estimate::{Estimating, RoughIntercepts},
+    lists::{Lists, Lookahead, PREFETCHED_BYTES, Term},
     matrix::{Matrix, ROWS_AT_ONCE, Unplaced},
 };
 
-/// How many bytes of a list are prefetched as soon as it is found, and then while each block is summed.
-const PREFETCHED_BYTES: usize = 256;
+/// How much of the next query's lists is fetched while each block is summed.
 const PREFETCHED_BYTES_PER_BLOCK: usize = 128;
 
 thread_local! {
@@ -23,64 +23,48 @@ thread_local! {
 }
 
 /// Scores queries against one or more class blocks. How blocks are grouped into tables changes the
-/// speed, and never a bit of the result.
+/// speed, and never a bit of the result, unless the tables [estimate](super::estimate).
 #[derive(Debug)]
 pub struct ScoreTable {
     columns: Columns,
-    column_by_class: HashMap<u32, u16>,
     lists: Lists,
-    /// The weights of the vector columns, which have no lists.
-    matrix: Option<Matrix>,
+    method: Method,
 }
 
-/// The classes of a table. Each block has [`LANES`] *columns*, of which its classes take the first.
-#[derive(Debug, Default)]
-pub(crate) struct Columns {
-    /// The classes of each block.
-    classes: Vec<Box<[u32]>>,
-    /// The intercept of each column.
-    intercepts: Vec<f32>,
-    /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
-    odds_compression: f32,
-}
-
-impl Columns {
-    /// Adds the classes of a block, and returns their first column.
-    pub fn add(&mut self, classes: &[u32], intercepts: &[f32], odds_compression: f32) -> usize {
-        let first = self.intercepts.len();
-        self.classes.extend(classes.chunks(LANES).map(Box::from));
-        self.intercepts.extend_from_slice(intercepts);
-        self.intercepts.resize(LANES * self.classes.len(), NO_SCORE);
-        self.odds_compression = odds_compression;
-        assert!(self.intercepts.len() <= MAX_COLUMNS, "too many class blocks share a table");
-        first
-    }
-
-    pub fn blocks(&self) -> usize {
-        self.classes.len()
-    }
+#[derive(Debug)]
+enum Method {
+    /// The lists have [entries](super::entries). The vector columns have a matrix instead.
+    Exact(Option<Matrix>),
+    /// The lists have [groups](super::groups).
+    Estimate(RoughIntercepts),
 }
 
 impl ScoreTable {
     pub(super) fn assemble(columns: Columns, lists: Lists, vector_rows: &[Unplaced]) -> Self {
-        let blocks = (0..).step_by(LANES).zip(&columns.classes);
-        let places = blocks.flat_map(|(first, classes)| classes.iter().copied().zip(first..));
-        let column_by_class = places.collect();
-        let matrix = Matrix::new(vector_rows, columns.classes.len());
-        Self { columns, column_by_class, lists, matrix }
+        let method = Method::Exact(Matrix::new(vector_rows, columns.blocks()));
+        Self { columns, lists, method }
+    }
+
+    /// Makes a table that estimates. Only its last block may have fewer classes than columns.
+    pub(super) fn estimating(columns: Columns, lists: Lists) -> Self {
+        let intercepts =
+            RoughIntercepts::new(&columns.intercepts[..columns.class_count() as usize]);
+        Self { columns, lists, method: Method::Estimate(intercepts) }
     }
 
     /// Returns the memory that the table takes.
     pub fn memory_bytes(&self) -> u64 {
-        self.lists.memory_bytes()
-            + self.matrix.as_ref().map_or(0, Matrix::memory_bytes)
-            + 32 * self.columns.intercepts.len() as u64
+        let matrix_bytes = match &self.method {
+            Method::Exact(Some(matrix)) => matrix.memory_bytes(),
+            _ => 0,
+        };
+        self.lists.memory_bytes() + matrix_bytes + 32 * self.columns.intercepts.len() as u64
     }
 
     /// Adds the blocks' share to each query's partial.
     pub fn score(&self, queries: &[Query], partials: &mut [Partial]) {
         assert_eq!(queries.len(), partials.len());
-        self.run(queries, Output::Partials(partials));
+        self.run(pulp::Arch::new(), queries, Output::Partials(partials));
     }
 
     /// Returns the model's odds compression. See [`rotamax_algorithm::Calibration`].
@@ -90,13 +74,21 @@ impl ScoreTable {
 
     /// Writes the blocks' columns of `all_scores`, which has `classes` scores for each query.
     pub fn fill_scores(&self, queries: &[Query], classes: usize, all_scores: &mut [f32]) {
-        self.run(queries, Output::Scores { classes, all_scores });
+        self.run(pulp::Arch::new(), queries, Output::Scores { classes, all_scores });
     }
 
-    fn run(&self, queries: &[Query], output: Output) {
-        SCORES.with_borrow_mut(|scores| {
-            pulp::Arch::new().dispatch(Scoring { table: self, queries, scores, output });
-        });
+    fn run(&self, arch: pulp::Arch, queries: &[Query], output: Output) {
+        let Self { columns, lists, method } = self;
+        match (method, output) {
+            (Method::Exact(matrix), output) => SCORES.with_borrow_mut(|scores| {
+                let matrix = matrix.as_ref();
+                arch.dispatch(Scoring { columns, lists, matrix, queries, scores, output });
+            }),
+            (Method::Estimate(intercepts), Output::Partials(partials)) => {
+                arch.dispatch(Estimating { columns, intercepts, lists, queries, partials });
+            }
+            (Method::Estimate(_), _) => unreachable!("only a folder is asked for every score"),
+        }
     }
 }
 
@@ -106,13 +98,12 @@ enum Output<'a> {
     Scores { classes: usize, all_scores: &'a mut [f32] },
 }
 
-/// A feature's list, and its value in a query.
-type Term<'a> = (&'a [u8], f32);
-
 /// The work of scoring some queries. It is not a closure, because that would be compiled without
 /// the vector instructions that were chosen.
 struct Scoring<'a> {
-    table: &'a ScoreTable,
+    columns: &'a Columns,
+    lists: &'a Lists,
+    matrix: Option<&'a Matrix>,
     queries: &'a [Query],
     scores: &'a mut Scores,
     output: Output<'a>,
@@ -123,32 +114,14 @@ impl WithSimd for Scoring<'_> {
 
     /// Computes `s = c + Σ x_j·w_j`, taking the vector columns first and then the query's other
     /// non-zeros in turn.
-    ///
-    /// Finding a rare feature's weights takes three reads that miss the cache. So each query takes
-    /// four rounds of the loop: three that each begin one of those reads, and one that adds.
     #[inline(always)]
     fn with_simd<S: Simd>(mut self, simd: S) {
-        let (ScoreTable { columns, lists, matrix, .. }, queries) = (self.table, self.queries);
-        let nonzeros = |row: usize| queries.get(row).map_or(&[][..], |query| &query.nonzeros);
-        let (mut ranks, mut terms, mut next_terms) = (Vec::new(), Vec::<Term>::new(), Vec::new());
+        let Self { columns, lists, matrix, queries, .. } = self;
         let (mut products, mut sums, width) = (Vec::new(), Vec::new(), columns.intercepts.len());
-        let adder = RowAdder::new::<S>();
-        for round in 0..queries.len() + 3 {
-            prefetch(nonzeros(round + 1).as_ptr(), nonzeros(round + 1).len());
-            nonzeros(round).iter().for_each(|&(feature, _)| lists.prepare_to_find(feature));
-            next_terms.clear();
-            for (rank, value) in ranks.drain(..) {
-                let list = lists.get(rank);
-                prefetch(list.as_ptr(), list.len().min(PREFETCHED_BYTES));
-                next_terms.push((list, value));
-            }
-            for &(feature, value) in nonzeros(round.wrapping_sub(1)) {
-                // Readers give only finite values. Any other is skipped.
-                if let Some(rank) = lists.find(feature).filter(|_| value.is_finite()) {
-                    ranks.push((rank, value));
-                }
-            }
-            let next = round.wrapping_sub(2);
+        let (mut lookahead, adder) = (Lookahead::new(lists, queries), RowAdder::new::<S>());
+        for round in 0..queries.len() + Lookahead::ROUNDS {
+            let (terms, next_terms) = lookahead.advance(round);
+            let next = (round + 1).wrapping_sub(Lookahead::ROUNDS);
             let next_start = match matrix {
                 _ if next >= queries.len() => &[],
                 None => &columns.intercepts[..],
@@ -161,14 +134,13 @@ impl WithSimd for Scoring<'_> {
                 }
             };
             let mut started = 0;
-            if let Some(row) = round.checked_sub(3) {
-                for &(list, value) in &terms {
+            if let Some(row) = round.checked_sub(Lookahead::ROUNDS) {
+                for &(list, value) in terms {
                     add_list(list, value, self.scores);
                 }
-                started = self.report(row, (next_start, &next_terms), &mut sums, (simd, adder));
+                started = self.report(row, (next_start, next_terms), &mut sums, (simd, adder));
             }
             self.scores.0[started..next_start.len()].copy_from_slice(&next_start[started..]);
-            std::mem::swap(&mut terms, &mut next_terms);
         }
     }
 }
@@ -184,20 +156,20 @@ impl Scoring<'_> {
         sums: &mut Vec<[f32; RUN]>,
         (simd, adder): (S, RowAdder),
     ) -> usize {
-        let ScoreTable { columns, column_by_class, .. } = self.table;
+        let columns = self.columns;
         let scores = &mut self.scores.0[..columns.intercepts.len()];
         let partial = match &mut self.output {
             Output::Partials(partials) => &mut partials[row],
             Output::Scores { classes, all_scores } => {
-                for (&class, &column) in column_by_class {
+                for (&class, &column) in &columns.column_by_class {
                     all_scores[row * *classes + class as usize] = finished(scores[column as usize]);
                 }
                 return 0;
             }
         };
-        partial.expect(column_by_class.len() as u32, columns.odds_compression);
-        if let Some(&column) = self.queries[row].class.and_then(|it| column_by_class.get(&it)) {
-            partial.set_true_score(finished(scores[column as usize]));
+        partial.expect(columns.class_count(), columns.odds_compression);
+        if let Some(column) = columns.column_of(self.queries[row].class) {
+            partial.set_true_score(finished(scores[column]));
         }
         let (blocks, next_start) = (scores.as_chunks_mut().0, next_start.as_chunks::<LANES>().0);
         let mut unfetched = next_terms.iter().flat_map(|(list, _)| {
@@ -242,24 +214,26 @@ impl Scoring<'_> {
 
 #[cfg(test)]
 mod tests {
+    use pulp::Arch;
     use rotamax_algorithm::FeatureWeights;
     use rotamax_kernel::hash_words;
 
     use super::*;
-    use crate::scoring::SortedBuilder;
+    use crate::scoring::{GROUP, SortedBuilder};
 
     const CLASSES: u32 = 700;
     const FEATURES: u32 = 40;
 
+    fn columns() -> Columns {
+        let (mut columns, intercepts) =
+            (Columns::default(), (0..CLASSES).map(|it| (it / 3 % 7) as f32));
+        columns.add(&Vec::from_iter(0..CLASSES), &Vec::from_iter(intercepts), 0.3);
+        columns
+    }
+
     /// Makes a table with every kind of entry. The features from `first_vector` on are in its matrix.
     fn table(first_vector: u32) -> ScoreTable {
-        let (mut whole, mut rows, mut columns) =
-            <(SortedBuilder, SortedBuilder, Columns)>::default();
-        columns.add(
-            &Vec::from_iter(0..CLASSES),
-            &Vec::from_iter((0..CLASSES).map(|it| (it % 7) as f32)),
-            0.3,
-        );
+        let [mut whole, mut rows] = <[SortedBuilder; 2]>::default();
         for (feature, first) in
             (0..FEATURES).flat_map(|it| (0..CLASSES).step_by(LANES).map(move |first| (it, first)))
         {
@@ -272,7 +246,7 @@ mod tests {
             rows.add_row(first as usize, row, feature >= first_vector);
         }
         whole.append(&mut rows);
-        whole.finish(columns, FEATURES).unwrap()
+        whole.finish(columns(), FEATURES).unwrap()
     }
 
     /// The later ones have scores far beyond the range of a quick sum.
@@ -285,33 +259,72 @@ mod tests {
         (0..31).map(query).collect()
     }
 
-    fn answers(simd: impl Simd, table: &ScoreTable, rows_at_once: usize) -> Vec<Partial> {
-        let (queries, mut scores) = (queries(), Box::new(Scores([0.0; _])));
-        let mut all = vec![Partial::new(3); queries.len()];
+    /// Makes an exact table and one that estimates, of the same sparse and dense lists. Many of their scores
+    /// are closer than a step.
+    fn twin_tables() -> [ScoreTable; 2] {
+        let [mut exact, mut rough] = <[SortedBuilder; 2]>::default();
+        for feature in 0..FEATURES {
+            let group = |group: u32| {
+                let multiple = |lane| {
+                    let class = u64::from(group) * GROUP as u64 + lane as u64;
+                    let kin = if feature % 5 == 0 { class } else { class / 6 };
+                    hash_words(&[feature.into(), kin]) as i8 * i8::from(class < CLASSES.into())
+                };
+                (group, std::array::from_fn(multiple))
+            };
+            let groups = (feature % 3..CLASSES.div_ceil(8)).step_by(1 + feature as usize % 4);
+            let groups = Vec::from_iter(groups.map(group));
+            let unit = if feature % 5 == 0 { 1e-5 } else { 0.01 };
+            exact.add_groups(feature, unit, &groups, 0, false);
+            rough.add_groups_to_estimate(feature, unit, &groups, 0..CLASSES as usize);
+        }
+        let finish = |mut rows, finish: fn(_, _, _) -> rotamax_base::Result<_>| {
+            let mut whole = SortedBuilder::default();
+            whole.append(&mut rows);
+            finish(whole, columns(), FEATURES).unwrap()
+        };
+        [finish(exact, SortedBuilder::finish), finish(rough, SortedBuilder::finish_to_estimate)]
+    }
+
+    fn answers(arch: Arch, table: &ScoreTable, rows_at_once: usize, top: u32) -> Vec<Partial> {
+        let (queries, mut all) = (queries(), vec![Partial::new(top); queries().len()]);
         for (queries, partials) in queries.chunks(rows_at_once).zip(all.chunks_mut(rows_at_once)) {
-            simd.vectorize(Scoring {
-                table,
-                queries,
-                scores: &mut scores,
-                output: Output::Partials(partials),
-            });
+            table.run(arch, queries, Output::Partials(partials));
         }
         all
     }
 
     #[test]
     fn neither_the_instruction_set_nor_the_batch_changes_a_bit() {
-        for table in [FEATURES, 30].map(table) {
-            let expected = answers(pulp::Scalar::new(), &table, 1);
+        let mut sets = vec![Arch::Scalar, Arch::new()];
+        #[cfg(target_arch = "x86_64")]
+        sets.extend(pulp::x86::V3::try_new().map(Arch::V3));
+        for table in [[FEATURES, 30].map(table), twin_tables()].as_flattened() {
+            let expected = answers(Arch::Scalar, table, 1, 3);
             for rows in [2, 5, 13, 31] {
-                assert_eq!(answers(pulp::Scalar::new(), &table, rows), expected);
-                #[cfg(target_arch = "x86_64")]
-                {
-                    let avx2 = pulp::x86::V3::try_new().map(|simd| answers(simd, &table, rows));
-                    let avx512 = pulp::x86::V4::try_new().map(|simd| answers(simd, &table, rows));
-                    avx2.iter().chain(&avx512).for_each(|found| assert_eq!(*found, expected));
-                }
+                sets.iter().for_each(|&set| assert_eq!(answers(set, table, rows, 3), expected));
             }
+        }
+    }
+
+    #[test]
+    fn an_estimate_has_the_exact_classes_and_scores_and_one_sum_for_any_top() {
+        let tables = twin_tables();
+        let losses =
+            Vec::from_iter(answers(Arch::new(), &tables[1], 7, 1).iter().map(Partial::loss));
+        for top in [0, 1, 2, 5, 9, 100, 128, 129, CLASSES] {
+            let [exact, rough] = tables.each_ref().map(|it| answers(Arch::new(), it, 7, top));
+            let mut estimates = 0;
+            for ((exact, rough), &loss) in exact.iter().zip(&rough).zip(&losses) {
+                assert_eq!((rough.best(), rough.true_score()), (exact.best(), exact.true_score()));
+                assert_eq!(rough.centred_true_score(), exact.centred_true_score());
+                assert_eq!((rough.loss(), rough.classes_seen()), (loss, CLASSES));
+                let error = (loss.unwrap() - exact.loss().unwrap()).abs();
+                assert!(error < 0.003, "{error}");
+                estimates += usize::from(error > 0.0);
+            }
+            // The other queries have scores beyond the range of steps.
+            assert!((10..exact.len()).contains(&estimates), "{estimates}");
         }
     }
 

@@ -119,7 +119,9 @@ fn score_of(model: &CompactModel, nonzeros: &[(u32, f32)], class: u32) -> f64 {
 
 #[test]
 fn answers_equal_a_plain_softmax_at_any_size() {
-    for classes in [2, 63, 64, 65, 5000, 100_001] {
+    for classes in [2, 63, 64, 65, 5000, 9999, 10_000, 100_001] {
+        // From this size on, the unlikely classes' share is an estimate.
+        let tolerance = if classes < 10_000 { 1e-4 } else { 5e-3 };
         let source = Listed::new(classes, 6, representable);
         let model = source.compact(0.0);
         let rows =
@@ -135,7 +137,7 @@ fn answers_equal_a_plain_softmax_at_any_size() {
                 let best = Vec::from_iter(answer.best().iter().map(|it| it.class));
                 assert_eq!(best, ranked[..top.min(classes) as usize], "{classes} classes");
                 let loss = log_sum - scores[classes as usize - 1];
-                assert!((answer.loss().unwrap() - loss).abs() < 1e-4, "{classes} classes");
+                assert!((answer.loss().unwrap() - loss).abs() < tolerance, "{classes} classes");
             }
         }
     }
@@ -143,11 +145,52 @@ fn answers_equal_a_plain_softmax_at_any_size() {
 
 #[test]
 fn no_row_gives_a_probability_that_is_not_a_number() {
-    let model = Listed::new(100, 3, representable).compact(0.0);
-    let nonzeros = vec![(0, f32::MAX), (1, f32::MIN), (2, f32::NAN), (77, 1.0)];
-    let answer = &model.score(&[Query { class: Some(3), nonzeros }], 100).unwrap()[0];
-    let total: f64 = answer.best().iter().map(|&it| answer.probability(it)).sum();
-    assert!((total - 1.0).abs() < 1e-5 && answer.loss().unwrap().is_finite(), "{total}");
+    for classes in [100, 20_000] {
+        let model = Listed::new(classes, 3, representable).compact(0.0);
+        let nonzeros = vec![(0, f32::MAX), (1, f32::MIN), (2, f32::NAN), (77, 1.0)];
+        let answer = &model.score(&[Query { class: Some(3), nonzeros }], classes).unwrap()[0];
+        let total: f64 = answer.best().iter().map(|&it| answer.probability(it)).sum();
+        assert!((total - 1.0).abs() < 1e-5 && answer.loss().unwrap().is_finite(), "{total}");
+    }
+}
+
+#[test]
+fn an_estimate_is_close_and_does_not_depend_on_what_else_is_asked() {
+    // No weight is rounded or dropped, and each of the later features has one class that stands out.
+    fn weight(feature: u32, class: u32) -> f32 {
+        let random = rotamax_kernel::hash_words(&[feature.into(), class.into()]);
+        match feature {
+            0 | 1 => ((random % 255) as f32 - 127.0) / 64.0,
+            _ if class == feature * 3307 => 31.0 / 2.0,
+            _ if random.is_multiple_of(50) => (random / 50 % 9) as f32 / 2.0 - 2.0,
+            _ => 0.0,
+        }
+    }
+    let (classes, source) = (40_000, Listed::new(40_000, 12, weight));
+    let queries = Vec::from_iter((0..60_u32).map(|row| {
+        let features = [0, 1, 2 + row % 5, 7 + row / 5 % 5];
+        let nonzeros = features.map(|it| (it, ((row * 13 + it) as f32).sin() * 0.6 + 0.5));
+        Query { class: Some(row * 601), nonzeros: nonzeros.into() }
+    }));
+    let model = source.compact(0.0);
+    let first_alone = model.score(&queries[..1], 5).unwrap();
+    let answers = model.score(&queries, 5).unwrap();
+    assert_eq!(first_alone, answers[..1]);
+    for (query, answer) in queries.iter().zip(&answers) {
+        let mut scores = Vec::from_iter((0..classes).map(|it| source.exact_score(query, it)));
+        scores.sort_by(|a, b| b.total_cmp(a));
+        let sum: f64 = scores.iter().map(|score| score.exp()).sum();
+        for (&best, score) in answer.best().iter().zip(scores) {
+            assert!((source.exact_score(query, best.class) - score).abs() < 1e-5);
+            let error = answer.probability(best) * sum / score.exp() - 1.0;
+            assert!(error.abs() < 2e-3, "{error}");
+        }
+        for top in [1, 20, 200] {
+            let other = &model.score(&[Query { class: None, ..query.clone() }], top).unwrap()[0];
+            assert!(other.best().iter().zip(answer.best()).all(|(a, b)| a == b));
+            assert_eq!(other.probability(other.best()[0]), answer.probability(answer.best()[0]));
+        }
+    }
 }
 
 #[test]
