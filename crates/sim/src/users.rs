@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, time::Duration};
 
-use rotamax_base::{ErrorKind, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Data, ModelName, NewJob};
 use rotamax_wire::{AdminChange, JobId, JobState, JobView, Source};
 
@@ -13,7 +13,7 @@ use crate::{
     promises::{self, records},
     trace::{self, require},
     wait::{TIMEOUT, problem_after, until_resolved},
-    world::executor::{self, now, sleep},
+    world::{archive, executor::{self, now, sleep}},
 };
 
 /// This is a little longer than the cluster keeps an upload that was never submitted.
@@ -179,10 +179,19 @@ impl Cluster {
         }
         let records = records(job)?;
         let may_have_error = records.has_lost_input() || records.progress.failure.is_some();
+        // The simulated client cannot read the archive, so it must be sent to where the model really is.
+        let names_archived_model = |error: &Error| {
+            let address = records.progress.archive_address.as_ref();
+            let named = address.filter(|&address| error.message.ends_with(address));
+            let archived = named.and_then(|address| archive::model_at(address));
+            let wanted = records.job.oracle(records.job.epochs()).map(|it| it.fingerprint);
+            error.kind == ErrorKind::NotFound && archived.is_some() && archived == wanted
+        };
         match (status.ok().and_then(|view| view.error), answer) {
             (None, Err(error))
-                if error.kind == ErrorKind::NotFound && records.progress.dropped.is_some() =>
+                if records.progress.dropped.is_some() && names_archived_model(&error) =>
             {
+                trace::count("answers: left to the archive");
                 None
             }
             // A model that cannot answer is excused only if the job's status says why.

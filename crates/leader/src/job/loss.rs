@@ -17,8 +17,8 @@ pub(super) enum Loss {
     /// The job can do without an object that cannot be made again. This is a warning about it.
     NotNeededYet(String),
     /// An object that the job needs is on nodes that are down, or is being made again. This says
-    /// so, in words that follow "waiting for". It `is_brief` while the nodes will probably return.
-    Awaited { what: String, is_brief: bool },
+    /// so, in words that follow "waiting for".
+    Awaited(String),
     /// A job that has ended has all that it needs to rebuild its model, but the last attempt failed.
     NotRebuilt(Error),
     /// The job needs an object that cannot be made again, and of which no member has a good copy.

@@ -164,6 +164,15 @@ impl Job {
         })
     }
 
+    /// Finds out whether every part of its kept models is on a node that is answering.
+    pub fn look_for_model(&mut self, cluster: &Cluster) {
+        let is_out_of_reach = |(part, object): (Part, _)| {
+            (part == Part::Catalogue || part.is_computed()) && !cluster.can_read(object)
+        };
+        let is_out_of_reach = self.parts().any(is_out_of_reach);
+        self.is_model_out_of_reach = is_out_of_reach;
+    }
+
     /// Describes an object that the job may be unable to make again, and for which `is_at_stake`.
     /// That is asked only about objects that no working node has.
     pub fn irreplaceable_object(
@@ -211,6 +220,9 @@ impl Job {
         desired: &mut DesiredObjects,
         rebuilds: &mut Rebuilds,
     ) {
+        if self.is_model_out_of_reach || cluster.replicas.shortages().len() > 0 {
+            self.look_for_model(cluster);
+        }
         let replayed_epoch = self.recover_epochs(cluster, desired);
         let lost = self.lost_parts(cluster, replayed_epoch);
         if replayed_epoch.is_none() && !lost.iter().any(|it| it.part.is_computed()) {
@@ -446,10 +458,7 @@ impl Job {
                     (false, false) => Loss::MayReturn(error),
                 }
             }
-            (_, Some(awaited)) => Loss::Awaited {
-                what: whereabouts(cluster, awaited),
-                is_brief: !lost.iter().any(|it| it.is_needed && is_given_up(cluster, &it.object)),
-            },
+            (_, Some(awaited)) => Loss::Awaited(whereabouts(cluster, awaited)),
             (Some((lost, why)), None) => Loss::NotNeededYet(printable(&format!(
                 "the model could not be rebuilt if part of it were lost, because {}",
                 describe(cluster, lost, &why)

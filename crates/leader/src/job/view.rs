@@ -67,7 +67,8 @@ impl Job {
 
     /// See [`JobView::awaits_model`].
     fn awaits_model(&self) -> bool {
-        matches!(self.loss, Loss::Awaited { is_brief: false, .. })
+        self.is_model_out_of_reach
+            && !(self.loss.is_beyond_help() || self.is_halted())
             && self.progress.archive_address.is_none()
             && self.state() == JobState::Done
     }
@@ -82,12 +83,12 @@ impl Job {
             }
             _ => match &self.loss {
                 // A job that is training from memory is not held up by what it cannot reach.
-                Loss::Awaited { what, .. } if !self.is_active() => Some(what.clone()),
-                Loss::Awaited { what, .. } if self.borrowed_objects().next().is_some() => {
+                Loss::Awaited(what) if !self.is_active() => Some(what.clone()),
+                Loss::Awaited(what) if self.borrowed_objects().next().is_some() => {
                     Some(what.clone())
                 }
                 // A rebuild may never end on such disks, so they are named in its place.
-                Loss::Awaited { what, .. }
+                Loss::Awaited(what)
                     if what.contains("cannot be read on")
                         && self.training().is_some_and(Training::is_replaying) =>
                 {

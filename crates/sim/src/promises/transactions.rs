@@ -311,7 +311,9 @@ impl Step {
         }
         let archived = new.archive_address.as_deref().and_then(archive::model_at);
         require!(
-            archived == job.oracle(job.epochs()).map(|it| it.fingerprint),
+            archived.is_some()
+                && archived == job.oracle(job.epochs()).map(|it| it.fingerprint)
+                && new.committed_epoch == job.epochs(),
             "promise 1: job {id} counts as archived, and the archive lacks its model"
         );
         if let Some(dropped) = new.dropped.filter(|_| records.progress.dropped.is_none()) {

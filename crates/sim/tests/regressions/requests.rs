@@ -241,11 +241,35 @@ fn a_wait_finds_the_few_nodes_that_are_not_silent() {
     on_many_seeds(|| async {
         let (cluster, job) = finished_job(24).await;
         let leader = cluster.leader().await;
-        let wait = cluster.client.wait(job, Until::Ended, |_| {});
+        // The silent nodes have the model, so a wait for the job's end would rightly go on.
+        let wait = cluster.client.wait(job, Until::Committed, |_| {});
         let (began, wait) = (now(), sleep(seconds(1)).then(|()| wait).shared());
         let silent = cluster.others(&[leader, (leader + 1) % 24]).into_iter();
         join_all(silent.map(|node| cluster.pause(node, wait.clone().map(drop)))).await;
         wait.await.unwrap();
         assert!(now() - began < seconds(30), "it took {:?}", now() - began);
     });
+}
+
+#[test]
+fn a_wait_goes_on_while_the_model_is_out_of_reach_whether_or_not_the_leader_is_new() {
+    async fn test(is_leader_new: bool) {
+        let (cluster, job) = finished_job(8).await;
+        sleep(seconds(20)).await;
+        let block = records(job).unwrap().blocks(counter(job)).next().unwrap().object;
+        let mut away = BTreeSet::from_iter(disk::saved_copies(block.digest).iter().map(|it| it.node));
+        away.extend(is_leader_new.then_some(cluster.leader().await));
+        away.iter().for_each(|&node| cluster.crash(node));
+        sleep(Duration::from_millis(100)).await;
+        let mut wait = pin!(cluster.client.wait(job, Until::Ended, |_| {}));
+        let early = select(wait.as_mut(), pin!(sleep(seconds(30)))).await;
+        assert!(matches!(early, futures::future::Either::Right(_)), "the wait has ended");
+        away.iter().for_each(|&node| cluster.boot(node));
+        let returned_at = now();
+        assert_eq!(rotamax_client::outcome(&wait.await.unwrap()), Ok(()));
+        assert!(now() - returned_at < seconds(5), "it took {:?}", now() - returned_at);
+        assert_eq!(query(&cluster, job).await, Ok(3));
+    }
+    on_many_seeds(|| test(false));
+    on_many_seeds(|| test(true));
 }
