@@ -62,6 +62,7 @@ pub(crate) struct Drains {
     /// When a drain last began or got further, and how many objects were then left to hand on.
     progress: (Duration, usize),
     is_time_to_resign: bool,
+    lacks_notes: bool,
 }
 
 fn command(cluster: &Cluster, node: &NodeName, command: Command) -> Action {
@@ -93,6 +94,11 @@ impl Drains {
     /// Forgets a node whose session has ended. If it joins again, it says whether it is leaving.
     pub fn end_session(&mut self, node: &NodeName) {
         self.drains.remove(node);
+    }
+
+    /// Has the nodes that are still leaving at the next review hand on their notes on ingest once more.
+    pub fn ask_for_notes_again(&mut self) {
+        self.lacks_notes = true;
     }
 
     /// How far a node has got, if it is leaving.
@@ -225,6 +231,9 @@ impl Drains {
     /// Tells each node whose drain has finished, or can get no further.
     pub fn review(&mut self, cluster: &mut Cluster, jobs: &JobQueue, repair: &Repair) {
         self.is_time_to_resign = false;
+        if std::mem::take(&mut self.lacks_notes) {
+            self.drains.keys().for_each(|it| set_leaving(cluster, it, cluster.members[it].leaving));
+        }
         if self.drains.is_empty() {
             return;
         }
@@ -237,7 +246,8 @@ impl Drains {
         let backlogs = || repair.backlogs().values();
         let left: usize = backlogs().map(|it| it.needed + it.moving).sum();
         let is_idle = self.drains.values().all(|it| it.outcome == Some(Outcome::Drained));
-        let is_reading = readers.iter().any(|job| running.contains(&job.id()));
+        let is_reading =
+            readers.iter().any(|job| running.contains(&job.id()) && !job.is_seeking_files());
         if left < self.progress.1 || is_reading || is_idle {
             self.progress.0 = cluster.now;
         }

@@ -11,7 +11,10 @@ use rotamax_wire::{
     Command, IngestNote, IngestStep, JobId, ReadingPlan, Receipt, Remembered, StepName,
 };
 
-use crate::{Action, SessionId};
+use crate::{Action, SessionId, membership::Membership};
+
+/// Each note that is handed on goes to this many nodes, because they keep it only in memory.
+const HEIRS: usize = 2;
 
 #[derive(Default)]
 struct JobNotes {
@@ -22,6 +25,10 @@ struct JobNotes {
     /// The latest plan that a node has remembered.
     plan: Option<Box<ReadingPlan>>,
     receipts: Vec<Receipt>,
+    /// What nodes that are leaving have remembered, until the next review gives it to others.
+    handed_on: Vec<Remembered>,
+    /// The sessions that have been given some of that.
+    heirs: BTreeSet<SessionId>,
 }
 
 /// The methods that name no job are about that of the current [`JobScope`].
@@ -31,6 +38,8 @@ pub(crate) struct IngestNotes {
     /// What nodes have remembered whose copies are not listed yet.
     held_back: BTreeMap<SessionId, Vec<(JobId, Remembered)>>,
     has_ingest_ended: bool,
+    /// The nodes take turns at keeping what is handed on.
+    last_heir: usize,
 }
 
 fn current_job() -> JobId {
@@ -45,6 +54,11 @@ impl IngestNotes {
     /// Keeps what a node has remembered until the node [is up](Self::mark_up).
     pub fn add(&mut self, session: SessionId, job: JobId, remembered: Remembered) {
         self.held_back.entry(session).or_default().push((job, remembered));
+    }
+
+    /// Takes what a node that is leaving remembers, for a node that stays.
+    pub fn hand_on(&mut self, job: JobId, remembered: Remembered) {
+        self.jobs.entry(job).or_default().handed_on.push(remembered);
     }
 
     /// Offers the jobs what a node has remembered, now that it has reported all its copies.
@@ -62,9 +76,11 @@ impl IngestNotes {
         }
     }
 
-    pub fn end_session(&mut self, session: SessionId) {
+    /// Returns whether notes that had been handed on may have gone with the session.
+    pub fn end_session(&mut self, session: SessionId) -> bool {
         self.held_back.remove(&session);
         self.jobs.values_mut().for_each(|notes| _ = notes.sessions.remove(&session));
+        self.jobs.values_mut().fold(false, |any, notes| notes.heirs.remove(&session) || any)
     }
 
     /// Call it whenever the job's ingest is advanced.
@@ -118,17 +134,39 @@ impl IngestNotes {
         matching.filter_map(|it| Some((it.name, S::unwrap(it.output).ok()?))).collect()
     }
 
+    /// Returns the output of one of the job's steps of the kind `S` with these inputs, and keeps its receipt.
+    pub fn find<S: Variant<Of = IngestStep>>(&self, inputs: Digest) -> Option<S::Reply> {
+        let is_it = |it: &&Receipt| it.name.inputs == inputs && it.name.kind == S::NAME;
+        S::unwrap(self.receipts().iter().find(is_it)?.output.clone()).ok()
+    }
+
     /// Drops the job's remaining receipts.
     pub fn drop_receipts(&mut self) {
         self.current().receipts = Vec::new();
     }
 
-    /// Has the nodes forget the jobs that have not been ingesting since the last call.
-    pub fn review(&mut self, actions: &mut Vec<Action>) {
+    /// Has the nodes forget the jobs that have not been ingesting since the last call. What has been handed
+    /// on about the other jobs is shared out among the nodes that stay.
+    pub fn review(&mut self, members: &Membership, actions: &mut Vec<Action>) {
         let has_ended = |_: &_, notes: &mut JobNotes| !std::mem::take(&mut notes.is_ingesting);
         for (job, notes) in self.jobs.extract_if(.., has_ended) {
             let end = |session| Action::Command(session, Command::Ingest(job, IngestNote::Ended));
             actions.extend(notes.sessions.into_iter().map(end));
+        }
+        for (&job, notes) in self.jobs.iter_mut().filter(|it| !it.1.handed_on.is_empty()) {
+            // The notes are needed only once this leader has gone, and its node's memory with it.
+            let heirs = members.staying().filter(|it| it.name() != members.leader());
+            let heirs = Vec::from_iter(heirs.filter_map(|it| it.session));
+            for remembered in notes.handed_on.extract_if(.., |_| !heirs.is_empty()) {
+                self.last_heir = (self.last_heir + 1) % heirs.len();
+                let chosen = heirs.iter().cycle().skip(self.last_heir);
+                for &heir in chosen.take(HEIRS.min(heirs.len())) {
+                    notes.sessions.insert(heir);
+                    notes.heirs.insert(heir);
+                    let note = IngestNote::HandedOn(remembered.clone());
+                    actions.push(Action::Command(heir, Command::Ingest(job, note)));
+                }
+            }
         }
     }
 }

@@ -346,7 +346,7 @@ impl Leader {
         self.cluster.members.age_incoming_bytes();
         self.request_handler().expire_jobs();
         let mut desired = self.jobs.review(&mut self.cluster);
-        self.cluster.ingest_notes.review(&mut self.cluster.actions);
+        self.cluster.ingest_notes.review(&self.cluster.members, &mut self.cluster.actions);
         for receipt in self.cluster.ingest_notes.all_receipts() {
             desired.add(&receipt.objects(), DesiredReplicas::KEPT);
         }
@@ -434,7 +434,10 @@ impl Leader {
             }
             (Ok(()), ClientRequest::WaitForJob(wait)) => {
                 // A node may have gone since the last review, and a new leader has made none.
-                self.jobs.get_mut(wait.job).into_iter().for_each(|it| it.look_for_model(&self.cluster));
+                self.jobs
+                    .get_mut(wait.job)
+                    .into_iter()
+                    .for_each(|it| it.look_for_model(&self.cluster));
                 self.waiters.add(id, wait, self.cluster.now)
             }
             (Ok(()), request) => self.request_handler().respond(id, caller, request),
@@ -512,9 +515,11 @@ impl Leader {
         if let Some(node) = cluster.members.leave(session) {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
-            cluster.ingest_notes.end_session(session);
             cluster.slow_peers.forget(&node);
             self.drains.end_session(&node);
+            if cluster.ingest_notes.end_session(session) {
+                self.drains.ask_for_notes_again();
+            }
             cluster.replicas.forget(&node);
             if self.memory.is_overfull() {
                 // Only a few of its copies were listed.
@@ -559,6 +564,7 @@ impl Leader {
                 }
                 cluster.ingest_notes.add(session, job, remembered);
             }
+            Report::HandedOn(job, remembered) => cluster.ingest_notes.hand_on(job, remembered),
             Report::Lost(copy) => cluster.drop_copies(&node, &[copy]),
             Report::SetAside(copy, defect) => {
                 cluster.replicas.put_aside(&node, copy, defect);

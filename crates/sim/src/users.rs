@@ -13,7 +13,10 @@ use crate::{
     promises::{self, records},
     trace::{self, require},
     wait::{TIMEOUT, problem_after, until_resolved},
-    world::{archive, executor::{self, now, sleep}},
+    world::{
+        archive,
+        executor::{self, now, sleep},
+    },
 };
 
 /// This is a little longer than the cluster keeps an upload that was never submitted.

@@ -475,6 +475,8 @@ pub struct JobView {
     pub measured: Option<crate::Measured>,
     /// Its finished model's folder or address in the archive, once the model is there.
     pub archive_address: Option<String>,
+    /// Whether the nodes have dropped their copies of that model.
+    pub only_in_archive: bool,
     /// Whether it is done, and its model is still to be archived. It is false if the last attempt
     /// has failed and the job has an [`error`](Self::error), because that may never change.
     pub awaits_archive: bool,

@@ -36,7 +36,7 @@ impl Receipt {
             StepOutput::CountTerms(object) | StepOutput::OrderClasses(object) => vec![**object],
             StepOutput::Scatter(objects) | StepOutput::ProfileClasses(objects) => objects.to_vec(),
             StepOutput::Assemble(sections) => sections.iter().map(|it| it.object).collect(),
-            // The other steps have no names, and so no receipts.
+            // A listing saves nothing. The other steps have no names, and so no receipts.
             _ => Vec::new(),
         }
     }
@@ -78,6 +78,8 @@ pub enum IngestNote {
     Plan(Box<ReadingPlan>),
     /// Forget the job's lists, its plan and its receipts.
     Ended,
+    /// Remember this in place of a node that is leaving.
+    HandedOn(Remembered),
 }
 
 /// One thing that a node remembers of a job's ingest.
@@ -85,6 +87,6 @@ pub enum IngestNote {
 pub enum Remembered {
     /// The latest plan that it was told of.
     Plan(Box<ReadingPlan>),
-    /// A step that it has run.
+    /// A step that it has run, or that a node which has left had run.
     Receipt(Box<Receipt>),
 }

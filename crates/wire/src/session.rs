@@ -83,7 +83,8 @@ pub enum Command {
     ReportDeferred(u32),
     /// It is sent in place of [`Self::Users`] while the policy gives everyone a quota.
     UsersWithDefaultQuota(Arc<Users>),
-    /// Remember whether this node is leaving, and tell the next leader.
+    /// Remember whether this node is leaving, and tell the next leader. If it is, send a
+    /// [`Report::HandedOn`] for each of its notes on ingest.
     SetLeaving(Option<Leaving>),
     /// The nodes that stay have all that the cluster needs of this one, so it can be switched off.
     Drained,
@@ -136,6 +137,8 @@ pub enum Report {
     Leaving,
     /// The [`Rotate`](crate::Rotate) task with this token has news.
     News(FencingToken, Box<News>),
+    /// What a node that is leaving remembers of this job's ingest. Another node should keep it.
+    HandedOn(JobId, Remembered),
 }
 
 /// Why a copy has been set aside.

@@ -22,5 +22,12 @@ pub fn run(Args { job, undo }: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
     let job = cluster.find_job(&job, SharedName::Newest)?;
     let outcome = if undo { "may expire" } else { "is kept for good" };
-    global.report(&cluster.run(cluster.keep(job, !undo))?, |_| format!("job {job} {outcome}"))
+    global.report(&cluster.run(cluster.keep(job, !undo))?, |view| {
+        match view.archive_address.as_ref().filter(|_| view.only_in_archive && !undo) {
+            None => format!("job {job} {outcome}"),
+            Some(address) => format!(
+                "job {job} {outcome}. The nodes have dropped its model, so do not remove {address}"
+            ),
+        }
+    })
 }

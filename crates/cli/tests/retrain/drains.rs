@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -114,5 +115,70 @@ fn a_node_with_local_parts_stays_until_their_rows_are_stored() {
     // The next leader knows nothing of what has been parsed.
     cluster.signal("KILL", leader(&cluster));
     cluster.up(3);
+    assert_eq!(cluster.json(&format!("wait {number}"))["fingerprint"], job["fingerprint"]);
+}
+
+/// Adds a node that is started in a folder of its own, where it alone sees these parts of the data.
+fn add_node_with_parts(cluster: &Cluster, node: usize, parts: Range<usize>, options: &str) {
+    copy_parts_to(cluster, node, parts);
+    let mut up = cluster.command(&format!("cluster up --nodes {} {options}", node + 1));
+    assert!(
+        up.current_dir(cluster.path(&format!("disk-{node}"))).output().unwrap().status.success()
+    );
+}
+
+fn copy_parts_to(cluster: &Cluster, node: usize, parts: Range<usize>) {
+    let folder = cluster.path(&format!("disk-{node}/week"));
+    fs::create_dir_all(&folder).unwrap();
+    for name in parts.map(|part| format!("part-{part:05}.svm")) {
+        fs::copy(cluster.path("data/train").join(&name), folder.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn the_local_parts_of_a_lost_machine_are_read_wherever_the_same_files_turn_up() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 128MiB");
+    let job = cluster.json("train data/train --epochs 1 --out model");
+    // Its link keeps the job loading.
+    add_node_with_parts(&cluster, 2, 0..4, "--set node-2:link-rate=4Mbit");
+    add_node_with_parts(&cluster, 3, 0..0, "");
+    let number = cluster.submit("/proc/self/cwd/week --local-parts 4 --epochs 1");
+    cluster.signal("KILL", 2);
+    remove_disk(&cluster, 2);
+
+    // Other files of the same names are not taken.
+    for part in 0..4 {
+        let other = cluster.path(&format!("data/train/part-{:05}.svm", 3 - part));
+        fs::copy(other, cluster.path(&format!("disk-3/week/part-{part:05}.svm"))).unwrap();
+    }
+    let stalled = cluster.status_when(number, |status| status["state"] == "stalled");
+    assert!(stalled["waiting_for"].as_str().unwrap().contains("node-2, which has"), "{stalled}");
+    copy_parts_to(&cluster, 3, 0..4);
+    assert_eq!(cluster.json(&format!("wait {number}"))["fingerprint"], job["fingerprint"]);
+}
+
+#[test]
+fn a_new_leader_adopts_an_ingest_after_a_machine_has_left_with_its_local_parts() {
+    let cluster = Cluster::start(MEDIUM, 2, "--memory 128MiB");
+    let job = cluster.json("train data/train --epochs 1 --out model");
+    add_node_with_parts(&cluster, 2, 0..2, "");
+    add_node_with_parts(&cluster, 3, 2..4, "--set node-3:link-rate=10Mbit");
+    let number = cluster.submit("/proc/self/cwd/week --local-parts 4 --epochs 1");
+    // The data cannot be stored while this node is paused.
+    cluster.signal("STOP", 3);
+    cluster.signal("TERM", 2);
+    remove_disk(&cluster, 2);
+    fs::remove_dir_all(cluster.path("disk-2")).unwrap();
+
+    let first = leader(&cluster);
+    cluster.signal("STOP", first);
+    cluster.signal("CONT", 3);
+    // The former leader has some of what was handed on, and returns only after the adoption.
+    eventually(|| {
+        let log = |node| fs::read_to_string(cluster.path(&format!("cluster/logs/node-{node}.log")));
+        let log = log(1 - first).unwrap() + &log(3).unwrap();
+        if log.contains("adopting the ingest") { Ok(()) } else { Err(log) }
+    });
+    cluster.signal("CONT", first);
     assert_eq!(cluster.json(&format!("wait {number}"))["fingerprint"], job["fingerprint"]);
 }

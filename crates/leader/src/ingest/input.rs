@@ -60,6 +60,15 @@ impl Input {
         [&self.piece].into_iter().chain(self.followers.iter().map(|(piece, _)| piece))
     }
 
+    pub fn pieces_mut(&mut self) -> impl Iterator<Item = &mut Piece> {
+        [&mut self.piece].into_iter().chain(self.followers.iter_mut().map(|(piece, _)| piece))
+    }
+
+    /// Whether it is on the disk of one machine, and none of that machine's nodes is up.
+    pub fn is_machine_down(&self, cluster: &Cluster) -> bool {
+        matches!(&self.origin, Origin::Machine(nodes) if !nodes.iter().any(|it| cluster.members.is_up(it)))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.pieces().map(|piece| piece.bytes).sum()
     }
@@ -106,7 +115,7 @@ impl Input {
             missing.as_ref().map_or((piece, origin), |it| (it.0, &it.1));
         let awaited = match origin {
             Origin::Anywhere => return Ok(cx.steps.pick_any(cluster, memory_bytes)),
-            Origin::Machine(nodes) if nodes.iter().any(|node| cluster.members.is_up(node)) => {
+            Origin::Machine(nodes) if !self.is_machine_down(cluster) => {
                 return cx.steps.pick_on_machine(cluster, nodes, slot, memory_bytes);
             }
             Origin::Upload(object) if cluster.replicas.has(object) => {
@@ -118,7 +127,10 @@ impl Input {
                 });
             }
             Origin::Machine(nodes) if nodes.iter().any(|it| cluster.members.may_return(it)) => {
-                format!("{}, which has {name} and is down", nodes[0])
+                format!(
+                    "{}, which has {name} and is down, or for a copy of its files on another machine",
+                    nodes[0]
+                )
             }
             Origin::Upload(object) if !cluster.is_gone_for_good(object) => {
                 match cluster.replicas.set_aside().nodes_with(&object.digest) {

@@ -1,10 +1,13 @@
 //! Finds a job's files, and cuts them into pieces. The order of the pieces is the order of the rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use rotamax_sources::{DataSource, Part, Piece, compare_names, cut_pieces, share_format};
-use rotamax_wire::{Cutting, FileNames, ListParts, NodeName, Source};
+use rotamax_wire::{Cutting, FileNames, ListParts, NodeName, Source, StepName};
 
 use super::{
     Context,
@@ -44,9 +47,34 @@ pub(super) struct Listing {
     pub sources: Option<Vec<DataSource>>,
     /// If it is set, every other file is left out.
     pub only: Option<FileNames>,
+    /// Whether the nodes remember their own files for later leaders.
+    has_receipts: bool,
+}
+
+/// The files of each machine that is up, by their names, with the nodes that have listed them.
+pub(super) struct FoundFiles(BTreeMap<Arc<[NodeName]>, BTreeMap<String, Part>>);
+
+impl FoundFiles {
+    /// The same pieces, on a machine whose files have their names, their sizes and their samples.
+    pub fn same_input(&self, input: &Input) -> Option<Input> {
+        let mut machines = self.0.iter().filter(|(_, files)| files.contains_key(&input.piece.name));
+        machines.find_map(|(nodes, files)| {
+            let mut moved = Input { origin: Origin::Machine(nodes.clone()), ..input.clone() };
+            for piece in moved.pieces_mut() {
+                let (was, is) = (piece.version?, files.get(&piece.name)?.version?);
+                piece.version = Some(was.looks_like(&is).then_some(is)?);
+            }
+            Some(moved)
+        })
+    }
 }
 
 impl Listing {
+    /// A listing that later leaders can repeat even if machines have left with their files.
+    pub fn with_receipts() -> Self {
+        Self { has_receipts: true, ..Self::default() }
+    }
+
     /// Returns the pieces once they are known. There is at least one.
     pub fn advance(
         &mut self,
@@ -79,9 +107,7 @@ impl Listing {
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
         match &cx.submission.source {
-            Source::Local { paths, parts } => {
-                self.list_local(cx, paths, *parts as usize, is_admitted)
-            }
+            Source::Local { parts, .. } => self.list_local(cx, *parts as usize, is_admitted),
             source => self.list_shared(cx, source.paths()),
         }
     }
@@ -105,8 +131,8 @@ impl Listing {
     }
 
     /// Asks each node that is up which parts it has. Returns whether they have all answered.
-    fn ask_every_node(&mut self, cx: &mut Context, paths: &[String]) -> Result<bool> {
-        let mut all_answered = true;
+    pub fn ask_every_node(&mut self, cx: &mut Context) -> Result<bool> {
+        let (paths, mut all_answered) = (cx.submission.source.paths(), true);
         for node in cx.cluster.members.hash_ring().to_vec() {
             let slot = self.local.entry(node.clone()).or_default();
             match cx.steps.collect(cx.cluster, slot) {
@@ -120,22 +146,52 @@ impl Listing {
             }
             all_answered = false;
             if let Some(on) = cx.steps.pick(cx.cluster, [&node], 0).filter(|_| slot.is_idle()) {
-                cx.steps.start(cx.cluster, slot, on, ListParts { paths: paths.to_vec() });
+                let name = StepName::of::<ListParts>(Digest::of(node.as_bytes()), 0, 1);
+                let step = ListParts { paths: paths.to_vec() };
+                cx.steps.start_named(cx.cluster, slot, on, step, self.has_receipts.then_some(name));
             }
         }
         Ok(all_answered)
     }
 
+    /// Takes what the nodes that are down have listed for earlier leaders. They have handed that on
+    /// when they left, and with it all that they had made of those files.
+    fn adopt(&mut self, cluster: &mut Cluster) {
+        let down = cluster.members.iter().filter(|it| !it.up && self.has_receipts);
+        for node in down.map(|member| member.name()) {
+            let listed = cluster.ingest_notes.find::<ListParts>(Digest::of(node.as_bytes()));
+            if let Some(parts) = listed {
+                self.local.entry(node.clone()).or_default().adopt(parts);
+            }
+        }
+    }
+
+    /// What the nodes that are up have listed so far.
+    pub fn found_files(&self, cluster: &Cluster) -> FoundFiles {
+        let mut machines = BTreeMap::<_, (Vec<NodeName>, &[Part])>::new();
+        for member in cluster.members.up() {
+            let Some(parts) = self.local.get(member.name()).and_then(Slot::output) else {
+                continue;
+            };
+            let names = Vec::from_iter(parts.iter().map(|part| &part.name));
+            let machine = machines.entry((&member.spec.host, names));
+            machine.or_insert((Vec::new(), parts)).0.push(member.name().clone());
+        }
+        let by_name =
+            |parts: &[Part]| parts.iter().map(|it| (it.name.clone(), it.clone())).collect();
+        FoundFiles(machines.into_values().map(|(nodes, it)| (nodes.into(), by_name(it))).collect())
+    }
+
     fn list_local(
         &mut self,
         cx: &mut Context,
-        paths: &[String],
         expected: usize,
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
-        if !self.ask_every_node(cx, paths)? {
+        if !self.ask_every_node(cx)? {
             return Ok(None);
         }
+        self.adopt(cx.cluster);
         let parts = self.distinct_parts(cx.cluster)?;
         if parts.len() == expected {
             // The number may be right only because a node that is down has not listed its files. For
@@ -201,14 +257,22 @@ impl Listing {
         listed.sort_by(|a, b| compare_names(&a.0, &b.0));
         let host = |node: &NodeName| cluster.members.get(node).map(|member| &member.spec.host);
         let merge = |same_name: &[(String, &Part, &NodeName)]| {
-            let (_, part, first) = same_name[0];
+            // A machine that is down may have been replaced by one that has its files.
+            let at_hand = same_name.iter().find(|it| cluster.members.is_up(it.2));
+            let is_replaced = |it: &&(_, &Part, _)| {
+                !cluster.members.is_up(it.2)
+                    && at_hand
+                        .is_some_and(|new| new.1.is_same_file(it.1) && host(new.2) != host(it.2))
+            };
+            let same_name = Vec::from_iter(same_name.iter().filter(|it| !is_replaced(it)));
+            let &(_, part, first) = at_hand.unwrap_or(same_name[0]);
             let is_another_file =
                 |it: &&(_, &Part, _)| !it.1.is_same_file(part) || host(it.2) != host(first);
-            if let Some((.., second)) = same_name.iter().find(is_another_file) {
+            if let Some((.., second)) = same_name.iter().copied().find(is_another_file) {
                 let problem = format!("the part is repeated, on {first} and on {second}");
                 return Err(Error::bad_input(problem).at(&part.name));
             }
-            let nodes = same_name.iter().map(|&(.., node)| node.clone()).collect();
+            let nodes = same_name.iter().map(|it| it.2.clone()).collect();
             Ok((part.clone(), Origin::Machine(nodes)))
         };
         let merged = listed.chunk_by(|a, b| a.0 == b.0).map(merge);

@@ -38,6 +38,7 @@ mod pipeline;
 mod plan;
 mod preloading;
 mod reach;
+mod replacements;
 mod room;
 mod runs;
 mod scheduling;
@@ -69,8 +70,8 @@ pub(super) use self::{
     validate::Validating,
 };
 use self::{
-    listing::Listing, parsing::Parsing, pipeline::Pipeline, shuffle::Shuffle, sizing::Sizing,
-    steps::StepScheduler,
+    listing::Listing, parsing::Parsing, pipeline::Pipeline, replacements::Replacements,
+    shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
 };
 use super::{
     cluster::Cluster,
@@ -108,6 +109,7 @@ pub(super) struct Ingest {
     state: State,
     listed_sources: Option<Vec<rotamax_sources::DataSource>>,
     files_digest: Option<Digest>,
+    replacements: Box<Replacements>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
     /// A job that has not been admitted does nothing else meanwhile.
     sizing: Option<Box<Sizing>>,
@@ -129,8 +131,9 @@ impl Ingest {
     pub fn new() -> Self {
         Self {
             steps: StepScheduler::new(false),
-            state: State::Listing(Listing::default()),
+            state: State::Listing(Listing::with_receipts()),
             files_digest: None,
+            replacements: Box::default(),
             listed_sources: None,
             sizing: None,
             lack_of_disk: None,
@@ -258,6 +261,11 @@ impl Ingest {
         self.steps.faults.is_on_trial()
     }
 
+    /// Whether the nodes are looking for the files of a machine that is down.
+    pub fn is_seeking_files(&self) -> bool {
+        self.replacements.is_searching()
+    }
+
     /// Why it cannot go on, if it cannot.
     pub fn waiting_for(&self) -> Option<String> {
         self.waiting_for.clone()
@@ -313,6 +321,14 @@ impl Ingest {
             let parsing = Parsing::new(pieces, plan);
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);
+        }
+        if let State::Reading(pipeline) = &mut self.state {
+            let sizing = self.sizing.as_deref_mut().map(Sizing::parsing_mut);
+            let mut parsings = [Some(&mut pipeline.parsing), sizing];
+            let lacking = parsings.iter_mut().flatten().map(|it| it.take_lack_of_a_machine());
+            if let Some(found) = self.replacements.advance(&mut cx, lacking.max() == Some(true))? {
+                parsings.iter_mut().flatten().for_each(|it| it.move_pieces(cx.cluster, &found));
+            }
         }
         if let Some(sizing) = &mut self.sizing {
             sizing.advance(&mut cx)?;

@@ -1,7 +1,7 @@
 //! Each node scatters the chunks that it parsed into runs. The example blocks and the pages of the
 //! catalogue are then assembled from their sections of all the runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::Result;
@@ -43,6 +43,8 @@ pub(super) struct Shuffle {
     /// The pieces that are being scattered, and those that may lack their runs.
     scattering: BTreeSet<usize>,
     backlog: Backlog,
+    /// The runs that are out of reach and cannot be made again, because their piece's machine is down.
+    awaited_runs: BTreeMap<usize, Vec<Object>>,
     /// The count of lost copies when all the runs were last looked for.
     losses: u64,
     /// The number of chunks before each piece, and then in all.
@@ -63,6 +65,7 @@ impl Shuffle {
             scatters: (0..parsing.piece_count()).map(|_| Slot::default()).collect(),
             scattering: BTreeSet::new(),
             backlog: Backlog::default(),
+            awaited_runs: BTreeMap::new(),
             losses: cluster.replicas.losses(),
             starts,
             runs: Exchange::default(),
@@ -74,8 +77,11 @@ impl Shuffle {
     /// Takes the outputs of earlier sessions' steps.
     pub fn adopt(&mut self, cluster: &mut Cluster, parsing: &Parsing) {
         for (name, runs) in cluster.ingest_notes.take::<Scatter>(parsing.digest()) {
+            let piece = name.index as usize;
             if cluster.replicas.has_all(&runs) {
-                self.scatters[name.index as usize].adopt(runs);
+                self.scatters[piece].adopt(runs);
+            } else if parsing.input(piece).is_machine_down(cluster) {
+                self.awaited_runs.insert(piece, runs);
             }
         }
         self.assembly.adopt(cluster, parsing.digest());
@@ -114,8 +120,15 @@ impl Shuffle {
         if self.losses != cx.cluster.replicas.losses() {
             self.losses = cx.cluster.replicas.losses();
             for (piece, slot) in self.scatters.iter_mut().enumerate() {
-                slot.keep_output_if(|runs| parsing.input(piece).can_use(cx.cluster, runs));
+                let input = parsing.input(piece);
+                let lost = slot.keep_output_if(|runs| input.can_use(cx.cluster, runs));
+                let awaited = lost.filter(|_| input.is_machine_down(cx.cluster));
+                self.awaited_runs.extend(awaited.map(|runs| (piece, runs)));
             }
+        }
+        let are_back = |_: &_, runs: &mut Vec<_>| cx.cluster.replicas.has_all(&*runs);
+        for (piece, runs) in self.awaited_runs.extract_if(.., are_back) {
+            self.scatters[piece].adopt(runs);
         }
         self.runs.collect(cx)?;
         self.assembly.collect(cx)?;
@@ -289,8 +302,8 @@ impl Shuffle {
     /// Adds its outputs to the objects that must be kept.
     pub fn add_desired(&self, cluster: &Cluster, desired: &mut DesiredObjects, replicas: u8) {
         if !self.is_complete() || cluster.members.has_disk_to_spare() {
-            let runs = self.scatters.iter().flat_map(Slot::output).flatten();
-            desired.add(runs, DesiredReplicas::KEPT);
+            let runs = self.scatters.iter().flat_map(Slot::output);
+            desired.add(runs.chain(self.awaited_runs.values()).flatten(), DesiredReplicas::KEPT);
         }
         self.runs.add_desired(desired);
         self.assembly.add_desired(desired, replicas);

@@ -65,6 +65,10 @@ impl Sizing {
         &self.parsing
     }
 
+    pub fn parsing_mut(&mut self) -> &mut Parsing {
+        &mut self.parsing
+    }
+
     /// Collects the steps that have ended, and starts others.
     pub fn advance(&mut self, cx: &mut Context) -> Result<()> {
         self.parsing.collect(cx)?;

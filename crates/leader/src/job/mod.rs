@@ -379,6 +379,12 @@ impl Job {
             && matches!(self.files(), Some(Source::Local { .. }))
     }
 
+    /// Whether the nodes are looking for the parts of a machine that is down. Those tasks are no progress.
+    pub fn is_seeking_files(&self) -> bool {
+        self.work.ingest().is_some_and(|ingest| ingest.is_seeking_files())
+            && !self.training().is_some_and(Training::is_placed)
+    }
+
     /// The uploaded files that it still needs. Training rows are needed until the data set is
     /// stored, and held-out rows until they have been scored.
     fn uploads(&self) -> impl Iterator<Item = &Object> {

@@ -189,6 +189,7 @@ impl Job {
             scoring: self.scoring_view(),
             waiting_for: self.reason_for_waiting().or_else(|| self.awaited_archive()),
             archive_address: self.progress.archive_address.clone(),
+            only_in_archive: self.progress.dropped.is_some(),
             awaits_archive: self.awaits_archive(),
             awaits_model: self.awaits_model(),
             archive_error: self.archive_error(),

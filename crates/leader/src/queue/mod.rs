@@ -548,7 +548,8 @@ impl JobQueue {
         let mut running = cluster.tasks.jobs_with_running_tasks();
         let shortage = self.shortage.as_ref();
         let blocked = shortage.and_then(|it| it.blocked_job(cluster.timeouts.repair_delay()));
-        running.retain(|&id| Some(id) != blocked);
+        running
+            .retain(|&id| Some(id) != blocked && !self.get(id).is_some_and(Job::is_seeking_files));
         let any_started = self.iter().any(|job| job.is_active() && job.progress().started);
         for (id, job) in &mut self.jobs {
             // A queued job is not blocked while it has another's end to wait for.

@@ -2,7 +2,7 @@
 
 use rotamax_base::ErrorKind;
 use rotamax_sim::archive::{self, ArchiveFault};
-use rotamax_wire::{JobState, KeepJob, Source, record::Dropped};
+use rotamax_wire::{AdminChange, JobState, KeepJob, Source, record::Dropped};
 
 use crate::{
     capacity::{least_nodes, with_disks},
@@ -133,4 +133,24 @@ fn the_oldest_caches_go_unless_their_jobs_are_kept_or_have_other_epochs() {
         assert_eq!(gone, Vec::from_iter((3..).take(gone.len())));
     };
     simulate(0, test).assert_clean();
+}
+
+#[test]
+fn a_job_that_is_kept_after_its_cache_was_dropped_does_not_expire_and_says_where_its_model_is() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        for seed in [1, 2] {
+            let job = archived_job(&cluster, JobPlan { seed, ..JobPlan::default() }, true).await;
+            assert!(!cluster.status(job).await.unwrap().only_in_archive);
+            destroy_a_class_block(job);
+        }
+        cluster.settle().await;
+        let view = cluster.client.keep(1, true).await.unwrap();
+        assert!(view.kept && view.only_in_archive && view.archive_address.is_some());
+        // This only tells the checker that the job may go.
+        cluster.cancel(2).await.unwrap();
+        cluster.client.change(AdminChange::SetExpiry(Some(60))).await.unwrap();
+        eventually("the other job expires", async || records(2).is_none()).await;
+        assert!(cluster.status(1).await.unwrap().kept);
+    });
 }

@@ -257,12 +257,13 @@ fn a_wait_goes_on_while_the_model_is_out_of_reach_whether_or_not_the_leader_is_n
         let (cluster, job) = finished_job(8).await;
         sleep(seconds(20)).await;
         let block = records(job).unwrap().blocks(counter(job)).next().unwrap().object;
-        let mut away = BTreeSet::from_iter(disk::saved_copies(block.digest).iter().map(|it| it.node));
+        let mut away =
+            BTreeSet::from_iter(disk::saved_copies(block.digest).iter().map(|it| it.node));
         away.extend(is_leader_new.then_some(cluster.leader().await));
         away.iter().for_each(|&node| cluster.crash(node));
         sleep(Duration::from_millis(100)).await;
         let mut wait = pin!(cluster.client.wait(job, Until::Ended, |_| {}));
-        let early = select(wait.as_mut(), pin!(sleep(seconds(30)))).await;
+        let early = select(wait.as_mut(), Box::pin(sleep(seconds(30)))).await;
         assert!(matches!(early, futures::future::Either::Right(_)), "the wait has ended");
         away.iter().for_each(|&node| cluster.boot(node));
         let returned_at = now();

@@ -76,7 +76,7 @@ impl FileVersion {
     }
 
     /// Whether the two have the same size and the same sample.
-    pub(super) fn looks_like(&self, other: &Self) -> bool {
+    pub fn looks_like(&self, other: &Self) -> bool {
         self.sample == other.sample
     }
 

@@ -98,7 +98,10 @@ impl Follower {
                 Command::Remove(numbers) => self.store.remove(&numbers),
                 Command::Defer(numbers) => self.store.defer(numbers),
                 Command::ReportDeferred(count) => self.store.report_deferred(count),
-                Command::SetLeaving(leaving) => self.departure.set_leaving(leaving),
+                Command::SetLeaving(leaving) => {
+                    self.tasks.ingest_notes().set_leaving(leaving.is_some(), reports);
+                    self.departure.set_leaving(leaving)
+                }
                 Command::Drained => self.departure.note_outcome(Ok(())),
                 Command::CannotDrain(why) => {
                     self.departure.note_outcome(Err(Error::no_capacity(why)))

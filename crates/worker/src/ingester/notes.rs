@@ -8,9 +8,13 @@ use std::{
 use rotamax_base::{Digest, Error, JobScope, Result, job_memory::as_metadata};
 use rotamax_wire::{
     IngestNote, JobId, NodeName, Peer, ReadingPlan, Receipt, Remembered, Report, SourcesAt,
+    StepOutput,
 };
 
 use crate::reports::Reports;
+
+/// A longer list of files gets no receipt, because no memory is set aside for it.
+const MOST_REMEMBERED_FILES: usize = 2048;
 
 #[derive(Default)]
 struct JobNotes {
@@ -20,14 +24,30 @@ struct JobNotes {
     receipts: Vec<Receipt>,
 }
 
+impl JobNotes {
+    fn remembered(&self) -> impl Iterator<Item = Remembered> {
+        let steps = self.receipts.iter().map(|it| Remembered::Receipt(Box::new(it.clone())));
+        self.plan.clone().map(Remembered::Plan).into_iter().chain(steps)
+    }
+
+    fn keep(&mut self, receipt: Receipt) {
+        self.receipts.retain(|it| it.name != receipt.name);
+        self.receipts.push(receipt);
+    }
+}
+
 /// The lists of sources last for one session. The plans and the receipts last until a leader says that
 /// their job's ingest has ended.
 #[derive(Default)]
-pub(crate) struct IngestNotes(Mutex<BTreeMap<JobId, JobNotes>>);
+pub(crate) struct IngestNotes {
+    jobs: Mutex<BTreeMap<JobId, JobNotes>>,
+    /// The session's reports, while this node is leaving.
+    heir: Mutex<Option<Reports>>,
+}
 
 impl IngestNotes {
     fn jobs(&self) -> MutexGuard<'_, BTreeMap<JobId, JobNotes>> {
-        self.0.lock().unwrap()
+        self.jobs.lock().unwrap()
     }
 
     /// Takes in what the leader says about a job's ingest.
@@ -42,27 +62,46 @@ impl IngestNotes {
             }
             IngestNote::Plan(plan) => jobs.entry(job).or_default().plan = Some(plan),
             IngestNote::Ended => drop(jobs.remove(&job)),
+            IngestNote::HandedOn(Remembered::Plan(plan)) => {
+                let own = &mut jobs.entry(job).or_default().plan;
+                *own = [plan].into_iter().chain(own.take()).max_by_key(|it| it.made_at);
+            }
+            IngestNote::HandedOn(Remembered::Receipt(receipt)) => {
+                jobs.entry(job).or_default().keep(*receipt)
+            }
+        }
+    }
+
+    /// Says whether this node `is_leaving`. If so, it hands on its plans and receipts, now and as they come.
+    pub fn set_leaving(&self, is_leaving: bool, reports: &Reports) {
+        *self.heir.lock().unwrap() = is_leaving.then(|| reports.clone());
+        for (&job, notes) in self.jobs().iter().filter(|_| is_leaving) {
+            notes.remembered().for_each(|it| reports.send(Report::HandedOn(job, it)));
         }
     }
 
     /// Tells a new session of the plans and the receipts, and forgets the last one's lists of sources.
     pub fn begin_session(&self, reports: &Reports) {
-        self.jobs().retain(|&job, JobNotes { source_lists, plan, receipts }| {
-            source_lists.clear();
-            let steps = receipts.iter().map(|it| Remembered::Receipt(Box::new(it.clone())));
-            let all = plan.clone().map(Remembered::Plan).into_iter().chain(steps);
-            all.for_each(|remembered| reports.send(Report::Remembered(job, remembered)));
-            plan.is_some() || !receipts.is_empty()
+        self.set_leaving(false, reports);
+        self.jobs().retain(|&job, notes| {
+            notes.source_lists.clear();
+            notes.remembered().for_each(|it| reports.send(Report::Remembered(job, it)));
+            notes.plan.is_some() || !notes.receipts.is_empty()
         });
     }
 
     /// Keeps the receipt of a step of the current job.
     pub(super) fn keep(&self, receipt: &Receipt) {
-        let mut jobs = self.jobs();
+        if matches!(&receipt.output, StepOutput::ListParts(it) if it.len() > MOST_REMEMBERED_FILES)
+        {
+            return;
+        }
+        let job = current_job();
         as_metadata(|| {
-            let receipts = &mut jobs.entry(current_job()).or_default().receipts;
-            receipts.retain(|it| it.name != receipt.name);
-            receipts.push(receipt.clone());
+            self.jobs().entry(job).or_default().keep(receipt.clone());
+            if let Some(heir) = &*self.heir.lock().unwrap() {
+                heir.send(Report::HandedOn(job, Remembered::Receipt(Box::new(receipt.clone()))));
+            }
         });
     }
 

@@ -29,6 +29,7 @@ use super::{
     advice::TooLarge,
     backlog::{Backlog, Standing},
     input::{Input, Origin, small_chunk_bytes},
+    listing::FoundFiles,
     plan::{digest_of, replanned},
     steps::{Slot, part_bytes},
 };
@@ -90,6 +91,8 @@ pub(super) struct Parsing {
     first_bad_piece: Option<(usize, Error)>,
     /// The files that were found to have a new `ctime`, until they are read again.
     touched_files: BTreeSet<String>,
+    /// Whether a piece could not be parsed because its machine is down.
+    lacks_a_machine: bool,
     /// Present if the job is to be refused, once every piece has been tried.
     too_large: Option<TooLarge>,
 }
@@ -128,6 +131,7 @@ impl Parsing {
             keeps_nothing: false,
             first_bad_piece: None,
             touched_files: BTreeSet::new(),
+            lacks_a_machine: false,
             too_large: None,
         }
     }
@@ -213,6 +217,25 @@ impl Parsing {
     /// Whether the pieces are on the nodes' own machines.
     pub fn has_local_parts(&self) -> bool {
         matches!(self.pieces[0].input.origin, Origin::Machine(_))
+    }
+
+    /// Whether a piece has had to wait for a machine that is down, since the last call.
+    pub fn take_lack_of_a_machine(&mut self) -> bool {
+        std::mem::take(&mut self.lacks_a_machine)
+    }
+
+    /// Has the pieces of the machines that are down read wherever their files have been `found`.
+    pub fn move_pieces(&mut self, cluster: &Cluster, found: &FoundFiles) {
+        // Only samples are compared, so a file that was read in part could become a mix of two versions.
+        let parsed =
+            self.pieces.iter().filter(|it| it.first_chunks.is_some() && !self.is_complete());
+        let begun =
+            BTreeSet::from_iter(parsed.flat_map(|it| it.input.pieces()).map(|it| it.name.clone()));
+        for state in self.pieces.iter_mut().filter(|it| it.input.is_machine_down(cluster)) {
+            let Some(moved) = found.same_input(&state.input) else { continue };
+            self.touched_files.extend(moved.pieces().filter_map(|it| begun.get(&it.name)).cloned());
+            state.input = moved;
+        }
     }
 
     /// Whether any piece is Parquet.
@@ -414,6 +437,7 @@ impl Parsing {
             false => 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20),
         };
         let Some(on) = state.input.pick_reader(cx, &state.slot, memory_bytes)? else {
+            self.lacks_a_machine |= state.input.is_machine_down(cx.cluster);
             return Ok(());
         };
         let Input { origin, followers, .. } = &state.input;

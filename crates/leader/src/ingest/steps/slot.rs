@@ -35,9 +35,9 @@ impl<S: Variant<Of = IngestStep>> Slot<S> {
         self.output.take()
     }
 
-    /// Removes the output unless `is_kept` says that it can still be used.
-    pub fn keep_output_if(&mut self, is_kept: impl FnOnce(&S::Reply) -> bool) {
-        self.output.take_if(|output| !is_kept(output));
+    /// Removes and returns the output, unless `is_kept` says that it can still be used.
+    pub fn keep_output_if(&mut self, is_kept: impl FnOnce(&S::Reply) -> bool) -> Option<S::Reply> {
+        self.output.take_if(|output| !is_kept(output))
     }
 
     /// Takes the output that the step gave in an earlier session, unless it has one. Its task is stopped.
