@@ -80,7 +80,7 @@ impl IngestNotes {
     pub fn end_session(&mut self, session: SessionId) -> bool {
         self.held_back.remove(&session);
         self.jobs.values_mut().for_each(|notes| _ = notes.sessions.remove(&session));
-        self.jobs.values_mut().fold(false, |any, notes| notes.heirs.remove(&session) || any)
+        self.jobs.values_mut().filter_map(|notes| notes.heirs.take(&session)).count() > 0
     }
 
     /// Call it whenever the job's ingest is advanced.

@@ -58,7 +58,7 @@ mod training;
 mod wall_clock;
 mod write_log;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rotamax_base::{Caller, Error, Result};
 use rotamax_planner::{IngestScale, Metadata};
@@ -200,6 +200,11 @@ impl Leader {
         self.cluster.members.wait_for_newer_nodes(wait);
     }
 
+    /// Gives a new leader the latest [`Command::MembersAreAway`] that its own node has had.
+    pub fn expect_away(&mut self, nodes: Arc<[NodeName]>) {
+        self.cluster.members.expect_away(nodes);
+    }
+
     /// Tells a new leader the `--memory` of its node.
     pub fn set_memory(&mut self, bytes: u64) {
         // The last leader may have ended between a flood of events and its next review.
@@ -276,7 +281,11 @@ impl Leader {
         cluster.set_time(now);
         cluster.members.settle_if_due();
         self.archiver.follow_policy(self.accounts.policy().archive.as_deref(), &mut self.jobs);
-        self.dirty |= cluster.members.find_suspected_nodes(&mut cluster.actions);
+        if cluster.members.find_suspected_nodes(&mut cluster.actions) {
+            // Ingest may make their objects again.
+            cluster.replicas.note_loss();
+            self.dirty = true;
+        }
         if self.memory.is_overfull() {
             self.review_overfull();
         } else if cluster.members.is_settled() {
@@ -344,6 +353,7 @@ impl Leader {
         self.cluster.slow_peers.expire(self.cluster.now, self.cluster.timeouts);
         self.cluster.members.find_slow_links(|node| self.cluster.slow_peers.contains(node));
         self.cluster.members.age_incoming_bytes();
+        self.cluster.members.announce_departures(&mut self.cluster.actions);
         self.request_handler().expire_jobs();
         let mut desired = self.jobs.review(&mut self.cluster);
         self.cluster.ingest_notes.review(&self.cluster.members, &mut self.cluster.actions);

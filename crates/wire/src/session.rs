@@ -92,6 +92,9 @@ pub enum Command {
     CannotDrain(String),
     /// Pass these orders to the [`Rotate`](crate::Rotate) task that has this token.
     Orders(FencingToken, Box<Orders>),
+    /// These members, in the order of their names, are down or leaving. If this node becomes the next
+    /// leader, it need not wait for them to join. There are none when a session begins.
+    MembersAreAway(Arc<[NodeName]>),
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to

@@ -30,14 +30,19 @@ pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
     is_large(cluster) && broken.map(|(peer, _)| peer).any(has_no_more)
 }
 
-/// Whether each of these objects has a copy that is not behind a slow link.
+/// Whether this node has fallen silent, and others should do its work again before it is known to be down.
+/// In a small cluster no step can wait for it, so they would have nothing else to do.
+pub(super) fn is_bypassed(cluster: &Cluster, node: &NodeName) -> bool {
+    !is_large(cluster) && cluster.members[node].is_suspected()
+}
+
+/// Whether each of these objects has a copy that is neither behind a slow link nor [bypassed](is_bypassed).
 pub(super) fn has_at_hand<'a>(
     cluster: &Cluster,
     objects: impl IntoIterator<Item = &'a Object>,
 ) -> bool {
-    let is_at_hand =
-        |it| cluster.replicas.storage_nodes(it).any(|node| !cluster.slow_peers.contains(node));
-    objects.into_iter().all(is_at_hand)
+    let is_at_hand = |node| !cluster.slow_peers.contains(node) && !is_bypassed(cluster, node);
+    objects.into_iter().all(|it| cluster.replicas.storage_nodes(it).any(is_at_hand))
 }
 
 /// Starts to copy some of one node's objects to other nodes. Call it again and again, until each has a

@@ -43,7 +43,8 @@ pub(super) struct Shuffle {
     /// The pieces that are being scattered, and those that may lack their runs.
     scattering: BTreeSet<usize>,
     backlog: Backlog,
-    /// The runs that are out of reach and cannot be made again, because their piece's machine is down.
+    /// Runs that cannot be used now, and are taken back if that changes before they have been made again.
+    /// Either their node is only silent or slow, or their piece's machine is down.
     awaited_runs: BTreeMap<usize, Vec<Object>>,
     /// The count of lost copies when all the runs were last looked for.
     losses: u64,
@@ -122,11 +123,14 @@ impl Shuffle {
             for (piece, slot) in self.scatters.iter_mut().enumerate() {
                 let input = parsing.input(piece);
                 let lost = slot.keep_output_if(|runs| input.can_use(cx.cluster, runs));
-                let awaited = lost.filter(|_| input.is_machine_down(cx.cluster));
+                let awaited = lost.filter(|it| {
+                    cx.cluster.replicas.has_all(it) || input.is_machine_down(cx.cluster)
+                });
                 self.awaited_runs.extend(awaited.map(|runs| (piece, runs)));
             }
         }
-        let are_back = |_: &_, runs: &mut Vec<_>| cx.cluster.replicas.has_all(&*runs);
+        let are_back =
+            |&piece: &_, runs: &mut Vec<_>| parsing.input(piece).can_use(cx.cluster, &*runs);
         for (piece, runs) in self.awaited_runs.extract_if(.., are_back) {
             self.scatters[piece].adopt(runs);
         }

@@ -15,6 +15,7 @@
 //! suspected, and for a while after a failure has pointed to its disk or its link. Both only
 //! steer work elsewhere. Correctness never depends on them.
 
+mod departures;
 mod heartbeats;
 mod member;
 mod quarantine;
@@ -65,6 +66,7 @@ pub(crate) struct Membership {
     hash_ring: ring::HashRing,
     /// The members that are leaving.
     leaving: BTreeSet<NodeName>,
+    departures: departures::Departures,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
     announced_suspects: BTreeSet<NodeName>,
     /// The nodes that are back, and whose peers are still to be told so.
@@ -106,6 +108,7 @@ impl Membership {
             sessions: BTreeMap::new(),
             hash_ring: ring::HashRing::default(),
             leaving: BTreeSet::new(),
+            departures: Default::default(),
             announced_suspects: BTreeSet::new(),
             unannounced_returns: Vec::new(),
             next_announcement_of_returns: now,

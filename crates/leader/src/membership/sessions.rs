@@ -130,14 +130,18 @@ impl Membership {
 
     /// Becomes settled if the missing members have been waited for long enough. A single missing
     /// node is probably the previous leader, whose failure caused the election, so that wait is short.
+    /// Nor do the members count that were [away already](Self::expect_away).
     pub fn settle_if_due(&mut self) {
-        let wait = match self.len() - self.up_count() {
-            0 => Duration::ZERO,
-            1 => self.timeouts.heartbeat(),
+        if self.is_settled {
+            return;
+        }
+        let wait = match self.iter().filter(|it| !it.up && self.is_expected(it.name())).count() {
+            0 if self.up_count() == self.len() => Duration::ZERO,
+            0 | 1 => self.timeouts.heartbeat(),
             _ => self.timeouts.repair_delay(),
         };
         let wait = wait.max(self.wait_for_newer_nodes);
-        self.is_settled |= self.up_count() > 0 && self.now >= self.elected_at + wait;
+        self.is_settled = self.up_count() > 0 && self.now >= self.elected_at + wait;
     }
 
     /// Whether at least half of the members are up, and no node has joined for two heartbeats.

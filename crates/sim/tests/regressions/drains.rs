@@ -256,3 +256,18 @@ fn a_node_that_has_no_leader_stops_soon() {
         assert_eq!(ends[0].as_ref().unwrap_err().kind, ErrorKind::Unavailable);
     });
 }
+
+#[test]
+fn a_new_leader_does_not_wait_for_the_nodes_that_had_gone_before_its_election() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(8).await;
+        let leader = cluster.leader().await;
+        reclaim(&cluster, &cluster.others(&[leader])[..2]).await;
+        sleep(seconds(1)).await;
+        cluster.crash(leader);
+        Trigger::Elected.wait().await;
+        let elected_at = now();
+        assert_eq!(query(&cluster, job).await, Ok(3));
+        assert!(now() - elected_at < seconds(2), "it took {:?}", now() - elected_at);
+    });
+}

@@ -47,6 +47,7 @@ impl Follower {
         // The last session's fencing tokens have been retired, even if the leader is the same.
         self.tasks.release_all();
         self.peers.begin_session();
+        self.driver.set_away(Default::default());
         let (reports, unsent) = Reports::channel();
         reports.send(Report::Clock(self.runtime.unix_time()));
         self.departure.begin_session(&reports);
@@ -95,6 +96,7 @@ impl Follower {
                 Command::PeersAreBack(peers) => {
                     peers.iter().for_each(|it| self.peers.note_back(it))
                 }
+                Command::MembersAreAway(nodes) => self.driver.set_away(nodes),
                 Command::Remove(numbers) => self.store.remove(&numbers),
                 Command::Defer(numbers) => self.store.defer(numbers),
                 Command::ReportDeferred(count) => self.store.report_deferred(count),

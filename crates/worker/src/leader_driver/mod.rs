@@ -20,7 +20,7 @@ use std::{
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_planner::{memory_for_task, overfull_bytes, overhead_bytes, room_bytes};
 use rotamax_runtime::{Etcd, LeaseId, Runtime};
-use rotamax_wire::{Peer, Timeouts, record::LeaderMemory};
+use rotamax_wire::{NodeName, Peer, Timeouts, record::LeaderMemory};
 
 use self::{election::ElectionResult, session::LeaderHandle};
 use crate::{
@@ -64,6 +64,8 @@ pub(crate) struct LeaderDriver {
     deferring: Mutex<Option<(Duration, Duration)>>,
     /// When this process last heard from a settled leader.
     followed_at: Mutex<Option<Duration>>,
+    /// The members that are down or leaving, as far as the latest session has said.
+    away: Mutex<Arc<[NodeName]>>,
 }
 
 impl LeaderDriver {
@@ -85,12 +87,18 @@ impl LeaderDriver {
             abstain_until: Mutex::default(),
             deferring: Mutex::default(),
             followed_at: Mutex::default(),
+            away: Mutex::default(),
         })
     }
 
     /// Returns the handle through which clients reach the leader, if this node leads.
     pub fn handle(&self) -> Option<LeaderHandle> {
         self.handle.lock().unwrap().clone()
+    }
+
+    /// See [`rotamax_wire::Command::MembersAreAway`].
+    pub fn set_away(&self, nodes: Arc<[NodeName]>) {
+        *self.away.lock().unwrap() = nodes;
     }
 
     /// Returns whether this node believes that it leads. Its term may already have ended.

@@ -76,6 +76,7 @@ impl LeaderDriver {
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
         leader.wait_for_newer_nodes(wait);
+        leader.expect_away(std::mem::take(&mut self.away.lock().unwrap()));
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);

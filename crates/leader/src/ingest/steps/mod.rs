@@ -13,7 +13,7 @@ use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, StepName};
 pub(crate) use self::blocked::BlockedStep;
 use self::faults::Faults;
 pub(super) use self::slot::Slot;
-use super::reach::is_hard_to_reach;
+use super::reach::{is_bypassed, is_hard_to_reach, is_large};
 use crate::{cluster::Cluster, destinations, membership::Member};
 
 /// Summaries and profiles are saved in parts, of which this many fill a disk of the mean size.
@@ -297,6 +297,8 @@ impl StepScheduler {
                 step,
                 MergeSummaries(_) | CountTerms(_) | Regroup(_) | Assemble(_) | ProfileClasses(_)
             );
+        let is_watched = name.is_some() && !is_large(cluster) && !is_bypassed(cluster, &on.node);
+        slot.watched_since = is_watched.then_some(cluster.now);
         let task = Ingest { step: Box::new(step), memory_bytes, name };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }
@@ -311,10 +313,16 @@ impl StepScheduler {
         let Some(task) = &slot.task else { return Ok(false) };
         let Some(result) = cluster.tasks.poll(task).transpose() else {
             let node = || cluster.members.node_of(cluster.tasks.running_in(task)?);
-            if slot.can_move
+            let is_slow = slot.can_move
                 && !cluster.slow_peers.is_empty()
-                && node().is_some_and(|it| cluster.slow_peers.contains(it))
-            {
+                && node().is_some_and(|it| cluster.slow_peers.contains(it));
+            // A step is given up only once the silence has lasted as long as its work had.
+            let is_silent = |began| {
+                let silent = node().filter(|it| is_bypassed(cluster, it));
+                let heard = silent.and_then(|it| cluster.members[it].metrics);
+                heard.is_some_and(|(_, at)| at.saturating_sub(began) < cluster.now - at)
+            };
+            if is_slow || slot.watched_since.is_some_and(is_silent) {
                 slot.cancel();
             }
             return Ok(false);

@@ -1,5 +1,7 @@
 //! The state of one step.
 
+use std::time::Duration;
+
 use rotamax_base::{Error, Variant};
 use rotamax_wire::{Ingest, IngestStep, PieceForecast};
 
@@ -11,6 +13,8 @@ pub(crate) struct Slot<S: Variant<Of = IngestStep>> {
     pub(super) output: Option<S::Reply>,
     /// Whether the task is to be stopped if its node's link turns out to be slow.
     pub(super) can_move: bool,
+    /// When the task began, if it is to be stopped should its node fall silent.
+    pub(super) watched_since: Option<Duration>,
     /// How often in a row the step has failed.
     pub(super) faults: u32,
     /// The memory that the step wanted, its error, and what it found by looking ahead, if it last
@@ -20,7 +24,14 @@ pub(crate) struct Slot<S: Variant<Of = IngestStep>> {
 
 impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
     fn default() -> Self {
-        Self { task: None, output: None, can_move: false, faults: 0, shortage: None }
+        Self {
+            task: None,
+            output: None,
+            can_move: false,
+            watched_since: None,
+            faults: 0,
+            shortage: None,
+        }
     }
 }
 
