@@ -42,6 +42,7 @@ mod submission;
 mod task;
 mod users;
 pub mod versions;
+mod views;
 
 pub use api::*;
 pub use block_run::*;
@@ -63,3 +64,4 @@ pub use steps::*;
 pub use submission::*;
 pub use task::*;
 pub use users::*;
+pub use views::*;
