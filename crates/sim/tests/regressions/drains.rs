@@ -262,7 +262,7 @@ fn a_new_leader_does_not_wait_for_the_nodes_that_had_gone_before_its_election() 
     on_many_seeds(|| async {
         let (cluster, job) = finished_job(8).await;
         let leader = cluster.leader().await;
-        reclaim(&cluster, &cluster.others(&[leader])[..2]).await;
+        give_notice(&cluster, &cluster.others(&[leader])[..2], NOTICE).await;
         sleep(seconds(1)).await;
         cluster.crash(leader);
         Trigger::Elected.wait().await;

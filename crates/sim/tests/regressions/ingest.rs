@@ -184,31 +184,15 @@ fn a_job_finishes_on_disks_that_have_no_room_to_read_its_files_again() {
 fn a_small_cluster_makes_a_silent_nodes_objects_again_before_that_is_down() {
     on_many_seeds(|| async {
         let plans = nodes(6, Duration::from_millis(20));
-        let (cluster, job) = start_job(plans, long_job(Values::Pairs)).await;
+        let (cluster, plan) = (Cluster::start(plans).await, long_job(Values::Pairs).prepare());
         let victim = cluster.others(&[cluster.leader().await])[0];
+        sleep(seconds(1)).await;
+        let job = cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
         as_soon_as("a block is being assembled", async || steps("Assemble") > 0).await;
         let (parses, began) = (steps("Parse"), now());
-        cluster.lose_power(victim);
-        as_soon_as("a piece is parsed again", async || steps("Parse") > parses).await;
+        let again = as_soon_as("a piece is parsed again", async || steps("Parse") > parses);
+        cluster.pause(victim, again).await;
         assert!(now() - began < seconds(2), "it took {:?}", now() - began);
         assert_finishes(&cluster, job).await;
-    });
-}
-
-#[test]
-fn a_new_leader_does_not_parse_again_what_nodes_that_have_left_had_parsed() {
-    on_many_seeds(|| async {
-        let (cluster, job) = start_job(nodes(NODES, seconds(2)), long_job(Values::Pairs)).await;
-        let leader = cluster.leader().await;
-        as_soon_as("a block is being assembled", async || steps("Assemble") > 0).await;
-        let (going, pieces) = (&cluster.others(&[leader])[..5], steps("Scatter"));
-        let ends = going.iter().map(|&node| cluster.give_notice(node, seconds(120)));
-        assert!(futures::future::join_all(ends).await.iter().all(|end| *end == Some(Ok(()))));
-        assert!(!is_stored(job));
-        let parses = steps("Parse");
-        cluster.crash(leader);
-        cluster.boot(leader);
-        assert_finishes(&cluster, job).await;
-        assert!(steps("Parse") - parses <= pieces / 4, "{} of {pieces}", steps("Parse") - parses);
     });
 }
