@@ -443,11 +443,10 @@ impl Leader {
                 self.cluster.log.once_confirmed(Action::ClientResponse(id, Err(error)))
             }
             (Ok(()), ClientRequest::WaitForJob(wait)) => {
-                // A node may have gone since the last review, and a new leader has made none.
                 self.jobs
                     .get_mut(wait.job)
                     .into_iter()
-                    .for_each(|it| it.look_for_model(&self.cluster));
+                    .for_each(|it| it.note_waiter(&self.cluster));
                 self.waiters.add(id, wait, self.cluster.now)
             }
             (Ok(()), request) => self.request_handler().respond(id, caller, request),

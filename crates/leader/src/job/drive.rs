@@ -289,6 +289,7 @@ impl Job {
         if !is_replaying {
             self.release_nodes(cluster);
         }
+        self.look_for_model(cluster);
         let next = self.next_phase();
         if let Phase::Training(laps) = std::mem::replace(&mut self.work.phase, next)
             && is_replaying
@@ -496,6 +497,9 @@ impl Job {
         self.comparisons.add_desired(cluster, desired, replicas);
         desired.add(self.inputs(), DesiredReplicas::saved(replicas));
         desired.add(self.borrowed_objects(), DesiredReplicas::urgently(replicas));
+        // No node has the catalogue in memory, and only a whole ingest would make it again.
+        let catalogue = self.data.iter().filter(|_| self.is_active()).flat_map(|it| &it.catalogue);
+        desired.add(catalogue, DesiredReplicas::urgently(replicas));
         if let Some(scoring) = &self.scoring {
             return scoring.driver.add_desired(desired, replicas);
         }

@@ -48,6 +48,16 @@ impl Loss {
     }
 }
 
+/// Whether the nodes that are answering have all of a job's model. Unlike [`Loss`], this does not wait for
+/// nodes to restart.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ModelReach {
+    Whole,
+    Partial,
+    /// The job is done and a client has waited for the rest, so that is made again without the usual delay.
+    Awaited,
+}
+
 /// The attempts at one way of making lost objects again.
 ///
 /// They never stop, because the cause of a failure may pass: a file may be put back, for one. But

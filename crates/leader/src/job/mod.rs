@@ -42,7 +42,7 @@ use self::{
     archiving::Archiving,
     comparison::Comparisons,
     damage::Damage,
-    loss::{Attempts, Loss},
+    loss::{Attempts, Loss, ModelReach},
     phase::{Phase, Work},
     readers::Readers,
     rescue::Rescue,
@@ -137,8 +137,7 @@ pub(crate) struct Job {
     /// Present if it is a scoring job, which has no data, no epochs and no other work.
     scoring: Option<Box<ScoringState>>,
     loss: Loss,
-    /// What [`Self::look_for_model`] has last found. Unlike `loss`, it does not wait for nodes to restart.
-    is_model_out_of_reach: bool,
+    model_reach: ModelReach,
     rescue: Rescue,
     /// The attempts to read lost data again, and to compute lost parts of the model again.
     reading_attempts: Attempts,
@@ -200,7 +199,7 @@ impl Job {
             work: Work::default(),
             scoring: scoring.map(ScoringState::new),
             loss: Loss::None,
-            is_model_out_of_reach: false,
+            model_reach: ModelReach::Whole,
             rescue: Rescue::default(),
             reading_attempts: Attempts::default(),
             computing_attempts: Attempts::default(),

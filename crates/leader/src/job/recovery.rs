@@ -14,14 +14,14 @@ use std::{
 
 use rotamax_base::{Digest, Error};
 use rotamax_wire::{
-    JobId, Object, Submission,
+    JobId, JobState, Object, Submission,
     limits::printable,
     record::{DataRecord, ParentRecord},
 };
 
 use super::{
     Job,
-    loss::Loss,
+    loss::{Loss, ModelReach},
     phase::{Phase, Reading, Replay},
     rescue::{self, Rescue},
 };
@@ -164,13 +164,26 @@ impl Job {
         })
     }
 
+    /// Call it when a client begins to wait for the job. A node may have gone since the last review, and a
+    /// new leader has made none.
+    pub fn note_waiter(&mut self, cluster: &Cluster) {
+        if self.state() == JobState::Done {
+            self.model_reach = ModelReach::Awaited;
+            self.look_for_model(cluster);
+        }
+    }
+
     /// Finds out whether every part of its kept models is on a node that is answering.
-    pub fn look_for_model(&mut self, cluster: &Cluster) {
+    pub(super) fn look_for_model(&mut self, cluster: &Cluster) {
         let is_out_of_reach = |(part, object): (Part, _)| {
             (part == Part::Catalogue || part.is_computed()) && !cluster.can_read(object)
         };
-        let is_out_of_reach = self.parts().any(is_out_of_reach);
-        self.is_model_out_of_reach = is_out_of_reach;
+        let is_whole = !self.parts().any(is_out_of_reach);
+        self.model_reach = match self.model_reach {
+            _ if is_whole => ModelReach::Whole,
+            ModelReach::Whole => ModelReach::Partial,
+            unchanged => unchanged,
+        };
     }
 
     /// Describes an object that the job may be unable to make again, and for which `is_at_stake`.
@@ -220,7 +233,7 @@ impl Job {
         desired: &mut DesiredObjects,
         rebuilds: &mut Rebuilds,
     ) {
-        if self.is_model_out_of_reach || cluster.replicas.shortages().len() > 0 {
+        if self.model_reach != ModelReach::Whole || cluster.replicas.shortages().len() > 0 {
             self.look_for_model(cluster);
         }
         let replayed_epoch = self.recover_epochs(cluster, desired);
@@ -246,7 +259,8 @@ impl Job {
     ) -> Option<u32> {
         let is_blocked =
             self.training().is_some_and(|it| it.is_blocked(cluster, &self.committed_epochs));
-        let urgency = if is_blocked { Rebuild::Urgent } else { Rebuild::Unhurried };
+        let is_urgent = is_blocked || self.model_reach == ModelReach::Awaited;
+        let urgency = if is_urgent { Rebuild::Urgent } else { Rebuild::Unhurried };
         // A replay that cannot go on gives up its nodes, and the old epochs that it has made.
         let is_suspended = !self.is_active()
             && (self.has_other_recipe()
@@ -360,6 +374,7 @@ impl Job {
         }
         // Reading the files slows other work down, and nodes that are down will probably return.
         let is_held_up = self.work.scheduling().is_some()
+            || self.model_reach == ModelReach::Awaited
             || self.training().is_some_and(|it| !it.has_data_in_reach(cluster));
         let is_due = |it: &Lost| (is_held_up && it.is_needed) || is_given_up(cluster, &it.object);
         let error = self.reading_attempts.error().cloned();

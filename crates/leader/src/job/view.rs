@@ -8,7 +8,11 @@ use rotamax_wire::{
     READ_PIN_TIME, Until, Validation, limits::printable, record::Progress,
 };
 
-use super::{DiskWait, Job, loss::Loss, phase::Phase};
+use super::{
+    DiskWait, Job,
+    loss::{Loss, ModelReach},
+    phase::Phase,
+};
 use crate::{cluster::Cluster, training::Training};
 
 /// A job is shown as stalled once it has been blocked for this many failure timeouts, which is
@@ -67,7 +71,7 @@ impl Job {
 
     /// See [`JobView::awaits_model`].
     fn awaits_model(&self) -> bool {
-        self.is_model_out_of_reach
+        self.model_reach != ModelReach::Whole
             && !(self.loss.is_beyond_help() || self.is_halted())
             && self.progress.archive_address.is_none()
             && self.state() == JobState::Done

@@ -274,3 +274,25 @@ fn a_wait_goes_on_while_the_model_is_out_of_reach_whether_or_not_the_leader_is_n
     on_many_seeds(|| test(false));
     on_many_seeds(|| test(true));
 }
+
+#[test]
+fn a_model_that_is_waited_for_is_soon_made_again_although_its_nodes_may_return() {
+    async fn test(is_catalogue: bool) {
+        let (cluster, plan) =
+            (Cluster::start(NodePlan::large(8)).await, JobPlan::default().prepare());
+        let job = cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
+        cluster.settle().await;
+        sleep(seconds(30)).await;
+        let records = records(job).unwrap();
+        let block = records.blocks(counter(job)).next().unwrap().object;
+        let lost = if is_catalogue { records.data.unwrap().catalogue[1] } else { block };
+        disk::saved_copies(lost.digest).iter().for_each(|it| cluster.crash(it.node));
+        sleep(Duration::from_millis(100)).await;
+        let began = now();
+        let view = cluster.client.wait(job, Until::Ended, |_| {}).await.unwrap();
+        assert!(now() - began < seconds(20), "it took {:?}", now() - began);
+        assert_eq!((rotamax_client::outcome(&view), query(&cluster, job).await), (Ok(()), Ok(3)));
+    }
+    on_many_seeds(|| test(false));
+    on_many_seeds(|| test(true));
+}
