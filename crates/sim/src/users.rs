@@ -150,6 +150,8 @@ impl Cluster {
         });
         self.await_answers().await;
         until_resolved(TIMEOUT, async || {
+            // A submission whose client had given up may have arrived since the other jobs ended.
+            self.cancel_jobs_with_rotten_inputs().await;
             promises::missing_or_leaked_copy(false).or_else(promises::leaked_record)
         })
         .await;
