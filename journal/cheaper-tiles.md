@@ -92,3 +92,21 @@ Whole commands on 32 threads of a quiet machine, in processor seconds, three run
 | Dropping weights under 0.48, not 0.3 | A model that is a third smaller, in the same time | 0.06 points on `short-rows` |
 
 A better hint is what is missing. On `many-classes` the sum of a scored row's peaks is about 12 above its `ln Z`, and only an eighth of those rows have mass that matters.
+
+## Finding weights, again
+
+On small text, finding the slots still took a fifth of a whole command, which is more than the dot products. With AVX2 the words were stored one by one and at once loaded as a vector, which stalls.
+None of these changes a bit. The builds ran side by side on an overloaded machine, where two runs of one build differed by up to 8%.
+
+| Change | Gain by itself |
+|---|---|
+| **The words are read in a pass of their own, the filter takes no hash, and a batch skips the block's own rows,** which are scored again anyway | Not timed apart. User seconds: `german` 2.15 to 1.90, `wordnet` 14.2 to 13.2, `places` 14.8 to 13.5, `short-rows` 22.7 to 20.8, `many-classes` 98 to 93 |
+| **A finished row is encoded in place** | 0.4% of the samples of `places` and of `short-rows` |
+| **A tile no longer zeroes 16 KiB to list its changed rows** | 0.4% on `places`, and nothing on `short-rows` |
+| **Adding mass takes no branch** | 0.1 to 0.2% |
+| A slot for every feature, with no hash table, up to half a million features or more | None that showed |
+| A batch's `exp` in a loop of its own, prefetching heads while the hints are cleared, and listing only the runs that have a chosen row | None together, on `short-rows`, a sixth of `kernel` or 5 million listings |
+| Finding the terms that need a name without a branch, in ingest | None: 0.44% of the samples to 0.42% |
+
+On 25 million listings, choosing rows is now 12% of a command, hints 10%, scoring 18%, training 8%, and waiting for rows 6%. In the ingest of 2 million whole listings on three local nodes,
+clearing fresh pages took 13% of the samples, and copying rows into example blocks under 1%. So faster code would not shorten the assembling of a large job, which waits for the links.

@@ -105,3 +105,24 @@ Several had lost 0.1 to 1 point since release 0.3.0. Holding no rows out did not
 | And twice as many rows are scored, as now with up to 16 blocks | 73.57 | 72.46 | 74.56 | | 79.31 | 78.76 |
 
 `chinese-documents` still misses, by about two test rows, and `sections` has lost 0.52 of macro recall.
+
+## The four sets that still missed
+
+A seed does not change the shuffle, so the means over seeds compared two fixed shuffles. These are the means of ten shuffles, drawn by renaming the classes and reordering the lines:
+
+| | Release 0.3.0 | Now | One run's standard deviation |
+|---|---|---|---|
+| `sections` | 79.30, 72.51, 0.832 | 79.28, 72.54, 0.830 | 0.14, 0.54, 0.003 |
+| `chinese-documents` | 78.95, 75.45, 0.878 | 78.73, 74.31, 0.894 | 0.7, 0.8, 0.012 |
+
+So the miss of `sections` was luck. `chinese-documents`, which has 419 test rows, still misses. Holding no rows out, sampling fewer updates and keeping smaller weights each lowered its top-1 further.
+
+For the two large sets we tried four fifths of the step. It mends one, and costs two others about 0.1 points, so it was not kept:
+
+| Top-1 | A name's first character | The word left out | A line of Python | `short-rows` | `many-classes` |
+|---|---|---|---|---|---|
+| Release 0.3.0 | 49.45 | 27.98 | 44.93 | 73.40 | 54.85 |
+| Now | **49.16** | 27.98 | **44.69** | 73.41 | 54.69 |
+| Four fifths of the step | 49.35 | 28.08 | **44.60** | 73.29 | 54.70 |
+
+On the first, a seventh epoch gave 49.28, 1.7 times the penalty on common features 49.29, scoring more rows 49.24, and a smaller margin 48.99.

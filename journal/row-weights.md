@@ -93,5 +93,5 @@ The temperature has divided the log prior that the shift is to take out, which i
 | Weights | 68.5, 65.6 | 68.1, 59.1 | 69.4, 58.1 | 84.6, 75.5 | 78.2, 66.3 | 45.3, 52.7 |
 | The shift | 69.8, 65.3 | 70.3, 60.8 | 71.3, 60.8 | 84.7, 77.3 | 77.6, 69.5 | 54.7, 52.7 |
 
-On made-up rows with a very long tail, the shift keeps a top-1 of 32.2, where weights gave 20.2, but its macro recall is 10.7 against 13.3.
+On made-up rows with a very long tail, the shift keeps a top-1 of 32.2, where weights gave 20.2, but its macro recall is 10.7 against 13.3. On 400,000 made-up listings with a title and a vector, it gives 81.0 and 71.7, and weights 79.5 and 73.0.
 With few classes the shift costs more top-1 than the weights did, because it really balances them: the model had memorised the heavy rows. Weights that are given by label or by row stay weights.

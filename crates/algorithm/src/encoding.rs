@@ -59,7 +59,11 @@ impl<'a> RowWriter<'a> {
         let skipped = u64::from(feature - self.next_feature) * 8;
         (self.next_feature, self.rows) = (feature + 1, self.rows + 1);
         let (nonzero, [up, down]) = (nonzero_lanes(&row.0), row.peaks());
-        let mut out = RowBytes { bytes: [0; 80], len: 0 };
+        // Adding a fixed number of bytes and dropping the excess is faster than adding a few at a time.
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 80]);
+        let mut out =
+            RowBytes { bytes: self.bytes.last_chunk_mut().expect("they were added"), len: 0 };
         if nonzero.count_ones() <= MOST_LISTED && up.max(down) <= LARGEST_LISTED_WEIGHT {
             out.push_number(skipped + u64::from(nonzero.count_ones()));
             set_bits(nonzero)
@@ -76,20 +80,18 @@ impl<'a> RowWriter<'a> {
                 false => set_bits(mask).for_each(|lane| out.push([row.0[lane] as u8])),
             }
         }
-        // Copying a fixed number of bytes and dropping the excess is faster than copying a few.
-        let end = self.bytes.len() + out.len;
-        self.bytes.extend_from_slice(&out.bytes);
+        let end = start + out.len;
         self.bytes.truncate(end);
     }
 }
 
 /// The bytes of one row while it is being encoded.
-struct RowBytes {
-    bytes: [u8; 80],
+struct RowBytes<'a> {
+    bytes: &'a mut [u8; 80],
     len: usize,
 }
 
-impl RowBytes {
+impl RowBytes<'_> {
     #[inline(always)]
     fn push<const N: usize>(&mut self, bytes: [u8; N]) {
         self.bytes[self.len..self.len + N].copy_from_slice(&bytes);

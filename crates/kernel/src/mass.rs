@@ -483,8 +483,10 @@ impl PartialSum {
             for &Mass { row, bits } in found {
                 let is_score = row & SCORE != 0;
                 let part = match (summing, is_score) {
-                    (Summing::Fixed, true) => Self { mass: 0, scores: bits },
-                    (Summing::Fixed, false) => Self { mass: bits, scores: 0 },
+                    (Summing::Fixed, _) => {
+                        let scores = std::hint::select_unpredictable(is_score, bits, 0);
+                        Self { mass: bits ^ scores, scores }
+                    }
                     (Summing::Floating, true) => {
                         let rounded = ((bits >> (31 - SHORT_SCORE_BITS)) + 1) >> 1;
                         Self::floating(FloatingSum::default(), rounded)

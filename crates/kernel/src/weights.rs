@@ -36,6 +36,8 @@ pub struct WeightTable {
     peaks: [Vec<[i16; LANES]>; 2],
     /// A bit for each slot whose row has changed since its peaks were worked out.
     changed: Vec<u64>,
+    /// Working memory for listing those slots, which would take long to zero in every tile.
+    places: Vec<u16>,
     /// The largest magnitude in the rows that were inserted since [`Self::prepare`] last ran.
     largest_new_weight: i16,
     max_features: usize,
@@ -64,6 +66,7 @@ impl WeightTable {
             rows: Buffer::zeroed(rows * size_of::<WeightRow>()),
             peaks: [(); 2].map(|()| vec![[0; LANES]; rows.div_ceil(LANES)]),
             changed: vec![0; rows.div_ceil(64)],
+            places: vec![0; SLOTS_AT_ONCE],
             largest_new_weight: 0,
             max_features: capacity as usize,
             hinted_features,
@@ -229,9 +232,9 @@ impl WeightTable {
         let mut largest = std::mem::take(&mut self.largest_new_weight);
         let changed: &mut [u32] =
             cast_slice_mut(&mut self.changed[..self.slots.len().div_ceil(64)]);
-        let mut places = [0; SLOTS_AT_ONCE];
+        let places = &mut self.places[..];
         for (number, words) in changed.chunks_mut(SLOTS_AT_ONCE / LANES).enumerate() {
-            let count = list_all_set_bits::<S>(words, 0, &mut places);
+            let count = list_all_set_bits::<S>(words, 0, places);
             words.fill(0);
             let first_row = rows.as_ptr().wrapping_add(number * SLOTS_AT_ONCE);
             for (i, &place) in places[..count].iter().enumerate() {
