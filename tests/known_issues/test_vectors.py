@@ -68,21 +68,6 @@ def test_vectors_of_uneven_length_are_learnt_badly() -> None:
     symptom(uneven < even - 0.05, f"top-1 is {uneven}, and {even} if all lengths are alike")
 
 
-@known_issue("warm-start-ignores-a-filled-in-vector")
-def test_a_warm_start_ignores_a_vector_that_was_filled_in() -> None:
-    run("synth", "--listings", "--whole", "--rows", 40_000, "--classes", 400, "--out", "data")
-    rows = pd.read_parquet("data/train")
-    rows.assign(embedding=rows.embedding.where(rows.index % 100 == 0, None)).to_parquet(
-        "few.parquet"
-    )
-    columns = ["--label-column=category", "--text-column=title", "--vector-column=embedding"]
-    run("train", "few.parquet", *columns, "--threads", 2, "--out", "parent")
-    run("train", "data/train", *columns, "--threads", 2, "--out", "cold")
-    run("train", "data/train", "--warm-start", "parent", "--threads", 2, "--out", "warm")
-    cold, warm = (run("evaluate", it, "data/test.parquet")["top1"] for it in ("cold", "warm"))
-    symptom(warm < cold - 0.03, f"top-1 is {warm}, and {cold} without the parent")
-
-
 def test_finely_split_laps_do_not_spoil_a_vector() -> None:
     run("synth", "--listings", "--whole", "--rows", 400_000, "--classes", 10_000, "--out", "data")
     job = ["data/train", "--label-column=category", "--vector-column=embedding", "--epochs", 3]

@@ -4,7 +4,11 @@ use rotamax_base::{Error, Result};
 use rotamax_kernel::Calibration;
 use serde::{Deserialize, Serialize};
 
-use crate::ClassOrder;
+use crate::{ClassOrder, blend::is_left_out, order::VectorSummary};
+
+/// A vector column says nothing if its [`VectorSummary::signal`] is under the first of these, and certainly
+/// something if it is over the second.
+const UNCLEAR_SIGNALS: [f32; 2] = [0.1, 0.5];
 
 /// What a warm start needs to know of one class block of its parent model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,10 +23,28 @@ pub struct ParentBlock {
     /// Likewise, its [`crate::ClassBlock::vector_weights`], for each of the new data's vector columns. It
     /// has none for a column that is new or has changed.
     pub vector_weights: Vec<Option<f32>>,
-    /// Whether the new data has other vector columns than the parent's, or only one of them has any other column.
+    /// Whether a part of the blend has been added, dropped, filled in or made by another encoder.
     pub has_other_parts: bool,
     /// Whether the parent had so few rows that most of the new data's must be new to it.
     pub had_few_rows: bool,
+}
+
+impl ParentBlock {
+    /// Whether the parent has left out just those parts that say nothing in the new data, which
+    /// has these `summaries`.
+    pub(crate) fn has_blend_for(&self, summaries: &[VectorSummary], has_sparse: bool) -> bool {
+        let sparse = has_sparse.then_some(1.0 / self.calibration.temperature);
+        let weights = Vec::from_iter(self.vector_weights.iter().flatten().copied().chain(sparse));
+        let largest = weights.iter().copied().fold(0.0, f32::max);
+        let suits = |(&weight, summary): (&f32, &VectorSummary)| match is_left_out(weight, largest)
+        {
+            true => summary.signal < UNCLEAR_SIGNALS[1],
+            false => summary.signal > UNCLEAR_SIGNALS[0],
+        };
+        let suits_the_rest = sparse.is_none_or(|weight| !is_left_out(weight, largest))
+            || summaries.iter().any(|summary| summary.say_most);
+        weights.len() == 1 || (suits_the_rest && weights.iter().zip(summaries).all(suits))
+    }
 }
 
 /// The classes of one class block.

@@ -39,6 +39,7 @@ mod padded_row;
 mod recipe;
 mod reference;
 mod row_coding;
+mod row_sample;
 mod row_vector;
 mod schedule;
 mod shape;
@@ -64,7 +65,7 @@ pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use lap::{LapPart, LapRunner, MassList};
 pub use layout::{BlockLayout, Layout};
-pub use novelty::{ClassChange, Novelty, RowSketch, SKETCH_SUMS};
+pub use novelty::{ClassChange, Novelty, RowChanges, RowSketch, SKETCH_SUMS};
 pub use order::{Branch, ClassOrder, Sampler};
 pub use packing::{
     add_packed_partial_sums, pack_normalizers, pack_partial_sums, unpack_normalizers,
@@ -75,6 +76,7 @@ pub use rotamax_kernel::{
     Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Summing, Work,
 };
 pub use row_coding::{RowCoding, RowKey};
+pub use row_sample::{RowFate, RowSample};
 pub use row_vector::RowVector;
 pub use schedule::{LossSum, Schedule};
 pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};

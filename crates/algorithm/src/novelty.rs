@@ -2,16 +2,18 @@
 //! that, so that a few new rows change few answers, and changed data is learnt in full.
 //! `journal/warm-starts.md` has the measurements.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
+
+use crate::DataStats;
 
 /// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
 /// and that for 100 classes of 6%.
 pub const SKETCH_SUMS: usize = 6;
 
 /// A job gets a cold start's step and epochs once a sixth of its rows have been replaced.
-const FULL_EFFORT_NOVELTY: f64 = 1.0 / 6.0;
+pub(crate) const FULL_EFFORT_NOVELTY: f64 = 1.0 / 6.0;
 
 /// A class's own step rises to a cold start's over this range of its novelty. Under it lie the many
 /// small classes that have gained a row or two.
@@ -19,6 +21,12 @@ pub(crate) const CHANGED_CLASS: Range<f32> = 0.1..0.4;
 
 /// A chain of warm starts takes larger steps once it has fallen this far behind its data.
 const ALLOWED_LEFT_OVER: f64 = 0.05;
+
+/// A parent is worth keeping for rows that the data lacks only if they are over this share of its own.
+const FEW_ABSENT_ROWS: f64 = 0.1;
+
+/// Classes of fewer different sizes than this may have kept them by chance or by design.
+const FEWEST_TELLING_SIZES: usize = 20;
 
 /// A few numbers from which to estimate in how many rows two sets differ.
 ///
@@ -65,11 +73,15 @@ pub struct Novelty {
     pub(crate) left_over: f64,
     /// The first share for each of the child's classes. It is empty if all is new.
     pub(crate) by_class: Vec<f32>,
+    /// Whether the parent has learnt something that no longer holds, and little that the data cannot
+    /// teach again. A job that has a cold start's epochs then does better without it.
+    pub(crate) is_parent_outdated: bool,
 }
 
 impl Novelty {
     /// The novelty of a cold start, and of a warm start about whose parent too little is known.
-    pub const ALL: Self = Self { of_all_rows: 1.0, left_over: 0.0, by_class: Vec::new() };
+    pub const ALL: Self =
+        Self { of_all_rows: 1.0, left_over: 0.0, by_class: Vec::new(), is_parent_outdated: false };
 
     /// The share of a cold start's step and epochs that the job needs. For a few percent of new rows it is
     /// their share, and from about a tenth it rises faster.
@@ -77,6 +89,48 @@ impl Novelty {
         let novelty = self.of_all_rows + (self.left_over - ALLOWED_LEFT_OVER).max(0.0);
         let share = (novelty / FULL_EFFORT_NOVELTY).min(1.0);
         share * share.max(1.0 / 3.0)
+    }
+}
+
+/// How a warm start's rows differ from its parent's.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RowChanges {
+    /// An entry for each of the parent's classes.
+    pub classes: Vec<ClassChange>,
+    /// The share of the parent's rows that are [`crate::RowFate::Relabelled`].
+    pub relabelled: f64,
+    /// The share that are [`crate::RowFate::Gone`].
+    pub gone: f64,
+}
+
+impl RowChanges {
+    /// Whether the parent has learnt many rows that the data with these `stats` lacks in any form, and not
+    /// over twice as many that it has in another.
+    pub(crate) fn parent_knows_more(&self, stats: &DataStats) -> bool {
+        let absent = self.gone.min(self.replaced_share(stats));
+        absent > FEW_ABSENT_ROWS.max((self.gone + self.relabelled) / 3.0)
+    }
+
+    /// Estimates the share of the parent's rows that were replaced by others, and not just edited, or returns
+    /// 1 if it cannot. Editing changes no class's size. Replacing a row adds 1 to the variance of two.
+    fn replaced_share(&self, stats: &DataStats) -> f64 {
+        let sizes = self.classes.iter().map(|it| {
+            let rows = it.child_class.map_or(0, |class| stats.classes[class as usize].rows);
+            (it.parent_rows as f64, rows as f64)
+        });
+        if BTreeSet::from_iter(self.classes.iter().map(|it| it.parent_rows)).len()
+            < FEWEST_TELLING_SIZES
+        {
+            return 1.0;
+        }
+        let (old, new) = sizes.clone().fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let growth = (new / old).max(1.0);
+        // No class counts for more than two standard deviations, because it may have been split or merged.
+        let of_class = |(old, new): (f64, f64)| {
+            let change = new / growth - old;
+            (growth * change * change / (old + new)).min(4.0)
+        };
+        sizes.map(of_class).sum::<f64>() / self.classes.len() as f64
     }
 }
 
@@ -89,8 +143,8 @@ pub struct ClassChange {
     pub parent_rows: u64,
     /// About how many rows only one of the two data sets has.
     pub differing_rows: f64,
-    /// Whether more rows differ than the class has grown by, which proves that some were relabelled,
-    /// edited or removed. A few such rows can hide among many new ones.
+    /// Whether some of its rows have certainly been relabelled, edited or removed. Either one of the
+    /// [`crate::RowSample`] is gone, or more rows differ than the class has grown by.
     pub has_lost_rows: bool,
 }
 

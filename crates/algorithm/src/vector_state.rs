@@ -85,7 +85,8 @@ impl VectorState {
         let foreign = || Error::damaged("a class block's vector columns are not those of its job");
         self.held_out.fill(HeldOutSums::default());
         self.losses.fill(0);
-        let Some(section) = block.vector_section() else {
+        let is_blank = schedule.starts_afresh() && schedule.working_epoch(block.epoch()) == 0;
+        let Some(section) = block.vector_section().filter(|_| !is_blank) else {
             self.columns.iter_mut().for_each(VectorWeights::clear);
             self.weights = schedule.vectors.iter().map(|it| it.first_weight).collect();
             return Ok(());

@@ -4,8 +4,8 @@ use rotamax_base::Result;
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
 use crate::{
-    ClassBlock, ClassChange, ClassWeight, Column, Config, DataStats, Novelty, RECIPE, Schedule,
-    novelty::CHANGED_CLASS,
+    ClassBlock, ClassWeight, Column, Config, DataStats, Novelty, RECIPE, RowChanges, Schedule,
+    novelty::{CHANGED_CLASS, FULL_EFFORT_NOVELTY},
     recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
     vector_state::VectorState,
@@ -17,6 +17,9 @@ const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
 /// The default `C` and balanced weights move a little with the data. A [`difference`] under this is no change.
 const LEAST_CHANGE_OF_OPTIONS: f64 = 0.05;
 
+/// The calibration of a parent does not suit data with this many times its rows.
+const FAR_MORE_ROWS: u64 = 8;
+
 /// From 0 for equal numbers to 1 if one is zero. Neither may be negative.
 fn difference(a: f64, b: f64) -> f64 {
     (a - b).abs() / (a + b).max(f64::MIN_POSITIVE)
@@ -24,14 +27,14 @@ fn difference(a: f64, b: f64) -> f64 {
 
 impl Schedule {
     /// Works out how much a warm start has to learn. Its parent is the model of `parent_epoch` of the job
-    /// with the stored `parent_schedule`, and `changes` has an entry for each of its classes, if that is known.
+    /// with the stored `parent_schedule`, and `changes` says how the rows differ, if that is known.
     ///
     /// A row also counts as new as far as its class's weight has changed. All do if `C` has, if a class has
     /// lost rows but would not get a cold start's step, or if the parent was trained by another recipe,
     /// or for fewer epochs than the default.
     pub fn novelty(
         (config, stats): (&Config, &DataStats),
-        changes: Option<&[ClassChange]>,
+        changes: Option<&RowChanges>,
         (parent_schedule, parent_epoch): (&[u8], u32),
     ) -> Result<Novelty> {
         let has_this_recipe = matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _)));
@@ -40,35 +43,43 @@ impl Schedule {
             return Ok(Novelty::ALL);
         };
         let parent = Self::from_bytes(parent_schedule)?;
-        if !parent.warm_steps.learns_all || parent_epoch < parent.epochs() {
-            return Ok(Novelty::ALL);
-        }
-        if parent.balancing.is_empty() != (config.class_weight == ClassWeight::Uniform) {
-            return Ok(Novelty::ALL);
-        }
+        let (old_shape, shape) = (parent.layout().shape, stats.shape);
         let (factors, totals) = class_weights(config, stats)?;
         let weights = RowWeights::new(stats, &totals);
         let of_option =
             |old: f64, new: f64| (difference(old, new) - LEAST_CHANGE_OF_OPTIONS).max(0.0);
-        let (mut by_class, mut shared_rows) = (vec![1.0; stats.classes.len()], 0.0);
-        for (old, &old_weight) in changes.iter().zip(&parent.class_weights) {
+        let mut by_class = vec![1.0; stats.classes.len()];
+        let (mut shared_rows, mut reweighted_rows, mut has_scattered_losses) = (0.0, 0.0, false);
+        for (old, &old_weight) in changes.classes.iter().zip(&parent.class_weights) {
             let Some(class) = old.child_class.map(|it| it as usize) else { continue };
             let (old_rows, new_rows) = (old.parent_rows as f64, stats.classes[class].rows as f64);
+            let of_weight = of_option(old_weight.into(), factors[class] / weights.mean);
             let novelty = (old.differing_rows / (old_rows + new_rows).max(1.0))
                 .clamp(difference(old_rows, new_rows), 1.0)
-                .max(of_option(old_weight.into(), factors[class] / weights.mean));
+                .max(of_weight);
             by_class[class] = novelty as f32;
             // A small step cannot undo what a class has learnt from a row with a wrong label.
-            if old.has_lost_rows && by_class[class] < CHANGED_CLASS.end {
-                return Ok(Novelty::ALL);
-            }
+            has_scattered_losses |= old.has_lost_rows && by_class[class] < CHANGED_CLASS.end;
             shared_rows += (1.0 - novelty) * (old_rows + new_rows);
+            reweighted_rows += of_weight * new_rows;
         }
-        let of_all_rows = (1.0
-            - shared_rows / (parent.layout().shape.rows + stats.shape.rows) as f64)
-            .max(difference(parent.layout().shape.nonzeros as f64, stats.shape.nonzeros as f64))
-            .max(of_option(parent.c(), c_of(config, typical_norm(config, stats), weights)));
-        Ok(Novelty { of_all_rows, left_over: parent.warm_steps.left_over, by_class })
+        let is_rebalanced =
+            parent.balancing.is_empty() != (config.class_weight == ClassWeight::Uniform);
+        let of_options = of_option(parent.c(), c_of(config, typical_norm(config, stats), weights))
+            .max(reweighted_rows / shape.rows as f64)
+            .max(is_rebalanced.into());
+        let of_all_rows = (1.0 - shared_rows / (old_shape.rows + shape.rows) as f64)
+            .max(difference(old_shape.nonzeros as f64, shape.nonzeros as f64))
+            .max(of_options);
+        let has_much_to_unlearn = has_scattered_losses
+            || of_options.max(changes.gone + changes.relabelled) >= FULL_EFFORT_NOVELTY;
+        let is_parent_outdated = (has_much_to_unlearn && !changes.parent_knows_more(stats))
+            || shape.rows / FAR_MORE_ROWS >= old_shape.rows;
+        if has_much_to_unlearn || !parent.warm_steps.learns_all || parent_epoch < parent.epochs() {
+            return Ok(Novelty { is_parent_outdated, ..Novelty::ALL });
+        }
+        let left_over = parent.warm_steps.left_over;
+        Ok(Novelty { of_all_rows, left_over, by_class, is_parent_outdated })
     }
 
     /// The parent's class block that had this block's classes. A block of new classes has none, and

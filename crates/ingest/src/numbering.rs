@@ -579,6 +579,7 @@ impl NumberedFeatures {
             contents,
             column_types,
             sketches,
+            row_sample: counts.summary.row_sample,
             has_earlier_blocks: false,
         };
         for kept in &mut chosen.shards {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use rotamax_algorithm::RowSample;
 use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -54,10 +55,11 @@ impl SummarySketch {
     pub fn of(summary: &Summary) -> Self {
         let mut sketch = Self::default();
         summary.labels.keys().for_each(|label| sketch.note_label(label));
-        let Summary { labels, numbers, by_class, .. } = summary;
+        let Summary { labels, numbers, by_class, row_sample, .. } = summary;
         let other_bytes = summary.memory_bytes() - labels.memory_bytes();
         let (vector_bytes, full_vector_bytes) = summary.vector_sample_bytes();
         let growth = full_vector_bytes.saturating_sub(vector_bytes)
+            + (RowSample::bytes_for(u64::MAX) as usize).saturating_sub(row_sample.memory_bytes())
             + numbers.full_bytes().saturating_sub(numbers.memory_bytes())
             + by_class.full_bytes().saturating_sub(by_class.memory_bytes());
         Self {

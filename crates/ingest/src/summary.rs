@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rotamax_algorithm::RowSample;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,7 @@ pub struct Summary {
     /// The columns that all the Parquet files of numbered features have.
     pub(crate) lists: Option<Lists>,
     pub(crate) labels: Labels,
+    pub(crate) row_sample: RowSample,
     /// The sum of the squares of the rows' lengths. See [`crate::Numbered::row_spread`].
     pub(crate) squared_lengths: u64,
     /// The highest index of a numbered feature.
@@ -118,6 +120,7 @@ impl Summary {
         self.has_tables |= other.has_tables;
         self.lists = Lists::common(self.lists, other.lists);
         self.labels.merge(&other.labels);
+        self.row_sample.merge(&other.row_sample);
         for (bucket, rows) in other.norms {
             let total = self.norms.entry(bucket).or_default();
             *total = total.saturating_add(rows);
@@ -234,6 +237,7 @@ impl Summary {
     /// sides.
     pub fn memory_bytes(&self) -> usize {
         self.labels.memory_bytes()
+            + self.row_sample.memory_bytes()
             + self.norms.len() * 24
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()

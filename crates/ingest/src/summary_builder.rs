@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use rotamax_algorithm::{ClassStats, RowSketch, SKETCH_SUMS};
+use rotamax_algorithm::{ClassStats, RowSample, RowSketch, SKETCH_SUMS};
 use rotamax_base::Result;
 
 use crate::{
@@ -100,7 +100,7 @@ impl SummaryBuilder {
 
     /// How large the builder is after the rows so far, and how it has been growing.
     pub fn growth(&self) -> SummaryGrowth {
-        let Summary { numbers, by_class, .. } = &self.summary;
+        let Summary { numbers, by_class, row_sample, .. } = &self.summary;
         let rows = self.summary.rows().max(1);
         let has_many =
             self.label_names.len() >= MANY_LABELS || self.label_bytes() >= MANY_LABEL_BYTES;
@@ -110,6 +110,7 @@ impl SummaryBuilder {
             (numbers.memory_bytes(), numbers.full_bytes()),
             (by_class.memory_bytes(), by_class.full_bytes()),
             self.summary.vector_sample_bytes(),
+            (row_sample.memory_bytes(), RowSample::bytes_for(u64::MAX) as usize),
         ];
         let parts = parts.map(|(bytes, most_bytes)| (bytes as u64, most_bytes as u64));
         SummaryGrowth { rows, bytes: self.memory_bytes() as u64, parts }
@@ -120,6 +121,7 @@ impl SummaryBuilder {
     #[inline]
     pub fn add(&mut self, row: &RawRow, hash: RowHash, place: impl Fn() -> Place) -> u64 {
         let key = self.add_label(row, hash, &place);
+        self.summary.row_sample.offer(hash.unlabelled, key);
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
@@ -256,6 +258,7 @@ impl SummaryBuilder {
             suspects: self.suspects,
             ..self.summary
         };
+        summary.row_sample.settle();
         summary.clear_suspects();
         summary
     }
@@ -266,7 +269,7 @@ pub(crate) struct SummaryGrowth {
     rows: u64,
     bytes: u64,
     /// The size of each part that grows with the rows, and the size at which it stops.
-    parts: [(u64, u64); 4],
+    parts: [(u64, u64); 5],
 }
 
 impl SummaryGrowth {

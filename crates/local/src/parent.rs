@@ -116,7 +116,7 @@ impl Parent {
         let schedule = self.folder.schedule_for_child()?;
         Schedule::novelty(
             (config, stats),
-            self.inheritance.class_changes(),
+            self.inheritance.row_changes(),
             (&schedule, provenance.epoch),
         )
     }

@@ -2,7 +2,7 @@
 //!
 //! The leader gives these sums what it has measured, and `rotamax plan` gives them what is usual.
 
-use rotamax_algorithm::{RowSketch, Sampler, Shape};
+use rotamax_algorithm::{RowSample, RowSketch, Sampler, Shape};
 use rotamax_ingest::{LABEL_BYTES, numbering_memory_bytes};
 use rotamax_wire::{Measured, ShuffleSizes};
 
@@ -63,13 +63,17 @@ pub fn assembling_bytes(stats_bytes: u64, section_bytes: u64) -> u64 {
 /// The memory to number the features of data whose labels have about this length.
 pub(crate) fn numbering_bytes(shape: Shape, name_bytes: u64) -> u64 {
     let labels = u64::from(shape.classes);
-    numbering_memory_bytes(labels, labels * (SUMMARY_LABEL_BYTES + name_bytes))
+    numbering_memory_bytes(
+        labels,
+        labels * (SUMMARY_LABEL_BYTES + name_bytes) + RowSample::bytes_for(shape.rows),
+    )
 }
 
 /// The mean length of the labels, going by the size of the catalogue's header.
 pub(crate) fn name_bytes(shape: Shape, measured: Measured) -> u64 {
-    (measured.header_bytes / u64::from(shape.classes))
-        .saturating_sub(2 * STATS_CLASS_BYTES + SKETCH_BYTES)
+    (measured.header_bytes.saturating_sub(RowSample::bytes_for(shape.rows))
+        / u64::from(shape.classes))
+    .saturating_sub(2 * STATS_CLASS_BYTES + SKETCH_BYTES)
 }
 
 /// Adds what admission will measure of data of this shape to the sizes that are `known`.
@@ -78,7 +82,9 @@ pub(crate) fn with_usual_sizes(shape: Shape, known: Measured) -> Measured {
     let stats_bytes = STATS_CLASS_BYTES * classes;
     if known.header_bytes == 0 {
         measured = known.with_catalogue(
-            stats_bytes + (USUAL_NAME_BYTES + SKETCH_BYTES) * classes,
+            stats_bytes
+                + (USUAL_NAME_BYTES + SKETCH_BYTES) * classes
+                + RowSample::bytes_for(shape.rows),
             0,
             stats_bytes,
         );

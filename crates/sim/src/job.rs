@@ -258,7 +258,7 @@ impl JobPlan {
         let parent_blocks = Vec::from_iter(parent_blocks);
         let novelty = parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| {
             let model = (&parent.schedule_bytes[..], parent.epochs());
-            Schedule::novelty((&config, &stats), inheritance.class_changes(), model)
+            Schedule::novelty((&config, &stats), inheritance.row_changes(), model)
         })?;
         let mut schedule =
             Schedule::with_novelty(&config, &stats, &order, &parent_blocks, &novelty)?;

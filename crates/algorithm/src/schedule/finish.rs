@@ -26,7 +26,9 @@ impl Schedule {
         let held_out = std::mem::take(&mut header.held_out);
         // In a blend, the sparse part's own calibration is only an input of the fit.
         let is_needed = self.blend_fit.as_ref().is_none_or(|it| it.epoch + 1 == header.epoch);
-        if is_needed && (3..=self.recipe.hold_out.epochs + 1).contains(&header.epoch) {
+        let has_sums = self.working_epoch(header.epoch) >= 3
+            && header.epoch <= self.recipe.hold_out.epochs + 1;
+        if is_needed && has_sums {
             header
                 .set_calibration(held_out.fit(self.recipe.calibration, self.layout.shape.classes));
             if header.epoch == self.epochs {
@@ -104,7 +106,8 @@ impl Schedule {
         let strength = self.recipe.common_feature_penalty * self.step(header.epoch, 0, 1);
         let own_share =
             self.layout.block(header.index).own_rows as f64 / self.layout.shape.rows as f64;
-        let key = hash_words(&[self.seed, header.epoch.into(), header.index.into()]);
+        let key =
+            hash_words(&[self.seed, self.working_epoch(header.epoch).into(), header.index.into()]);
         (header.part == FINISHED && strength > 0.0)
             .then(|| Shrinkage::new(&self.recipe, strength, own_share, key))
     }

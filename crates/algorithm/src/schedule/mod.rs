@@ -111,6 +111,10 @@ impl Schedule {
         novelty: &Novelty,
     ) -> Result<Self> {
         Self::check(config, stats)?;
+        if parent.first().is_some_and(|it| does_better_cold((config, stats, order), it, novelty)) {
+            let cold = Self::new(&Config { parent: None, ..config.clone() }, stats, order, &[])?;
+            return Ok(cold.after_an_idle_epoch());
+        }
         let config = &config.with_share_of_epochs(stats.shape, novelty.effort());
         let shape = Shape { vectors: stats.vectors.len() as u32, ..stats.shape };
         let block_members =
@@ -188,6 +192,25 @@ impl Schedule {
             blend_fit,
             class_rules,
         })
+    }
+
+    /// Gives a cold start the first epoch that every warm start has, without changing its model's weights.
+    fn after_an_idle_epoch(mut self) -> Self {
+        (self.epochs, self.measuring_epochs) = (self.epochs + 1, 1);
+        self.recipe.hold_out.epochs += u32::from(self.recipe.hold_out.epochs > 0);
+        self.blend_fit.iter_mut().for_each(|fit| fit.epoch += 1);
+        self
+    }
+
+    /// Whether the job is a warm start that takes no weights from its parent. Its first epoch then does
+    /// nothing, and the others are those of a cold start.
+    pub fn starts_afresh(&self) -> bool {
+        self.measuring_epochs > 0 && self.block_members[0].parent.is_none()
+    }
+
+    /// The number of an epoch, if one that does nothing is not counted. That one has 0.
+    pub(crate) fn working_epoch(&self, epoch: u32) -> u32 {
+        epoch.saturating_sub(self.starts_afresh().into())
     }
 
     /// Checks that a job with these options can be trained on this data.
@@ -367,6 +390,25 @@ impl Schedule {
         let shape = self.layout.shape;
         -step * self.penalty * shape.rows as f64 / f64::from(shape.example_blocks)
     }
+}
+
+/// Whether a warm start should [start afresh](Schedule::starts_afresh). `parent` is any of its parent's blocks.
+///
+/// Only a job that starts from nothing can hold rows out, to fit its calibration and its blend.
+fn does_better_cold(
+    (config, stats, order): (&Config, &DataStats, &ClassOrder),
+    parent: &ParentBlock,
+    novelty: &Novelty,
+) -> bool {
+    let usual_epochs = Config { epochs: None, ..config.clone() }.epochs_for(stats.shape);
+    let has_other_blend = || {
+        let summaries = order.vectors(stats).unwrap_or_default();
+        novelty.effort() == 1.0 && !parent.has_blend_for(&summaries, stats.shape.nonzeros > 0)
+    };
+    let has_vector_tiles = !config.exact && !stats.vectors.is_empty();
+    parent.has_other_parts
+        || (has_vector_tiles && (parent.vector_weights.contains(&None) || has_other_blend()))
+        || (novelty.is_parent_outdated && config.epochs_for(stats.shape) >= usual_epochs)
 }
 
 /// The statistics of what the sparse tiles see of the data.

@@ -21,6 +21,11 @@ const LOSS_ONE: f64 = (1 << 24) as f64;
 pub struct LossSum(u64);
 
 impl LossSum {
+    #[inline]
+    fn of_row(loss: f32, target: Target) -> Self {
+        Self((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64)
+    }
+
     /// The mean loss, if the sum is over `rows` rows.
     pub fn mean(self, rows: u64) -> f64 {
         self.0 as f64 / LOSS_ONE / rows as f64
@@ -35,7 +40,8 @@ impl LossSum {
 impl Schedule {
     /// The normalizers that epoch 1 uses.
     pub fn initial_normalizers(&self, examples: &Examples) -> Vec<Normalizer> {
-        let log_total = if self.measuring_epochs > 0 { UNMEASURED_LOG_TOTAL } else { 0.0 };
+        let has_weights = self.measuring_epochs > 0 && !self.starts_afresh();
+        let log_total = if has_weights { UNMEASURED_LOG_TOTAL } else { 0.0 };
         let normalizer = |target: Target| {
             Normalizer::new(log_total, self.priors[self.class_of(target)].into(), target)
         };
@@ -62,6 +68,15 @@ impl Schedule {
         total: &[PartialSum],
     ) -> (Vec<Normalizer>, LossSum) {
         assert!(examples.rows() == old.len() && examples.rows() == total.len());
+        if self.working_epoch(epoch) == 0 {
+            let mut sum = LossSum::default();
+            for target in examples.targets() {
+                let share = if target.is_held_out() { self.recipe.hold_out.weight } else { 1.0 };
+                let loss = -self.log_prior(self.class_of(target) as u32) / share;
+                sum.add(LossSum::of_row(loss, target));
+            }
+            return (old.to_vec(), sum);
+        }
         let of_sparse_part = |old, total| {
             let margin = |class: usize| self.class_rules[class].margin;
             let rule = (self.recipe.normalizer_memory, self.layout.screened);
@@ -112,7 +127,7 @@ impl Schedule {
         total: &[PartialSum],
     ) -> (Vec<Normalizer>, LossSum) {
         // The normalizers that a job starts with are a guess, which is not worth keeping.
-        let memory = if epoch == 1 { 0.0 } else { memory };
+        let memory = if self.working_epoch(epoch) == 1 { 0.0 } else { memory };
         let margins = Vec::from_iter(examples.targets().map(|it| margin(self.class_of(it))));
         let (mut next, mut losses) = match self.summing(epoch) {
             Summing::Fixed => Normalizer::next_all(old, total, &margins, memory, self.drift(epoch)),
@@ -130,8 +145,7 @@ impl Schedule {
                 // Screening only estimates a row's mass, so more precision would keep only noise.
                 next[row] = next[row].rounded();
             }
-            let loss = f64::from(losses[row]) * f64::from(target.weight);
-            sum.add(LossSum((loss * LOSS_ONE + 0.5) as u64));
+            sum.add(LossSum::of_row(losses[row], target));
         }
         (next, sum)
     }

@@ -184,6 +184,22 @@ fn a_warm_start_outlives_its_parents_job_a_restart_and_the_loss_of_its_own_weigh
 }
 
 #[test]
+fn a_warm_start_that_drops_its_parent_gives_the_references_bits() {
+    let cluster = Cluster::start(TINY, 3, "--memory 96MiB");
+    cluster.text("submit data/train --C 0.1 --wait");
+    cluster.text("export 1 --out parent");
+    let job = "data/train --part-rows 200";
+    cluster.reference(&format!("{job} --warm-start parent"), "reference");
+    cluster.reference(job, "cold");
+    cluster.text(&format!("submit {job} --warm-start 1 --wait"));
+    cluster.text("export 2 --out exported");
+    assert_same_files(&cluster.path("exported"), &cluster.path("reference"));
+    let [warm, cold] =
+        ["exported", "cold"].map(|it| cluster.json(&format!("evaluate {it} data/train")));
+    assert_eq!(warm["log_loss"].as_f64().unwrap(), cold["log_loss"]);
+}
+
+#[test]
 fn a_warm_start_with_few_new_rows_is_as_short_as_the_references() {
     let synth = "--features 600 --classes 120 --nnz 10";
     let cluster = Cluster::start(&format!("--rows 4000 {synth}"), 2, "--memory 96MiB");

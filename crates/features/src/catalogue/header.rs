@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, RowCoding, RowSketch, SeenSpread, Shape, VectorBasis,
+    MutedColumns, RowCoding, RowSample, RowSketch, SeenSpread, Shape, VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -42,6 +42,8 @@ pub struct CatalogueHeader {
     /// A sketch of each class's rows, which shows a warm start what is new. It is empty in a compact
     /// file, and if a release before 0.6.0 read the data.
     pub sketches: Vec<RowSketch>,
+    /// The hashes of some rows, which show a warm start what is gone. It is empty if the `sketches` are.
+    pub row_sample: RowSample,
     /// Whether an earlier release read the data, and this build makes other example blocks of the same rows.
     pub has_earlier_blocks: bool,
 }
@@ -219,6 +221,7 @@ impl CatalogueHeader {
         let labels: usize = names.map(|name| name.len() + LABEL_BYTES).sum();
         let tables = size_of_val(&runs[..])
             + size_of_val(&self.sketches[..])
+            + self.row_sample.memory_bytes()
             + size_of_val(&stats.columns[..])
             + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.seen_spreads[..])

@@ -493,6 +493,7 @@ mod tests {
             contents,
             column_types: Vec::new(),
             sketches: Vec::new(),
+            row_sample: Default::default(),
             has_earlier_blocks: false,
         };
         assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use rotamax_algorithm::{Limit, RowSketch, SeenSpread, VectorBasis};
+use rotamax_algorithm::{Limit, RowSample, RowSketch, SeenSpread, VectorBasis};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,8 @@ struct Stored<'a> {
     column_types: Cow<'a, [CellTypes]>,
 }
 
-/// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches follow it.
+/// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches and the
+/// sample of the rows follow it.
 #[derive(Serialize, Deserialize)]
 struct StoredEnd<'a> {
     bases: Cow<'a, [VectorBasis]>,
@@ -46,15 +47,15 @@ pub(super) fn split_version(bytes: &[u8]) -> (u8, &[u8]) {
 impl CatalogueHeader {
     /// The stored form, which starts with its version.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.to_bytes_with(&self.sketches)
+        self.to_bytes_with((&self.sketches, &self.row_sample))
     }
 
     /// The stored form for a model from which no job can start.
     pub fn to_bytes_without_sketches(&self) -> Vec<u8> {
-        self.to_bytes_with(&[])
+        self.to_bytes_with((&[], &RowSample::default()))
     }
 
-    fn to_bytes_with(&self, sketches: &[RowSketch]) -> Vec<u8> {
+    fn to_bytes_with(&self, sketches: (&[RowSketch], &RowSample)) -> Vec<u8> {
         let stored = Stored {
             options: serde_json::to_string(&self.options).expect("the options are plain data"),
             uncomposed_text: self.options.uncomposed_text,
@@ -93,13 +94,17 @@ impl CatalogueHeader {
                 // Release 0.4.0 shuffled numbered features as this build does.
                 let has_earlier_blocks = stored.contents.groups.is_some() || stored.uncomposed_text;
                 (
-                    (stored, StoredEnd { bases: Cow::default(), has_earlier_blocks }, Vec::new()),
+                    (
+                        stored,
+                        StoredEnd { bases: Cow::default(), has_earlier_blocks },
+                        Default::default(),
+                    ),
                     rest,
                 )
             })
         } else if version == 5 {
             postcard::take_from_bytes(bytes)
-                .map(|((stored, end), rest)| ((stored, end, Vec::new()), rest))
+                .map(|((stored, end), rest)| ((stored, end, Default::default()), rest))
         } else {
             VERSION.check(version.into())?;
             postcard::take_from_bytes::<(Stored, _, _)>(bytes)
@@ -111,7 +116,11 @@ impl CatalogueHeader {
 }
 
 impl Stored<'_> {
-    fn into_header(self, end: StoredEnd, sketches: Vec<RowSketch>) -> Option<CatalogueHeader> {
+    fn into_header(
+        self,
+        end: StoredEnd,
+        (sketches, row_sample): (Vec<RowSketch>, RowSample),
+    ) -> Option<CatalogueHeader> {
         let options = serde_json::from_str(&self.options).ok()?;
         let mut contents = self.contents.into_owned();
         contents.stats.vectors = end.bases.into_owned();
@@ -124,6 +133,7 @@ impl Stored<'_> {
             contents,
             column_types: self.column_types.into_owned(),
             sketches,
+            row_sample,
             has_earlier_blocks: end.has_earlier_blocks,
         })
     }

@@ -6,7 +6,7 @@
 //! lengths of its rows. The bound serves to tell the user how much disk and memory would be enough, and
 //! to notice files that have grown since the job was admitted.
 
-use rotamax_algorithm::{Sampler, Shape};
+use rotamax_algorithm::{RowSample, Sampler, Shape};
 use rotamax_base::Result;
 use rotamax_features::Pages;
 use rotamax_ingest::{
@@ -115,7 +115,11 @@ impl Sizing {
 
         let stats_bytes = ENTRY_BYTES * (u64::from(classes) + vector_features);
         let name_bytes = sum(|it| it.name_bytes).min(summary_bytes);
-        let header_bytes = FIXED_HEADER_BYTES + stats_bytes + name_bytes + ENTRY_BYTES * bins;
+        let header_bytes = FIXED_HEADER_BYTES
+            + stats_bytes
+            + name_bytes
+            + ENTRY_BYTES * bins
+            + RowSample::bytes_for(rows);
         let (chunk_bytes, row_bytes) = (sum(|it| it.chunk_bytes), max(|it| it.row_bytes));
         let page_bytes = |features: u32| {
             let short_bytes = (SHORT_NAME_BYTES + 1) * u64::from(features);

@@ -304,6 +304,21 @@ fn a_warm_start_without_the_vector_gives_the_text_its_weight_back() {
     assert!(warm < 1.3 * cold, "{warm} against {cold}");
 }
 
+#[test]
+fn a_warm_start_whose_vector_was_filled_in_is_as_good_as_a_cold_start_with_any_epochs() {
+    let split = Split::new(6000, 40);
+    let text = std::fs::read_to_string(&table(6000..12_000, 40).data[0]).unwrap();
+    let sparse = Fixture::of(&text.replacen("photo,rare", "rare,photo", 1));
+    let options = Options { read: reading("title photo"), ..sparse.saving("parent") };
+    sparse.train(&Config::default(), &options).unwrap();
+    for config in [Config::default(), epochs(2), Config { part_rows: Some(500), ..epochs(4) }] {
+        let warm_start = Some(sparse.path("parent"));
+        let options = Options { warm_start, ..split.options("title photo") };
+        let warm = split.0.train(&config, &options).unwrap().epochs.pop().unwrap().validation;
+        assert_eq!(warm.unwrap().log_loss, split.measure("title photo", &config).log_loss);
+    }
+}
+
 /// Each of the vector's numbers twice, as numbered features that are not centred.
 fn matrix(rows: Range<u64>) -> Fixture {
     let mut text = String::new();

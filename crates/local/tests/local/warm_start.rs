@@ -193,6 +193,42 @@ fn scattered_labels_that_were_corrected_are_learnt() {
     }
 }
 
+/// Whether a warm start on the `new` rows, from a default job on the `old`, gets a cold start's weights.
+fn starts_afresh(old: &[String], new: &[String], config: &Config) -> bool {
+    let [old, new] = [old, new].map(|rows| Fixture::of(&rows.join("\n")));
+    old.train(&Config::default(), &old.saving("model")).unwrap();
+    let warm_start = Some(old.path("model"));
+    new.train(config, &Options { warm_start, ..new.saving("warm") }).unwrap();
+    new.train(config, &new.saving("cold")).unwrap();
+    audit::run(&new, "warm", Sample::All, Some(&old.path("model"))).unwrap();
+    weights(&new.path("warm")) == weights(&new.path("cold"))
+}
+
+#[test]
+fn one_corrected_or_deleted_row_does_not_hide_among_new_rows() {
+    let rows = Vec::from_iter(synth_text(10_500, 20_000, 25).lines().map(String::from));
+    let mut old = rows[..10_000].to_vec();
+    assert!(!starts_afresh(&old, &rows, &Config::default()));
+    assert!(starts_afresh(&old, &rows[1..], &Config::default()));
+    old[0] = relabelled(|class| (class + 7) % 25)(&old[0]);
+    assert!(starts_afresh(&old, &rows, &Config::default()));
+}
+
+#[test]
+fn a_parent_is_dropped_if_its_rows_were_edited_but_not_if_it_had_others_or_the_job_is_short() {
+    let rows = Vec::from_iter(synth_text(16_000, 20_000, 300).lines().map(String::from));
+    let (old, others) = rows.split_at(8000);
+    let edited = Vec::from_iter(rows[..8300].iter().map(|row| format!("{row} 30000:0.1")));
+    let split_laps = Config { part_rows: Some(300), ..Config::default() };
+    assert!(starts_afresh(old, &edited, &Config::default()));
+    assert!(starts_afresh(old, &edited, &split_laps));
+    assert!(starts_afresh(old, old, &Config { c: Some(0.5), ..Config::default() }));
+    assert!(starts_afresh(&old[..500], old, &Config::default()));
+    assert!(!starts_afresh(old, &edited, &epochs(3)));
+    assert!(!starts_afresh(old, others, &Config::default()));
+    assert!(!starts_afresh(old, &old[..2000], &Config::default()));
+}
+
 #[test]
 fn the_same_rows_are_learnt_again_only_if_the_parent_was_trained_otherwise() {
     let fixture = Fixture::small();

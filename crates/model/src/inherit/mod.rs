@@ -7,7 +7,7 @@ mod vectors;
 
 use rotamax_algorithm::{
     Calibration, ClassBlock, ClassChange, DataStats, InheritedColumns, LANES, ParentBlock,
-    Schedule, Shape,
+    RowChanges, RowFate, Schedule, Shape,
 };
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
@@ -30,7 +30,7 @@ pub struct Inheritance {
     child_features: Vec<u32>,
     columns: ColumnChanges,
     vectors: VectorChanges,
-    class_changes: Option<Vec<ClassChange>>,
+    row_changes: Option<RowChanges>,
 }
 
 impl Inheritance {
@@ -48,13 +48,13 @@ impl Inheritance {
         }
         let columns = ColumnChanges::new(child, parent);
         let vectors = VectorChanges::new(child, parent);
-        let class_changes = class_changes(child, parent, &child_classes);
-        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors, class_changes })
+        let row_changes = row_changes(child, parent, &child_classes);
+        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors, row_changes })
     }
 
-    /// How each of the parent's classes has changed, if that is known, for [`Schedule::novelty`].
-    pub fn class_changes(&self) -> Option<&[ClassChange]> {
-        self.class_changes.as_deref()
+    /// How the rows have changed, if that is known, for [`Schedule::novelty`].
+    pub fn row_changes(&self) -> Option<&RowChanges> {
+        self.row_changes.as_ref()
     }
 
     /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -89,6 +89,9 @@ impl Inheritance {
     /// The columns and the limits that the child takes from its parent, if its recipe has limits. The
     /// schedule must not have them yet, and `stats` are those of its data.
     pub fn columns(&self, schedule: &Schedule, stats: &DataStats) -> InheritedColumns {
+        if schedule.starts_afresh() {
+            return InheritedColumns::default();
+        }
         self.columns.inherited(&self.child_features, schedule, stats)
     }
 
@@ -141,7 +144,7 @@ impl Inheritance {
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.child_classes[..])
             + size_of_val(&self.child_features[..])
-            + self.class_changes().map_or(0, size_of_val)
+            + self.row_changes().map_or(0, |it| size_of_val(&it.classes[..]))
             + self.columns.memory_bytes()
     }
 
@@ -158,11 +161,11 @@ impl Inheritance {
 }
 
 /// Returns `None` unless both headers have sketches.
-fn class_changes(
+fn row_changes(
     child: &CatalogueHeader,
     parent: &CatalogueHeader,
     child_classes: &[Option<u32>],
-) -> Option<Vec<ClassChange>> {
+) -> Option<RowChanges> {
     let change = |(class, &child_class): (usize, &Option<u32>)| {
         let (old, parent_rows) = (parent.sketches.get(class)?, parent.stats().classes[class].rows);
         let (differing_rows, has_lost_rows) = match child_class.map(|it| it as usize) {
@@ -174,5 +177,27 @@ fn class_changes(
         };
         Some(ClassChange { child_class, parent_rows, differing_rows, has_lost_rows })
     };
-    child_classes.iter().enumerate().map(change).collect()
+    let mut classes: Vec<_> =
+        child_classes.iter().enumerate().map(change).collect::<Option<_>>()?;
+
+    let key = |header: &CatalogueHeader, class: u32| {
+        header.stats().classes[class as usize].label_key as u32
+    };
+    let mut by_key = Vec::from_iter(0..child_classes.len() as u32);
+    by_key.sort_unstable_by_key(|&class| (key(parent, class), class));
+    let class_of = |label: u32| {
+        let place = by_key.partition_point(|&class| key(parent, class) < label);
+        by_key.get(place).map(|&class| class as usize)
+    };
+    let renamed =
+        |label| class_of(label).and_then(|it| child_classes[it]).map_or(label, |it| key(child, it));
+    let (mut sampled, mut relabelled, mut gone) = (0, 0, 0);
+    for (label, fate) in parent.row_sample.fates(&child.row_sample, renamed) {
+        classes[class_of(label)?].has_lost_rows |= fate != RowFate::Kept;
+        sampled += 1;
+        relabelled += u32::from(fate == RowFate::Relabelled);
+        gone += u32::from(fate == RowFate::Gone);
+    }
+    let [relabelled, gone] = [relabelled, gone].map(|it| f64::from(it) / f64::from(sampled.max(1)));
+    Some(RowChanges { classes, relabelled, gone })
 }

@@ -14,6 +14,17 @@ const MOST_SPREADS: f32 = 4.0;
 /// A child with this many times its parent's rows fits its own blend.
 const FAR_MORE_ROWS: u64 = 8;
 
+/// So does one whose rows have over this many times as much of a part, or as little.
+const MOST_CHANGE_OF_AMOUNT: f64 = 2.0;
+
+/// How much a mean row has of each part of the blend: vectors for a vector column, and non-zeros for the rest.
+fn amounts_in_a_row(header: &CatalogueHeader) -> Vec<f64> {
+    let stats = header.stats();
+    let vectors = header.contents.runs.iter().rev().take(stats.vectors.len()).map(|run| run.rows);
+    let amounts = vectors.chain(Some(stats.shape.nonzeros).filter(|&it| it > 0));
+    amounts.map(|it| it as f64 / stats.shape.rows as f64).collect()
+}
+
 fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
     let length = child.length() as f32;
     // A dimension's spread is `1 / √length` in its basis.
@@ -42,9 +53,15 @@ impl VectorChanges {
     pub fn new(child: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
         let (names, parent_names) = (child.vector_names(), parent.vector_names());
         let (shape, parent_shape) = (child.stats().shape, parent.stats().shape);
-        let has_other_parts =
-            names != parent_names || (shape.nonzeros > 0) != (parent_shape.nonzeros > 0);
         let had_few_rows = shape.rows / FAR_MORE_ROWS >= parent_shape.rows;
+        let (amounts, parent_amounts) = (amounts_in_a_row(child), amounts_in_a_row(parent));
+        let differs = |(a, b): (&f64, &f64)| a.max(*b) > MOST_CHANGE_OF_AMOUNT * a.min(*b);
+        let mut bases = parent.stats().vectors.iter().zip(&child.stats().vectors);
+        let has_other_parts = names != parent_names
+            || !bases.all(|(old, new)| are_alike(old, new))
+            || amounts.len() != parent_amounts.len()
+            || (amounts.len() > 1
+                && (had_few_rows || amounts.iter().zip(&parent_amounts).any(differs)));
         let [child, parent] = [child.stats(), parent.stats()].map(|stats| {
             let mut end = stats.shape.sparse_features();
             Vec::from_iter(stats.vectors.iter().map(|basis| {

@@ -43,7 +43,7 @@ pub(super) async fn read_parent(
     let sizes = Vec::from_iter(blocks.iter().map(|block| block.object.bytes));
     let (config, stats) = (config.clone(), stats.clone());
     let describe = move || {
-        let changes = inheritance.class_changes();
+        let changes = inheritance.row_changes();
         let novelty = Schedule::novelty((&config, &stats), changes, (&schedule, epoch))?;
         let classes = Schedule::classes_by_block(&schedule)?;
         if classes.len() != sizes.len() {
