@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::channel::oneshot;
-use rotamax_base::{Buffer, Digest, Error, Result};
+use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result};
 use rotamax_runtime::{PIECE_BYTES, Spawned};
 use rotamax_wire::{
     GetModel, JobId, LONGEST_READER_PAUSE, Located, ModelView, NoteReader, Object, Peer,
@@ -209,7 +209,10 @@ impl Client {
             verified.ok_or_else(|| Error::damaged("its copy does not match its hash"))
         };
         read.await.map_err(|error| {
-            self.suspect(&peer.address);
+            // A node that has dropped a spare copy is neither failing nor slow.
+            if error.kind != ErrorKind::NotFound {
+                self.suspect(&peer.address);
+            }
             blame(peer, &error)
         })
     }
