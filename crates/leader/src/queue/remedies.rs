@@ -57,7 +57,7 @@ impl JobQueue {
         self.shortage = shortage;
     }
 
-    fn apply_remedy(&mut self, cluster: &mut Cluster, shortage: &mut Shortage, remedy: Remedy) {
+    fn apply_remedy(&mut self, cluster: &mut Cluster, shortage: &Shortage, remedy: Remedy) {
         let id = shortage.job();
         if remedy == Remedy::Preempt {
             cluster
@@ -69,14 +69,13 @@ impl JobQueue {
         if remedy == Remedy::Preempt || lacking_bytes > 0 || !job.is_writing() {
             return;
         }
-        if let Some(ingest) = job.unadmitted_ingest().filter(|_| remedy == Remedy::GiveUp) {
+        if let Some(ingest) = job.unadmitted_ingest() {
             return ingest.begin_sizing(cluster, false, Error::no_capacity("the disks stay full"));
         }
         cluster
             .log
             .announce(format!("job {id}: starts its step again, to free its temporary files"));
         job.stop(cluster);
-        shortage.note_started_over();
     }
 
     /// Fails the newest jobs that use disk which is reserved for job `id`, until it has enough.

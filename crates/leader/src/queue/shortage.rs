@@ -21,10 +21,8 @@ pub(super) enum Remedy {
     /// The other jobs stop, and drop their temporary files.
     Preempt,
     /// The first job drops its own temporary files too, and starts its present phase again.
+    /// One that has not been admitted is first measured without saving anything, and may then be refused.
     StartOver,
-    /// Nothing is left to drop, so a job that has not been admitted is measured without saving
-    /// anything, and may then be refused. An admitted job is never refused, and starts over again.
-    GiveUp,
 }
 
 /// One period of full disks. It lasts until the first job in the queue has made progress that
@@ -112,17 +110,7 @@ impl Shortage {
             return None;
         }
         self.full_for = Duration::ZERO;
-        let remedy = self.next_remedy;
-        if remedy == Remedy::Preempt {
-            self.next_remedy = Remedy::StartOver;
-        }
-        Some(remedy)
-    }
-
-    /// Call it when [`Remedy::StartOver`] has been applied. That remedy is skipped, and offered
-    /// again, while the disk that is lacking is on nodes that are down.
-    pub fn note_started_over(&mut self) {
-        self.next_remedy = Remedy::GiveUp;
+        Some(std::mem::replace(&mut self.next_remedy, Remedy::StartOver))
     }
 
     /// Sets what the first job's status says that it is waiting for.
@@ -157,7 +145,5 @@ mod tests {
         assert_eq!(observe(&mut shortage, 56, true), None);
         assert_eq!(observe(&mut shortage, 57, true), Some(Remedy::StartOver));
         assert_eq!(observe(&mut shortage, 63, true), Some(Remedy::StartOver));
-        shortage.note_started_over();
-        assert_eq!(observe(&mut shortage, 69, true), Some(Remedy::GiveUp));
     }
 }
