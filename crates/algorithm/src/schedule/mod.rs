@@ -407,7 +407,7 @@ fn does_better_cold(
     };
     let has_vector_tiles = !config.exact && !stats.vectors.is_empty();
     parent.has_other_parts
-        || (has_vector_tiles && (parent.vector_weights.contains(&None) || has_other_blend()))
+        || (has_vector_tiles && (parent.vector_weights.is_empty() || has_other_blend()))
         || (novelty.is_parent_outdated && config.epochs_for(stats.shape) >= usual_epochs)
 }
 

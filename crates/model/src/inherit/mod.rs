@@ -77,7 +77,6 @@ impl Inheritance {
             calibration: *calibration,
             vector_weights: self.vectors.weights_in_child(vector_weights),
             has_other_parts: self.vectors.has_other_parts,
-            had_few_rows: self.vectors.had_few_rows,
         }
     }
 

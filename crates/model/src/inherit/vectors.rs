@@ -41,12 +41,8 @@ fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
 pub(super) struct VectorChanges {
     child: Vec<(u32, VectorBasis)>,
     parent: Vec<(u32, VectorBasis)>,
-    /// For each of the child's columns, the number of the parent's that has its name and looks like it.
-    /// Any other is new, or comes from another embedding model, and is learnt afresh.
-    known: Vec<Option<usize>>,
-    /// See [`rotamax_algorithm::ParentBlock`] for these two.
+    /// See [`rotamax_algorithm::ParentBlock::has_other_parts`].
     pub has_other_parts: bool,
-    pub had_few_rows: bool,
 }
 
 impl VectorChanges {
@@ -69,21 +65,15 @@ impl VectorChanges {
                 (end - basis.features(), basis.clone())
             }))
         });
-        let find = |(name, (_, basis)): (&String, &(u32, VectorBasis))| {
-            let column = parent_names.iter().position(|it| it == name)?;
-            are_alike(&parent[column].1, basis).then_some(column)
-        };
-        let known = names.iter().zip(&child).map(find).collect();
-        Self { child, parent, known, has_other_parts, had_few_rows }
+        Self { child, parent, has_other_parts }
     }
 
     /// Turns a parent block's `vector_weights` into [`rotamax_algorithm::ParentBlock::vector_weights`].
-    pub fn weights_in_child(&self, weights: &[f32]) -> Vec<Option<f32>> {
-        let of_column = |column: usize| weights.get(column).or(weights.first()).copied();
-        match self.child.is_empty() && self.parent.is_empty() {
-            // A matrix is trained as one vector column.
-            true => weights.iter().copied().map(Some).collect(),
-            false => self.known.iter().map(|column| column.and_then(of_column)).collect(),
+    pub fn weights_in_child(&self, weights: &[f32]) -> Vec<f32> {
+        match weights {
+            // In release 0.5.0 all columns shared one weight. A matrix has one too, but no column.
+            &[weight] => vec![weight; self.child.len().max(1)],
+            _ => weights.to_vec(),
         }
     }
 
