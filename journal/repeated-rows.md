@@ -33,6 +33,8 @@ Cells have top-1 and log-loss on new rows, from one run. Every training row has 
 
 The last gains too little to change the documented `C`. With 100 copies of `thai`, a hundredth of the step lost 2.7 points. Its laps were split, and the parts' changes are averaged. So only the copies in one part share a step.
 
+A model of repeated rows also expected no unknown words, and so warned of changed data at every query. That estimate now leaves a row out together with its copies.
+
 ## What is left
 
 Ingest still counts every copy. So `--min-count` keeps terms that only one distinct row has, which may be the point that `wordnet-words` still loses. And 30 copies of `german` pass for large data, which gets no runs of

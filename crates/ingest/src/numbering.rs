@@ -319,12 +319,12 @@ impl Counts {
     }
 
     /// Estimates how often a new row's term will be unknown, by leaving out each training row in
-    /// turn. Without that row, a term is known only if it is still common enough to be kept.
+    /// turn, with its repeats. Without them, a term is known only if it is still common enough to be kept.
     fn term_counts(
         &self,
         chosen: &Chosen,
         groups: Option<&FeatureGroups>,
-        bases: &[VectorBasis],
+        stats: &DataStats,
     ) -> TermCounts {
         let mut counts = TermCounts { distinct: self.distinct_terms(), ..TermCounts::default() };
         for (&group, &rows) in self.shards.iter().flat_map(|shard| &shard.occurrences) {
@@ -339,12 +339,12 @@ impl Counts {
             let Some((_, unseen)) = counts.occurrences.get_mut(&run.group) else { continue };
             if groups.is_some_and(|groups| groups.bins(run.group) > 0) {
                 *unseen = 0;
-            } else if run.rows > least_rows {
+            } else if run.rows >= least_rows.saturating_add(stats.repeats.max(1).into()) {
                 *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
             }
         }
         for ((run, column), basis) in
-            self.vector_runs().iter().zip(&self.summary.vectors).zip(bases)
+            self.vector_runs().iter().zip(&self.summary.vectors).zip(&stats.vectors)
         {
             counts.occurrences.insert(run.group, (run.rows, column.unusual_rows(basis)));
         }
@@ -554,7 +554,7 @@ impl NumberedFeatures {
         let contents = Contents {
             stats: stats.clone(),
             labels: labels.into_iter().map(|(label, _)| label.to_owned()).collect(),
-            term_counts: counts.term_counts(&chosen, groups.as_ref(), &stats.vectors),
+            term_counts: counts.term_counts(&chosen, groups.as_ref(), &stats),
             groups: groups.clone(),
             runs: chosen.runs,
         };

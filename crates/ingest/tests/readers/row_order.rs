@@ -4,7 +4,7 @@ use rotamax_ingest::Dataset;
 use rotamax_kernel::mix;
 use rotamax_sources::ReadOptions;
 
-use crate::{Folder, load_bytes, load_with, upload};
+use crate::{Folder, load_bytes, load_with, load_words, upload};
 
 /// Makes `count` lines. A tenth of them are copies of one line, and another tenth are copies of a
 /// few hundred. Some share their features but not their label.
@@ -101,4 +101,16 @@ fn how_often_a_row_occurs_does_matter() {
             .hash()
     };
     assert_ne!(hash(300, 200), hash(200, 300));
+}
+
+#[test]
+fn repeating_the_rows_does_not_hide_how_many_words_of_a_new_row_will_be_unknown() {
+    let text = String::from_iter((0..500).map(|row| format!("c{}\tcommon own{row}\n", row % 3)));
+    let [once, thrice] = [1, 3].map(|copies| {
+        let folder = Folder::new();
+        folder.write("rows.tsv", text.repeat(copies));
+        let data = load_words(folder.path());
+        data.catalogue().header().contents.term_counts.occurrences[&0]
+    });
+    assert_eq!((once, thrice), ((1000, 500), (3000, 1500)));
 }
