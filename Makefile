@@ -34,6 +34,8 @@ dist: build-tools
 
 # No one build keeps many cores busy, so they run side by side. Packing the wheel replaces the debug
 # program, so `build-tests` puts it back. The fault tests come last, with the machine to themselves.
+# Incremental builds would only take gigabytes more of disk.
+test: export CARGO_INCREMENTAL := 0
 test:
 	$(MAKE) --jobs=4 --output-sync build install-package lint
 	$(MAKE) build-tests

@@ -61,3 +61,16 @@ Every rehearsal checked time and bits, and none checked quality. The next should
 ## The question after the fix
 
 With [steps that fall with a class's rows](vector-runaways.md), does the blend keep its vector in 250 million rows on 16 machines, and then in 2 billion on 128?
+
+It does. These are single runs, and each model was evaluated on 100,000 new rows.
+
+| Rows | Machines | Ingest, s | Epochs, s | Whole job, s | Top-1 | Top-5 | Macro recall | Log-loss |
+|---|---|---|---|---|---|---|---|---|
+| 250 million, with a first form of the rule | 16 | 90 | 31, 22, 18 | 160.4 | 85.31 | 93.55 | 84.73 | 1.141 |
+| 2 billion, with 4d8b3430 | 128 | 211 | 39, 39, 32 | **320.4** | **85.74** | 93.64 | 85.35 | 1.151 |
+
+So the one full-size run that gave a good model **missed the five minutes by 20 s.** Its fingerprint is 64f20a1c4819. Parsing, which the fix does not touch,
+ended at 54 s against 44 before, and counting at 94 against 73 and 78. So these machines were probably slower, but we could not run the builds in turns. Nor could we repeat the reclaimed run.
+
+Both rows have the same load on each machine, and about the same arithmetic (51 and 57 s). The larger takes twice as long: ingest takes 121 s more, and the epochs' tails 23 s more.
+Each step of ingest waits for the slowest of all machines, so overlapping those steps is the next thing to try.
