@@ -17,6 +17,9 @@ All other data keeps its bits.
 Our first rule went by the commonest number of copies. It cost 6 to 11 points of top-1 where only a tenth of the rows, or only the small classes, had been oversampled, because the other rows got far too small a step.
 Such data needs no help as badly: with 20 copies of a tenth of `maintainers`, the log-loss is 1.231, against 1.219.
 
+A reviewer then found the same fault in small: five classes that were added once to 20 copies of `sections` got a top-1 of 0, where they had had 29. So the step and the classes' sizes follow the *fewest* copies
+that any row has. Only the holding out follows nine rows in ten.
+
 ## What each change gains
 
 Cells have top-1 and log-loss on new rows, from one run. Every training row has three copies, except in the first line.

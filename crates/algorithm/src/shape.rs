@@ -203,6 +203,8 @@ pub struct DataStats {
     /// Nearly every row has at least this many copies, because rows were repeated, as by a join. It is zero
     /// if rows are equal only as often as chance explains, and in a stored catalogue.
     pub repeats: u8,
+    /// Every row has at least this many copies. It is zero if `repeats` is.
+    pub fewest_repeats: u8,
 }
 
 impl DataStats {
@@ -211,10 +213,10 @@ impl DataStats {
         postcard::to_stdvec(self).expect("the statistics are plain data")
     }
 
-    /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack up to four of the last
+    /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack up to five of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 3]].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 4]].concat()).map_err(Error::damaged)
     }
 
     /// Whether the `vectors` that were read from bytes are sound, and agree with the shape.

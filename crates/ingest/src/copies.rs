@@ -108,14 +108,14 @@ impl CopyCounts {
         self.0[end.min(earlier as usize)..end].iter_mut().for_each(|count| *count += 1);
     }
 
-    /// Works out [`rotamax_algorithm::DataStats::repeats`] from the counts of all shards.
+    /// Works out [`rotamax_algorithm::DataStats::repeats`] and `fewest_repeats` from the counts of all shards.
     ///
     /// Let `n(k)` distinct rows have exactly `k` copies. If rows are drawn independently, from whatever
     /// distribution, then `k·n(k)² ≤ (k + 1)·n(k − 1)·n(k + 1)` in expectation. New rows will then be
     /// copies as often as these are. The rows count as repeated if nine in ten have copies, and the counts
     /// clearly break that rule. The counts must also have only one peak. With several, as at 2, 4 and 6,
     /// many rows were equal even before they were repeated.
-    pub fn repeats<'a>(shards: impl Iterator<Item = &'a Self>) -> u8 {
+    pub fn repeats<'a>(shards: impl Iterator<Item = &'a Self>) -> [u8; 2] {
         /// Three standard deviations of the square root of a count.
         const NOISE: f64 = 1.5;
         let mut all = [0_u64; Self::MOST_COPIES];
@@ -133,7 +133,8 @@ impl CopyCounts {
         let peaks = counts.split(|&count| count <= quarter).filter(|it| !it.is_empty()).count();
         let least = all.iter().take_while(|&&rows| rows >= all[0] - all[0] / 10).count();
         let is_repeated = least > 1 && peaks == 1 && (2..Self::MOST_COPIES - 1).any(breaks_rule);
-        if is_repeated { least as u8 } else { 0 }
+        let fewest = all.iter().take_while(|&&rows| rows == all[0]).count();
+        if is_repeated { [least as u8, fewest as u8] } else { [0; 2] }
     }
 }
 
@@ -152,7 +153,7 @@ mod tests {
             shards[row as usize % 3].add(*earlier, 1);
             *earlier += 1;
         }
-        CopyCounts::repeats(shards.iter())
+        CopyCounts::repeats(shards.iter())[0]
     }
 
     #[test]

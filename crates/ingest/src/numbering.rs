@@ -518,6 +518,8 @@ impl NumberedFeatures {
         let vectors = vectors
             .filter(|bases| bases.iter().all(VectorBasis::is_sound))
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
+        let [repeats, fewest_repeats] =
+            CopyCounts::repeats(counts.shards.iter().map(|shard| &shard.copies));
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32)
                 .with_vectors(summary.vector_features(), summary.vectors.len() as u32),
@@ -535,7 +537,8 @@ impl NumberedFeatures {
             summaries,
             seen_spreads,
             vectors,
-            repeats: CopyCounts::repeats(counts.shards.iter().map(|shard| &shard.copies)),
+            repeats,
+            fewest_repeats,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -42,7 +42,11 @@ impl ClassRule {
         let capacity = (ln(stats.shape.features.into()) / ln(FEATURES_FOR_FULL_MARGIN)).max(0.5);
         let margin = by_size * competition(stats.shape).min(capacity);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
-        Self { margin: margin as f32, admission, may_hold_out: rows as f64 >= 3.0 * copies(stats) }
+        Self {
+            margin: margin as f32,
+            admission,
+            may_hold_out: rows >= 3 * u64::from(stats.repeats.max(1)),
+        }
     }
 
     /// The class's number of rows. Only the default recipe records it.
@@ -73,9 +77,10 @@ pub(super) fn worth_of_a_row(stats: &DataStats) -> f64 {
 }
 
 /// How many rows count as one in the default recipe. Repeating the rows adds no evidence, so it should
-/// not make the model fit them more closely. See `journal/repeated-rows.md`.
+/// not make the model fit them more closely. But the row with the fewest copies needs a whole step.
+/// See `journal/repeated-rows.md`.
 pub(super) fn copies(stats: &DataStats) -> f64 {
-    stats.repeats.max(1).into()
+    stats.fewest_repeats.max(1).into()
 }
 
 /// Measures how plentiful the data is. It rises from 0 at 32 rows a class to 1 at 256, and is 0 for

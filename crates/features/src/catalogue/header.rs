@@ -106,6 +106,8 @@ struct StoredStats {
     vectors: Vec<VectorBasis>,
     #[serde(skip)]
     repeats: u8,
+    #[serde(skip)]
+    fewest_repeats: u8,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

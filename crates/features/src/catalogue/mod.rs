@@ -472,6 +472,7 @@ mod tests {
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
             repeats: 0,
+            fewest_repeats: 0,
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             muted: None,

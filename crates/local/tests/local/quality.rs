@@ -225,3 +225,13 @@ fn oversampling_some_rows_does_not_keep_the_others_from_being_learnt() {
         .map(|rows| run_on(rows, test, &Config::default()).0);
     assert!(oversampled.top1 > once.top1 - 0.03, "{oversampled:?} against {once:?}");
 }
+
+#[test]
+fn classes_that_are_added_once_to_repeated_rows_are_learnt() {
+    let text = synth_text(16_000, 20_000, 300);
+    let lines = Vec::from_iter(text.lines());
+    let is_new = |line: &&str| line.split(' ').next().unwrap().parse::<u32>().unwrap() % 20 == 7;
+    let (new, old): (Vec<_>, Vec<_>) = lines[..6000].iter().copied().partition(is_new);
+    let (on_new_rows, _) = run_on(&[&new[..], &old.repeat(20)].concat(), &new, &Config::default());
+    assert!(new.len() < 600 && on_new_rows.top1 > 0.9, "{} rows: {on_new_rows:?}", new.len());
+}

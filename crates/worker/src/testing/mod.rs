@@ -226,6 +226,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         long_norm: 1.0,
         mean_norm_ratio: 1.0,
         repeats: 0,
+        fewest_repeats: 0,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,
