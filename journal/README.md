@@ -64,6 +64,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [last-copies.md](last-copies.md) | Data is saved again from memory, `cluster forget` guards last copies, and recoveries skip job numbers. |
 | [upgrades.md](upgrades.md) | The winner of an election migrates the records, and what becomes of jobs of an earlier recipe. |
 | [drains.md](drains.md) | Machines that give notice lose nothing, because a leaving node's copies stop counting as saved. |
+| [reclaimed-machines.md](reclaimed-machines.md) | What reclaimed machines cost, how local parts outlast them, and why `wait` holds for a model that is out of reach. |
 | [archive.md](archive.md) | Who writes finished models to the archive, and its layout. |
 | [copysets.md](copysets.md) | A finished model is gathered on a few machines, so that few sets of lost disks can harm it. |
 | [small-jobs.md](small-jobs.md) | Small jobs train beside large ones, and go first in ingest. |

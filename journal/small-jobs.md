@@ -44,3 +44,17 @@ A passing fault would do that, because it was forgotten only when a lap was save
 
 The first guess was to give every job an equal share of the steps. That made bursts slower, as jobs of similar size then all end late. The second and third rows
 ran side by side and the first alone, which may explain part of the difference. Giving short jobs several nodes each, in order of urgency, is the next thing to try.
+
+## On an idle machine
+
+These have the script's defaults, which are 4 million rows on 12 nodes. The sharing of nodes was as above.
+
+| | Three runs | Target |
+|---|---|---|
+| `behind`, shortly before e8ca773f: the worst small job | 2.4, 2.4, 2.1 | 5 |
+| The large job | -0.8, +3.9, +11.2% | +10%, met by the median |
+| `bursts`, e8ca773f: the 90th percentile | 11.1, 13.2, 11.7 | 5, **missed** |
+| The median | 6.6, 7.5, 7.1 | |
+
+We did not try giving short jobs more nodes. In one burst on 6 nodes of a busy machine, `train` needed 6.2 s for the ten small jobs one after another, and the slowest of them took 5.5 s on the cluster.
+So most of the ratio there was the queue itself.
