@@ -25,17 +25,15 @@ pub struct BlockWeights {
     pub classes: Vec<u32>,
     /// The intercept of each class.
     pub intercepts: Vec<f32>,
-    /// The weights that are not zero. They are in rising order of their features, and then of their lanes.
+    /// The weights that are not zero. A block's are in rising order of their features, and then of their lanes.
     pub weights: Vec<Weight>,
     /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     pub odds_compression: f32,
 }
 
 impl BlockWeights {
-    /// Lists the weights of a block. It fails if the block is damaged. `weights` is an earlier list,
-    /// whose memory is used again.
+    /// Lists the weights of a block, after the `weights` of earlier ones. It fails if the block is damaged.
     pub fn of(block: &impl Weights, mut weights: Vec<Weight>) -> Result<Self> {
-        weights.clear();
         block.each_row(|row| {
             let weight = |(lane, value)| Weight { feature: row.feature, lane: lane as u32, value };
             weights.extend(row.nonzeros().map(weight));

@@ -1,19 +1,17 @@
 //! Prunes and rounds a model's weights, and sorts them into a compact file's lists.
 //!
-//! Four passes over the class blocks choose the threshold, choose the features' units, size their lists
-//! and fill them. In each, the threads first decode a few blocks, and then share out the features, so
-//! the result does not depend on their number. Memory holds those blocks, and a few numbers for each
-//! feature and class.
+//! Three [passes](super::pass) over the class blocks choose the threshold and the features' units, size their
+//! lists and fill them. Memory holds a few blocks, and a few numbers for each feature and class.
 
-use std::ops::Range;
-
-use rayon::prelude::*;
 use rotamax_base::Result;
 use rotamax_features::CatalogueHeader;
 use rotamax_kernel::ROUNDER;
 
-use super::format::{ENTRY_BYTES, LARGEST_SPARSE_WEIGHT, LONG_STEP, entry};
-use crate::{BlockWeights, Blocks};
+use super::{
+    format::{ENTRY_BYTES, LARGEST_SPARSE_WEIGHT, LONG_STEP, entry},
+    pass::{Placed, by_share, pass, shares},
+};
+use crate::{BlockWeights, Blocks, Weight};
 
 /// A list is dense once it would have an entry for one class in this many. From there a dense list
 /// is much faster to add up, at up to three times the bytes.
@@ -25,8 +23,6 @@ const BUCKET_SHIFT: u32 = 16;
 const UNIT_ZERO_BITS: u32 = 20;
 /// A feature is common if one row in this many has it.
 const COMMON_FROM_ONE_IN: u64 = 32;
-/// About this many weights are decoded at a time.
-const WEIGHTS_AT_ONCE: usize = 8 << 20;
 
 /// A feature's list while it is being sized and filled.
 #[derive(Clone, Copy, Default)]
@@ -115,82 +111,6 @@ struct Threshold {
     share: f64,
 }
 
-/// Cuts the features into shares for threads. The commonest come first and have the most weights, so
-/// each share is an eighth longer than the last.
-fn shares(features: usize) -> Vec<Range<usize>> {
-    let after = |end: usize| (end < features).then(|| end..features.min(end + 16 + end / 8));
-    std::iter::successors(after(0), |share| after(share.end)).collect()
-}
-
-/// Cuts a table with an item for each feature, or for each of the first, as [`shares`] does.
-fn by_share<T>(mut table: &mut [T], features: usize) -> Vec<&mut [T]> {
-    let next = |share: Range<usize>| {
-        let length = share.len().min(table.len());
-        table.split_off_mut(..length).expect("it is long enough")
-    };
-    shares(features).into_iter().map(next).collect()
-}
-
-/// One weight, as a pass sees it.
-#[derive(Clone, Copy)]
-struct Placed {
-    feature: usize,
-    /// The feature's place in its share.
-    place: usize,
-    position: u32,
-    weight: f32,
-}
-
-/// Shows `each_block` every block in order. Shows `each_weight` every weight, with the state of its
-/// feature's share. A feature's weights come in the order of their positions.
-fn pass<S: Send>(
-    (blocks, features): (&Blocks, usize),
-    states: &mut [S],
-    mut each_block: impl FnMut(&BlockWeights),
-    each_weight: impl Fn(&mut S, Placed) + Sync,
-) -> Result<()> {
-    let (shares, mut next, mut first_position, mut at_once) = (shares(features), 0, 0, 1);
-    // A list for each block would have the threads queue for the kernel, to map and unmap its memory.
-    let mut rooms = Vec::new();
-    while next < blocks.count {
-        let numbers = next..blocks.count.min(next + at_once as u32);
-        next = numbers.end;
-        rooms.resize(numbers.len(), Vec::new());
-        let decoded: Vec<_> =
-            numbers.into_par_iter().zip(rooms).map(|(it, room)| (blocks.read)(it, room)).collect();
-        let decoded = decoded.into_iter().collect::<Result<Vec<_>>>()?;
-        shares.par_iter().zip(&mut *states).with_max_len(1).for_each(|(share, state)| {
-            let mut first = first_position;
-            for BlockWeights { classes, weights, .. } in &decoded {
-                let start = weights.partition_point(|it| (it.feature as usize) < share.start);
-                for it in weights[start..].iter().take_while(|it| (it.feature as usize) < share.end)
-                {
-                    let (feature, position) = (it.feature as usize, first + it.lane);
-                    each_weight(
-                        state,
-                        Placed {
-                            feature,
-                            place: feature - share.start,
-                            position,
-                            weight: it.value,
-                        },
-                    );
-                }
-                first += classes.len() as u32;
-            }
-        });
-        for block in &decoded {
-            each_block(block);
-            first_position += block.classes.len() as u32;
-        }
-        let largest = decoded.iter().map(|block| block.weights.len()).fold(1, usize::max);
-        at_once = (WEIGHTS_AT_ONCE / largest).clamp(1, 2 * rayon::current_num_threads());
-        let lists = decoded.into_iter().map(|block| block.weights);
-        rooms = lists.filter(|it| it.capacity() <= 2 * WEIGHTS_AT_ONCE / at_once).collect();
-    }
-    Ok(())
-}
-
 /// Decides which weights are dropped.
 struct Pruning {
     scales: Vec<Scale>,
@@ -270,32 +190,40 @@ impl<'a> Lists<'a> {
             (scales.len(), catalogue.stats().shape.sparse_features() as usize);
         let (mut source_weights, mut classes, mut intercepts, mut odds_compression) =
             (0, Vec::new(), Vec::new(), 0.0);
-        let note_block = |block: &BlockWeights| {
-            source_weights += block.weights.len() as u64;
+        let note_block = |block: &BlockWeights, weights: &[Weight]| {
+            source_weights += weights.len() as u64;
             classes.extend(&block.classes);
             intercepts.extend(&block.intercepts);
             odds_compression = block.odds_compression;
         };
         let mut own_squares = vec![(0.0, 0); features_of_unknown_size(catalogue) as usize];
         let mut squares = vec![Squares([const { None }; _]); shares(features).len()];
-        let mut states =
-            Vec::from_iter(squares.iter_mut().zip(by_share(&mut own_squares, features)));
-        pass((&blocks, features), &mut states, note_block, |(squares, own_squares), it| {
-            // The lists of a vector column are always dense, so pruning has no say in them.
-            if it.feature < sparse_features {
-                squares.add(scales[it.feature].size(it.weight));
-            }
-            if let Some((sum, count)) = own_squares.get_mut(it.place) {
-                *sum += f64::from(it.weight).powi(2);
-                *count += 1;
-            }
-        })?;
+        let mut largest = vec![0.0_f32; features];
+        let by_feature =
+            by_share(&mut own_squares, features).into_iter().zip(by_share(&mut largest, features));
+        let mut states = Vec::from_iter(squares.iter_mut().zip(by_feature));
+        pass(
+            (&blocks, features),
+            &mut states,
+            note_block,
+            |(squares, (own_squares, largest)), it| {
+                largest[it.place] = largest[it.place].max(it.weight.abs());
+                // The lists of a vector column are always dense, so pruning has no say in them.
+                if it.feature < sparse_features {
+                    squares.add(scales[it.feature].size(it.weight));
+                }
+                if let Some((sum, count)) = own_squares.get_mut(it.place) {
+                    *sum += f64::from(it.weight).powi(2);
+                    *count += 1;
+                }
+            },
+        )?;
         let centred =
             (0..).zip(&scales).filter(|(_, it)| it.centre != 0.0).map(|it| it.0).collect();
         let pruning =
             Pruning { scales, own_squares, threshold: Squares::threshold(&squares, prune) };
         let (units, lengths) =
-            size_lists(&blocks, &pruning, classes.len() as u32, sparse_features)?;
+            size_lists(&blocks, &pruning, largest, classes.len() as u32, sparse_features)?;
         Ok(Self {
             blocks,
             pruning,
@@ -321,12 +249,12 @@ impl<'a> Lists<'a> {
         // If a feature's values lie far from zero, a small error in its weight moves every score by
         // about the same large amount. The intercept takes that amount back.
         let mut intercepts = Vec::new();
-        let correct = |block: &BlockWeights| {
+        let correct = |block: &BlockWeights, weights: &[Weight]| {
             let mut own = Vec::from_iter(block.intercepts.iter().map(|&it| f64::from(it)));
             for &number in centred {
                 let (feature, start) =
-                    (number as usize, block.weights.partition_point(|it| it.feature < number));
-                for it in block.weights[start..].iter().take_while(|it| it.feature == number) {
+                    (number as usize, weights.partition_point(|it| it.feature < number));
+                for it in weights[start..].iter().take_while(|it| it.feature == number) {
                     let stored =
                         stored(Placed { feature, place: 0, position: 0, weight: it.value });
                     let error = f64::from(it.value) - f64::from(stored) * f64::from(units[feature]);
@@ -359,25 +287,20 @@ impl<'a> Lists<'a> {
     }
 }
 
-/// Returns each feature's unit, and the size of its list in bytes.
+/// Returns each feature's unit, and the size of its list in bytes, given the size of its `largest` weight.
 fn size_lists(
     blocks: &Blocks,
     pruning: &Pruning,
+    mut largest: Vec<f32>,
     classes: u32,
     sparse_features: usize,
 ) -> Result<(Vec<f32>, Vec<u32>)> {
     let features = pruning.scales.len();
-    let mut largest = vec![0.0_f32; features];
-    pass(
-        (blocks, features),
-        &mut by_share(&mut largest, features),
-        |_| (),
-        |largest, it| {
-            if pruning.keeps(it) || it.feature >= sparse_features {
-                largest[it.place] = largest[it.place].max(it.weight.abs());
-            }
-        },
-    )?;
+    for (feature, largest) in largest[..sparse_features].iter_mut().enumerate() {
+        if !pruning.keeps(Placed { feature, place: 0, position: 0, weight: *largest }) {
+            *largest = 0.0;
+        }
+    }
     let sparse_unit = |&largest: &f32| {
         let bits = (largest / f32::from(LARGEST_SPARSE_WEIGHT)).to_bits();
         f32::from_bits(bits.next_multiple_of(1 << UNIT_ZERO_BITS))
@@ -387,7 +310,7 @@ fn size_lists(
     pass(
         (blocks, features),
         &mut by_share(&mut lists, features),
-        |_| (),
+        |_, _| (),
         |lists, it| {
             if pruning.keeps(it) && in_units(it.weight, units[it.feature]) != 0 {
                 lists[it.place].push(it.position, 1, |_, _| ());

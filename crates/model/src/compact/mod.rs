@@ -6,6 +6,7 @@
 
 mod format;
 mod lists;
+mod pass;
 mod reader;
 mod source;
 mod stored;

@@ -83,17 +83,18 @@ impl Scorer for Listed {
     fn blocks(&self, _: &std::path::Path) -> Result<Blocks<'_>> {
         let shape = self.catalogue().shape();
         let (all, weight) = (Vec::from_iter((0..shape.classes).rev()), self.weight);
-        Ok(Blocks::new(all.len().div_ceil(32), move |block, _| {
+        Ok(Blocks::new(all.len().div_ceil(32), move |block, mut weights| {
             let classes = all.chunks(32).nth(block as usize).unwrap();
             let row = |feature| {
                 let lanes = (0..).zip(classes);
                 lanes.map(move |(lane, &it)| Weight { feature, lane, value: weight(feature, it) })
             };
+            weights.extend((0..shape.features).flat_map(row).filter(|it| it.value != 0.0));
             Ok(BlockWeights {
                 odds_compression: 0.0,
                 classes: classes.to_vec(),
                 intercepts: classes.iter().map(|&class| intercept(class)).collect(),
-                weights: (0..shape.features).flat_map(row).filter(|it| it.value != 0.0).collect(),
+                weights,
             })
         }))
     }
