@@ -31,6 +31,9 @@ pub(crate) const ESTIMATED_TABLE_CLASSES: usize = MAX_COLUMNS;
 /// A class is summed exactly if it may have a 32nd of the sum.
 const LARGE_SHARE_STEPS: u16 = 5 * STEPS_PER_DOUBLING;
 
+/// The processor fetches ahead in only a few lists at a time.
+const DENSE_LISTS_AT_ONCE: usize = 4;
+
 /// Returns the columns of a table with this many classes, which fill pairs of strips.
 pub(super) fn width_of(classes: usize) -> usize {
     classes.next_multiple_of(2 * STRIP)
@@ -140,14 +143,15 @@ impl<S: Simd> Row<'_, S> {
         if least < RANGE[0] || greatest > RANGE[1] || error > STEPS_PER_DOUBLING.into() {
             return None;
         }
-        for (place, (strip, start)) in
-            self.strips.iter_mut().zip(&self.intercepts.strips).enumerate()
-        {
-            let mut sums = *start;
-            for &(multiples, factor) in &self.dense {
-                arithmetic.add_strip(&mut sums, &multiples[place], factor);
+        let mut passes = self.dense.chunks(DENSE_LISTS_AT_ONCE);
+        let first = passes.next().unwrap_or_default();
+        for (place, strip) in self.strips.iter_mut().enumerate() {
+            *strip = with_lists(arithmetic, self.intercepts.strips[place], place, first);
+        }
+        for lists in passes {
+            for (place, strip) in self.strips.iter_mut().enumerate() {
+                *strip = with_lists(arithmetic, *strip, place, lists);
             }
-            *strip = sums;
         }
         let by_group: &mut [[u16; GROUP]] = cast_slice_mut(&mut self.strips);
         for (term, &factor) in self.terms.iter().zip(&self.factors) {
@@ -270,6 +274,20 @@ impl<S: Simd> Row<'_, S> {
         }
         partial.add_sums(&all_sums);
     }
+}
+
+/// Adds some dense lists to the strip at this place.
+#[inline(always)]
+fn with_lists(
+    arithmetic: Arithmetic<impl Simd>,
+    mut strip: Strip,
+    place: usize,
+    lists: &[(&[[i8; STRIP]], i16)],
+) -> Strip {
+    for &(multiples, factor) in lists {
+        arithmetic.add_strip(&mut strip, &multiples[place], factor);
+    }
+    strip
 }
 
 #[inline(always)]
