@@ -122,6 +122,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [python.md](python.md) | The Python package ships the real program, because nodes that ran inside Python took more memory. |
 | [users.md](users.md) | Each user has a certificate that can be revoked, and rotamax can be installed without a compiler. |
 | [scoring-speed.md](scoring-speed.md) | One scorer for every kind of model, and its limit. |
+| [estimated-scoring.md](estimated-scoring.md) | A compact file of many classes is scored in 16 bits, and only its likely classes exactly. It also has what failed for exact scoring, and the threads of `compact`. |
 | [scoring-jobs.md](scoring-jobs.md) | The model moves to the rows, and each row is answered exactly once. |
 | [label-map.md](label-map.md) | A map of renamed labels applies to rows and models alike. |
 | [delta.md](delta.md) | A Delta table's log is replayed without a library, and a model records the version. |

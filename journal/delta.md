@@ -39,6 +39,10 @@ The last is a guess, because no answer of the store can tell. To refuse every hi
 Only the folder above the partitions' folders can be the table, so only its log must be visible. Spark's plain Parquet has such names too, and
 is refused under such a policy. Files that were copied or hard-linked out of a table, and hidden Iceberg or Hudi logs, still pass.
 
+Since then, Iceberg's and Hudi's files are known without their logs. Asking for a visible log above every folder called `data` would have refused Spark's
+plain Parquet there. Hudi's readers depend on its files' names, and Iceberg requires ids for the columns, so the files themselves tell. A table that `pyiceberg`
+wrote was refused without its `metadata`. Hudi's names were tested only on made-up files, and plain files that were added to a table in place still pass.
+
 ## Columns that older files lack
 
 Taking any absent column for nulls would hide a misspelt name. A list of all the table's columns in each piece would not fit a submission's

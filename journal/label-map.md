@@ -36,3 +36,6 @@ inherits its map and could not drop it. Training sees labels after the map, so i
 
 A tester found that the gate went blind a week after a rename. The new model had no map, so the old one was scored against names that it
 lacked, and nearly anything passed. `compare` now applies the old model's map and then the new one's.
+
+Training now refuses too. The reader notes whether it renamed any row, which tells a misspelt old name from one that is gone. Only the pairs that the
+user gave must match. The first version checked a warm start's whole map, so that the inherited pairs hid a wrong file.
