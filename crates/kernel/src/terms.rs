@@ -156,6 +156,31 @@ impl Terms {
         ahead.iter().for_each(|group| prefetch_rows(rows, group));
     }
 
+    /// Adds `change` times its value to one lane's weight for each term that adds nothing to that lane's
+    /// score, unless its feature is under `least_feature`. The table gains those features, if it has room.
+    #[inline(always)]
+    pub fn add_where_lacking<S: Simd>(
+        &mut self,
+        terms: Range<usize>,
+        weights: &mut WeightTable,
+        (lane, least_feature): (usize, u32),
+        change: f32,
+    ) {
+        for term in terms {
+            let (feature, value) = (self.features[term], self.values[term]);
+            let weight = weights.rows()[self.slots[term] as usize].0[lane];
+            if feature < least_feature || i32::from(weight) * i32::from(value) > 0 {
+                continue;
+            }
+            self.slots[term] = weights.slot_or_new::<S>(feature);
+            if let slot @ 1.. = self.slots[term] as usize {
+                let (rows, changed) = weights.rows_and_changed_mut();
+                rows[slot].0[lane] = weight.saturating_add((change * f32::from(value)) as i16);
+                changed[slot / 64] |= 1 << (slot % 64);
+            }
+        }
+    }
+
     /// Returns `W·x` for the row that has these terms, in the units of the weights and of the row's
     /// values. It also prefetches the weights of later terms.
     #[inline(always)]

@@ -52,7 +52,7 @@ const PREFETCHED_ROWS: usize = 32;
 pub(crate) const SCREENED_COARSE_BITS: u32 = 9;
 
 /// A row that has been learnt may lack weights for this share of its `‖x‖²`, because other rows undo some.
-const LEAST_UNSEEN_SHARE: f32 = 0.3;
+const LEAST_UNSEEN_SHARE: f32 = 0.5;
 
 /// Masses in this range are far from where the kernel's `exp` saturates.
 const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
@@ -113,7 +113,7 @@ pub struct BlockClasses {
     pub admission: [f32; LANES],
     /// For each lane, a factor on the step of the class's weights.
     pub step_factors: [f32; LANES],
-    /// For each lane of a warm start, the most that the step is raised by for a row that the parent has
+    /// For each lane of a warm start, the factor on the step of the rare features of a row that the parent has
     /// evidently not learnt. It is 1 otherwise.
     pub unseen_row_factors: [f32; LANES],
 }
@@ -492,22 +492,32 @@ impl Tile<'_> {
         }
     }
 
-    /// Returns the factor on a row's step that [`BlockClasses::unseen_row_factors`] give.
+    /// Takes the further step that [`BlockClasses::unseen_row_factors`] give a row, if it is new.
     ///
-    /// A row with a large gradient leaves weights on all its features. If its class lacks many of them,
-    /// the row is new. That holds less in a large class, which does not admit every feature.
+    /// A row with a large gradient leaves weights on its features. If its class lacks most of them, the
+    /// row is new. Only its rare features get the further step, because they change few other answers.
     #[inline(always)]
-    fn factor_if_unseen<S: Simd>(&self, target: Target, terms: Range<usize>, gradient: S) -> f32 {
+    fn learn_if_unseen<S: Simd>(
+        &mut self,
+        target: Target,
+        terms: Range<usize>,
+        gradient: S,
+        step: f32,
+    ) {
         let lane = target.lane();
-        let most = self.classes.unseen_row_factors[lane] * self.classes.admission[lane].min(1.0);
-        if most <= 1.0
-            || target.class_block() != self.classes.index
-            || gradient.to_array()[lane] > -0.5
-        {
-            return 1.0;
+        let further = self.classes.unseen_row_factors[lane] - 1.0;
+        if further <= 0.0 || target.class_block() != self.classes.index {
+            return;
         }
-        let share = self.scratch.batch.share_without_weight(self.weights.rows(), terms, lane);
-        if share > LEAST_UNSEEN_SHARE { (most * share * share).max(1.0) } else { 1.0 }
+        let (gradient, batch) = (gradient.to_array()[lane], &mut self.scratch.batch);
+        if gradient <= -0.5
+            && batch.share_without_weight(self.weights.rows(), terms.clone(), lane)
+                >= LEAST_UNSEEN_SHARE
+        {
+            let change = -gradient * step * further / self.weights.unit as f32;
+            let least_feature = self.rule.admission_steps[0];
+            batch.add_where_lacking::<S>(terms, self.weights, (lane, least_feature), change);
+        }
     }
 
     /// Moves the weights and the intercepts against `step` times the gradient.
@@ -524,7 +534,7 @@ impl Tile<'_> {
         *self.intercepts =
             gradient.mul_add(intercept_change, S::from_array(self.intercepts)).to_array();
 
-        let step = step * self.factor_if_unseen(head.target, terms.clone(), gradient);
+        self.learn_if_unseen(head.target, terms.clone(), gradient, step * head.value_unit());
         let gradient = gradient.mul(S::from_array(&self.classes.step_factors));
         let shared = share_with_neighbours(gradient, self.classes.count, rule.neighbour_share);
         let factor = -step * head.value_unit();

@@ -22,8 +22,9 @@ const LARGEST_STEP: f64 = 16.0;
 /// classes that hardly give way.
 const NEW_CLASS_SPEEDUP: f64 = 2.0;
 
-/// A row that a warm start's parent has not learnt gets this share of a cold start's step.
-const UNSEEN_ROW_SHARE: f32 = 0.35;
+/// The rare features of a row that a warm start's parent has not learnt get this many times what their step
+/// lacks of a cold start's. They get it only once, because the row then no longer looks new.
+const UNSEEN_ROW_SPEEDUP: f32 = 1.4;
 
 /// Long rows need no smaller step unless their `‖x‖²` is over this many times the typical one.
 const HARMLESS_RATIO: f64 = 4.0;
@@ -76,7 +77,7 @@ impl WarmSteps {
     /// See [`rotamax_kernel::BlockClasses::unseen_row_factors`].
     pub fn unseen_row_factor(&self, class: u32) -> f32 {
         if self.novelty(class) > 0.0 {
-            UNSEEN_ROW_SHARE / (self.share as f32 * self.factor(class))
+            1.0 + UNSEEN_ROW_SPEEDUP * (1.0 / (self.share as f32 * self.factor(class)) - 1.0)
         } else {
             1.0
         }
