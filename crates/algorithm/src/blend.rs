@@ -40,6 +40,16 @@ const LEAST_GAIN: f64 = 0.01;
 /// are nearest to the best one, and so lies between them.
 const MOST_EVIDENCE: f64 = 300.0;
 
+/// A parent has evidently learnt the rows if a part fits them best at this many times its own scale. A
+/// weak part does not show it, so one that starts with under the second of these is not believed either,
+/// if its loss alone is over the third times the best part's.
+const SCALE_OF_LEARNT_ROWS: f64 = 1.2;
+const MINOR_SHARE: f64 = 0.25;
+const MINOR_LOSS: f64 = 1.2;
+
+/// Wrong labels can hide that too. So beside an inherited part, a new one keeps this much of its first share.
+const KEPT_BY_A_NEW_PART: f64 = 0.7;
+
 /// The blend that has these `weights`, of which the first is the sparse part's if the job `has_sparse`.
 pub(crate) fn with_weights(weights: &[f32], has_sparse: bool) -> Blend {
     let (sum, of_columns) = (weights.iter().sum::<f32>(), &weights[usize::from(has_sparse)..]);
@@ -110,6 +120,8 @@ pub(crate) struct Part {
     /// A factor on the prior probability of every direction that uses it. It is under 1 for a vector
     /// whose classes' means are hardly further apart than chance would put them.
     pub trust: f32,
+    /// Whether it comes from a parent model, which may have learnt the rows.
+    pub may_know_the_rows: bool,
 }
 
 impl BlendFit {
@@ -153,19 +165,34 @@ impl BlendFit {
         let corrections = Vec::from_iter(
             (0..alone.len()).map(|it| 1.0 / f64::from(alone[it].temperature) / scales[vertex(it)]),
         );
+        let least_alone = (0..alone.len()).map(|it| losses[vertex(it)]).fold(f64::MAX, f64::min);
+        // Rows that a part has learnt flatter it, so they cannot earn it a larger share.
+        let is_flattered = |part: usize| {
+            let is_minor = directions[0][part] < MINOR_SHARE
+                && losses[vertex(part)] > MINOR_LOSS * least_alone;
+            self.parts[part].may_know_the_rows
+                && (is_minor || corrections[part] * SCALE_OF_LEARNT_ROWS < 1.0)
+        };
+        let has_rival = self.parts.iter().any(|part| part.may_know_the_rows);
+        let allowed = Vec::from_iter((0..directions.len()).filter(|&it| {
+            self.parts.iter().enumerate().all(|(p, part)| match part.may_know_the_rows {
+                true => !is_flattered(p) || directions[it][p] <= directions[0][p],
+                false => !has_rival || directions[it][p] >= KEPT_BY_A_NEW_PART * directions[0][p],
+            })
+        }));
 
         let parts_in = |it: usize| directions[it].iter().filter(|&&weight| weight > 0.0).count();
         let charged = |it: usize| losses[it] * (1.0 + LEAST_GAIN * parts_in(it) as f64);
-        let least = (0..directions.len()).map(charged).fold(f64::MAX, f64::min);
+        let least = allowed.iter().fold(f64::MAX, |least, &it| least.min(charged(it)));
         let evidence = 1.0 / (1.0 / least + 1.0 / MOST_EVIDENCE);
         let (mut weights, mut total) = (vec![0.0; alone.len()], 0.0);
-        for (it, direction) in directions.iter().enumerate() {
+        for it in allowed {
             // Beforehand, each part alone is as likely as all blends together.
             let prior = if parts_in(it) == 1 { directions.len() as f64 } else { 1.0 };
-            let used = self.parts.iter().zip(direction).filter(|&(_, &weight)| weight > 0.0);
+            let used = self.parts.iter().zip(&directions[it]).filter(|&(_, &weight)| weight > 0.0);
             let prior = used.fold(prior, |prior, (part, _)| prior * f64::from(part.trust));
             let likelihood = prior * exp(evidence * ln(least / charged(it)));
-            let sums = weights.iter_mut().zip(direction);
+            let sums = weights.iter_mut().zip(&directions[it]);
             sums.for_each(|(sum, weight)| *sum += likelihood * scales[it] * weight);
             total += likelihood;
         }
@@ -201,7 +228,12 @@ mod tests {
     use super::*;
 
     fn plan(parts: usize) -> BlendFit {
-        let part = Part { first_weight: 0.5, usual: Calibration::NONE, trust: 1.0 };
+        let part = Part {
+            first_weight: 0.5,
+            usual: Calibration::NONE,
+            trust: 1.0,
+            may_know_the_rows: false,
+        };
         BlendFit { epoch: 1, on_held_out_rows: false, parts: vec![part; parts] }
     }
 
@@ -236,5 +268,13 @@ mod tests {
             let found = fit(&plan(parts), &[vec![0.8], vec![0.0; parts - 1]].concat());
             assert!(found[1..].iter().all(|&it| it < 0.01 * found[0]), "{found:?}");
         }
+    }
+
+    #[test]
+    fn a_part_that_has_learnt_the_rows_gets_no_larger_share() {
+        let mut inherited = plan(2);
+        inherited.parts[0].may_know_the_rows = true;
+        let [learnt, new] = [2.0, 0.9].map(|scale| fit(&inherited, &[scale, 0.0]));
+        assert!(learnt[0] <= learnt[1] && new[0] > 1.5 * new[1], "{learnt:?} {new:?}");
     }
 }

@@ -20,10 +20,17 @@ pub struct ParentBlock {
     /// The block's [`crate::ClassBlock::calibration`], which is the same for all of a model's
     /// blocks.
     pub calibration: Calibration,
-    /// Likewise, its [`crate::ClassBlock::vector_weights`], with one for each vector column. The exact recipe has none.
-    pub vector_weights: Vec<f32>,
-    /// Whether a part of the blend has been added, dropped, filled in or made by another encoder.
+    /// Likewise, its [`crate::ClassBlock::vector_weights`], for each of the new data's vector columns. It
+    /// has none for a column that is new or has changed.
+    pub vector_weights: Vec<Option<f32>>,
+    /// Whether the new data has other vector columns than the parent's, or has gained or lost the rest.
     pub has_other_parts: bool,
+    /// Whether the parent had so few rows that most of the new data's must be new to it.
+    pub had_few_rows: bool,
+    /// Whether it had so many that it knows much which the new data cannot teach.
+    pub had_many_rows: bool,
+    /// Whether the parent had vectors, and the new data has far more of all other columns.
+    pub has_new_sparse_part: bool,
 }
 
 impl ParentBlock {
@@ -31,7 +38,7 @@ impl ParentBlock {
     /// has these `summaries`.
     pub(crate) fn has_blend_for(&self, summaries: &[VectorSummary], has_sparse: bool) -> bool {
         let sparse = has_sparse.then_some(1.0 / self.calibration.temperature);
-        let weights = Vec::from_iter(self.vector_weights.iter().copied().chain(sparse));
+        let weights = Vec::from_iter(self.vector_weights.iter().flatten().copied().chain(sparse));
         let largest = weights.iter().copied().fold(0.0, f32::max);
         let suits = |(&weight, summary): (&f32, &VectorSummary)| match is_left_out(weight, largest)
         {
@@ -40,7 +47,7 @@ impl ParentBlock {
         };
         let suits_the_rest = sparse.is_none_or(|weight| !is_left_out(weight, largest))
             || summaries.iter().any(|summary| summary.say_most);
-        weights.len() == 1 || (suits_the_rest && weights.iter().zip(summaries).all(suits))
+        suits_the_rest && weights.iter().zip(summaries).all(suits)
     }
 }
 

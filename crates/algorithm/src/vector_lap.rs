@@ -137,6 +137,7 @@ impl VectorRunner {
                 rule: recipe.rule(step_share(
                     schedule,
                     header,
+                    column,
                     [header.tiles_done as usize, tiles],
                 )),
                 factors: &of_block.factors,

@@ -56,8 +56,15 @@ const SCORED_FOR_LARGE_CLASSES: f64 = 8.0;
 const SHARE_BY_PRIOR: f64 = 0.5;
 
 /// The weight with which a useful vector column starts in a blend, as a multiple of what it gets alone.
-/// The second is for one that says much more than the other columns.
-const USUAL_WEIGHTS: [f32; 2] = [0.9, 1.5];
+/// The second is for one that says much more than the other columns. The third is for such a column that
+/// is new in a warm start, whose rows may not show how little the parent's parts are worth.
+const USUAL_WEIGHTS: [f32; 3] = [0.9, 1.5, 5.0];
+
+/// What a warm start's new column is taken to get alone, since it has no held-out rows.
+const WEIGHT_OF_A_NEW_COLUMN: f32 = 0.85;
+
+/// A parent's part may have had little weight only because of another part, which is gone. It then gets this.
+const LEAST_WEIGHT_ALONE: f32 = 0.6;
 
 /// The blend is measured on held-out rows if there are this many, and otherwise in the first epoch.
 const FEWEST_HELD_OUT_ROWS: f64 = 24.0;
@@ -72,8 +79,8 @@ pub(crate) struct VectorRecipe {
     first_rule: VectorRule,
     /// The factor on the column's scores in the model, until or unless one is fitted.
     pub first_weight: f32,
-    /// Nothing reads this, but the schedules of release 0.5.0 have it.
-    inherits: bool,
+    /// Whether a warm start takes its parent's weights for the column.
+    pub inherits: bool,
     /// For each class, the amount that training subtracts from its score when it is the true class.
     pub margins: Vec<f32>,
     /// For each class block, how it screens the rows.
@@ -179,25 +186,61 @@ pub(crate) fn plan_blend(
     (recipe, rows_to_spare): (&mut Recipe, f32),
 ) -> Option<BlendFit> {
     let (has_sparse, alone) = (layout.blends_sparse_part(), 1.0 / recipe.calibration.temperature);
-    let usual = Calibration { temperature: 1.0 / alone, ..recipe.calibration };
-    let mut parts =
-        Vec::from_iter(has_sparse.then_some(Part { first_weight: alone, usual, trust: 1.0 }));
+    let inherited = parent.map_or(&[][..], |parent| &parent.vector_weights);
+    let largest = inherited.iter().flatten().fold(alone, |most, it| it.max(most));
+    let largest = match parent.is_some_and(|it| it.has_other_parts) && !layout.exact {
+        true => largest.max(LEAST_WEIGHT_ALONE),
+        false => largest,
+    };
+    if columns.is_empty() && largest > alone && inherited.is_empty() {
+        recipe.calibration.temperature = 1.0 / largest;
+    }
+    let may_know_the_rows = parent.is_some_and(|it| !it.had_few_rows);
+    let usual = |weight: f32| Calibration { temperature: 1.0 / weight, ..recipe.calibration };
+    let sparse = Part { first_weight: alone, usual: usual(largest), trust: 1.0, may_know_the_rows };
+    let mut parts = Vec::from_iter(has_sparse.then_some(sparse));
     for (number, (column, summary)) in columns.iter_mut().zip(summaries).enumerate() {
+        // A parent that had only sparse tiles has one temperature for all its weights.
+        let of_matrix = parent.and(column.matrix.as_ref()).map(|_| alone);
+        let weight = inherited.get(number).copied().flatten().or(of_matrix);
+        // A column that the parent left out, or that has become useless, starts afresh.
         let trust = (summary.signal * summary.signal).max(0.01);
-        let in_a_blend = trust * USUAL_WEIGHTS[usize::from(summary.say_most)];
-        // A parent that trained its matrix in sparse tiles has one temperature for all its weights.
-        let inherited = parent.and_then(|it| it.vector_weights.get(number).copied());
-        column.first_weight =
-            inherited.unwrap_or(alone * if layout.blends() { in_a_blend } else { 1.0 });
-        parts.push(Part { first_weight: column.first_weight, usual, trust });
+        let weight =
+            weight.filter(|it| !layout.blends() || !blend::is_left_out(it * trust, largest));
+        let is_new = parent.is_some() && weight.is_none();
+        let by_itself = if is_new { WEIGHT_OF_A_NEW_COLUMN } else { largest };
+        let usual_weight = match parent.filter(|_| is_new) {
+            // The parent measured that this very column adds nothing, so only the fit may raise it.
+            Some(parent)
+                if !parent.has_other_parts && matches!(inherited.get(number), Some(Some(_))) =>
+            {
+                0.01
+            }
+            // The parent's other parts already have the weights that suit such a column.
+            Some(parent) if !parent.has_other_parts => 1.0,
+            _ => USUAL_WEIGHTS[usize::from(summary.say_most) << u8::from(is_new)],
+        };
+        let in_a_blend = trust * usual_weight;
+        let first_weight =
+            weight.unwrap_or(by_itself * if layout.blends() { in_a_blend } else { 1.0 });
+        (column.first_weight, column.inherits) = (first_weight, weight.is_some());
+        parts.push(Part {
+            first_weight,
+            usual: usual(by_itself),
+            trust,
+            may_know_the_rows: may_know_the_rows && column.inherits,
+        });
     }
     if !has_sparse && layout.vector_features() > 0 {
         let weights = Vec::from_iter(parts.iter().map(|part| part.first_weight));
         recipe.calibration.temperature = 1.0 / blend::with_weights(&weights, false).sparse;
     }
+    let is_settled =
+        parent.is_some_and(|it| !it.has_other_parts) && parts.iter().all(|it| it.may_know_the_rows);
     let on_held_out_rows = recipe.hold_out.share * f64::from(rows_to_spare) >= FEWEST_HELD_OUT_ROWS;
-    let epoch = if on_held_out_rows { recipe.hold_out.epochs } else { 1 };
-    (layout.blends() && parent.is_none()).then_some(BlendFit { epoch, on_held_out_rows, parts })
+    let epoch =
+        if on_held_out_rows { recipe.hold_out.epochs } else { 1 + u32::from(parent.is_some()) };
+    (layout.blends() && !is_settled).then_some(BlendFit { epoch, on_held_out_rows, parts })
 }
 
 /// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`.

@@ -75,6 +75,8 @@ impl VectorState {
             header.intercepts.iter_mut().zip(at_centre).for_each(|(to, score)| *to += score);
         }
         state.set_from_model(schedule, header, all.into_iter());
+        let columns = state.columns.iter_mut().zip(&schedule.vectors);
+        columns.filter(|(_, recipe)| !recipe.inherits).for_each(|(column, _)| column.clear());
         Some(state)
     }
 
@@ -266,7 +268,8 @@ impl VectorState {
             schedule.classes_of(header.index).iter().map(|&it| schedule.class_rows(it));
         let felt_rows = SHARE_OF_ROWS_FELT * class_rows.fold(0.0, f32::max);
         for (number, sums) in self.columns.iter_mut().enumerate() {
-            let step = schedule.vectors[number].rule(step_share(schedule, header, [0, 1])).step;
+            let step =
+                schedule.vectors[number].rule(step_share(schedule, header, number, [0, 1])).step;
             let (mut shares, boost) = ([0.0; LANES], step_boost(schedule, header) as f32);
             for (share, &class) in shares.iter_mut().zip(schedule.classes_of(header.index)) {
                 let steps = step * schedule.class_rows(class).max(felt_rows) / parts;
@@ -303,13 +306,19 @@ fn scores_at_centre(basis: &VectorBasis, weights: impl Iterator<Item = Lanes>) -
     basis.dimensions().zip(weights).fold([0.0; LANES], add)
 }
 
-/// The vectors' step in tile number `tile` out of `tiles`, as a share of the job's first.
-pub(crate) fn step_share(schedule: &Schedule, header: &Header, [tile, tiles]: [usize; 2]) -> f64 {
-    let factor = match schedule.parent_block(header.index) {
-        _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
-        Some(_) => MOST_INHERITED_STEP.min(schedule.share_of_new_class_step(header.index)),
-        None => 1.0,
-    };
+/// A column's step in tile number `tile` out of `tiles`, as a share of the job's first.
+pub(crate) fn step_share(
+    schedule: &Schedule,
+    header: &Header,
+    column: usize,
+    [tile, tiles]: [usize; 2],
+) -> f64 {
+    let factor =
+        match schedule.parent_block(header.index).filter(|_| schedule.vectors[column].inherits) {
+            _ if schedule.step(header.epoch, tile, tiles) == 0.0 => return 0.0,
+            Some(_) => MOST_INHERITED_STEP.min(schedule.share_of_new_class_step(header.index)),
+            None => 1.0,
+        };
     factor * step_boost(schedule, header) * schedule.share_left(header.epoch, tile, tiles)
 }
 

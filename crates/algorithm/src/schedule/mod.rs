@@ -403,11 +403,12 @@ fn does_better_cold(
     let usual_epochs = Config { epochs: None, ..config.clone() }.epochs_for(stats.shape);
     let has_other_blend = || {
         let summaries = order.vectors(stats).unwrap_or_default();
-        novelty.effort() == 1.0 && !parent.has_blend_for(&summaries, stats.shape.nonzeros > 0)
+        novelty.effort() == 1.0
+            && stats.vectors.len() + usize::from(stats.shape.nonzeros > 0) > 1
+            && (parent.had_few_rows || !parent.has_blend_for(&summaries, stats.shape.nonzeros > 0))
     };
-    let has_vector_tiles = !config.exact && !stats.vectors.is_empty();
-    parent.has_other_parts
-        || (has_vector_tiles && (parent.vector_weights.is_empty() || has_other_blend()))
+    let has_new_part = parent.has_new_sparse_part || parent.vector_weights.contains(&None);
+    (!config.exact && !parent.had_many_rows && (has_new_part || has_other_blend()))
         || (novelty.is_parent_outdated && config.epochs_for(stats.shape) >= usual_epochs)
 }
 

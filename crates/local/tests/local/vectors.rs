@@ -319,6 +319,20 @@ fn a_warm_start_whose_vector_was_filled_in_is_as_good_as_a_cold_start_with_any_e
     }
 }
 
+#[test]
+fn a_parent_with_far_more_rows_is_kept_although_the_columns_change() {
+    let (large, split) = (table(10_000..30_000, 200), Split::new(1200, 200));
+    for (before, after) in [("title", "title photo"), ("title photo", "title")] {
+        let options = Options { read: reading(before), ..large.saving("parent") };
+        large.train(&Config::default(), &options).unwrap();
+        let options = Options { warm_start: Some(large.path("parent")), ..split.options(after) };
+        let mut report = split.0.train(&Config::default(), &options).unwrap();
+        let warm = report.epochs.pop().unwrap().validation.unwrap().top1;
+        let cold = split.measure(after, &Config::default()).top1;
+        assert!(warm > cold + 0.01, "{before} to {after}: {warm} against {cold}");
+    }
+}
+
 /// Each of the vector's numbers twice, as numbered features that are not centred.
 fn matrix(rows: Range<u64>) -> Fixture {
     let mut text = String::new();

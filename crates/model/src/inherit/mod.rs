@@ -77,6 +77,9 @@ impl Inheritance {
             calibration: *calibration,
             vector_weights: self.vectors.weights_in_child(vector_weights),
             has_other_parts: self.vectors.has_other_parts,
+            had_few_rows: self.vectors.had_few_rows,
+            had_many_rows: self.vectors.had_many_rows,
+            has_new_sparse_part: self.vectors.has_new_sparse_part,
         }
     }
 

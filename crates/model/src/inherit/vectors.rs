@@ -14,15 +14,17 @@ const MOST_SPREADS: f32 = 4.0;
 /// A child with this many times its parent's rows fits its own blend.
 const FAR_MORE_ROWS: u64 = 8;
 
-/// So does one whose rows have over this many times as much of a part, or as little.
-const MOST_CHANGE_OF_AMOUNT: f64 = 2.0;
+/// A parent with this many times its child's rows is kept even if the blend changes.
+const MANY_MORE_ROWS: u64 = 2;
 
-/// How much a mean row has of each part of the blend: vectors for a vector column, and non-zeros for the rest.
-fn amounts_in_a_row(header: &CatalogueHeader) -> Vec<f64> {
-    let stats = header.stats();
-    let vectors = header.contents.runs.iter().rev().take(stats.vectors.len()).map(|run| run.rows);
-    let amounts = vectors.chain(Some(stats.shape.nonzeros).filter(|&it| it > 0));
-    amounts.map(|it| it as f64 / stats.shape.rows as f64).collect()
+/// A part counts as new if a mean row has over this many times as much of it as the parent's had.
+const MOST_GROWTH_OF_A_PART: f64 = 2.0;
+
+/// The share of the rows that have a vector in this column.
+fn share_with_vector(header: &CatalogueHeader, column: usize) -> f64 {
+    let (runs, stats) = (&header.contents.runs, header.stats());
+    let run = runs.iter().nth_back(stats.vectors.len() - 1 - column);
+    run.map_or(0.0, |it| it.rows as f64 / stats.shape.rows as f64)
 }
 
 fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
@@ -41,8 +43,14 @@ fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
 pub(super) struct VectorChanges {
     child: Vec<(u32, VectorBasis)>,
     parent: Vec<(u32, VectorBasis)>,
-    /// See [`rotamax_algorithm::ParentBlock::has_other_parts`].
+    /// For each of the child's columns, the number of the parent's that has its name and looks like it.
+    /// Any other is new, has been filled in or comes from another embedding model, and is learnt afresh.
+    known: Vec<Option<usize>>,
+    /// See [`rotamax_algorithm::ParentBlock`] for these four.
     pub has_other_parts: bool,
+    pub had_few_rows: bool,
+    pub had_many_rows: bool,
+    pub has_new_sparse_part: bool,
 }
 
 impl VectorChanges {
@@ -50,14 +58,21 @@ impl VectorChanges {
         let (names, parent_names) = (child.vector_names(), parent.vector_names());
         let (shape, parent_shape) = (child.stats().shape, parent.stats().shape);
         let had_few_rows = shape.rows / FAR_MORE_ROWS >= parent_shape.rows;
-        let (amounts, parent_amounts) = (amounts_in_a_row(child), amounts_in_a_row(parent));
-        let differs = |(a, b): (&f64, &f64)| a.max(*b) > MOST_CHANGE_OF_AMOUNT * a.min(*b);
-        let mut bases = parent.stats().vectors.iter().zip(&child.stats().vectors);
-        let has_other_parts = names != parent_names
-            || !bases.all(|(old, new)| are_alike(old, new))
-            || amounts.len() != parent_amounts.len()
-            || (amounts.len() > 1
-                && (had_few_rows || amounts.iter().zip(&parent_amounts).any(differs)));
+        let had_many_rows = parent_shape.rows / MANY_MORE_ROWS >= shape.rows;
+        let [length, parent_length] =
+            [shape, parent_shape].map(|it| it.nonzeros as f64 / it.rows as f64);
+        let has_new_sparse_part =
+            !parent_names.is_empty() && length > MOST_GROWTH_OF_A_PART * parent_length;
+        let has_other_parts =
+            names != parent_names || has_new_sparse_part || (length > 0.0) != (parent_length > 0.0);
+        let find = |(own, name): (usize, &String)| {
+            let column = parent_names.iter().position(|it| it == name)?;
+            let is_filled_in = share_with_vector(child, own)
+                > MOST_GROWTH_OF_A_PART * share_with_vector(parent, column);
+            let is_alike = are_alike(&parent.stats().vectors[column], &child.stats().vectors[own]);
+            (is_alike && !is_filled_in).then_some(column)
+        };
+        let known = names.iter().enumerate().take(child.stats().vectors.len()).map(find).collect();
         let [child, parent] = [child.stats(), parent.stats()].map(|stats| {
             let mut end = stats.shape.sparse_features();
             Vec::from_iter(stats.vectors.iter().map(|basis| {
@@ -65,15 +80,24 @@ impl VectorChanges {
                 (end - basis.features(), basis.clone())
             }))
         });
-        Self { child, parent, has_other_parts }
+        Self {
+            child,
+            parent,
+            known,
+            has_other_parts,
+            had_few_rows,
+            had_many_rows,
+            has_new_sparse_part,
+        }
     }
 
     /// Turns a parent block's `vector_weights` into [`rotamax_algorithm::ParentBlock::vector_weights`].
-    pub fn weights_in_child(&self, weights: &[f32]) -> Vec<f32> {
-        match weights {
-            // In release 0.5.0 all columns shared one weight. A matrix has one too, but no column.
-            &[weight] => vec![weight; self.child.len().max(1)],
-            _ => weights.to_vec(),
+    pub fn weights_in_child(&self, weights: &[f32]) -> Vec<Option<f32>> {
+        let of_column = |column: usize| weights.get(column).or(weights.first()).copied();
+        match self.child.is_empty() && self.parent.is_empty() {
+            // A matrix is trained as one vector column.
+            true => weights.iter().copied().map(Some).collect(),
+            false => self.known.iter().map(|column| column.and_then(of_column)).collect(),
         }
     }
 
