@@ -33,7 +33,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [benchmarks.md](benchmarks.md) | Every benchmark run, with its commit, and the targets that were met and missed. |
 | [epochs.md](epochs.md) | Large data gets fewer epochs, and what a short job needs to reach the same quality. |
 | [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
-| [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. |
+| [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. An outdated parent is dropped. |
 | [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |
 | [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |
 | [vector-learner.md](vector-learner.md) | Vectors are trained apart in 8-bit tiles, screened by class, and blended with the other columns. |

@@ -134,3 +134,60 @@ changed 2.0% of the answers, and now changes 5.7%, against a cold start's 5.9%.
 
 **The rule misses corrections if every class that loses a row also gains several.** With 50 made-up classes that each grew from 400 rows to 420, the warm
 start got 1 of 20 corrected rows right, and a cold start all. That is the known issue `corrections-hide-among-new-rows`.
+
+## Dropping an outdated parent
+
+Training in full did not make a warm start as good as a cold one. A row that the parent has memorised has no gradient, so it teaches a new
+column nothing. Nor can it be held out, so the job cannot fit its temperature or its blend. Each patch for that had covered one kind of change.
+
+Now such a job takes nothing from its parent. Its first epoch is idle, because the leader and users count on that epoch, and the rest
+give a cold start's very weights. Cells have top-1 and log-loss, from one run each. The vectors are WordNet's embedding, beside two words of text.
+
+| Change since the parent | Trained in full from the parent | A cold start, and now the warm one |
+|---|---|---|
+| A vector that 99% of the rows lacked is filled in | 42.3, 2.996 | 53.2, 2.041 |
+| One that 20% lacked | 50.2, 2.318 | 53.2, 2.041 |
+| The text is filled in | 51.2, 2.184 | 53.2, 2.041 |
+| A vector is added, with `--epochs 3` | 44.0, 2.850 | 53.0, 2.103 |
+| The vector is dropped | 27.7, 4.594 | 28.2, 4.502 |
+| The encoder of a lone vector is fine-tuned | 49.7, 2.294 | 51.1, 2.152 |
+| The texts of `wordnet` grow from two words to all | 55.8, 2.267 | 58.8, 1.993 |
+| A fifth of the labels of `sections` are repaired | 79.4, 0.926 | 79.3, 0.834 |
+| Misfiled rows of `wordnet` are deleted: top-1 on those rows | 69.0 | 90.5 |
+| **A window on `wordnet` rolls by 3%** | 58.6, 2.006 | 58.3, 2.015 |
+
+The last line is the price of the one above it, because an expired row looks like a misfiled one. That job also changes 12.1% of the answers, and not 8.4.
+
+**Our first plan was to drop the parent whenever much is new.** But on the other half of `wordnet`, a warm start gets 56.1 and a cold start 50.9.
+Hashes cannot tell other rows from edited ones. The classes' sizes can, if there are 20 different ones: editing changes none, and another draw
+changes each by about its root. Halves that were split class by class pass for edited rows, and get a cold start's model. With fewer sizes the parent is kept.
+Data that has only grown keeps its parent until it is eight times as large: doubling costs 0.1 to 2.2% of log-loss, and tenfold growth cost up to 2.9%.
+
+Commit 339e0850 also dropped the parent after any change of the vector columns, and deleted the fitting of a blend in warm starts. A child with a ninth of its
+parent's rows then lost 3 to 6 points. So that code is back, for a parent with twice the rows and for a part that is only lost.
+
+### A sample of the rows
+
+No sketch of fixed size can prove that one set is inside another. But the rows with the lowest hashes are the same in both, so new rows cannot hide the loss of one.
+A catalogue now has 65,536 of them, in 512 KiB. That is exact for data of that size, and beyond it misses a share `f` of lost rows with a probability of
+`exp(−65536 f)`. With about 25 corrections among the 173,458 rows of `countries`, top-1 on them rose from 37.0 to 96.3. The classes' sketches stay, because they see every row.
+
+The larger summaries and headers made two of the simulator's tests fail, and both had found something. A client avoided a node that had only dropped a spare
+copy. And a job that could never fit filled the disks twice before the leader measured it.
+
+## New rows' rare features
+
+A short warm start hardly learnt its new rows, least in large classes. An unseen row now gives 1.4 times a cold start's step to those of its rare features that
+lack a weight, and only in its own class. The chains are eight weeks of 3%, from `weeks.py`. The last column is one week of 5%, where a cold start changes 10.1%.
+
+| Top-1 | `places` | `maintainers` | `function-names` | Answers changed in `countries`, % |
+|---|---|---|---|---|
+| A cold start | 46.4 | 77.9 | 84.8 | |
+| The former rule, for all features in small classes | 43.7 | 76.6 | 83.7 | 4.0 |
+| That, with 2.5 times the step. It changes over half as many answers as a cold start in `wordnet-words` | 44.8 | 76.8 | 83.9 | 4.0 |
+| Rare features, if 0.3 of the row lacks weights | 44.6 | 77.2 | 84.2 | 6.3 |
+| **If 0.5 does** | 44.4 | 77.3 | 84.1 | 4.8 |
+| That, with all features in small classes, at 1.05 times | 44.5 | 77.3 | 84.1 | 4.5 |
+
+We left out the last, because half of a dense row's values always have the wrong sign for their weights. On the new rows themselves, top-1 rose from 73 to 90 in
+`wordnet`. The chain of `wordnet-words` fell from 30.0 to 29.8, at the same log-loss, where a cold start has 31.2. **Chains still end 0.5 to 2 points behind cold starts.**
