@@ -51,6 +51,9 @@ The five best labels were the same in all 139,834 rows. The test of a 100,001-cl
 | Four dense lists at a time | No change | | Kept. Rows with a description and 17,646 classes went from 57 to 39 µs. Until then, estimating had gained them nothing |
 | Each row 32 times, so that all is in cache | 17 | 21 | |
 
+Long rows gain least, since each class that is scored again costs a search in every list. For those rows, the whole command took 0.79 of exact
+scoring's time with `--top 1`, 0.90 with 5, and 1.07 with 20, as the mean of two runs.
+
 We first blamed the slow exponentials on how the compiler lowers a multiplication, and rewrote them twice for nothing.
 
 The whole command took these seconds on an otherwise idle machine, whose host was not idle. The releases took turns, with models of their own.
@@ -71,3 +74,6 @@ rows. Downloading the model would save that, but would move its memory to the cl
 Each round decoded a few blocks and then shared out their features, so it waited for its largest block, which has ten times the mean's weights. Now some
 threads decode while the others work on the last round. A feature's largest weight is found in the first pass, which saves one pass of four. The two were
 not measured apart. The files have the same bytes.
+
+On 32 quiet cores, the listings' model took 4.1, 4.2 and 4.2 s, against 7.0, 7.1 and 7.1. That is 9.5 busy cores against 7.3. The passes now use 20 to 24,
+the vocabulary's compression about 11, and over a second goes to opening the model and writing the file on one.
