@@ -186,8 +186,10 @@ lack a weight, and only in its own class. The chains are eight weeks of 3%, from
 | The former rule, for all features in small classes | 43.7 | 76.6 | 83.7 | 4.0 |
 | That, with 2.5 times the step. It changes over half as many answers as a cold start in `wordnet-words` | 44.8 | 76.8 | 83.9 | 4.0 |
 | Rare features, if 0.3 of the row lacks weights | 44.6 | 77.2 | 84.2 | 6.3 |
-| **If 0.5 does** | 44.4 | 77.3 | 84.1 | 4.8 |
+| If 0.5 does | 44.4 | 77.3 | 84.0 | 4.8 |
 | That, with all features in small classes, at 1.05 times | 44.5 | 77.3 | 84.1 | 4.5 |
+| **Rare features, if 0.6 lacks weights** | 44.3 | 77.2 | 84.0 | |
 
-We left out the last, because half of a dense row's values always have the wrong sign for their weights. On the new rows themselves, top-1 rose from 73 to 90 in
-`wordnet`. The chain of `wordnet-words` fell from 30.0 to 29.8, at the same log-loss, where a cold start has 31.2. **Chains still end 0.5 to 2 points behind cold starts.**
+With 0.5, a sixteenth of `kernel` changed 0.52 as many answers as a cold start, and with 0.6 it changes 0.49. The branch `unseen-row-trials` has the variants.
+We left out common features, because half of a dense row's values always have the wrong sign for their weights. On the new rows themselves, top-1 rose from 73 to 87 in
+`wordnet`. The chain of `wordnet-words` fell from 30.0 to 29.7, at the same log-loss, where a cold start has 31.2. **Chains still end 0.7 to 2.1 points behind cold starts.**

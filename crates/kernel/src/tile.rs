@@ -52,7 +52,7 @@ const PREFETCHED_ROWS: usize = 32;
 pub(crate) const SCREENED_COARSE_BITS: u32 = 9;
 
 /// A row that has been learnt may lack weights for this share of its `‖x‖²`, because other rows undo some.
-const LEAST_UNSEEN_SHARE: f32 = 0.5;
+const LEAST_UNSEEN_SHARE: f32 = 0.6;
 
 /// Masses in this range are far from where the kernel's `exp` saturates.
 const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
