@@ -76,6 +76,9 @@ It excused any `NotFound` from a job whose copies had been dropped. The error mu
 In seed 8003693 a replayed submission made a job after the others had ended. It rightly stalled for a damaged catalogue, and its uncommitted blocks counted as a leak.
 The simulated user now cancels such a job too.
 
+Two seeds with tight disks (8020190 and 8020276) found a stall. A cache had lost an object, and the look at the archive that comes before dropping it hung. Until its limit of ten minutes, the model was neither
+dropped nor rebuilt. It is now rebuilt after one. We kept the limit, because a large model that always missed a shorter one would never be dropped.
+
 ## The reservation for weights stays as it is
 
 A class block is only ever held within the bound of its schedule, so one epoch's size puts no limit on the next one's. A smaller reservation could fail an admitted job,

@@ -15,6 +15,8 @@ const MOST_AT_ONCE: usize = 4;
 const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
 /// A first attempt that takes this long is taken to hang. Each one after it gets twice as long.
 const FIRST_TIME_LIMIT: Duration = Duration::from_secs(10 * 60);
+/// Long before that, its job stops relying on the archive.
+const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Archiver {
@@ -37,6 +39,7 @@ struct Attempts {
 struct Running {
     task: TaskHandle<Archive>,
     address: String,
+    began: Duration,
     deadline: Duration,
 }
 
@@ -82,7 +85,7 @@ impl Archiver {
             let Some(task) = job.archive_task(archive) else { continue };
             let deadline = cluster.now + FIRST_TIME_LIMIT * (1 << attempts.timeouts.min(8));
             let (address, task) = (task.address.clone(), cluster.start(&node, task, 0));
-            attempts.running = Some(Running { task, address, deadline });
+            attempts.running = Some(Running { task, address, began: cluster.now, deadline });
             attempts.last_node = Some(node.clone());
             busy.push(node);
         }
@@ -98,7 +101,12 @@ impl Attempts {
                 job.note_archived(cluster, running.address.clone());
                 return true;
             }
-            Ok(None) if cluster.now < running.deadline => return false,
+            Ok(None) if cluster.now < running.deadline => {
+                if cluster.now >= running.began + OVERDUE_AFTER {
+                    job.note_archive_overdue();
+                }
+                return false;
+            }
             Ok(None) => {
                 self.timeouts += 1;
                 Error::unavailable(format!("writing {} took too long", running.address))

@@ -23,6 +23,8 @@ pub(super) struct Archiving {
     last_error: Option<Error>,
     /// Whether the cache is to be dropped as soon as a node has seen the model whole in the archive.
     is_dropping: bool,
+    /// Whether the attempt that is running may hang. Whatever the nodes lose meanwhile is made again.
+    is_overdue: bool,
 }
 
 impl Job {
@@ -50,6 +52,15 @@ impl Job {
 
     pub fn is_dropping(&self) -> bool {
         self.archiving.is_dropping
+    }
+
+    /// Call it when the running attempt has taken so long that it may hang.
+    pub fn note_archive_overdue(&mut self) {
+        self.archiving.is_overdue = true;
+    }
+
+    pub(super) fn is_archive_overdue(&self) -> bool {
+        self.archiving.is_overdue
     }
 
     /// Whether a node should run its [`archive_task`](Self::archive_task).
@@ -102,6 +113,7 @@ impl Job {
     pub fn note_archived(&mut self, cluster: &mut Cluster, address: String) {
         cluster.log.announce(format!("job {} is archived at {address}", self.id));
         (self.progress.archive_address, self.archiving.last_error) = (Some(address), None);
+        self.archiving.is_overdue = false;
         self.save_progress(cluster);
         if std::mem::take(&mut self.archiving.is_dropping) {
             self.drop_cache(cluster);

@@ -25,7 +25,7 @@ impl Job {
 
     /// Whether nothing of its model is made again if it is lost.
     pub(super) fn needs_no_model_on_nodes(&self) -> bool {
-        self.progress.dropped.is_some() || self.relies_on_archive()
+        self.progress.dropped.is_some() || (self.relies_on_archive() && !self.is_archive_overdue())
     }
 
     /// Whether it has a cache that gives way to other jobs. No disk is reserved for that.
@@ -101,6 +101,7 @@ impl Job {
             false if self.has_cache() && !self.is_being_read() => "their room is needed",
             _ => return,
         };
+        self.stop(cluster);
         let has_files = self.files().is_some();
         // This goes first, and a new leader then takes the other records to be stale.
         self.progress.dropped =

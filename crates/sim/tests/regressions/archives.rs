@@ -154,3 +154,15 @@ fn a_job_that_is_kept_after_its_cache_was_dropped_does_not_expire_and_says_where
         assert!(cluster.status(1).await.unwrap().kept);
     });
 }
+
+#[test]
+fn a_broken_cache_is_rebuilt_if_the_look_at_the_archive_hangs() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let job = archived_job(&cluster, JobPlan::default(), true).await;
+        archive::set_fault(Some(ArchiveFault::Hangs));
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+    });
+}
