@@ -1,7 +1,7 @@
 """Times each command, a local cluster, the server and the Python package on made-up listings.
 
     pip install . pandas pyarrow
-    rotamax synth --listings --rows 3000000 --classes 25000 --seed 7 --out DATA
+    rotamax synth --listings --rows 2000000 --classes 20000 --seed 7 --out DATA
     python benches/cluster/commands.py DATA
 
 It measures the package that is installed, and that package's program. Each step prints its seconds
@@ -34,7 +34,7 @@ OPTIONS = [f"--{kind.replace('_', '-')}={name}" for kind, name in COLUMNS.items(
 OPTIONS += ["--label-column=category"]
 NODES = 8
 NODE_OPTIONS = ["--threads", "4", "--memory", "2GiB"]
-PREDICTED_PARTS = 10
+PREDICTED_PARTS = 4
 SINGLE_ROWS = 2000
 BATCH_ROWS = 500
 CLIENTS = 8
