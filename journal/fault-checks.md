@@ -770,3 +770,49 @@ The times are only indications: the calm job takes 5 to 8 s, so fixed costs weig
 | `behind` on 6 nodes: the worst small job, and the large one | 15.0, +16% | 2.2, +16% | 5, +10% |
 | `reclaim` on 8 nodes, against calm | 1.11 | 1.40 | 1.25 |
 | `reclaim-without-notice` | 1.58 | 2.12 | 1.5 |
+
+## The release check of 0.6.0
+
+The checker had written none of the code. The machine's load was between 40 and 340. Each run below was the first with its seed.
+
+| Run | Commit | Seeds | Result |
+|---|---|---|---|
+| All of `make soak`, for the first time since nodes hand class blocks on | 2d1d5ded, and 5a067cab for `--exact` and the aimed pair | 300000 to 300004 | 453 faults, 989 jobs, no violation |
+| All 15 profiles | 5a067cab | 300100 to 300114 | No violation |
+| The four failpoints | 25f6a1e7 | 300120 | All caught |
+| A second checker's nine profiles | 5a067cab for two, 4d8b3430 for seven | 300200 to 300208 | **`all` broke FA3,** below |
+| 204 reproductions of earlier bugs | 5a067cab | | 202 were right. One cannot set its case up, as above. One passed its time limit, and was right in 10 s once NumPy had one thread |
+| Six weeks of warm starts with a vector, and scoring jobs, under kills, pauses, notices and drains | 5a067cab, and with an archive a build of about 339e0850 | 300300, 300301 | 98 faults. Every model, answer and export was one machine's |
+| 15 `--local-parts` jobs, with one machine replaced | 4d8b3430 | 300303 | Nine were still running then. 14 had `train`'s bits, and one rightly failed because its files had changed |
+| The README, the weekly script and the demo, and the first two as 48848879 had them | 5a067cab | | All work |
+| A debug wheel outside the checkout, with the examples of python.md now and at 48848879 | 25f6a1e7 | | All work |
+
+**A node ran out of memory, and this is not fixed.** It had 96 MiB, and had led with so many records of 80,000 classes that only 8 MiB were left for its tasks.
+It resigned, and 47 s later failed an allocation of 371 kB, just after a job of that size had released its slice and while it ran ingest steps. It restarted
+itself and rejoined within a second, and every other promise held. Perhaps the leader's freed memory was offered to tasks before the allocator had given it back,
+but that was not examined.
+
+**Three changes made some models worse.** Each was found by training the same rows with the build before it.
+
+| Change | The rows | Top-1 before, and after | Outcome |
+|---|---|---|---|
+| Counting copies as one row | Five classes given once, and the others six times | 46.0, 20.4 on those five | 46.0 since 25f6a1e7 |
+| Dropping an outdated parent | A ninth of the parent's rows, with a vector dropped, replaced or added | 40.6, 34.7 at worst | Changed in babbe6a9. Only the added vector was measured again: 52.5, against a cold start's 49.8 |
+| Probably the smaller steps for a vector's large classes | 100,000 made-up rows that a linear map puts in 100 classes | 93.9, 91.8 | Open. Real embeddings and noisy rows did not change |
+| The same | 20,000 rows in 12 classes that the vector's length gives | 90.1, 75.8 | Open |
+
+Short warm starts still fall behind. After twelve weeks of 2% new rows of WordNet's words, top-1 was 29.4 and a cold start's 31.2 (420814a3).
+
+**Changed tests were reviewed.**
+
+| Test | Verdict |
+|---|---|
+| A trigger chooses its victims once (c033e3aa) | As strict. It removes a race in the harness |
+| Upgrades wait for etcd's ports (5a067cab) | As strict about upgrades |
+| `a_job_that_fits_only_later_is_queued` has 12 MiB to spare | Its assertions are the same. But with 1, 4, 8 or 20 MiB the second job starts at once, so a change to admission will break it again |
+| `outages` allows one warning | As strict otherwise. The warning is documented, and is allowed only during the outage and for a node that it killed |
+| `a_wait_finds_the_few_nodes_that_are_not_silent`, and the simulated user of e8ca773f | As strict |
+| `a_job_of_ten_seconds_is_faster_on_a_cluster_and_takes_about_as_long_as_planned` went in ac326ff3 | **Weaker, and not restored.** It needed the former leader. `measured.rs` compares the planner with recorded times, within 30% and not 25%, so it cannot notice a cluster that has become slower than its plan |
+
+The second checker's objection to a key's second job did not recur. Its rule is older than the one that frees a failed job's key, and counts the numbers of failed jobs
+too. If the first job had failed, as the entry above says, the objection is wrong.

@@ -74,3 +74,16 @@ def test_finely_split_laps_do_not_spoil_a_vector() -> None:
     run("train", *job, "--threads", 2, "--part-rows", 100, "--out", "split")
     usual, split = (run("evaluate", it, "data/test.parquet")["top1"] for it in ("usual", "split"))
     assert split >= usual - 0.05
+
+
+@known_issue("separable-vectors-are-underfitted")
+def test_separable_vectors_are_underfitted() -> None:
+    draw = np.random.default_rng(0)
+    for name, count in ("train", 20_000), ("test", 3000):
+        labels = draw.integers(12, size=count)
+        vectors = np.exp(0.35 * labels[:, None] + draw.normal(0, 0.2, (count, 32))).round(3)
+        rows = zip(labels.tolist(), vectors.tolist(), strict=True)
+        lines = (json.dumps({"label": label, "photo": photo}) + "\n" for label, photo in rows)
+        Path(f"{name}.jsonl").write_text("".join(lines))
+    found = top1(*VECTOR)
+    symptom(found < 0.85, f"top-1 is {found}, although each vector's sum gives its class")
