@@ -816,3 +816,13 @@ Short warm starts still fall behind. After twelve weeks of 2% new rows of WordNe
 
 The second checker's objection to a key's second job did not recur. Its rule is older than the one that frees a failed job's key, and counts the numbers of failed jobs
 too. If the first job had failed, as the entry above says, the objection is wrong.
+
+**After the last change to the product, on 770b485f,** no run found a violation.
+
+| Run | Seeds | Passed | Not run, or stopped unfinished for lack of time |
+|---|---|---|---|
+| Profiles | 301000 to 301011 | `spot`, `scoring`, `vectors`, `caches`, `copysets`, `short`, `calm`, `rough` and `outages` | The other six, and the failpoints |
+| `make soak` | 301020 to 301023 | `--replicated`, `--recipe exact` and the aimed pair | `--text`, and the 200 faults |
+| The second checker | 301030, 301031 | `rough` and `losses` | The other seven, among them `all` |
+| The reproductions | | 152. Two first had no case, with a Python package of 5a067cab, and were right with one of 420814a3 | The other 52 |
+| The README and the weekly script, now and at 48848879, and the demo | | All | The wheel |
