@@ -42,3 +42,9 @@ At 32 and 16, one and three of our tests of quality failed by a little, and the 
 
 With `--part-rows 100`, 400,000 rows gave a top-1 of 18.5. The parts' changes were added up for classes that had in fact settled in each part. A class now counts as
 settled after a total step of 8, and not 64. That alone gives 64.5, against 65.2 unsplit.
+
+## Separable classes
+
+[The release check](fault-checks.md#the-release-check-of-060) found what the smaller steps cost: 12 made-up classes that a vector separates fell from a top-1 of 90.1 to 75.8.
+Such classes need large weights. Only screening lets classes stray, so jobs that are not screened, which have up to 2,048 classes, take whole steps again.
+That gives back a gain: 4 million listings in 500 classes, by title and vector, get 83.0 and not 84.2. Screened jobs kept their bits. Separable classes have not been tried in those.

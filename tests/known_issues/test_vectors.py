@@ -76,8 +76,7 @@ def test_finely_split_laps_do_not_spoil_a_vector() -> None:
     assert split >= usual - 0.05
 
 
-@known_issue("separable-vectors-are-underfitted")
-def test_separable_vectors_are_underfitted() -> None:
+def test_separable_vectors_are_fitted() -> None:
     draw = np.random.default_rng(0)
     for name, count in ("train", 20_000), ("test", 3000):
         labels = draw.integers(12, size=count)
@@ -86,4 +85,11 @@ def test_separable_vectors_are_underfitted() -> None:
         lines = (json.dumps({"label": label, "photo": photo}) + "\n" for label, photo in rows)
         Path(f"{name}.jsonl").write_text("".join(lines))
     found = top1(*VECTOR)
-    symptom(found < 0.85, f"top-1 is {found}, although each vector's sum gives its class")
+    assert found >= 0.85, "each vector's sum gives its class"
+
+
+def test_large_screened_classes_have_settled_by_the_epoch_that_measures_the_blend() -> None:
+    run("synth", "--listings", "--whole", "--rows", 1_200_000, "--classes", 2200, "--out", "data")
+    job = ["data/train", "--label-column=category", "--vector-column=embedding", "--epochs", 3]
+    *_, measured, last = run("train", *job, "--threads", 2, "--out", "model")["epochs"]
+    assert measured["loss"] < 1.1 * last["loss"]

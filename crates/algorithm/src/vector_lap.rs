@@ -63,7 +63,8 @@ impl VectorRunner {
             column.window_share = recipe.screen(index, &mut column.near_classes);
             column.classes = schedule.block_classes(index);
             let rows = classes.iter().map(|&it| schedule.class_rows(it));
-            column.factors = class_factors(rows, schedule.layout().block(index).parts);
+            let is_screened = !column.near_classes.is_empty();
+            column.factors = class_factors(rows, schedule.layout().block(index).parts, is_screened);
             for (margin, &class) in column.classes.margins.iter_mut().zip(classes) {
                 *margin = recipe.margins[class as usize];
             }

@@ -247,11 +247,17 @@ pub(crate) fn plan_blend(
 ///
 /// Beyond [`ROWS_IN_FULL`] rows they keep two sums from growing: the variance of a class's steps, and what
 /// it passes on to its neighbours. Screening pushes a stray class back only weakly, so either would carry
-/// classes off. `journal/vector-runaways.md` has the measurements.
-pub(crate) fn class_factors(rows: impl Iterator<Item = f32>, parts: u32) -> ClassFactors {
+/// classes off. Without screening the steps stay whole, which nearly separable classes need.
+/// `journal/vector-runaways.md` has the measurements.
+pub(crate) fn class_factors(
+    rows: impl Iterator<Item = f32>,
+    parts: u32,
+    is_screened: bool,
+) -> ClassFactors {
     let mut factors = ClassFactors::default();
     for (lane, rows) in rows.enumerate() {
-        factors.steps.0[lane] = (ROWS_IN_FULL * parts as f32 / rows).min(1.0).sqrt();
+        let bounded = (ROWS_IN_FULL * parts as f32 / rows).min(1.0).sqrt();
+        factors.steps.0[lane] = if is_screened { bounded } else { 1.0 };
         factors.passed_on.0[lane] = (ROWS_IN_FULL / rows).min(1.0);
     }
     factors

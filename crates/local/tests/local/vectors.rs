@@ -118,15 +118,6 @@ fn a_huge_class_does_not_spoil_the_small_ones_of_its_split_lap() {
 }
 
 #[test]
-fn large_classes_have_settled_by_the_epoch_that_measures_the_blend() {
-    let split = Split::new(200_000, 50);
-    let report = split.0.train(&epochs(3), &split.options("photo")).unwrap();
-    let mut losses = report.epochs.iter().rev().map(|it| it.loss);
-    let (last, measured) = (losses.next().unwrap(), losses.next().unwrap());
-    assert!(measured < 1.1 * last, "{measured} against {last}");
-}
-
-#[test]
 fn an_embedding_of_zeros_counts_as_missing() {
     let with_zeros = |fixture: &Fixture| {
         let text = std::fs::read_to_string(&fixture.data[0]).unwrap();
