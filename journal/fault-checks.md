@@ -824,5 +824,5 @@ too. If the first job had failed, as the entry above says, the objection is wron
 | Profiles | 301000 to 301011 | `spot`, `scoring`, `vectors`, `caches`, `copysets`, `short`, `calm`, `rough` and `outages` | The other six, and the failpoints |
 | `make soak` | 301020 to 301023 | `--replicated`, `--recipe exact` and the aimed pair | `--text`, and the 200 faults |
 | The second checker | 301030, 301031 | `rough` and `losses` | The other seven, among them `all` |
-| The reproductions | | 152. Two first had no case, with a Python package of 5a067cab, and were right with one of 420814a3 | The other 52 |
+| The reproductions | | 151, and the same one had no case. Two of the 151 first had no case, with a Python package of 5a067cab, and were right with one of 420814a3 | The other 52 |
 | The README and the weekly script, now and at 48848879, and the demo | | All | The wheel |
