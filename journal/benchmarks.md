@@ -322,3 +322,108 @@ and four ran at a time. `report.plot` drew the README's chart from these figures
 | `places` | napkinXC | `PLT(loss='l2', liblinear_c=2, ensemble=3)` | 48.95, 43.52, 46.897 | 47.02, 47.01, 47.04 | 217.9 |
 | `places` | fastText | `loss='ns', neg=20, epoch=100, lr=0.5` | 71.715, 63.404, 69.405 | 64.21, 64.11, 64.02 | 84.0 |
 | `places` | fastText | `loss='ns', neg=20, epoch=25, lr=0.5` | 21.173, 19.825, 20.213 | 54.95, 55.19, 54.97 | 84.0 |
+
+## The last timings of release 0.6.0
+
+48848879 and 0fbf9546 took turns at `benches/release`, three times each, on a 32-core AMD EPYC that ran nothing else. Each was installed as a wheel.
+8983ac84, which changes the steps of vectors that are not screened, came later and was not timed.
+
+### Whole `train` commands
+
+| Data | Epochs now | Seconds, 48848879 | Seconds, 0fbf9546 |
+|---|---|---|---|
+| `listings` | 3 | 61.49, 51.06, 55.00 | 19.96, 20.15, 20.45 |
+| `kernel` | 4 | 62.14, 58.28, 61.01 | 24.46, 24.56, 25.76 |
+| `short-rows.tsv` | 5 | 7.35, 7.14, 7.26 | 3.02, 2.99, 3.08 |
+| `many-classes.tsv` | 6 | 30.59, 28.47, 28.63 | 11.68, 11.66, 11.85 |
+
+The quality of 48848879 was as in the section above, but for `dense` (24.40, 16.42, 4.359). Bold figures miss a limit.
+
+| Data | Processor seconds, 48848879 | 0fbf9546 | Ratio of the medians | Top-1, macro recall, log-loss of 0fbf9546 |
+|---|---|---|---|---|
+| `listings` | 1556.56, 1432.29, 1532.43 | 465.06, 471.81, 474.13 | 3.25 | 90.21, 89.78, 0.544 |
+| `kernel` | 1864.07, 1745.64, 1830.61 | 677.96, 681.60, 715.89 | 2.69 | 46.14, 45.55, 2.825 |
+| `short-rows.tsv` | 54.98, 53.13, 53.99 | 21.41, 21.15, 21.89 | 2.52 | 73.45, 66.82, 1.448 |
+| `many-classes.tsv` | 236.42, 218.64, 220.47 | 87.80, 87.46, 89.40 | 2.51 | 54.69, 50.21, 3.049 |
+| `chinese-documents.tsv` | 0.58, 0.53, 0.55 | 0.50, 0.49, 0.51 | 1.10 | 78.52, 75.85, 0.902 |
+| `function-names.tsv` | 18.60, 15.25, 16.78 | 11.48, 11.68, 11.98 | 1.44 | 84.81, 77.78, 0.848 |
+| `wordnet.tsv` | 30.33, 24.04, 28.22 | 17.29, 18.72, 18.81 | 1.51 | 58.77, 55.55, 1.993 |
+| `wordnet-words.tsv` | 9.13, 8.40, 8.86 | 5.76, 6.48, 6.69 | 1.37 | 31.19, 28.01, 4.356 |
+| `wordnet-topics.tsv` | 10.61, 9.21, 9.72 | 4.75, 4.96, 5.38 | 1.96 | 79.73, 64.08, 0.703 |
+| `no-spaces.tsv` | 34.01, 29.79, 34.28 | 20.06, 20.90, 22.70 | 1.63 | 55.38, 51.62, 2.161 |
+| `three-rows.tsv` | 3.87, 3.83, 4.01 | 3.24, 3.00, 3.28 | 1.19 | 30.88, 30.88, 6.031 |
+| `places.tsv` | 18.37, 16.59, 18.62 | 13.50, 13.96, 14.74 | 1.32 | 46.39, 45.47, 4.062 |
+| `long-rows.tsv` | 92.59, 74.72, 87.76 | 51.17, 51.05, 56.12 | 1.72 | 81.95, 67.45, 0.889 |
+| `countries.tsv` | 9.92, 7.74, 7.63 | 5.90, 6.57, 7.01 | 1.18 | 61.97, **43.28**, 1.719 |
+| `sections.tsv` | 4.08, 3.20, 3.69 | 2.47, 2.52, 2.86 | 1.46 | 79.30, 72.11, 0.834 |
+| `maintainers.tsv` | 6.75, 5.44, 6.09 | 3.84, 4.36, 4.78 | 1.40 | 77.88, 65.57, 1.219 |
+| `comments.tsv` | 100.74, 79.56, 92.14 | 55.28, 58.51, 59.01 | 1.57 | 66.14, 46.53, 1.778 |
+| `package-names.tsv` | 2.02, 1.47, 1.55 | 1.23, 1.36, 1.41 | 1.14 | 85.84, 73.11, 0.578 |
+| `unicode-names.tsv` | 2.06, 1.72, 1.91 | 1.26, 1.43, 1.49 | 1.34 | 70.31, 70.95, 1.111 |
+| `thai.tsv` | 0.51, 0.34, 0.51 | 0.32, 0.43, 0.31 | 1.59 | **74.71**, 49.35, 0.859 |
+| `chinese.tsv` | 2.45, 1.81, 2.05 | 1.59, 1.80, 1.75 | 1.17 | 76.39, 57.40, 0.978 |
+| `german.tsv` | 3.79, 3.08, 3.48 | 2.40, 2.71, 2.71 | 1.28 | 73.63, 53.71, 1.003 |
+| `japanese.tsv` | 2.60, 2.09, 2.26 | 1.71, 1.78, 1.86 | 1.27 | 75.64, 54.47, 0.985 |
+| `wordnet` | 3.90, 3.21, 3.50 | 2.59, 2.55, 2.86 | 1.35 | **54.90**, 51.74, 2.203 |
+| `lopsided` | 2.92, 2.74, 2.61 | 2.13, 2.15, 2.20 | 1.27 | 65.63, 46.66, 1.506 |
+| `places` | 19.78, 15.53, 16.99 | 13.27, 14.94, 14.19 | 1.20 | 46.42, 45.33, 4.059 |
+| `long-rows` | 23.85, 16.08, 18.11 | 12.07, 13.04, 12.87 | 1.41 | 82.21, 64.76, 0.877 |
+| `next-word` | 24.40, 19.78, 21.03 | 15.76, 17.56, 16.82 | 1.25 | 15.41, 5.60, 6.027 |
+| `dense` | 33.02, 25.75, 27.87 | 6.30, 6.84, 6.42 | 4.34 | 24.86, 16.72, 4.246 |
+
+- **`listings` misses its target of 4, and `kernel` its target of 3.** The next two meet 2.5 by less than the noise: in the third turn, both had 2.47.
+- No smaller set is slower. But four of them ran at a time, which cost the old build more processor time than running alone had (92 s against 62
+  for `comments.tsv`). So their ratios may flatter the new build, and cannot be compared with those of df87465a.
+
+### The `small` job on the local cluster
+
+Each pair took turns on the same rows, on a machine of its own. Every run had the fingerprint of its build's `train`.
+
+| Pair | Commit | Seconds | Highest memory of any node, MiB |
+|---|---|---|---|
+| First | a33456c | 111.38, 112.14, 107.78 | 234, 232, 234 |
+| | 420814a3 | 6.80, 6.53, 6.70 | 207, 211, 202 |
+| Second | 48848879 | 8.29, 8.18, 9.00 | 158, 153, 154 |
+| | 0fbf9546 | 6.34, 6.72, 6.36 | 209, 214, 202 |
+
+That is 16.6 times as fast as a33456c. It is 1.3 times as fast as 48848879, with a third more memory.
+
+### Each command, on new inputs
+
+`benches/cluster/commands.py` ran on listings of new seeds: 20,000 rows in 300 classes, and 2 million in 20,000. Top-1 went from 90.85 to 90.75, and from
+89.62 to 89.59. Every check of the answers passed. A ratio under 1 means that the new build is slower.
+
+| Input | Step | Seconds, 48848879 | 0fbf9546 | Ratio of the medians | Median processor seconds |
+|---|---|---|---|---|---|
+| Small | `train` | 0.583, 0.541, 0.627 | 0.478, 0.476, 0.54 | 1.22 | 1.56 → 1.31 |
+| Small | `evaluate` | 0.0405, 0.0434, 0.0506 | 0.0482, 0.0517, 0.0485 | 0.89 | 0.265 → 0.253 |
+| Small | `predict`, from the folder | 0.126, 0.117, 0.153 | 0.142, 0.137, 0.145 | 0.89 | 0.959 → 0.787 |
+| Small | `compact` | 0.0656, 0.0665, 0.0995 | 0.083, 0.0852, 0.117 | 0.78 | 0.0776 → 0.236 |
+| Small | `predict`, from the file | 0.132, 0.123, 0.154 | 0.145, 0.149, 0.15 | 0.89 | 0.941 → 0.8 |
+| Small | `compare` | 0.0791, 0.0765, 0.0868 | 0.0782, 0.102, 0.107 | 0.78 | 0.32 → 0.319 |
+| Small | `audit` | 0.465, 0.348, 0.389 | 0.293, 0.314, 0.379 | 1.24 | 0.864 → 0.697 |
+| Small | `submit`, to 8 nodes | 0.872, 0.814, 0.914 | 0.606, 0.781, 0.739 | 1.18 |  |
+| Small | `serve`, until it listens | 0.0255, 0.0253, 0.0289 | 0.0362, 0.0445, 0.0465 | 0.57 |  |
+| Small | `serve`, 2,000 single rows | 1.09, 0.995, 1.03 | 0.958, 1.02, 1.04 | 1.01 |  |
+| Small | `serve`, the test rows in batches | 0.0191, 0.0185, 0.0245 | 0.0194, 0.0226, 0.0203 | 0.94 |  |
+| Small | Python's `fit` | 0.74, 0.678, 0.87 | 0.579, 0.699, 0.647 | 1.14 |  |
+| Small | Python's `predict` | 0.046, 0.0437, 0.0667 | 0.0485, 0.0669, 0.0548 | 0.84 |  |
+| Large | `train` | 3.53, 3.14, 3.42 | 2.05, 2.2, 2.27 | 1.55 | 72.8 → 37.3 |
+| Large | `evaluate` | 1.2, 1.09, 1.14 | 0.862, 0.822, 0.844 | 1.35 | 8.81 → 4.13 |
+| Large | `predict`, from the folder | 3.43, 2.62, 2.88 | 2.12, 2.28, 2.27 | 1.27 | 38.7 → 15.8 |
+| Large | `compact` | 2.65, 1.9, 1.96 | 0.986, 1.12, 1.06 | 1.85 | 2.87 → 4.77 |
+| Large | `predict`, from the file | 2.55, 1.9, 2.05 | 1.94, 2.04, 2.05 | 1.00 | 24.8 → 9.84 |
+| Large | `compare` | 2.71, 2.25, 2.45 | 1.76, 1.82, 1.92 | 1.35 | 14.9 → 7.16 |
+| Large | `audit` | 2.32, 2.09, 2.19 | 1.79, 1.78, 1.89 | 1.22 | 17.9 → 13 |
+| Large | `submit`, to 8 nodes | 8.6, 6.74, 7.47 | 4.32, 4.45, 4.55 | 1.68 |  |
+| Large | `serve`, until it listens | 0.156, 0.14, 0.138 | 0.23, 0.215, 0.246 | 0.61 |  |
+| Large | `serve`, 2,000 single rows | 1.12, 1.1, 1.19 | 0.964, 1.06, 1.06 | 1.06 |  |
+| Large | `serve`, the test rows in batches | 0.356, 0.366, 0.395 | 0.327, 0.354, 0.366 | 1.03 |  |
+| Large | Python's `fit` | 14.9, 14.8, 15.4 | 13.8, 15.4, 15.2 | 0.98 |  |
+| Large | Python's `predict` | 1.14, 1.21, 1.22 | 0.966, 1.1, 1.01 | 1.20 |  |
+
+- **The worst gap is Python's `SoftmaxClassifier.fit`:** 15.2 s on a DataFrame, against 2.2 s for `train` on the same rows. It was not profiled. One suspect is
+  that `fit` sorts all the labels as Python strings, in `check_classification_targets` and `np.unique`.
+- `predict` from the compact file needs 2.5 times less processor time, but ends no sooner. It keeps only 5 of the 32 cores busy.
+- The server takes 1.6 to 1.7 times as long to start. `compact` takes 1.7 to 3 times the processor time.
+- On the small input, `evaluate`, `predict`, `compact` and `compare` are 5 to 23 ms slower, with ranges that overlap.
