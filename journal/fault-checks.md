@@ -826,3 +826,14 @@ too. If the first job had failed, as the entry above says, the objection is wron
 | The second checker | 301030, 301031 | `rough` and `losses` | The other seven, among them `all` |
 | The reproductions | | 151, and the same one had no case. Two of the 151 first had no case, with a Python package of 5a067cab, and were right with one of 420814a3 | The other 52 |
 | The README and the weekly script, now and at 48848879, and the demo | | All | The wheel |
+
+### The simulator's last sweep
+
+With 770b485f, 200,000 seeds from 8100000 had no violation. Of 20,000 seeds from 8400000 with `--tight-disks`, **three had one, and none is fixed.**
+
+| Seeds | Violation |
+|---|---|
+| 8412907, 8419336 | A new leader adopted epoch 2 with the work of one replica, whose accumulator belonged to an older plan than another's. The checker ends the run there, so we did not see the model |
+| 8415777 | A job failed because every copy of its catalogue was gone, though nothing that it needs was lost |
+
+The underfitted vectors above were [mended for jobs that are not screened](vector-runaways.md#separable-classes) in 8983ac84, which came after these runs.
