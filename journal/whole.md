@@ -26,7 +26,8 @@ They were not replaced. A shorter notice was not tried. In a calm run, arithmeti
 These were half of the machines of the last run, with 2d1d5ded. The new build ran three times (26.1, 20.1 and 18.9 s), then release 0.3.0 three times (57.9, 60.0 and 52.1), and then the new build
 again (23.5). The ratio of the medians is 0.38, against a target of a third. The two slowest new runs were each a cluster's first job. Ingest took 8.9 to 14.3 s, and a later epoch 2.8 to 3.5 s.
 
-With six machines cut off for 8 s during ingest, and two losing power in the first epoch, it took 36.7 s. All five runs gave a06b96a01150, **which was not compared with `train`'s.**
+With six machines cut off for 8 s during ingest, and two losing power in the first epoch, it took 36.7 s. All five runs gave a06b96a01150. **So did `train` with 8983ac84,** in 235 s on 32 cores with 104 GiB.
+With 16 GiB, `train` had read 6 TB of scratch files and not ended an epoch when we stopped it. The rows' normalizers probably did not fit in memory.
 Scoring all the rows took 67.0 s. A run with ten epochs ended at once, and we did not keep its error.
 
 ## The model is worse than one of far fewer rows
