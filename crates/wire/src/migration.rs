@@ -17,7 +17,7 @@ type Step = fn(&[&str], &mut Value);
 
 /// The step from each version that this build reads, oldest first.
 const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] =
-    [from_version_3, from_version_4, from_version_5];
+    [from_version_3, from_version_4, from_version_5, from_version_6];
 
 /// Returns the record in the version after `version`, or `None` if it stays as it is. A record that
 /// is not JSON stays too, and the leader reports it.
@@ -43,3 +43,6 @@ fn from_version_4(_key: &[&str], _record: &mut Value) {}
 
 /// Converts a record of release 0.5.0.
 fn from_version_5(_key: &[&str], _record: &mut Value) {}
+
+/// Converts a record of release 0.6.0.
+fn from_version_6(_key: &[&str], _record: &mut Value) {}
