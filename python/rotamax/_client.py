@@ -275,9 +275,12 @@ class Client:
         """Marks a job never to expire or, with `kept=False`, lets it expire again."""
         return Job._of(json.loads(self._native.keep(_id(job), kept)))
 
-    def delete(self, job: Job | int) -> None:
-        """Deletes a job, its model on the nodes, and its data unless another job uses it."""
-        self._native.delete(_id(job))
+    def delete(self, job: Job | int, *, force: bool = False) -> None:
+        """Deletes a job, its model on the nodes, and its data unless another job uses it.
+
+        If the cluster has an archive, a finished model must be there, unless `force` is given.
+        """
+        self._native.delete(_id(job), force)
 
     def model(self, job: Job | int | str, epoch: int | None = None) -> Model:
         """Opens a job's model, which stays on the cluster. `epoch` is the latest by default.
@@ -441,7 +444,7 @@ class Client:
 
     def _try_to_delete(self, job: Job) -> None:
         with suppress(errors.RotamaxError):
-            self.delete(job)
+            self.delete(job, force=True)
 
     def __repr__(self) -> str:
         return f"Client({str(self.path)!r})"

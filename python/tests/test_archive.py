@@ -254,3 +254,83 @@ def test_a_deleted_job_does_not_hide_another_users_job_of_its_name(
     client.delete(client.submit(catalogue.test, name="weekly", wait=True))
     live = client.submit(catalogue.train, name="weekly", user="ann", epochs=1, wait=True)
     assert client.model("weekly").fingerprint == live.fingerprint
+
+
+def jobs() -> list[int]:
+    return [job.id for job in Client("cluster").jobs()]
+
+
+def test_an_archive_in_a_folder_above_the_former_one_gets_its_models(
+    up: Callable[..., None], catalogue: Catalogue, tmp_path: Path
+) -> None:
+    up("--archive", "models/a/b")
+    job = command("submit", catalogue.train, *JOB, "--name", "weekly", "--wait")["job"]
+    for folder in "models/a", "models":
+        command("policy", "--archive", folder)
+        address = eventually(lambda folder=folder: list(Path(folder).glob("weekly/2*")))[0]
+        assert command("wait", job)["archive_address"] == str(tmp_path / address)
+
+
+def test_only_the_first_choice_of_a_folder_marks_it(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    Path("archive").rename("volume")
+    Path("archive").mkdir()
+    up("--archive", "archive")
+    command("policy", "--archive", "archive/", "--expire-after", "1s")
+    job = command("submit", catalogue.train, *JOB, "--name", "weekly")["job"]
+    status_once(job, lambda it: it["archive_error"])
+    assert not any(Path("archive").iterdir())
+
+    # Another archive at that path is used only once `policy` has chosen it.
+    Path("archive/.rotamax-archive").touch()
+    up("--archive", "archive")
+    status_once(job, lambda it: "another archive" in it["waiting_for"])
+    command("policy", "--archive", "archive")
+    eventually(lambda: not jobs())
+    assert Client("cluster").model("weekly").fingerprint == catalogue.fingerprint
+
+
+def test_a_model_does_not_count_if_the_volume_goes_while_it_is_written(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up()
+    names = [f"model-{seed}" for seed in range(8)]
+    for name in names:
+        command("submit", catalogue.train, *JOB, "--name", name, "--wait")
+    command("policy", "--archive", "archive")
+    while not any(Path("archive").glob("model-*")):
+        pass
+    Path("archive").rename("volume")
+    Path("archive").mkdir(exist_ok=True)
+    for job, name in enumerate(names, 1):
+        status = status_once(job, lambda it: it["archive_address"] or it["archive_error"])
+        assert not status["archive_address"] or any(Path("volume", name).glob("2*/checksums.b3"))
+
+
+def test_a_damaged_model_is_written_again_before_its_job_goes(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    for removal in ["delete", 1], ["policy", "--expire-after", "1s"]:
+        model = Path(command("submit", catalogue.train, *JOB, "--wait")["archive_address"])
+        next(it for it in model.rglob("*") if "weights" in str(it) and it.is_file()).write_text("?")
+        command(*removal)
+        eventually(lambda: not jobs())
+        assert files(model) == files(catalogue.model)
+
+
+def test_only_force_deletes_a_model_that_cannot_be_archived(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    shutil.rmtree("archive")
+    client = Client("cluster")
+    for job in [client.submit(catalogue.test, seed=seed) for seed in (1, 2)]:
+        status_once(job.id, lambda it: it["archive_error"])
+    with pytest.raises(RotamaxError, match="only copy"):
+        client.delete(1)
+    client.delete(1, force=True)
+    assert command("delete", 2, "--force") == {"deleted": 2}
+    assert not jobs()

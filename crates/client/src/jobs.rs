@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, Result, Variant};
 use rotamax_wire::{
-    AdminChange, AuditEvent, CancelJob, ClusterView, DeleteJob, GetCluster, GetHistory, GetJob,
-    JobId, JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents, ListJobs, ListUsers, Policy,
-    Until, UserView, Validation, WaitForJob,
+    AdminChange, AuditEvent, CancelJob, ClientRequest, ClusterView, DeleteJob, ForgetNode,
+    GetCluster, GetHistory, GetJob, JobId, JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents,
+    ListJobs, ListUsers, NodeName, Policy, Removed, Until, UserView, Validation, WaitForJob,
 };
-use serde_json::json;
 
-use crate::{Client, hedge::is_transient};
+use crate::{
+    Client,
+    hedge::{Backoff, is_transient},
+};
 
 /// A wait gives up after this long without a response. That is enough for the whole cluster to
 /// restart.
@@ -75,33 +77,40 @@ impl Client {
         self.with_history(self.ask(CancelJob { job }).await?).await
     }
 
-    /// Forgets a job, and frees the disk that no other job uses. Deleting it twice is not an error.
+    /// Forgets a job whose model nobody wants, and frees the disk that no other job uses. Deleting it twice is
+    /// not an error.
     pub async fn delete(&self, job: JobId) -> Result<()> {
-        self.ask(DeleteJob { job }).await
+        self.ask(DeleteJob { job, force: true }).await.map(drop)
     }
 
-    /// Deletes a job for a user, and returns where its model stays in the archive. It refuses to take from
-    /// the archive the parent of another job, without which that job's model could never be audited.
+    /// Deletes a job for a user, and returns where its model stays in the archive. If the model belongs
+    /// there, this waits until the nodes have checked it, and fails if they cannot.
     pub async fn delete_unless_needed(&self, job: JobId) -> Result<Option<String>> {
-        let own = match self.ask(GetJob { job }).await {
-            Err(error) if error.kind == ErrorKind::NotFound => {
-                return self.delete(job).await.map(|()| None);
-            }
-            own => own?,
+        let mut address = None;
+        let read = |(removed, found): (_, Option<String>)| {
+            address = found.or(address.take());
+            removed
         };
-        if let Some(fingerprint) = own.fingerprint.filter(|_| own.awaits_archive) {
-            for later in self.jobs().await?.iter().filter(|it| it.job > job) {
-                let options = self.ask(GetJob { job: later.job }).await?.options;
-                if json!(options.get("parent")) == json!(fingerprint) {
-                    return Err(Error::bad_input(format!(
-                        "an audit of job {} needs the model of job {job}, which is not in the archive \
-                         yet; run `rotamax wait {job}` first",
-                        later.job
-                    )));
-                }
-            }
+        self.remove(DeleteJob { job, force: false }, read).await.map(|()| address)
+    }
+
+    /// Says that a node is gone for good. See [`ForgetNode`].
+    pub async fn forget(&self, node: NodeName, force: bool) -> Result<()> {
+        self.remove(ForgetNode { node, force }, |removed| removed).await
+    }
+
+    /// Repeats a request for as long as the nodes are checking the archive for it.
+    async fn remove<R: Variant<Of = ClientRequest> + Clone>(
+        &self,
+        request: R,
+        mut read: impl FnMut(R::Reply) -> Removed,
+    ) -> Result<()> {
+        let (mut removed, mut backoff) = (read(self.ask(request.clone()).await?), Backoff::new());
+        while removed == Removed::NotYet {
+            backoff.pause(&*self.runtime).await;
+            removed = read(self.for_long_use().ask(request.clone()).await?);
         }
-        self.delete(job).await.map(|()| own.archive_address)
+        Ok(())
     }
 
     /// Exempts a job from expiry, or lets it expire again.

@@ -1,19 +1,22 @@
-//! Has the nodes write every finished model to the archive, and tries until each is there.
+//! Has the nodes write every finished model to the archive, and prove that it is there.
+//!
+//! An attempt has two tasks. A *writer* opens the model, after writing it if need be. A *witness* on another
+//! machine then opens it without writing, which shows that the archive is not one machine's own disk.
 //!
 //! The tasks belong to no job, so their failures can neither fail a job nor hold up training.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rotamax_base::Error;
-use rotamax_wire::{Archive, JobId, NodeName};
+use rotamax_wire::{Archive, JobId, NodeName, archive::ChosenArchive};
 
-use crate::{cluster::Cluster, job::Job, queue::JobQueue, tasks::TaskHandle};
+use crate::{cluster::Cluster, job::Job, membership::Member, queue::JobQueue, tasks::TaskHandle};
 
-/// At most this many models are written at once, each by another node.
+/// At most this many attempts are made at once. A node runs only one task at a time.
 const MOST_AT_ONCE: usize = 4;
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
-/// A first attempt that takes this long is taken to hang. Each one after it gets twice as long.
+/// A first task that takes this long is taken to hang. Each one after it gets twice as long.
 const FIRST_TIME_LIMIT: Duration = Duration::from_secs(10 * 60);
 /// Long before that, its job stops relying on the archive.
 const OVERDUE_AFTER: Duration = Duration::from_secs(60);
@@ -21,113 +24,210 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Archiver {
     /// The policy's archive, as it was last seen.
-    archive: Option<String>,
+    archive: Option<ChosenArchive>,
     attempts: BTreeMap<JobId, Attempts>,
+    nodes: NodeChoice,
 }
 
 #[derive(Default)]
 struct Attempts {
+    /// The node that has opened the model in this attempt, and when it said so.
+    writer: Option<(NodeName, Duration)>,
+    /// The witness's task if there is a `writer`, and otherwise the writer's.
     running: Option<Running>,
-    /// The node of the last one. The next goes to the node after it.
-    last_node: Option<NodeName>,
     pause: Duration,
     not_before: Duration,
-    /// How many were ended for taking too long.
+    /// How many tasks were ended for taking too long.
     timeouts: u32,
 }
 
 struct Running {
     task: TaskHandle<Archive>,
+    node: NodeName,
     address: String,
     began: Duration,
-    deadline: Duration,
+}
+
+/// Chooses the nodes, of which only some may be able to reach the archive.
+#[derive(Default)]
+struct NodeChoice {
+    /// When each node last failed, unless it has taken part in a success since.
+    failed_at: BTreeMap<NodeName, Duration>,
+    /// The nodes that are running a task.
+    busy: Vec<NodeName>,
 }
 
 impl Archiver {
     /// Takes up the policy's archive if it has changed. Call it before any job is shown to a client,
     /// or a wait could end before the model is archived.
-    pub fn follow_policy(&mut self, archive: Option<&str>, jobs: &mut JobQueue) {
-        if self.archive.as_deref() != archive {
-            *self = Self { archive: archive.map(str::to_owned), attempts: BTreeMap::new() };
-            jobs.iter_mut().for_each(|job| job.want_archive(archive));
+    pub fn follow_policy(&mut self, archive: Option<ChosenArchive>, jobs: &mut JobQueue) {
+        if self.archive != archive {
+            jobs.iter_mut().for_each(|job| job.want_archive(archive.as_ref()));
+            *self = Self { archive, ..Self::default() };
         }
     }
 
     /// Tells the new jobs of the archive. Call it before they can commit an epoch.
     pub fn greet_jobs(&self, jobs: &mut JobQueue) {
         if self.archive.is_some() {
-            jobs.for_each(|job| job.want_archive(self.archive.as_deref()));
+            jobs.for_each(|job| job.want_archive(self.archive.as_ref()));
         }
     }
 
-    /// Takes in the attempts that have ended, and starts those that are due.
-    pub fn advance(&mut self, cluster: &mut Cluster, jobs: &mut JobQueue) {
-        let Some(archive) = &self.archive else { return };
-        self.attempts.retain(|&id, attempts| {
-            let job = jobs.get_mut(id).filter(|job| job.needs_archiver());
-            job.is_some_and(|job| !attempts.collect(cluster, job))
+    /// Takes in the tasks that have ended, and starts those that are due. Returns whether an attempt has
+    /// succeeded.
+    pub fn advance(&mut self, cluster: &mut Cluster, jobs: &mut JobQueue) -> bool {
+        let (Self { archive: Some(_), attempts, nodes }, mut has_succeeded) = (self, false) else {
+            return false;
+        };
+        attempts.retain(|&id, attempts| {
+            let Some(job) = jobs.get_mut(id).filter(|job| job.needs_archiver()) else {
+                return false;
+            };
+            let is_over = attempts.collect(cluster, job, nodes);
+            has_succeeded |= is_over;
+            !is_over
         });
-        let running = self.attempts.values().filter(|it| it.running.is_some());
-        let mut busy = Vec::from_iter(running.filter_map(|it| it.last_node.clone()));
-        let not_before = |job: &Job| self.attempts.get(&job.id()).map(|it| it.not_before);
-        // Jobs that have not been tried go first, and the newest of them, which someone waits for.
+        let running = attempts.values().filter_map(|it| it.running.as_ref());
+        nodes.busy = running.map(|it| it.node.clone()).collect();
+        let mut begun = attempts.values().filter(|it| it.has_begun()).count();
+        // Witnesses go first. Then come the jobs that have not been tried, and the newest of them, which
+        // someone waits for.
         let mut due = Vec::from_iter(jobs.awake().filter(|job| job.needs_archiver()));
-        due.sort_by_key(|job| (not_before(job), std::cmp::Reverse(job.id())));
+        due.sort_by_key(|job| {
+            let own = attempts.get(&job.id());
+            (!own.is_some_and(Attempts::has_begun), own.map(|it| it.not_before), Reverse(job.id()))
+        });
         for job in due {
-            if busy.len() >= MOST_AT_ONCE {
+            let has_begun = attempts.get(&job.id()).is_some_and(Attempts::has_begun);
+            if !has_begun && (begun >= MOST_AT_ONCE || nodes.choose(cluster, None).is_none()) {
                 break;
             }
-            let attempts = self.attempts.entry(job.id()).or_default();
-            if attempts.running.is_some() || cluster.now < attempts.not_before {
-                continue;
+            let own = attempts.entry(job.id()).or_default();
+            if own.running.is_none() && cluster.now >= own.not_before {
+                own.running = own.start(cluster, job, nodes);
+                begun += usize::from(own.has_begun() && !has_begun);
             }
-            let Some(node) = attempts.next_node(cluster, &busy) else { break };
-            let Some(task) = job.archive_task(archive) else { continue };
-            let deadline = cluster.now + FIRST_TIME_LIMIT * (1 << attempts.timeouts.min(8));
-            let (address, task) = (task.address.clone(), cluster.start(&node, task, 0));
-            attempts.running = Some(Running { task, address, began: cluster.now, deadline });
-            attempts.last_node = Some(node.clone());
-            busy.push(node);
         }
+        has_succeeded
     }
 }
 
 impl Attempts {
-    /// Returns whether the model has been archived.
-    fn collect(&mut self, cluster: &mut Cluster, job: &mut Job) -> bool {
-        let (Some(running), Some(node)) = (&self.running, &self.last_node) else { return false };
-        let error = match cluster.tasks.poll(&running.task) {
-            Ok(Some(())) => {
-                job.note_archived(cluster, running.address.clone());
-                return true;
-            }
-            Ok(None) if cluster.now < running.deadline => {
-                if cluster.now >= running.began + OVERDUE_AFTER {
-                    job.note_archive_overdue();
-                }
-                return false;
-            }
-            Ok(None) => {
-                self.timeouts += 1;
-                Error::unavailable(format!("writing {} took too long", running.address))
-            }
-            Err(fault) => fault.failure.error,
+    fn has_begun(&self) -> bool {
+        self.writer.is_some() || self.running.is_some()
+    }
+
+    fn start(&self, cluster: &mut Cluster, job: &Job, nodes: &mut NodeChoice) -> Option<Running> {
+        let node = nodes.choose(cluster, self.writer.as_ref().map(|it| &it.0))?;
+        let task = job.archive_task(self.writer.is_none())?;
+        let (address, task) = (task.address.clone(), cluster.start(&node, task, 0));
+        nodes.busy.push(node.clone());
+        Some(Running { task, node, address, began: cluster.now })
+    }
+
+    /// Returns whether the attempt has succeeded.
+    fn collect(&mut self, cluster: &mut Cluster, job: &mut Job, nodes: &mut NodeChoice) -> bool {
+        if job.take_new_inquiry() {
+            (self.pause, self.not_before) = Default::default();
+        }
+        let (error, culprit) = match self.poll(cluster, job, nodes) {
+            Ok(has_succeeded) => return has_succeeded,
+            Err(failure) => failure,
         };
-        job.note_archive_error(&error.at(node));
+        job.note_archive_error(&error);
+        nodes.failed_at.retain(|node, _| cluster.members.get(node).is_some());
+        nodes.failed_at.insert(culprit, cluster.now);
         self.pause = (2 * self.pause).clamp(PAUSES[0], PAUSES[1]);
-        (self.running, self.not_before) = (None, cluster.now + self.pause);
+        (self.writer, self.running, self.not_before) = (None, None, cluster.now + self.pause);
         false
     }
 
-    /// The first attempt goes to the node with the most free memory. After that the nodes take
-    /// turns, because only some may be able to reach the archive.
-    fn next_node(&self, cluster: &Cluster, busy: &[NodeName]) -> Option<NodeName> {
-        let free =
-            cluster.members.staying().filter(|it| !it.is_suspected() && !busy.contains(it.name()));
-        let member = match &self.last_node {
-            None => free.max_by_key(|it| cluster.tasks.free_memory_bytes(it)),
-            Some(last) => free.min_by_key(|it| (it.name() <= last, it.name())),
+    /// Returns whether the attempt has succeeded, or why it has failed and which node to avoid next time.
+    fn poll(
+        &mut self,
+        cluster: &mut Cluster,
+        job: &mut Job,
+        nodes: &mut NodeChoice,
+    ) -> Result<bool, (Error, NodeName)> {
+        let Some(Running { task, node, address, began }) = &self.running else {
+            return self.await_witness(cluster).map(|()| false);
         };
-        member.map(|it| it.name().clone())
+        let failure = |error: Error| (error.at(node), node.clone());
+        let writer = self.writer.as_ref().map_or(node, |it| &it.0);
+        match cluster.tasks.poll(task).map_err(|fault| failure(fault.failure.error))? {
+            Some(true) if self.writer.is_none() && !is_one_machine(cluster) => {
+                (self.writer, self.running) = (Some((node.clone(), cluster.now)), None);
+            }
+            Some(true) => {
+                nodes.failed_at.retain(|it, _| it != node && it != writer);
+                job.note_archived(cluster, address.clone());
+                return Ok(true);
+            }
+            Some(false) => {
+                let problem = format!(
+                    "{node} cannot open {address}, although {writer} has written it; all the nodes \
+                     must share the archive"
+                );
+                return Err((Error::not_found(problem), writer.clone()));
+            }
+            None if cluster.now >= *began + FIRST_TIME_LIMIT * (1 << self.timeouts.min(8)) => {
+                self.timeouts += 1;
+                return Err(failure(Error::unavailable(format!(
+                    "writing {address} took too long"
+                ))));
+            }
+            None if cluster.now >= *began + OVERDUE_AFTER => job.note_archive_overdue(),
+            None => {}
+        }
+        Ok(false)
     }
+
+    /// Fails if there can be no witness, or if all that could be have been busy until the writer's word is old.
+    fn await_witness(&self, cluster: &Cluster) -> Result<(), (Error, NodeName)> {
+        let Some((writer, at)) = &self.writer else { return Ok(()) };
+        if candidates(cluster, Some(writer)).next().is_some()
+            && cluster.now < *at + FIRST_TIME_LIMIT
+        {
+            return Ok(());
+        }
+        let problem =
+            format!("only {writer} has opened the model there, and no second machine can now");
+        Err((Error::unavailable(problem), writer.clone()))
+    }
+}
+
+impl NodeChoice {
+    /// Returns a writer, or a witness for this `writer`. The nodes that have failed take turns after the
+    /// others, of which the one with the most free memory is first.
+    fn choose(&self, cluster: &Cluster, writer: Option<&NodeName>) -> Option<NodeName> {
+        let free = candidates(cluster, writer).filter(|it| !self.busy.contains(it.name()));
+        let best = free.max_by_key(|it| {
+            let drawbacks = (self.failed_at.get(it.name()), it.leaving.is_some());
+            (Reverse(drawbacks), cluster.tasks.free_memory_bytes(it))
+        });
+        best.map(|it| it.name().clone())
+    }
+}
+
+/// The nodes that may write, or that may be a witness for this `writer`. A node that is leaving may be a
+/// witness, because only one machine may be staying.
+fn candidates<'a>(
+    cluster: &'a Cluster,
+    writer: Option<&'a NodeName>,
+) -> impl Iterator<Item = &'a Member> {
+    cluster.members.up().filter(|it| !it.is_suspected()).filter(move |it| match writer {
+        None => it.leaving.is_none(),
+        Some(name) => {
+            cluster.members.get(name).is_some_and(|writer| writer.spec.host != it.spec.host)
+        }
+    })
+}
+
+/// Whether the cluster has no second machine, not even one that is away. Its nodes' copies are then no safer
+/// than a folder on that machine.
+fn is_one_machine(cluster: &Cluster) -> bool {
+    let mut hosts = cluster.members.iter().map(|it| &it.spec.host);
+    let first = hosts.next();
+    hosts.all(|host| Some(host) == first) && cluster.members.absent().is_empty()
 }

@@ -150,7 +150,7 @@ impl Leader {
         let Restored { record, mut jobs, accounts, memory } =
             restore(&mut cluster, records, random)?;
         let mut archiver = Archiver::default();
-        archiver.follow_policy(accounts.policy().archive.as_deref(), &mut jobs);
+        archiver.follow_policy(accounts.policy().chosen_archive(), &mut jobs);
         let waiters = Waiters::default();
         Ok(Self {
             cluster,
@@ -280,7 +280,7 @@ impl Leader {
         let cluster = &mut self.cluster;
         cluster.set_time(now);
         cluster.members.settle_if_due();
-        self.archiver.follow_policy(self.accounts.policy().archive.as_deref(), &mut self.jobs);
+        self.archiver.follow_policy(self.accounts.policy().chosen_archive(), &mut self.jobs);
         if cluster.members.find_suspected_nodes(&mut cluster.actions) {
             // Ingest may make their objects again.
             cluster.replicas.note_loss();
@@ -326,7 +326,10 @@ impl Leader {
         }
         self.archiver.greet_jobs(&mut self.jobs);
         self.jobs.collect(&mut self.cluster);
-        self.archiver.advance(&mut self.cluster, &mut self.jobs);
+        if self.archiver.advance(&mut self.cluster, &mut self.jobs) {
+            // The next review may come too late for the proof.
+            self.request_handler().expire_jobs();
+        }
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if self.jobs.take_need_of_spare_metadata() {
@@ -438,6 +441,7 @@ impl Leader {
     }
 
     fn take_request(&mut self, id: RequestId, caller: &Caller, request: ClientRequest) {
+        self.archiver.follow_policy(self.accounts.policy().chosen_archive(), &mut self.jobs);
         match (self.request_handler().authorize(caller, &request), request) {
             (Err(error), _) => {
                 self.cluster.log.once_confirmed(Action::ClientResponse(id, Err(error)))
@@ -446,7 +450,7 @@ impl Leader {
                 self.jobs
                     .get_mut(wait.job)
                     .into_iter()
-                    .for_each(|it| it.note_waiter(&self.cluster));
+                    .for_each(|it| it.note_waiter(&self.cluster, &wait));
                 self.waiters.add(id, wait, self.cluster.now)
             }
             (Ok(()), request) => self.request_handler().respond(id, caller, request),

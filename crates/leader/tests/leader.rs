@@ -207,7 +207,7 @@ fn tell_at(
                     is_writing = true;
                 }
                 Action::Command(session, Command::Start(token, _, task)) => {
-                    let archived = matches!(*task, Task::Archive(_)).then(|| Archive::wrap(()));
+                    let archived = matches!(*task, Task::Archive(_)).then(|| Archive::wrap(true));
                     if let Some(outcome) = read_schedule(&task).or(archived) {
                         let report = Report::Finished(token, Ok(outcome));
                         leader.handle(now, Event::Reported(session, report));
@@ -478,7 +478,7 @@ fn an_overfull_leader_lists_no_copies_but_deletes_jobs_and_then_starts_again() {
     assert!(error.message.contains("delete some jobs"), "{error}");
     assert_eq!(ask(&mut leader, GetCluster).unwrap().copies_to_repair, None);
     assert_eq!(ask(&mut leader, ListJobs).unwrap()[0].error, None);
-    ask(&mut leader, DeleteJob { job: 1 }).unwrap();
+    ask(&mut leader, DeleteJob { job: 1, force: false }).unwrap();
     run_for(&mut leader, 0..5, &mut etcd);
     assert_eq!(leader.resignation(), Some(Resignation::ToStartAgain));
 }
@@ -588,7 +588,7 @@ fn a_long_record_is_written_within_the_limits_of_etcd_and_is_read_back_and_delet
     let mut successor = leader_of_two(etcd.clone());
     let job = ask(&mut successor, GetJob { job: 2 }).unwrap();
     assert_eq!(job.shape, Some(shape(20_000)));
-    tell_and_record(&mut successor, [asked(DeleteJob { job: 2 })], &mut etcd);
+    tell_and_record(&mut successor, [asked(DeleteJob { job: 2, force: false })], &mut etcd);
     assert_eq!(pages(&etcd), 0);
 }
 
@@ -729,7 +729,7 @@ fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_
         tell_and_record(&mut leader, [asked(request)], &mut etcd).unwrap().unwrap();
     };
     (1..=600).for_each(|job| carry_out(request(job, job).into()));
-    (1..=600).for_each(|job| carry_out(DeleteJob { job }.into()));
+    (1..=600).for_each(|job| carry_out(DeleteJob { job, force: false }.into()));
     let mut successor = leader_of_two(etcd);
     for job in [1, 344, 345, 600] {
         assert_eq!(ask(&mut successor, request(job, job)).unwrap_err().kind, ErrorKind::NotFound);

@@ -219,8 +219,11 @@ impl Cluster {
         self.ask(py, |cluster| cluster.keep(job, kept))
     }
 
-    fn delete(&self, py: Python, job: JobId) -> PyResult<()> {
-        self.ask(py, |cluster| cluster.delete_unless_needed(job)).map(drop)
+    fn delete(&self, py: Python, job: JobId, force: bool) -> PyResult<()> {
+        match force {
+            true => self.ask(py, |cluster| cluster.delete(job)).map(drop),
+            false => self.ask(py, |cluster| cluster.delete_unless_needed(job)).map(drop),
+        }
     }
 
     fn model(&self, py: Python, job: JobId, epoch: Option<u32>) -> PyResult<Model> {

@@ -1,4 +1,4 @@
-//! Starts the process that writes one model to the archive.
+//! Starts the process that writes one model to the archive, or checks it there.
 //!
 //! It is an ordinary client of the cluster. It is a process of its own so that an archive which
 //! hangs or fills the memory cannot harm the node, and so that it can be stopped at any moment.
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 /// The hidden subcommand that reads an [`ArchiveOrder`] from one line of stdin, and prints a
-/// `Result<()>`, both as JSON. It ends when stdin is closed, and so never outlives its node.
+/// `Result<bool>`, both as JSON. It ends when stdin is closed, and so never outlives its node.
 pub const ARCHIVE_COMMAND: &str = "write-to-archive";
 
 /// What a node tells the process.
@@ -25,7 +25,7 @@ pub struct ArchiveOrder {
 }
 
 impl ArchiveOrder {
-    pub(crate) async fn carry_out(self) -> Result<()> {
+    pub(crate) async fn carry_out(self) -> Result<bool> {
         // This is the running program, even if an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("rotamax").arg(ARCHIVE_COMMAND).env("RAYON_NUM_THREADS", "1");

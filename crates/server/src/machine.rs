@@ -48,7 +48,7 @@ impl Machine for ThisMachine {
         true
     }
 
-    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<()>> {
+    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<bool>> {
         Box::pin(ArchiveOrder { task, cluster: self.connection.clone() }.carry_out())
     }
 

@@ -123,8 +123,8 @@ impl Machine for Unmetered {
         self.0.scale
     }
 
-    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<()>> {
-        Box::pin(archive::write(task))
+    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<bool>> {
+        Box::pin(archive::carry_out(task, self.0.host))
     }
 
     fn cores(&self) -> u32 {

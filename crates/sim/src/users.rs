@@ -46,7 +46,7 @@ impl Cluster {
 
     /// Gives the cluster the [simulated archive](crate::archive).
     pub async fn set_archive(&self) -> Result<()> {
-        self.client.ask(AdminChange::SetArchive(Some("/archive".into()))).await.map(drop)
+        self.client.ask(AdminChange::SetArchive(Some(archive::choose()))).await.map(drop)
     }
 
     /// Asks for the job's status.
@@ -86,8 +86,20 @@ impl Cluster {
 
     /// Deletes the job and its model.
     pub async fn delete(&self, job: JobId) -> Result<()> {
-        promises::give_up(job);
+        promises::note_deletion(job, true);
         self.client.delete(job).await
+    }
+
+    /// Deletes the job, unless that would lose a model which belongs in the archive.
+    pub async fn delete_unless_needed(&self, job: JobId) -> Result<()> {
+        promises::note_deletion(job, false);
+        self.client.delete_unless_needed(job).await.map(drop)
+    }
+
+    /// Has the jobs that there are now expire a second after they end.
+    pub async fn expire_jobs(&self) -> Result<()> {
+        promises::job_ids().into_iter().for_each(promises::give_up);
+        self.client.change(AdminChange::SetExpiry(Some(1))).await.map(drop)
     }
 
     /// Waits until every job has ended. It is a violation if that takes longer than five minutes,

@@ -61,11 +61,11 @@ request_enum! {
         WaitForJob -> JobView,
         ListJobs -> Vec<JobView>,
         CancelJob -> JobView,
-        DeleteJob -> (),
+        DeleteJob -> (Removed, Option<String>),
         GetModel -> ModelView,
         GetNormalizers -> Vec<NormalizerShard<Located>>,
         GetCluster -> ClusterView,
-        ForgetNode -> (),
+        ForgetNode -> Removed,
         KeepJob -> JobView,
         AdminChange -> (Vec<UserView>, Policy),
         ListUsers -> (Vec<UserView>, Policy),
@@ -217,10 +217,22 @@ pub struct CancelJob {
 }
 
 /// Forgets a job, and frees the disk that no other job uses. Deleting it twice is not an error.
+/// The reply has the address at which its model was archived, if the job was still there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteJob {
     /// The job's number.
     pub job: JobId,
+    /// Whether to delete it even if its finished model belongs in the archive and is not there.
+    pub force: bool,
+}
+
+/// The reply to a request that may take away the nodes' last copies of a model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removed {
+    /// The request has been carried out.
+    Yes,
+    /// Nothing has changed, because nodes are still checking the archive. The client should ask again at once.
+    NotYet,
 }
 
 /// Asks where a committed model's objects are. The leader then keeps its weights for

@@ -3,15 +3,35 @@
 use std::fmt;
 
 use rotamax_base::Digest;
+use serde::{Deserialize, Serialize};
 
 use crate::JobId;
 
-/// An archive's folder has this empty file, which a mount point lacks while nothing is mounted on it.
+/// An archive's folder has this file, which a mount point lacks while nothing is mounted on it. Its text
+/// tells one archive from another, and is never changed. Releases 0.4.0 to 0.6.0 left it empty.
 pub const MARK: &str = ".rotamax-archive";
 /// The folder of the jobs that have no name. No name gives it, because of its `@`.
 pub const UNNAMED: &str = "@unnamed";
 /// A name is cut to this many bytes, so that it fits in a file's name.
 const MOST_NAME_BYTES: usize = 100;
+
+/// The archive that an admin has chosen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChosenArchive {
+    /// Its folder or `s3://` address.
+    pub address: String,
+    /// The text of its [`MARK`]. A bucket has none. If the admin's machine could not see the folder, any
+    /// mark is accepted.
+    pub mark: Option<String>,
+}
+
+impl ChosenArchive {
+    /// Whether a model at `address` is in this archive, and not in another one further down.
+    pub fn has_place(&self, address: &str) -> bool {
+        let rest = address.strip_prefix(self.address.trim_end_matches('/'));
+        rest.is_some_and(|it| it.starts_with('/') && it.matches('/').count() == 2)
+    }
+}
 
 /// What the name of a model's folder says. They are ordered as their jobs were submitted.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]

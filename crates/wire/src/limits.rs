@@ -126,7 +126,14 @@ impl ClientRequest {
                 | AdminChange::RevokeUser(name)
                 | AdminChange::SetQuota(name, _),
             ) => UserCertificate::check_name(name),
-            Self::AdminChange(AdminChange::SetArchive(Some(address))) => check_archive(address),
+            Self::AdminChange(AdminChange::SetArchive(Some(it))) => check_archive(&it.address)
+                .and_then(|()| {
+                    check_text(
+                        "the archive's mark",
+                        it.mark.as_deref().unwrap_or_default(),
+                        MAX_TEXT_CHARS,
+                    )
+                }),
             Self::Guarded(guarded) => Self::from(guarded.change.clone()).check(),
             // The others hold only numbers that are looked up.
             _ => Ok(()),

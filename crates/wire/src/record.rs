@@ -364,6 +364,9 @@ pub struct Progress {
     /// Where its finished model has been archived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_address: Option<String>,
+    /// The [mark](crate::archive::ChosenArchive::mark) of that archive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_mark: Option<String>,
     /// What the nodes have given up since the model was archived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped: Option<Dropped>,

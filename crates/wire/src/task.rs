@@ -30,21 +30,24 @@ request_enum! {
         RemakeShard -> (),
         ListCopies -> Vec<StoredCopy>,
         SaveFromMemory -> bool,
-        Archive -> (),
+        Archive -> bool,
     }
 }
 
-/// Write a job's finished model to the archive, unless it is there already and passes its checksums.
+/// Open a job's finished model in the archive, and check all its files. The reply says whether it is there,
+/// whole. An archive that is away, or has another mark, is an error.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Archive {
     /// The job, whose last epoch is written.
     pub job: JobId,
     /// The fingerprint that its model must have.
     pub fingerprint: Digest,
-    /// The archive's folder or address.
-    pub archive: String,
-    /// The model's own, which is inside that.
+    /// The archive.
+    pub archive: crate::archive::ChosenArchive,
+    /// The model's address, which is inside that.
     pub address: String,
+    /// Whether to write the model first, if it is missing or damaged.
+    pub may_write: bool,
 }
 
 /// Run one step of ingest.

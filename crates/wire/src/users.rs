@@ -6,6 +6,7 @@ use rotamax_base::{ByteSize, Digest, Error, Result, UserCertificate};
 use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 use crate::JobId;
+use crate::archive::ChosenArchive;
 
 /// What the cluster knows of one user. A record is never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,20 +170,25 @@ pub struct Policy {
     pub expiry_start: ExpiryStart,
     /// The folder or `s3://` address to which every finished model is also written.
     pub archive: Option<String>,
+    /// See [`ChosenArchive::mark`].
+    pub archive_mark: Option<String>,
 }
 
 /// A record without an archive has no such key, so that a recovery, which writes the policy again,
 /// changes nothing but `expiry_start`. A message cannot leave out a field.
 impl Serialize for Policy {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { default_quota_bytes, expire_after_seconds, expiry_start, archive } = self;
-        let has_archive = archive.is_some() || !serializer.is_human_readable();
-        let mut fields = serializer.serialize_struct("Policy", 3 + usize::from(has_archive))?;
+        let Self { default_quota_bytes, expire_after_seconds, expiry_start, archive, archive_mark } =
+            self;
+        let is_message = !serializer.is_human_readable();
+        let optional = [("archive", archive), ("archive_mark", archive_mark)];
+        let optional = optional.iter().filter(|it| it.1.is_some() || is_message);
+        let mut fields = serializer.serialize_struct("Policy", 3 + optional.clone().count())?;
         fields.serialize_field("default_quota_bytes", default_quota_bytes)?;
         fields.serialize_field("expire_after_seconds", expire_after_seconds)?;
         fields.serialize_field("expiry_start", expiry_start)?;
-        if has_archive {
-            fields.serialize_field("archive", archive)?;
+        for (name, value) in optional {
+            fields.serialize_field(name, value)?;
         }
         fields.end()
     }
@@ -205,6 +211,11 @@ pub enum ExpiryStart {
 }
 
 impl Policy {
+    /// The archive with its mark, if there is one.
+    pub fn chosen_archive(&self) -> Option<ChosenArchive> {
+        Some(ChosenArchive { address: self.archive.clone()?, mark: self.archive_mark.clone() })
+    }
+
     /// Returns the time after which a job that ended at `ended_at` expires, unless it is kept.
     pub fn expiry_of(&self, ended_at: u64) -> Option<u64> {
         let start = match self.expiry_start {
@@ -236,7 +247,7 @@ pub enum AdminChange {
     /// Sets [`Policy::expire_after_seconds`].
     SetExpiry(Option<u64>),
     /// Sets [`Policy::archive`].
-    SetArchive(Option<String>),
+    SetArchive(Option<ChosenArchive>),
 }
 
 impl fmt::Display for AdminChange {
@@ -253,7 +264,7 @@ impl fmt::Display for AdminChange {
             Self::SetDefaultQuota(None) => write!(f, "no default quota"),
             Self::SetExpiry(Some(seconds)) => write!(f, "jobs expire after {seconds} s"),
             Self::SetExpiry(None) => write!(f, "jobs never expire"),
-            Self::SetArchive(Some(address)) => write!(f, "models are archived in {address}"),
+            Self::SetArchive(Some(it)) => write!(f, "models are archived in {}", it.address),
             Self::SetArchive(None) => write!(f, "no archive"),
         }
     }

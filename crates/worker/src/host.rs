@@ -57,9 +57,9 @@ pub trait Machine: Send + Sync + 'static {
         IngestScale::REAL
     }
 
-    /// Writes a model to the archive. Dropping the future stops the work. A simulated machine has no
+    /// Carries out an [`Archive`] task. Dropping the future stops the work. A simulated machine has no
     /// archive.
-    fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<()>> {
+    fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<bool>> {
         Box::pin(async { Err(Error::unavailable("this machine can reach no archive")) })
     }
 

@@ -155,8 +155,7 @@ impl TaskRunner {
             }
             Task::Archive(it) => {
                 let reply = replier(&it, token, reports);
-                self.machine.archive(it).await?;
-                reply(());
+                reply(self.machine.archive(it).await?);
             }
             Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {

@@ -1,43 +1,103 @@
 //! The `--archive` option, and the hidden command with which a node writes a model there.
 
-use std::{fs::File, io, path::Path, process, thread};
+use std::{
+    env,
+    fs::{self, File},
+    hash::{BuildHasher, RandomState},
+    io::{self, Write},
+    path::Path,
+    process, thread,
+};
 
 use rotamax_base::{Error, Result, address, guard};
 use rotamax_client::{Blocking, ModelName};
 use rotamax_model::{Folder, Parts, SavedBlocks};
 use rotamax_server::ArchiveOrder;
-use rotamax_wire::{AdminChange, archive::MARK, limits::check_archive};
+use rotamax_wire::{
+    AdminChange, Policy,
+    archive::{ChosenArchive, MARK},
+    limits::check_archive,
+};
 
 use crate::output;
 
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
+const IF_UNMARKED: &str = "mount the archive on every node or, to begin a new one, run `rotamax \
+                           policy --archive none` and then name it again";
 
-/// Parses the value of `--archive`.
-pub fn change(text: &str) -> Result<AdminChange> {
-    if text == "none" {
-        return Ok(AdminChange::SetArchive(None));
+/// The value of `--archive`: an address, or none.
+#[derive(Clone)]
+pub struct ArchiveOption(Option<String>);
+
+impl ArchiveOption {
+    pub fn parse(text: &str) -> Result<Self> {
+        if text == "none" {
+            return Ok(Self(None));
+        }
+        address::check_supported(text)?;
+        let archive = crate::on_nodes::for_nodes(Path::new(text))?;
+        check_archive(&archive).map(|()| Self(Some(archive)))
     }
-    address::check_supported(text)?;
-    let archive = crate::on_nodes::for_nodes(Path::new(text))?;
-    check_archive(&archive).map(|()| AdminChange::SetArchive(Some(archive)))
+
+    /// Whether the policy has this address already.
+    pub fn is_in(&self, policy: &Policy) -> bool {
+        self.0.as_ref().map(Path::new) == policy.archive.as_ref().map(Path::new)
+    }
+
+    /// Returns the change that chooses the archive which is at this address now.
+    ///
+    /// A folder that has no mark gets one, unless the policy has it already: it may then be a mount point
+    /// whose volume is away. The nodes may see other folders than this machine does, so a failure is only
+    /// a warning.
+    pub fn choose(self, policy: &Policy) -> AdminChange {
+        let is_new = !self.is_in(policy);
+        let Some(address) = self.0 else { return AdminChange::SetArchive(None) };
+        let folder = Path::new(&address);
+        let find_mark = || match read_mark(folder)? {
+            Some(mark) => Ok(mark),
+            None if is_new => make_mark(folder),
+            None => Err(Error::not_found(format!("it has no file {MARK}; {IF_UNMARKED}"))),
+        };
+        let mark = (!address::is_address(&address)).then(find_mark).transpose();
+        let mark = mark.unwrap_or_else(|error| {
+            output::warn_of(&format!(
+                "nothing is archived until the nodes have {address}: {error}"
+            ));
+            policy.archive_mark.clone().filter(|_| !is_new)
+        });
+        AdminChange::SetArchive(Some(ChosenArchive { address, mark }))
+    }
 }
 
-/// Makes the folder that a change names as the archive. The nodes may see other folders than this
-/// machine does, so a failure is only a warning.
-pub fn make_folder(change: &AdminChange) {
-    if let AdminChange::SetArchive(Some(folder)) = change
-        && !address::is_address(folder)
-        && let Err(error) = make_marked_folder(Path::new(folder))
-    {
-        output::warn_of(&format!("{folder}: {error}; nothing is archived until the nodes have it"));
+fn read_mark(folder: &Path) -> Result<Option<String>> {
+    match fs::read_to_string(folder.join(MARK)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text?.trim().to_owned())),
     }
 }
 
-fn make_marked_folder(folder: &Path) -> Result<()> {
+fn make_mark(folder: &Path) -> Result<String> {
     guard::create_folders(folder)?;
-    File::create(folder.join(MARK))?;
-    Ok(File::open(folder)?.sync_all()?)
+    let mark = format!("{:016x}", RandomState::new().hash_one(process::id()));
+    let mut file = File::create_new(folder.join(MARK))?;
+    file.write_all(format!("{mark}\n").as_bytes())?;
+    file.sync_all()?;
+    File::open(folder)?.sync_all()?;
+    Ok(mark)
+}
+
+/// Fails unless `folder` has the mark of the chosen archive.
+fn check_mark(folder: &Path, archive: &ChosenArchive) -> Result<()> {
+    let problem = match read_mark(folder).map_err(|error| error.at(&archive.address))? {
+        Some(found) if archive.mark.as_ref().is_none_or(|it| *it == found) => return Ok(()),
+        Some(_) => format!(
+            "its {MARK} is that of another archive; mount the chosen one, or choose this one with \
+             `rotamax policy --archive` on a machine that has it"
+        ),
+        None => format!("this node has no such folder with the file {MARK}; {IF_UNMARKED}"),
+    };
+    Err(Error::not_found(problem).at(&archive.address))
 }
 
 /// See [`rotamax_server::ARCHIVE_COMMAND`].
@@ -49,27 +109,45 @@ pub fn write_for_node() -> Result<()> {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         process::exit(1)
     })?;
-    output::print_bytes(&serde_json::to_vec(&write(order)).expect("it is plain data"))
+    output::print_bytes(&serde_json::to_vec(&carry_out(&order)).expect("it is plain data"))
 }
 
-fn write(ArchiveOrder { task, cluster }: ArchiveOrder) -> Result<()> {
-    // Making the folder here would hide a missing mount, and leave the model on this node's disk.
-    if !address::is_address(&task.archive) && !Path::new(&task.archive).join(MARK).exists() {
-        let problem = format!(
-            "this node has no such folder with the file {MARK}; mount it on every node, or make both"
-        );
-        return Err(Error::not_found(problem).at(&task.archive));
+fn carry_out(order: &ArchiveOrder) -> Result<bool> {
+    let (archive, out) = (&order.task.archive, Path::new(&order.task.address));
+    if address::is_address(&archive.address) {
+        return open_or_write(order, out, || Ok(()));
     }
-    let out = Path::new(&task.address);
-    if Folder::fingerprint_at(out) == Ok(task.fingerprint)
-        && SavedBlocks::open(out).and_then(|model| model.verify()).is_ok()
-    {
-        return Ok(());
+    let folder = Path::new(&archive.address);
+    check_mark(folder, archive)?;
+    // The working folder stays on the marked volume, whatever is mounted at its path later.
+    env::set_current_dir(folder)?;
+    let check_marks = || check_mark(Path::new("."), archive).and(check_mark(folder, archive));
+    let out = out.strip_prefix(folder).map_err(Error::internal)?;
+    let is_there = open_or_write(order, out, check_marks);
+    check_marks()?;
+    is_there.map_err(|error| error.at(&archive.address))
+}
+
+/// Returns whether the model is at `out` in the end.
+fn open_or_write(
+    ArchiveOrder { task, cluster }: &ArchiveOrder,
+    out: &Path,
+    check_marks: impl Fn() -> Result<()>,
+) -> Result<bool> {
+    let open = || match Folder::fingerprint_at(out)? == task.fingerprint {
+        true => SavedBlocks::open(out)?.verify(),
+        false => Err(Error::damaged("it is another model").at(out.display())),
+    };
+    match open() {
+        Err(_) if task.may_write => {}
+        opened => return Ok(opened.is_ok()),
     }
-    let cluster = Blocking::connect_with(&cluster)?;
+    let cluster = Blocking::connect_with(cluster)?;
     let model = cluster.run(cluster.stored_model(ModelName { job: task.job, epoch: None }))?;
     if model.provenance().fingerprint != task.fingerprint {
         return Err(Error::fenced(format!("job {} has another model now", task.job)));
     }
-    cluster.run(model.export_within(IN_FLIGHT_BYTES, out, Parts::All, &|| ())).map(drop)
+    check_marks()?;
+    cluster.run(model.export_within(IN_FLIGHT_BYTES, out, Parts::All, &|| ()))?;
+    open().map(|()| true)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_wire::{AdminChange, ExpiryStart, Policy};
 
-use super::archive;
+use super::archive::ArchiveOption;
 use crate::{Global, output::utc_time};
 
 /// Show the default disk quota, the age at which jobs expire, and the archive. An admin may change
@@ -21,14 +21,15 @@ pub struct Args {
     expire_after: Option<AdminChange>,
     /// Also write every finished model to this s3:// address, or this folder that all nodes share.
     /// This also applies to the jobs that there are now
-    #[arg(long, value_name = "ADDRESS|none", value_parser = archive::change)]
-    archive: Option<AdminChange>,
+    #[arg(long, value_name = "ADDRESS|none", value_parser = ArchiveOption::parse)]
+    archive: Option<ArchiveOption>,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
-    for change in [args.default_quota, args.archive, args.expire_after].into_iter().flatten() {
-        archive::make_folder(&change);
+    let choose = |it: ArchiveOption| cluster.run(cluster.users()).map(|(_, old)| it.choose(&old));
+    let archive = args.archive.map(choose).transpose()?;
+    for change in [args.default_quota, archive, args.expire_after].into_iter().flatten() {
         cluster.run(cluster.change(change))?;
     }
     let policy = cluster.run(cluster.users())?.1;

@@ -98,11 +98,14 @@ fn a_worker_refuses_a_revoked_user_even_on_an_open_connection() {
     for node in &file.nodes {
         eventually(|| read(node).map_err(|error| error.message));
         // A user cannot claim to be passing on someone else's request.
-        let forged =
-            Ask { client_request: DeleteJob { job }.into(), passed_on_for: Some(Caller::Node) };
+        let forged = Ask {
+            client_request: DeleteJob { job, force: false }.into(),
+            passed_on_for: Some(Caller::Node),
+        };
         let error = threads.run(dialer.call(node, forged)).unwrap_err();
         assert!(error.message.contains("only a node"), "{error}");
-        let direct = Ask { client_request: DeleteJob { job }.into(), passed_on_for: None };
+        let direct =
+            Ask { client_request: DeleteJob { job, force: false }.into(), passed_on_for: None };
         let error = threads.run(dialer.call(node, direct)).unwrap().response.unwrap_err();
         assert_eq!(error.kind, ErrorKind::Denied);
         read(node).unwrap();

@@ -223,7 +223,9 @@ impl Accounts {
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
             AdminChange::SetArchive(archive) => {
-                let policy = Policy { archive, ..self.policy.clone() };
+                let (archive, mark) = archive.map(|it| (it.address, it.mark)).unzip();
+                let policy =
+                    Policy { archive, archive_mark: mark.flatten(), ..self.policy.clone() };
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
         };

@@ -5,53 +5,80 @@ use std::time::{Duration, UNIX_EPOCH};
 use rotamax_base::Error;
 use rotamax_wire::{
     Archive, JobState,
-    archive::{ArchivedModel, UNNAMED, file_name},
+    archive::{ArchivedModel, ChosenArchive, UNNAMED, file_name},
     limits::printable,
 };
 
-use super::Job;
+use super::{
+    Job,
+    inquiries::{Finding, Inquiries, Purpose},
+};
 use crate::cluster::Cluster;
 
 const END_OF_YEAR_9999: u64 = 253_402_300_799;
 
-/// Only the address of a model that has been archived is recorded. A new leader starts the rest
-/// again.
+/// Only the address of a model that has been archived is recorded, with the archive's mark. A new leader
+/// starts the rest again.
 #[derive(Default)]
 pub(super) struct Archiving {
-    /// The cluster's archive, if it has one, with a slash at its end.
-    root: Option<String>,
+    /// The cluster's archive, if it has one.
+    archive: Option<ChosenArchive>,
     last_error: Option<Error>,
-    /// Whether the cache is to be dropped as soon as a node has seen the model whole in the archive.
-    is_dropping: bool,
+    inquiries: Inquiries,
     /// Whether the attempt that is running may hang. Whatever the nodes lose meanwhile is made again.
     is_overdue: bool,
 }
 
 impl Job {
     /// Tells it the cluster's archive, if there is one.
-    pub fn want_archive(&mut self, archive: Option<&str>) {
-        let wanted = archive.map(|it| it.trim_end_matches('/'));
-        if self.archiving.root.as_deref().and_then(|it| it.strip_suffix('/')) != wanted {
-            self.archiving =
-                Archiving { root: wanted.map(|it| format!("{it}/")), ..Archiving::default() };
+    pub fn want_archive(&mut self, archive: Option<&ChosenArchive>) {
+        if self.archiving.archive.as_ref() != archive {
+            self.archiving = Archiving { archive: archive.cloned(), ..Archiving::default() };
         }
     }
 
-    /// Whether its model is in the archive. A copy in a former archive does not count, and nor does one
-    /// that a node has since failed to find.
+    /// Whether its model was in the present archive when the nodes last looked. That may be long ago, so
+    /// nothing is removed on this word. See [`Self::may_lose_copies`].
     pub(super) fn is_archived(&self) -> bool {
         let address = self.progress.archive_address.as_deref().unwrap_or_default();
-        self.archiving.root.as_ref().is_some_and(|root| address.starts_with(root))
-            && self.archiving.last_error.is_none()
+        let has_it =
+            |it: &ChosenArchive| it.has_place(address) && it.mark == self.progress.archive_mark;
+        self.archiving.archive.as_ref().is_some_and(has_it) && self.archiving.last_error.is_none()
     }
 
-    /// Has a node look at the archived model, or write it again, and then drops the cache.
+    /// Says whether two machines have just opened its model in the archive, and has them do so if not.
+    /// Call it only if the job [belongs there](Self::belongs_in_archive).
+    pub(super) fn inquire(&mut self, cluster: &Cluster, purpose: Purpose) -> Finding {
+        self.archiving.inquiries.ask(purpose, cluster.now, cluster.timeouts)
+    }
+
+    /// Has the archive checked once while `is_wanted` stays true.
+    pub(super) fn inquire_once(&mut self, purpose: Purpose, is_wanted: bool) {
+        match is_wanted {
+            true => self.archiving.inquiries.open(purpose),
+            false => self.archiving.inquiries.close(purpose),
+        }
+    }
+
+    /// Has the archive checked before a wait that begins now can end.
+    pub(super) fn check_archive_for_wait(&mut self) {
+        if self.belongs_in_archive() {
+            self.archiving.inquiries.open(Purpose::Wait);
+        }
+    }
+
+    /// Has the nodes check the archived model, or write it again, and then drops the cache.
     pub fn begin_dropping(&mut self) {
-        self.archiving.is_dropping = true;
+        self.archiving.inquiries.open(Purpose::Cache);
     }
 
     pub fn is_dropping(&self) -> bool {
-        self.archiving.is_dropping
+        self.archiving.inquiries.is_open(Purpose::Cache)
+    }
+
+    /// Whether someone has begun to wait for a proof since the last call.
+    pub fn take_new_inquiry(&mut self) -> bool {
+        self.archiving.inquiries.take_new()
     }
 
     /// Call it when the running attempt has taken so long that it may hang.
@@ -65,14 +92,13 @@ impl Job {
 
     /// Whether a node should run its [`archive_task`](Self::archive_task).
     pub fn needs_archiver(&self) -> bool {
-        self.is_dropping() || self.is_unarchived()
+        self.belongs_in_archive() && (self.archiving.inquiries.is_any_open() || !self.is_archived())
     }
 
-    /// Whether the nodes have a finished model of it that belongs in the archive, and is not there yet.
-    pub fn is_unarchived(&self) -> bool {
-        self.archiving.root.is_some()
+    /// Whether there is an archive, and the nodes have a finished model of this job for it.
+    pub(super) fn belongs_in_archive(&self) -> bool {
+        self.archiving.archive.is_some()
             && self.progress.dropped.is_none()
-            && !self.is_archived()
             && !self.is_damaged()
             && !self.is_scoring()
             && self.state() == JobState::Done
@@ -80,10 +106,12 @@ impl Job {
 
     /// See [`rotamax_wire::JobView::awaits_archive`].
     pub(super) fn awaits_archive(&self) -> bool {
-        self.is_unarchived() && (self.archiving.last_error.is_none() || self.loss.error().is_none())
+        self.belongs_in_archive()
+            && (self.archiving.inquiries.is_open(Purpose::Wait) || !self.is_archived())
+            && (self.archiving.last_error.is_none() || self.loss.error().is_none())
     }
 
-    pub(super) fn archive_error(&self) -> Option<Error> {
+    pub fn archive_error(&self) -> Option<Error> {
         self.archiving.last_error.clone()
     }
 
@@ -95,9 +123,10 @@ impl Job {
         })
     }
 
-    /// Returns the task that writes its model to `ARCHIVE/NAME/TIME-USER-jobNUMBER-FINGERPRINT`.
+    /// Returns the task for its model at `ARCHIVE/NAME/TIME-USER-jobNUMBER-FINGERPRINT`.
     /// Every leader chooses the same address, and no other model has it, even of another cluster.
-    pub fn archive_task(&self, archive: &str) -> Option<Archive> {
+    pub fn archive_task(&self, may_write: bool) -> Option<Archive> {
+        let archive = self.archiving.archive.clone()?;
         let fingerprint = self.committed_epochs.epochs.last()?.view.fingerprint;
         let name = self.submission.name.as_deref().map_or(UNNAMED.to_owned(), file_name);
         let submitted = self.progress.submitted_at.unwrap_or(0).min(END_OF_YEAR_9999);
@@ -105,19 +134,28 @@ impl Job {
         let (time, job) = (time.to_string().replace(['-', ':'], ""), self.id);
         let user = file_name(&self.submission.user);
         let model = ArchivedModel { time, job, user, fingerprint: fingerprint.short() };
-        let address = format!("{}/{name}/{model}", archive.trim_end_matches('/'));
-        Some(Archive { job, fingerprint, archive: archive.to_owned(), address })
+        let address = format!("{}/{name}/{model}", archive.address.trim_end_matches('/'));
+        Some(Archive { job, fingerprint, archive, address, may_write })
     }
 
-    /// Records that its model is at `address`.
+    /// Records that two machines have just opened its model at `address`.
     pub fn note_archived(&mut self, cluster: &mut Cluster, address: String) {
-        cluster.log.announce(format!("job {} is archived at {address}", self.id));
-        (self.progress.archive_address, self.archiving.last_error) = (Some(address), None);
-        self.archiving.is_overdue = false;
-        self.save_progress(cluster);
-        if std::mem::take(&mut self.archiving.is_dropping) {
+        if !self.is_archived() || self.progress.archive_address.as_ref() != Some(&address) {
+            cluster.log.announce(format!("job {} is archived at {address}", self.id));
+            self.progress.archive_address = Some(address);
+            self.progress.archive_mark =
+                self.archiving.archive.as_ref().and_then(|it| it.mark.clone());
+            self.save_progress(cluster);
+        }
+        (self.archiving.last_error, self.archiving.is_overdue) = (None, false);
+        let is_dropping = self.is_dropping();
+        self.archiving.inquiries.note_proof(cluster.now);
+        if is_dropping {
             self.drop_cache(cluster);
         }
+        [Purpose::Cache, Purpose::Wait]
+            .into_iter()
+            .for_each(|it| self.archiving.inquiries.close(it));
     }
 
     /// Keeps the reason for its status. Only the first of a run of failures is logged.
@@ -129,6 +167,8 @@ impl Job {
                 self.id
             );
         }
-        (self.archiving.last_error, self.archiving.is_dropping) = (Some(error), false);
+        self.archiving.last_error = Some(error);
+        self.archiving.inquiries.close(Purpose::Cache);
+        self.archiving.inquiries.note_failure();
     }
 }

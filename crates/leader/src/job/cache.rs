@@ -11,16 +11,18 @@ use rotamax_wire::{
     record::{Dropped, JobKey, ParentRecord},
 };
 
-use super::{Job, recovery::is_given_up};
+use super::{
+    Job,
+    inquiries::Purpose,
+    last_copies::{Removal, Verdict},
+    recovery::is_given_up,
+};
 use crate::cluster::Cluster;
 
 impl Job {
     /// Whether the archive has every model that the job keeps, and no work needs the nodes' copies.
     fn relies_on_archive(&self) -> bool {
-        self.is_archived()
-            && !self.submission.keep_epochs
-            && !self.awaits_validation()
-            && !self.is_lent
+        self.is_archived() && self.archive_would_suffice()
     }
 
     /// Whether nothing of its model is made again if it is lost.
@@ -30,7 +32,7 @@ impl Job {
 
     /// Whether it has a cache that gives way to other jobs. No disk is reserved for that.
     pub fn has_cache(&self) -> bool {
-        self.progress.dropped.is_none() && !self.progress.kept && self.relies_on_archive()
+        self.relies_on_archive()
     }
 
     /// Whether a client is reading one of its models.
@@ -72,16 +74,25 @@ impl Job {
     /// Takes the place of `recover`, if the job [needs no model](Self::needs_no_model_on_nodes).
     pub(super) fn review_cache(&mut self, cluster: &mut Cluster) {
         self.stop(cluster);
-        if self.progress.dropped.is_none() && self.has_broken_cache(cluster) {
-            self.begin_dropping();
+        if self.progress.dropped.is_none() {
+            self.inquire_once(Purpose::Outage, self.cache_lacks(cluster, is_given_up));
+            if self.has_broken_cache(cluster) {
+                self.begin_dropping();
+            }
         }
     }
 
+    /// Whether part of its cache is lost. What a node that is away may have is not.
     fn has_broken_cache(&self, cluster: &Cluster) -> bool {
+        self.cache_lacks(cluster, Cluster::is_missing)
+            && !cluster.members.may_gain_a_disk()
+            && !self.is_answering(cluster)
+    }
+
+    fn cache_lacks(&self, cluster: &Cluster, is_lacking: fn(&Cluster, &Object) -> bool) -> bool {
         let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
         cluster.replicas.shortages().len() > 0
-            && self.cached_objects().chain(catalogue).any(|it| is_given_up(cluster, it))
-            && !self.is_answering(cluster)
+            && self.cached_objects().chain(catalogue).any(|it| is_lacking(cluster, it))
     }
 
     /// Whether a client is reading its model and the nodes have all of that, whatever else they have lost.
@@ -94,11 +105,10 @@ impl Job {
     }
 
     /// Gives up the [cached objects](Self::cached_objects) for good, unless they are wanted after all.
-    /// Call it only when a node has just seen the model in the archive.
     pub(super) fn drop_cache(&mut self, cluster: &mut Cluster) {
-        let why = match self.has_broken_cache(cluster) {
-            true if self.relies_on_archive() => "some of them were lost",
-            false if self.has_cache() && !self.is_being_read() => "their room is needed",
+        let why = match self.may_lose_copies(cluster, Removal::Cache) {
+            Verdict::MayGo if self.has_broken_cache(cluster) => "some of them were lost",
+            Verdict::MayGo if !self.is_being_read() => "their room is needed",
             _ => return,
         };
         self.stop(cluster);

@@ -8,7 +8,8 @@
 //! cannot be read. `readers` keeps old epochs for clients that are paused. `comparison` tells whether
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
 //! `archiving` says where its model belongs in the archive, and whether it is there. `cache` then gives up
-//! the nodes' copies. `scoring` has all that is different about a job that scores rows.
+//! the nodes' copies. `last_copies` decides whether those may go, on the proofs that `inquiries` collects.
+//! `scoring` has all that is different about a job that scores rows.
 
 mod archiving;
 mod cache;
@@ -16,6 +17,8 @@ mod comparison;
 mod damage;
 mod disk;
 mod drive;
+mod inquiries;
+mod last_copies;
 mod lifecycle;
 mod loss;
 mod metadata;
@@ -51,6 +54,7 @@ use self::{
 };
 pub(crate) use self::{
     disk::{Counted, DiskWait, DurableProgress},
+    last_copies::{Departure, Removal, Verdict},
     recovery::Rebuilds,
 };
 use crate::{
@@ -133,6 +137,8 @@ pub(crate) struct Job {
     archiving: Archiving,
     /// Whether a job that is active uses its model, as of the last review.
     is_lent: bool,
+    /// Until then, a client that is waiting for it may ask again.
+    awaited_until: Duration,
     work: Work,
     /// Present if it is a scoring job, which has no data, no epochs and no other work.
     scoring: Option<Box<ScoringState>>,
@@ -196,6 +202,7 @@ impl Job {
             comparisons: Comparisons::default(),
             archiving: Archiving::default(),
             is_lent: false,
+            awaited_until: Duration::ZERO,
             work: Work::default(),
             scoring: scoring.map(ScoringState::new),
             loss: Loss::None,

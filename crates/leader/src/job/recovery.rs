@@ -14,13 +14,14 @@ use std::{
 
 use rotamax_base::{Digest, Error};
 use rotamax_wire::{
-    JobId, JobState, Object, Submission,
+    JobId, JobState, LONGEST_WAIT, Object, Submission, Until, WaitForJob,
     limits::printable,
     record::{DataRecord, ParentRecord},
 };
 
 use super::{
     Job,
+    last_copies::Departure,
     loss::{Loss, ModelReach},
     phase::{Phase, Reading, Replay},
     rescue::{self, Rescue},
@@ -166,7 +167,14 @@ impl Job {
 
     /// Call it when a client begins to wait for the job. A node may have gone since the last review, and a
     /// new leader has made none.
-    pub fn note_waiter(&mut self, cluster: &Cluster) {
+    pub fn note_waiter(&mut self, cluster: &Cluster, wait: &WaitForJob) {
+        // Only a wait's first request asks for an answer at once.
+        if wait.within.is_zero() && wait.until == Until::Ended {
+            self.check_archive_for_wait();
+        }
+        if !self.has_reached(wait.until) {
+            self.awaited_until = cluster.now + cluster.timeouts.stretch(2 * LONGEST_WAIT);
+        }
         if self.state() == JobState::Done {
             self.model_reach = ModelReach::Awaited;
             self.look_for_model(cluster);
@@ -186,14 +194,13 @@ impl Job {
         };
     }
 
-    /// Describes an object that the job may be unable to make again, and for which `is_at_stake`.
-    /// That is asked only about objects that no working node has.
-    pub fn irreplaceable_object(
+    /// Describes an object that would go with these nodes, and that the others may be unable to make again.
+    pub(super) fn irreplaceable_object(
         &self,
         cluster: &Cluster,
-        is_at_stake: impl Fn(&Digest) -> bool,
+        nodes: Departure,
     ) -> Option<String> {
-        let is_out_of_reach = |object: &Object| !cluster.can_read(object);
+        let Departure { is_out_of_reach, may_have: is_at_stake } = nodes;
         let would_go = |object: &Object| is_out_of_reach(object) && is_at_stake(&object.digest);
         if self.is_damaged() {
             let is_unknown = |digest: &&Digest| cluster.replicas.of(digest).is_empty();
@@ -202,9 +209,6 @@ impl Job {
         }
         if self.uploads().any(would_go) {
             return Some("an uploaded file".to_owned());
-        }
-        if self.needs_no_model_on_nodes() {
-            return self.uploaded_data().any(would_go).then(|| "the uploaded data".to_owned());
         }
         let lost = Vec::from_iter(self.parts().filter(|(_, object)| is_out_of_reach(object)));
         // Files may have changed or gone. Only a job that needs nothing of them now relies on them.

@@ -2,7 +2,7 @@
 
 use rotamax_base::{Caller, Result};
 use rotamax_wire::{
-    Change, ClientRequest, ClientResponse, Guarded, GuardedReply,
+    Change, ClientRequest, ClientResponse, Guarded, GuardedReply, Removed,
     record::{Key, Revision},
 };
 
@@ -24,7 +24,7 @@ impl RequestHandler<'_> {
                 Change::Admin(_) => {
                     Ok(ClientResponse::AdminChange(Box::new(self.list_users(caller))))
                 }
-                Change::Forget(_) => Ok(ClientResponse::ForgetNode(Box::new(()))),
+                Change::Forget(_) => Ok(ClientResponse::ForgetNode(Box::new(Removed::Yes))),
             };
             return response.map(GuardedReply::Done);
         }
@@ -34,7 +34,9 @@ impl RequestHandler<'_> {
         let response = self.response(caller, ClientRequest::from(change.clone()));
         // Even a request that changed nothing, or failed, must not do more when a copy of it arrives.
         // The revision is written after the change, so it never claims one that etcd does not have.
-        revision.advance(response.is_ok().then_some(nonce));
+        let is_put_off =
+            matches!(&response, Ok(ClientResponse::ForgetNode(it)) if **it == Removed::NotYet);
+        revision.advance((response.is_ok() && !is_put_off).then_some(nonce));
         self.save_revision(&change, revision);
         response.map(GuardedReply::Done)
     }

@@ -5,39 +5,27 @@
 
 mod guarded;
 mod permissions;
+mod removals;
 mod submission;
 mod uploads;
 mod view;
 mod waiters;
 
-use rotamax_base::{ByteSize, Caller, Digest, Error, Result, Variant};
+use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
 use rotamax_wire::{
     AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
-    DeleteJob, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, NodeName,
-    Policy, ScoringRequest, Submission, SubmitJob, Submitted, UserView,
-    limits::printable,
-    record::{AbsentNode, ClusterRecord, JobKey, Key, ParentRecord},
+    ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, Policy,
+    ScoringRequest, Submission, SubmitJob, Submitted, UserView,
+    record::{ClusterRecord, JobKey, Key, ParentRecord},
     upload_key,
 };
 
 use self::submission::Checked;
 pub(crate) use self::waiters::Waiters;
 use crate::{
-    Action, RequestId,
-    accounts::Accounts,
-    cluster::{Cluster, MAX_ABSENT_NODES},
-    drains::Drains,
-    job::Job,
-    own_memory::OwnMemory,
-    queue::JobQueue,
-    repair::Repair,
-    write_log::put,
+    Action, RequestId, accounts::Accounts, cluster::Cluster, drains::Drains, job::Job,
+    own_memory::OwnMemory, queue::JobQueue, repair::Repair, write_log::put,
 };
-
-/// This limit keeps a new policy from flooding etcd with deletions.
-const MAX_EXPIRIES_PER_REVIEW: usize = 4;
-/// A refusal to forget a node lists at most this many further jobs.
-const MAX_NAMED_JOBS: usize = 20;
 
 fn no_such_job(id: JobId) -> Error {
     Error::not_found(format!("there is no job {id}; `rotamax jobs` lists them"))
@@ -149,19 +137,7 @@ impl RequestHandler<'_> {
             R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list(self.memory.bytes()))),
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
             R::KeepJob(it) => it.answer(|it| self.keep(user, it)),
-            R::DeleteJob(it) => it.answer(|DeleteJob { job: id }| {
-                // Deleting a job twice is no error, because the first response may have been lost.
-                if !(1..self.record.next_job).contains(&id) && self.jobs.get(id).is_none() {
-                    return Err(no_such_job(id));
-                }
-                if self.jobs.get(id).is_some_and(|it| it.has_folder_to_settle()) {
-                    // The client asks again by itself.
-                    self.cancel(user, CancelJob { job: id })?;
-                    return Err(Error::unavailable(format!("job {id} is tidying its folder")));
-                }
-                self.delete(id, Some(user), AuditAction::Delete);
-                Ok(())
-            }),
+            R::DeleteJob(it) => it.answer(|it| self.delete_for(user, it)),
             R::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
                 if let Some(job) = self.jobs.get(id).filter(|it| it.would_pin_another_epoch(epoch))
                 {
@@ -298,113 +274,6 @@ impl RequestHandler<'_> {
             self.accounts.record(self.cluster, key, Some(user), action, detail);
         }
         Ok(job.short_view())
-    }
-
-    /// Deletes a job if it exists, and records who did that and why.
-    fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
-        let Some(job) = self.jobs.remove(id) else { return };
-        let (key, detail) = (job.key(JobKey::Submission), job.description());
-        self.record.note_deleted(id, job.submission().nonce);
-        self.cluster.log.put(Key::Cluster, self.record);
-        job.delete(self.cluster);
-        self.accounts.record(self.cluster, key, user, action, detail);
-    }
-
-    /// Takes an admin's word that a node will not come back.
-    fn forget_for_good(&mut self, user: &str, request: ForgetNode) -> Result<()> {
-        let node = &request.node;
-        let absent = self.cluster.members.absent().iter().find(|it| it.label() == *node);
-        let absent = absent.map(AbsentNode::key);
-        let is_down = self.cluster.members.get(node).is_some_and(|it| it.session.is_none());
-        if (is_down || absent.is_some()) && !request.force {
-            self.check_no_last_copy(node)?;
-        }
-        self.cluster.change_absent(|nodes| nodes.retain(|it| it.label() != *node));
-        if self.forget(node)? || absent.is_some() {
-            let key = absent.unwrap_or(Key::Node(node.clone()));
-            let action = AuditAction::ForgetNode;
-            self.accounts.record(self.cluster, key, Some(user), action, node.to_string());
-            self.note_forgotten(node);
-        } else if !self.record.forgotten_nodes.contains(node) {
-            return Err(Error::not_found(format!(
-                "the cluster knows no node {}; `rotamax cluster status` lists the nodes",
-                printable(node)
-            )));
-        }
-        Ok(())
-    }
-
-    /// Fails if a node that is away may have the last copy of something that cannot be made again.
-    fn check_no_last_copy(&self, node: &NodeName) -> Result<()> {
-        let may_have = |digest: &Digest| self.cluster.replicas.may_have_left_with(node, digest);
-        let at_stake =
-            |job: &Job| Some((job.id(), job.irreplaceable_object(self.cluster, may_have)?));
-        let mut jobs = self.jobs.iter().filter_map(at_stake);
-        let Some((job, object)) = jobs.next() else { return Ok(()) };
-        let others = Vec::from_iter(jobs.map(|(job, _)| job.to_string()).take(MAX_NAMED_JOBS));
-        let others = match others.is_empty() {
-            true => String::new(),
-            false => format!(" Other jobs are at stake too: {}.", others.join(", ")),
-        };
-        Err(Error::bad_input(format!(
-            "{node} may have the last copy of {object} of job {job}, which the cluster may be unable \
-             to make again.{others} Keep its disk, and start it until `rotamax cluster status` shows \
-             nothing to repair. If the disk is lost, add --force"
-        )))
-    }
-
-    fn note_forgotten(&mut self, node: &NodeName) {
-        self.record.note_forgotten(node);
-        self.cluster.log.put(Key::Cluster, self.record);
-    }
-
-    /// Removes a node that is down from the cluster. Returns whether it was a member.
-    fn forget(&mut self, node: &NodeName) -> Result<bool> {
-        let was_member = self.cluster.members.forget(node)?;
-        if was_member {
-            self.cluster.replicas.forget_departure(node);
-            self.cluster.log.delete(Key::Node(node.clone()));
-            self.cluster.log.announce(format!("{node} is no longer a member"));
-        }
-        Ok(was_member)
-    }
-
-    /// Forgets the nodes that have been down for longer than the cluster waits for a node. Their
-    /// disks may well be intact, so they count as absent for as long as anything is missing. Nobody
-    /// can tell whether anything is missing for a job that is set aside.
-    pub fn forget_long_gone_nodes(&mut self) {
-        let long_gone = self.cluster.members.long_gone();
-        let is_missing_something = self.cluster.replicas.shortages().len() > 0
-            || self.jobs.iter().any(|job| job.is_reading_local_parts() || job.is_damaged());
-        let members = long_gone.iter().map(|node| &self.cluster.members[node]);
-        let absent = Vec::from_iter(members.map(|it| AbsentNode::new(&it.spec.peer, false)));
-        self.cluster.change_absent(|nodes| match is_missing_something {
-            true => {
-                nodes.extend(absent.into_iter().take(MAX_ABSENT_NODES.saturating_sub(nodes.len())))
-            }
-            false => nodes.clear(),
-        });
-        for node in long_gone {
-            self.forget(&node).expect("the node is down");
-            self.note_forgotten(&node);
-        }
-    }
-
-    /// Deletes the jobs that ended longer ago than the policy allows, unless they are kept or are
-    /// still to be archived.
-    pub fn expire_jobs(&mut self) {
-        self.accounts.date_recovery(self.cluster);
-        let (policy, [now, _]) = (self.accounts.policy(), self.cluster.unix_seconds_bounds());
-        let expiry = |job: &Job| policy.expiry_of(job.progress().ended_at?);
-        let is_old = |job: &Job| expiry(job).is_some_and(|at| now > at);
-        let expired = self
-            .jobs
-            .iter()
-            .filter(|job| is_old(job) && !job.progress().kept && !job.is_unarchived());
-        let expired = expired.map(Job::id).chain(self.jobs.surplus_dropped_jobs());
-        for id in Vec::from_iter(expired.take(MAX_EXPIRIES_PER_REVIEW)) {
-            self.delete(id, None, AuditAction::Expire);
-        }
     }
 
     /// Ends the uploads that were abandoned or have timed out, and records an event for each. The

@@ -18,7 +18,7 @@ pub(super) fn check(
     // There is no catch-all, so that whoever adds a request has to decide who may make it.
     let forbidden = match request {
         ClientRequest::CancelJob(CancelJob { job: id })
-        | ClientRequest::DeleteJob(DeleteJob { job: id })
+        | ClientRequest::DeleteJob(DeleteJob { job: id, .. })
         | ClientRequest::KeepJob(KeepJob { job: id, .. }) => {
             let owner = jobs.get(*id).map(|job| &job.submission().user);
             let other = owner.filter(|&owner| owner != user);

@@ -282,7 +282,7 @@ fn an_overfull_leader_repairs_every_object_and_removes_none() {
 fn an_overfull_leader_asks_for_short_lists_even_if_most_copies_are_garbage() {
     let mut bench = Bench::new(records_of_a_wide_model(25, true), 96 << 20, &[0..40_000, 0..10]);
     bench.run_for(2);
-    bench.ask(DeleteJob { job: 1 });
+    bench.ask(DeleteJob { job: 1, force: false });
     assert!((1000..3000).contains(&bench.longest_list), "{}", bench.longest_list);
 }
 

@@ -177,6 +177,8 @@ struct Checker {
     deleted: BTreeMap<JobId, JobRecords>,
     /// The jobs that a user has asked to cancel or delete.
     given_up: BTreeSet<JobId>,
+    /// The jobs that a user has asked to delete, with whether any such request was forced.
+    deletions: BTreeMap<JobId, bool>,
     /// The jobs of which a record has been damaged.
     damaged: BTreeSet<JobId>,
     /// The highest counter that any client has been shown.
@@ -220,6 +222,12 @@ impl JobPlan {
 /// Tells the checker that a user has asked to cancel or delete the job, or that it is to expire.
 pub fn give_up(job: JobId) {
     CHECKER.with_borrow_mut(|checker| checker.given_up.insert(job));
+}
+
+/// Tells the checker that a user has asked to delete the job, and whether its model may be lost.
+pub(crate) fn note_deletion(job: JobId, is_forced: bool) {
+    give_up(job);
+    CHECKER.with_borrow_mut(|checker| *checker.deletions.entry(job).or_default() |= is_forced);
 }
 
 /// Tells the checker that the files in this folder have been changed.

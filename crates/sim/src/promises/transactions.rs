@@ -122,6 +122,7 @@ impl Step {
         records.needed = records.kept().iter().map(|object| object.digest).collect();
         if changes.contains(&(JobKey::Submission, None)) {
             trace::count("jobs: deleted");
+            self.check_deletion(records, checker.deletions.get(&id).copied());
             checker.deleted.extend(checker.jobs.remove_entry(&id));
         }
     }
@@ -301,6 +302,23 @@ impl Step {
         }
     }
 
+    /// Checks that no kept job expires, and that a finished model goes only if the archive has it or a user
+    /// has forced that. `is_forced` is `None` if no user has asked.
+    fn check_deletion(&self, records: &JobRecords, is_forced: Option<bool>) {
+        let (id, JobRecords { job, progress, .. }) = (self.id, records);
+        require!(is_forced.is_some() || !progress.kept, "job {id} is kept, and has expired");
+        let has_model = progress.committed_epoch == job.epochs() && progress.dropped.is_none();
+        if has_model && archive::is_chosen() && is_forced != Some(true) && !records.has_lost_input()
+        {
+            let archived = progress.archive_address.as_deref().and_then(archive::model_at);
+            require!(
+                archived == job.oracle(job.epochs()).map(|it| it.fingerprint),
+                "promise 1: job {id} was removed, and the archive lacks its model"
+            );
+            trace::count("jobs: left to the archive");
+        }
+    }
+
     /// Checks that the nodes give up only what the archive or the job's files have.
     fn check_archive(&self, records: &JobRecords, new: &Progress) {
         let (id, job) = (self.id, &records.job);
@@ -317,6 +335,10 @@ impl Step {
             "promise 1: job {id} counts as archived, and the archive lacks its model"
         );
         if let Some(dropped) = new.dropped.filter(|_| records.progress.dropped.is_none()) {
+            require!(
+                !(new.kept && records.progress.kept),
+                "promise 1: job {id} is kept, and has dropped its copies"
+            );
             require!(
                 !job.plan.keep_epochs && (dropped == Dropped::Model || records.folder.is_some()),
                 "promise 1: job {id} has dropped what cannot be replaced"

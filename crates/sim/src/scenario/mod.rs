@@ -6,6 +6,7 @@
 
 mod fault_schedule;
 mod generate;
+mod removals;
 mod workload;
 
 use std::time::Duration;
@@ -175,5 +176,8 @@ async fn play(scenario: Scenario) {
             )
         }
         _ => {}
+    }
+    if world::archive::is_chosen() && kind != ScenarioKind::OneLastingFault {
+        removals::remove_jobs_while_the_archive_fails(&cluster).await;
     }
 }

@@ -9,19 +9,19 @@ use crate::{
     *,
 };
 
-fn dropped(job: JobId) -> Option<Dropped> {
+pub fn dropped(job: JobId) -> Option<Dropped> {
     records(job).unwrap().progress.dropped
 }
 
-fn is_archived(job: JobId) -> bool {
+pub fn is_archived(job: JobId) -> bool {
     records(job).unwrap().progress.archive_address.is_some()
 }
 
-fn destroy_a_class_block(job: JobId) {
+pub fn destroy_a_class_block(job: JobId) {
     damage_every_copy(records(job).unwrap().blocks(counter(job)).next().unwrap().object.digest);
 }
 
-async fn archived_job(cluster: &Cluster, plan: JobPlan, is_shared: bool) -> JobId {
+pub async fn archived_job(cluster: &Cluster, plan: JobPlan, is_shared: bool) -> JobId {
     let plan = plan.prepare();
     let source = is_shared.then(|| cluster.share(&plan));
     let job = cluster.submit_with(&plan, source, None).await.unwrap();
@@ -30,7 +30,7 @@ async fn archived_job(cluster: &Cluster, plan: JobPlan, is_shared: bool) -> JobI
     job
 }
 
-async fn start_with_archive(nodes: Vec<NodePlan>) -> Cluster {
+pub async fn start_with_archive(nodes: Vec<NodePlan>) -> Cluster {
     let cluster = Cluster::start(nodes).await;
     cluster.set_archive().await.unwrap();
     cluster

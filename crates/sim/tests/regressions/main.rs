@@ -5,6 +5,7 @@
 //! change to the leader or the worker changes the order of events in a seed.
 
 mod absences;
+mod archived_last_copies;
 mod archives;
 mod capacity;
 mod churn;
@@ -41,7 +42,7 @@ use rotamax_client::ModelName;
 use rotamax_sim::{
     Cluster, JobPlan, NodePlan, Trigger, disk, eventually, now, records, simulate, sleep,
 };
-use rotamax_wire::{BlockRun, ForgetNode, JobId};
+use rotamax_wire::{BlockRun, JobId};
 
 /// Runs a test on 20 seeds, because it must hold however its tasks happen to interleave.
 fn on_many_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
@@ -138,5 +139,5 @@ fn damage_every_copy(digest: Digest) {
 }
 
 async fn forget(cluster: &Cluster, node: usize, force: bool) -> rotamax_base::Result<()> {
-    cluster.client.ask(ForgetNode { node: format!("node{node}").into(), force }).await
+    cluster.client.forget(format!("node{node}").into(), force).await
 }

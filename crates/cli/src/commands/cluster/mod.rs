@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use rotamax_base::{Error, Result};
 use rotamax_client::Blocking;
 use rotamax_server::local_cluster::LocalCluster;
-use rotamax_wire::{ForgetNode, NodeName};
+use rotamax_wire::NodeName;
 use serde_json::json;
 
 use crate::Global;
@@ -73,7 +73,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         }
         Action::Forget { node, force } => {
             let cluster = Blocking::connect(path)?.warning_through(crate::output::warn_of);
-            cluster.run(cluster.ask(ForgetNode { node: node.as_str().into(), force }))?;
+            cluster.run(cluster.forget(node.as_str().into(), force))?;
             global.report(&json!({ "forgotten": node }), |_| format!("{node} is forgotten"))
         }
     }

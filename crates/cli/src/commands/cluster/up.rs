@@ -7,14 +7,13 @@ use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::Client;
 use rotamax_server::local_cluster::{LocalCluster, Settings};
 use rotamax_transport::{BitRate, ConnectionFile, Role, TokioRuntime};
-use rotamax_wire::AdminChange;
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::block_on;
 use crate::{
     Cli, Global,
-    commands::{Command, archive},
+    commands::{Command, archive::ArchiveOption},
 };
 
 /// How long to wait for the leader. It is short, because `up` restarts processes only between
@@ -51,8 +50,8 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     output_root: Vec<String>,
     /// Also write every finished model to this folder or s3:// address, as `policy --archive` does
-    #[arg(long, value_name = "ADDRESS|none", value_parser = archive::change)]
-    archive: Option<AdminChange>,
+    #[arg(long, value_name = "ADDRESS|none", value_parser = ArchiveOption::parse)]
+    archive: Option<ArchiveOption>,
     /// Give an option of `rotamax node` to all nodes (failure-timeout=5s) or to one
     /// (node-3:link-rate=200Mbit). An empty value removes the option. It may be repeated
     #[arg(long, value_name = "[NODE:]OPTION=VALUE")]
@@ -88,9 +87,13 @@ pub fn run(mut args: Args, folder: &Path, global: &Global) -> Result<()> {
             _ => Ok(Vec::new()),
         };
         cluster.up(joined).await?;
-        let Some(change) = archive else { return Ok(()) };
-        archive::make_folder(&change);
-        client.change(change).await.map(drop)
+        let Some(archive) = archive else { return Ok(()) };
+        // This line is repeated at every start, whatever is mounted at that moment.
+        let policy = client.users().await?.1;
+        match archive.is_in(&policy) {
+            true => Ok(()),
+            false => client.change(archive.choose(&policy)).await.map(drop),
+        }
     })?;
     report(&cluster, global)
 }

@@ -1,0 +1,143 @@
+//! The nodes' last copies of a model go only when two machines have just opened it in the archive.
+
+use rotamax_sim::archive::{self, ArchiveFault};
+use rotamax_wire::{Source, Until};
+
+use crate::{archives::*, *};
+
+fn address(job: JobId) -> String {
+    records(job).unwrap().progress.archive_address.unwrap()
+}
+
+/// Stops the nodes that have this object, and returns them.
+fn stop_holders(cluster: &Cluster, digest: Digest) -> BTreeSet<usize> {
+    let holders = BTreeSet::from_iter(disk::saved_copies(digest).iter().map(|copy| copy.node));
+    holders.iter().for_each(|&node| cluster.crash(node));
+    holders
+}
+
+#[test]
+fn a_model_that_has_left_the_archive_is_written_again_for_a_wait_a_deletion_and_expiry() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        for job in 1..=3 {
+            archived_job(&cluster, JobPlan { seed: job, ..JobPlan::default() }, job == 2).await;
+            let (address, model) = (address(job), archive::model_at(&address(job)));
+            if job == 2 {
+                archive::damage(&address)
+            } else {
+                archive::remove_models()
+            }
+            match job {
+                1 => drop(cluster.client.wait(job, Until::Ended, |_| ()).await.unwrap()),
+                2 => cluster.delete_unless_needed(job).await.unwrap(),
+                _ => {
+                    cluster.expire_jobs().await.unwrap();
+                    eventually("it expires", async || records(job).is_none()).await
+                }
+            }
+            assert_eq!(archive::model_at(&address), model);
+        }
+    });
+}
+
+#[test]
+fn no_job_goes_while_the_archive_is_away_is_another_or_is_on_one_machine() {
+    for seed in 0..12 {
+        let test = async move {
+            let cluster = start_with_archive(NodePlan::large(3)).await;
+            let job = archived_job(&cluster, JobPlan::default(), true).await;
+            match seed as usize % 5 {
+                3 => archive::set_fault(Some(ArchiveFault::Refuses)),
+                4 => archive::replace(),
+                host => archive::set_fault(Some(ArchiveFault::OnlyOn(host))),
+            }
+            let refusal = cluster.delete_unless_needed(job).await.unwrap_err();
+            assert!(refusal.message.contains("only copy"), "{refusal}");
+            cluster.expire_jobs().await.unwrap();
+            sleep(seconds(60)).await;
+            assert_eq!(query(&cluster, job).await, Ok(3));
+            archive::set_fault(None);
+            cluster.set_archive().await.unwrap();
+            eventually("it expires", async || records(job).is_none()).await;
+        };
+        simulate(seed, test).assert_clean();
+    }
+}
+
+#[test]
+fn a_model_is_not_archived_on_the_word_of_two_nodes_of_one_machine() {
+    on_many_seeds(|| async {
+        let mut nodes = NodePlan::large(3);
+        nodes[1].host = nodes[2].host;
+        archive::set_fault(Some(ArchiveFault::OnlyOn(nodes[2].host)));
+        let cluster = start_with_archive(nodes).await;
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        assert_finishes(&cluster, job).await;
+        sleep(seconds(40)).await;
+        assert!(!is_archived(job));
+    });
+}
+
+#[test]
+fn nodes_that_are_away_cost_an_archived_job_nothing() {
+    for seed in 0..8 {
+        let test = async move {
+            let cluster = start_with_archive(NodePlan::large(5)).await;
+            let job = archived_job(&cluster, JobPlan::default(), true).await;
+            cluster.client.keep(job, seed % 2 == 0).await.unwrap();
+            cluster.settle().await;
+            let away = stop_holders(
+                &cluster,
+                records(job).unwrap().data.unwrap().example_blocks[0].digest,
+            );
+            sleep(seconds(200)).await;
+            away.into_iter().for_each(|node| cluster.boot(node));
+            cluster.settle().await;
+            assert_eq!(dropped(job), None);
+            let again = JobPlan { seed: 9, ..JobPlan::default() }.prepare();
+            let again = cluster.submit_with(&again, Some(Source::SameAs(job)), None).await.unwrap();
+            assert_finishes(&cluster, again).await;
+        };
+        simulate(seed, test).assert_clean();
+    }
+}
+
+#[test]
+fn a_kept_job_rebuilds_what_it_loses_although_it_is_archived() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let job = archived_job(&cluster, JobPlan::default(), true).await;
+        cluster.client.keep(job, true).await.unwrap();
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+    });
+}
+
+#[test]
+fn a_node_with_a_last_copy_is_forgotten_only_once_the_archive_has_been_checked() {
+    for seed in 0..10 {
+        let test = async move {
+            let cluster = start_with_archive(NodePlan::large(7)).await;
+            let job = archived_job(&cluster, JobPlan::default(), true).await;
+            cluster.settle().await;
+            archive::set_fault(Some(ArchiveFault::TakesNothing));
+            let is_emptied = seed % 2 == 0;
+            if is_emptied {
+                archive::remove_models();
+            }
+            let away =
+                stop_holders(&cluster, records(job).unwrap().data.unwrap().catalogue[0].digest);
+            sleep(seconds(20)).await;
+            for node in away {
+                let refusal = forget(&cluster, node, false).await.err();
+                assert_eq!(
+                    refusal.map(|it| it.message.contains("last copy")),
+                    is_emptied.then_some(true)
+                );
+            }
+        };
+        simulate(seed, test).assert_clean();
+    }
+}
