@@ -132,6 +132,7 @@ has been replaced, as it was at commit 655cc66 or before.
 |---|---|
 | [listings.md](listings.md) | The made-up listings have a vocabulary that grows as that of real product titles does. |
 | [simulator.md](simulator.md) | How the deterministic simulator works, and what it checks. |
+| [names.md](names.md) | How a name keeps its meaning through expiry, deletion and a move to another cluster. |
 | [bugs.md](bugs.md) | The bugs that the simulator found, and the test that keeps each from coming back. |
 | [bugs/](bugs/) | One file for each later bug: how it showed, its cause, the fix, its test and its cost. |
 | [fault-checks.md](fault-checks.md) | How the promises are checked on real processes, with every change that was made to those checks. |

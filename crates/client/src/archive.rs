@@ -1,24 +1,45 @@
-//! Finds models in an archive, by listing it. That needs no cluster.
+//! Finds models in an archive by listing it, and keeps the notes beside them. That needs no cluster.
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Digest, Error, Result, address::in_s3};
+use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_s3, guard};
 use rotamax_model::Folder;
-use rotamax_sources::bucket::names_under;
-use rotamax_wire::archive::{ArchivedModel, MARK, file_name};
+use rotamax_sources::bucket::{Key, names_under};
+use rotamax_wire::{
+    archive::{ArchivedModel, ChosenArchive, MARK, file_name},
+    name_history::{CLUSTERS, NOTES, NewNote, Note},
+};
 
 /// A model's folder has one of these once it is whole.
 const LAST_FILES: [&str; 2] = ["checksums.b3", "current.json"];
+/// A cluster tries this often to add itself to a list that others are changing.
+const MOST_TRIES: usize = 8;
 
 /// The folder or the `s3://` address to which clusters write their finished models.
 pub struct Archive(PathBuf);
 
+/// What an archive has of one name.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// The models' folders.
+    pub models: Vec<(ArchivedModel, PathBuf)>,
+    pub notes: Vec<Note>,
+    /// The clusters that have used the archive, in the order of their arrival.
+    pub clusters: Vec<u64>,
+}
+
 impl Archive {
     pub(crate) fn new(address: &str) -> Self {
         Self(address.trim_end_matches('/').into())
+    }
+
+    /// Returns the archive that this path or address leads to.
+    pub fn at(top: &Path) -> Self {
+        Self(top.to_owned())
     }
 
     /// Returns the archive that this model's folder is in, if it is named as an archived one is.
@@ -29,32 +50,15 @@ impl Archive {
         Some(Self(model.parent()?.parent()?.into()))
     }
 
-    /// Returns the newest model of the jobs called `name` that `user` has run. If there is none and
-    /// `may_be_anothers`, it returns the newest of the one other user who has any.
-    pub(crate) fn newest(
-        &self,
-        name: &str,
-        user: &str,
-        may_be_anothers: bool,
-    ) -> Result<Option<PathBuf>> {
-        let (mut models, user) = (self.models(Some(name))?, file_name(user));
-        if !may_be_anothers || models.iter().any(|it| it.0.user == user) {
-            models.retain(|it| it.0.user == user);
-        }
-        if let Some([a, b]) = models.windows(2).find(|pair| pair[0].0.user != pair[1].0.user) {
-            return Err(Error::bad_input(format!(
-                "{} and {} both have an archived model called `{name}`; give its address, such as {}",
-                a.0.user,
-                b.0.user,
-                b.1.display()
-            )));
-        }
-        Ok(models.pop().map(|it| it.1))
+    /// Returns where this archive would have the model that was written to `address`, in any archive.
+    pub(crate) fn place_of(&self, address: &Path) -> PathBuf {
+        let former = address.ancestors().nth(2).unwrap_or(address);
+        self.0.join(address.strip_prefix(former).expect("it is an ancestor"))
     }
 
     /// Returns a model that has this fingerprint, and this name if one is given.
     pub fn find(&self, fingerprint: Digest, name: Option<&str>) -> Result<Option<PathBuf>> {
-        for (model, path) in self.models(name)? {
+        for (model, path) in models_among(self.entries(name).map_err(unreadable)?) {
             if model.fingerprint == fingerprint.short()
                 && Folder::fingerprint_at(&path)? == fingerprint
             {
@@ -64,31 +68,129 @@ impl Archive {
         Ok(None)
     }
 
-    /// Lists the whole models of one name or of all, oldest first.
-    fn models(&self, name: Option<&str>) -> Result<Vec<(ArchivedModel, PathBuf)>> {
-        let top = name.map_or(self.0.clone(), |name| self.0.join(file_name(name)));
-        let mut folders = vec![top.clone()];
-        if let Some(address) = in_s3(&top) {
-            let files = names_under(&format!("{address}/"))?;
-            let files = files.iter().filter_map(|it| it.rsplit_once('/'));
-            folders =
-                files.filter(|it| LAST_FILES.contains(&it.1)).map(|it| top.join(it.0)).collect();
-        } else if self.0.join(MARK).exists() {
-            for _ in 0..if name.is_some() { 1 } else { 2 } {
-                folders =
-                    folders.iter().map(|it| children(it)).collect::<Result<Vec<_>>>()?.concat();
-            }
-        } else {
-            let problem =
-                format!("the archive {} is not mounted on this machine", self.0.display());
-            return Err(Error::not_found(problem));
+    /// Lists all that a cluster's archive has of a name.
+    pub(crate) fn list(chosen: &ChosenArchive, name: &str) -> Result<Listing> {
+        let archive = Self::new(&chosen.address);
+        let entries = archive.entries(Some(name)).map_err(unreadable)?;
+        let clusters = archive.clusters().map_err(unreadable)?;
+        archive.check_mounted()?;
+        if let Some(mark) = &chosen.mark
+            && fs::read_to_string(archive.0.join(MARK))?.trim() != mark
+        {
+            let problem = format!("this machine has another archive at {}", chosen.address);
+            return Err(Error::unavailable(problem));
         }
-        let parse =
-            |path: PathBuf| Some((ArchivedModel::parse(path.file_name()?.to_str()?)?, path));
-        let mut models = Vec::from_iter(folders.into_iter().filter_map(parse));
-        models.sort();
-        Ok(models)
+        let notes = entries.iter().filter_map(|it| Note::parse(it.file_name()?.to_str()?));
+        Ok(Listing { notes: notes.collect(), models: models_among(entries), clusters })
     }
+
+    /// Lists the models' folders, of one name or of all. With a name, it lists the notes too.
+    fn entries(&self, name: Option<&str>) -> Result<Vec<PathBuf>> {
+        let top = name.map_or(self.0.clone(), |name| self.0.join(file_name(name)));
+        if let Some(address) = in_s3(&top) {
+            let entry = |file: &String| match file.rsplit_once('/')? {
+                (NOTES, _) => Some(top.join(file)),
+                (folder, last) => LAST_FILES.contains(&last).then(|| top.join(folder)),
+            };
+            return Ok(names_under(&format!("{address}/"))?.iter().filter_map(entry).collect());
+        }
+        self.check_mounted()?;
+        let mut entries = children(&top)?;
+        match name {
+            Some(_) => entries.extend(children(&top.join(NOTES))?),
+            None => {
+                entries =
+                    entries.iter().map(|it| children(it)).collect::<Result<Vec<_>>>()?.concat();
+            }
+        }
+        self.check_mounted().map(|()| entries)
+    }
+
+    fn check_mounted(&self) -> Result<()> {
+        match in_s3(&self.0).is_some() || self.0.join(MARK).exists() {
+            true => Ok(()),
+            false => Err(Error::unavailable(format!(
+                "the archive {} is not mounted on this machine",
+                self.0.display()
+            ))),
+        }
+    }
+
+    fn clusters(&self) -> Result<Vec<u64>> {
+        let path = self.0.join(CLUSTERS);
+        let bytes = match in_s3(&path) {
+            Some(address) => Key::new(address)?.read_small()?.map(|it| it.bytes.to_vec()),
+            None => match fs::read(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                read => Some(read.map_err(|error| Error::from(error).at(path.display()))?),
+            },
+        };
+        let text = String::from_utf8_lossy(bytes.as_deref().unwrap_or_default());
+        Ok(text.lines().filter_map(|line| u64::from_str_radix(line, 16).ok()).collect())
+    }
+
+    /// Adds a cluster to the archive's list, and writes those of its notes that are not there yet.
+    pub fn write_notes(&self, cluster: u64, notes: &[NewNote]) -> Result<()> {
+        let (arrival, clusters) = self.arrive(cluster)?;
+        for NewNote { name, model, era, deleted_in } in notes.iter().cloned() {
+            let note = Note { model, cluster, era, arrival, clusters, deleted_in };
+            let folder = self.0.join(file_name(&name)).join(NOTES);
+            let path = folder.join(note.to_string());
+            let write = || -> Result<()> {
+                if !path.exists() {
+                    guard::create_folders(&folder)?;
+                    File::create(&path)?.sync_all()?;
+                }
+                Ok(File::open(&folder)?.sync_all()?)
+            };
+            match in_s3(&path) {
+                Some(address) => _ = Key::new(address)?.swap(None, Vec::new())?,
+                None => write().map_err(|error| error.at(path.display()))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a cluster to the list, unless it is there. Returns its place, and the list's length.
+    fn arrive(&self, cluster: u64) -> Result<(u64, u64)> {
+        let (path, line) = (self.0.join(CLUSTERS), format!("{cluster:016x}\n"));
+        for _ in 0..MOST_TRIES {
+            let clusters = self.clusters()?;
+            if let Some(place) = clusters.iter().position(|&it| it == cluster) {
+                return Ok((place as u64, clusters.len() as u64));
+            }
+            if let Some(address) = in_s3(&path) {
+                let key = Key::new(address)?;
+                let old = key.read_small()?;
+                let lines = old.as_ref().map_or(&[][..], |it| &it.bytes[..]);
+                key.swap(old.as_ref(), [lines, line.as_bytes()].concat())?;
+            } else {
+                let append = || {
+                    let mut file = File::options().append(true).create(true).open(&path)?;
+                    file.write_all(line.as_bytes())?;
+                    file.sync_all().and_then(|()| File::open(&self.0)?.sync_all())
+                };
+                append().map_err(|error| Error::from(error).at(path.display()))?;
+            }
+        }
+        Err(Error::unavailable("other clusters keep changing this list").at(path.display()))
+    }
+}
+
+/// An archive that cannot be read is never the fault of a command's input.
+pub(crate) fn unreadable(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::BadInput | ErrorKind::NotFound => Error::unavailable(error),
+        _ => error,
+    }
+}
+
+/// Returns those that are models, in the order of their times.
+fn models_among(entries: Vec<PathBuf>) -> Vec<(ArchivedModel, PathBuf)> {
+    let parse = |path: PathBuf| Some((ArchivedModel::parse(path.file_name()?.to_str()?)?, path));
+    let mut models = Vec::from_iter(entries.into_iter().filter_map(parse));
+    models.sort();
+    models
 }
 
 fn children(folder: &Path) -> Result<Vec<PathBuf>> {

@@ -18,6 +18,7 @@ mod keys;
 mod link;
 mod model;
 mod model_name;
+mod name_history;
 mod names;
 mod new_job;
 mod normalizers;

@@ -1,20 +1,32 @@
 //! Finds a job by its number or by its name, and its model on the nodes or in the archive.
 
-use std::path::PathBuf;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_model::Folder;
-use rotamax_wire::{GetJob, GetModel, JobId, JobState, KeyedJob, Source, limits::split_epoch};
+use rotamax_wire::{
+    GetJob, GetModel, JobId, KeyedJob, Source,
+    limits::split_epoch,
+    name_history::{GetName, NameView, NamedJob},
+};
 
-use crate::{Archive, Blocking, FoundModel, ModelName};
+use crate::{
+    Archive, Blocking, Client, FoundModel, ModelName,
+    archive::{Listing, unreadable},
+    name_history::{NameHistory, Remains, needs_archive},
+};
+
+/// A deletion waits this long for its note, and looks for it this often.
+const NOTE_WAIT: [Duration; 2] = [Duration::from_secs(10), Duration::from_millis(20)];
 
 /// Which job a name stands for when several have it, as the runs of a weekly job do.
 ///
-/// If the caller has any job of that name, the jobs of other users are not considered.
+/// If the caller has any job or archived model of that name, other users' jobs are not considered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharedName {
-    /// The newest that is done or, if none is, the newest. This suits a model or a data set.
-    NewestDone,
     /// The newest. This suits following or stopping a job.
     Newest,
     /// None of them: a name that several jobs have is an error. This suits an action that cannot be
@@ -31,50 +43,88 @@ enum Use {
     Data,
 }
 
-/// What is needed of a job to find it by its name.
-struct NamedJob {
-    job: JobId,
-    name: String,
-    user: String,
-    is_done: bool,
+impl Client {
+    /// Deletes a job as [`Self::delete`] does with `force`, and otherwise as [`Self::delete_unless_needed`]
+    /// does. The job's model then gives up its name.
+    pub async fn delete_for_user(&self, job: JobId, force: bool) -> Result<Option<String>> {
+        let name = match self.ask(GetJob { job }).await {
+            Err(error) if error.kind == ErrorKind::NotFound => None,
+            view => view?.name,
+        };
+        let address = match force {
+            true => self.delete(job).await.map(|()| None)?,
+            false => self.delete_unless_needed(job).await?,
+        };
+        if let Some(name) = name {
+            self.await_deletion_note(job, &name).await;
+        }
+        Ok(address)
+    }
+
+    /// Waits until the archive has been told that a job of this name was deleted, so that the next
+    /// cluster knows it too. If the archive is away, the leader goes on trying by itself.
+    async fn await_deletion_note(&self, job: JobId, name: &str) {
+        let deadline = self.runtime.now() + NOTE_WAIT[0];
+        while let Some(left) = deadline.checked_sub(self.runtime.now())
+            && let Ok(view) = self.ask_within(left, GetName { name: name.to_owned() }).await
+            && view.record.unnoted_deletions.iter().any(|it| it.model.job == job)
+            && view.archive.is_some()
+            && !view.notes_fail
+        {
+            self.runtime.sleep(NOTE_WAIT[1]).await;
+        }
+    }
 }
 
 impl Blocking {
     /// Finds the model that `JOB` or `JOB@EPOCH` stands for, where `JOB` is a job's number or its name.
-    /// A name that several jobs have means [`SharedName::NewestDone`]. It means an archived model if no job
-    /// has it, or if the caller has such a model and only unfinished jobs.
     pub fn find_model(&self, text: &str) -> Result<FoundModel> {
         if let Ok(numbered) = text.parse() {
             return self.locate(numbered);
         }
-        let jobs = self.named_jobs()?;
-        let chosen = choose_model(&jobs, text, self.user());
-        let (name, epoch) = split_epoch(text).map_or((text, None), |it| (it.0, Some(it.1)));
-        let is_unknown = chosen.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound);
-        let job = chosen.as_ref().ok().and_then(|model| jobs.iter().find(|it| it.job == model.job));
-        let is_own_and_unfinished = job.is_some_and(|it| !it.is_done && it.user == self.user());
-        if (is_unknown || (epoch.is_none() && is_own_and_unfinished))
-            && let Some(archive) = self.archive()?
-        {
-            let has_epoch = |path: &PathBuf| -> Result<bool> {
-                Ok(epoch.is_none() || epoch == Some(Folder::provenance_at(path)?.epoch))
-            };
-            match (archive.newest(name, self.user(), is_unknown), &chosen) {
-                (Ok(Some(path)), _) if has_epoch(&path)? => {
-                    return Ok(FoundModel::Folder { path, job: None });
-                }
-                (Ok(Some(_)), _) => {
-                    return Err(Error::not_found(format!(
-                        "the archive has only the last epoch of `{name}`"
-                    )));
-                }
-                (Err(error), Err(unknown)) if is_unknown => {
-                    return Err(Error::new(error.kind, format!("{unknown}, and {error}")));
-                }
-                _ => {}
+        let (name, epoch) = match split_epoch(text) {
+            Some(split) => {
+                let jobs = [self.name_view(text)?.jobs, self.name_view(split.0)?.jobs];
+                choose_reading(text, split, jobs.each_ref().map(Vec::as_slice), self.user())?
+            }
+            None => (text, None),
+        };
+        let resolve = || self.history(name, &self.name_view(name)?)?.model(self.user()).cloned();
+        let mut entry = resolve()?;
+        if entry.remains == Remains::Job {
+            match self.locate_if_present(ModelName { job: entry.job, epoch })? {
+                Some(found) => return Ok(found),
+                // The job may have expired in this moment.
+                None => entry = resolve()?,
             }
         }
-        self.locate(chosen?)
+        match entry.remains {
+            Remains::Job => Ok(FoundModel::Job(ModelName { job: entry.job, epoch })),
+            Remains::Nothing => Err(expired(name, entry.job, "is not in the archive")),
+            Remains::Model(path) => {
+                let last = Folder::provenance_at(&path).map_err(unreadable)?.epoch;
+                if epoch.is_some_and(|epoch| epoch != last) {
+                    let problem = format!("the archive has only the last epoch of `{name}`");
+                    return Err(Error::not_found(problem));
+                }
+                Ok(FoundModel::Folder { path, job: None })
+            }
+        }
+    }
+
+    fn name_view(&self, name: &str) -> Result<NameView> {
+        self.run(self.ask(GetName { name: name.to_owned() }))
+    }
+
+    /// Reads as much of a name's history as decides what it means to the caller.
+    fn history(&self, name: &str, view: &NameView) -> Result<NameHistory> {
+        let listing = match view.archive.as_ref().filter(|_| needs_archive(view, self.user())) {
+            None => Listing::default(),
+            Some(archive) => Archive::list(archive, name).map_err(|error| {
+                error.at(format_args!("the archive may have what `{name}` means"))
+            })?,
+        };
+        Ok(NameHistory::new(name, view, &listing))
     }
 
     /// Finds the last model of any job, or an archived one, that has this fingerprint.
@@ -90,21 +140,26 @@ impl Blocking {
         Ok(path.map(|path| FoundModel::Folder { path, job: None }))
     }
 
-    /// Chooses the nodes' copy of a job's model, unless they lack some of it and the archive has it.
     fn locate(&self, name: ModelName) -> Result<FoundModel> {
+        Ok(self.locate_if_present(name)?.unwrap_or(FoundModel::Job(name)))
+    }
+
+    /// Chooses the nodes' copy of a job's model or, if they lack some of it, the archive's.
+    fn locate_if_present(&self, name: ModelName) -> Result<Option<FoundModel>> {
         let is_whole = match self.run(self.ask(GetModel { job: name.job, epoch: name.epoch })) {
             Ok(view) => (view.blocks.iter().chain(&view.catalogue).chain([&view.schedule]))
                 .all(|it| !it.storage_nodes.is_empty()),
             Err(error) if error.kind == ErrorKind::NotFound => false,
             Err(error) => return Err(error),
         };
-        Ok(match if is_whole { None } else { self.archived_copy(name)? } {
-            Some(path) => FoundModel::Folder { path, job: Some(name.job) },
-            None => FoundModel::Job(name),
-        })
+        if is_whole {
+            return Ok(Some(FoundModel::Job(name)));
+        }
+        Ok(self.archived_copy(name)?.map(|path| FoundModel::Folder { path, job: Some(name.job) }))
     }
 
-    /// Returns the address of a job's model in the archive, if it was written there.
+    /// Returns the address of a job's model in the archive, if it was written there. The archive may
+    /// have moved since, or the model may have stayed in a former one.
     pub(crate) fn archived_copy(&self, name: ModelName) -> Result<Option<PathBuf>> {
         let job = match self.run(self.ask(GetJob { job: name.job })) {
             Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
@@ -112,12 +167,18 @@ impl Blocking {
         };
         let is_last = name.epoch.is_none_or(|epoch| epoch == job.committed_epoch);
         let Some(address) = job.archive_address.filter(|_| is_last) else { return Ok(None) };
-        let checked = Folder::fingerprint_at(address.as_ref()).and_then(|found| {
-            let other = || Error::damaged(format!("{address} has another model"));
-            (Some(found) == job.fingerprint).then(|| Some(address.clone().into())).ok_or_else(other)
-        });
+        let check = |path: PathBuf| match Some(Folder::fingerprint_at(&path)?) == job.fingerprint {
+            true => Ok(Some(path)),
+            false => Err(Error::damaged(format!("{} has another model", path.display()))),
+        };
+        let recorded = Path::new(&address);
+        let moved = self.archive()?.map(|it| it.place_of(recorded)).filter(|it| it != recorded);
+        let checked = match moved {
+            Some(moved) => check(moved).or_else(|error| check(recorded.into()).or(Err(error))),
+            None => check(recorded.into()),
+        };
         checked.map_err(|error| {
-            error.at(format_args!("the model of {name} must be read from the archive"))
+            unreadable(error).at(format_args!("the model of {name} must be read from the archive"))
         })
     }
 
@@ -143,7 +204,13 @@ impl Blocking {
     /// Finds the job whose data a submission takes. `holder` is as for [`Self::find_parent`].
     pub fn find_data(&self, text: &str, holder: Option<&KeyedJob>) -> Result<JobId> {
         let recorded = self.recorded_input(text, Use::Data, holder)?;
-        recorded.map_or_else(|| self.find_job(text, SharedName::NewestDone), |it| Ok(it.job))
+        if let Some(job) = recorded.map(|it| it.job).or(text.parse().ok()) {
+            return Ok(job);
+        }
+        match self.history(text, &self.name_view(text)?)?.data(self.user())? {
+            entry if entry.remains == Remains::Job => Ok(entry.job),
+            entry => Err(expired(text, entry.job, "has no data")),
+        }
     }
 
     /// If `holder` has a submission's key, the name of an input keeps the meaning that it had for that
@@ -186,28 +253,37 @@ impl Blocking {
 
     /// The job that has this number or name.
     pub fn find_job(&self, text: &str, shared: SharedName) -> Result<JobId> {
-        match text.parse() {
-            Ok(number) if shared == SharedName::Refuse => {
-                check_number(&self.named_jobs()?, text, number).map(|()| number)
+        if let Ok(number) = text.parse() {
+            if shared == SharedName::Refuse {
+                check_number(&self.name_view(text)?.jobs, text, number)?;
             }
-            Ok(number) => Ok(number),
-            Err(_) => choose(&self.named_jobs()?, text, self.user(), shared),
+            return Ok(number);
         }
-    }
-
-    fn named_jobs(&self) -> Result<Vec<NamedJob>> {
-        let named = self.run(self.jobs())?.into_iter().filter_map(|it| {
-            // A damaged job may be done, and its name must not silently mean an older one.
-            let is_done = matches!(it.state, JobState::Done | JobState::Damaged);
-            Some(NamedJob { job: it.job, name: it.name?, user: it.user, is_done })
-        });
-        Ok(named.collect())
+        let mut view = self.name_view(text)?;
+        // Here the archive can only show that another user's job is not what the caller means.
+        if view.jobs.is_empty() || view.jobs.iter().any(|it| it.user == self.user()) {
+            view.archive = None;
+        }
+        let jobs = self.history(text, &view)?.jobs(self.user())?;
+        if shared == SharedName::Refuse && jobs.len() > 1 {
+            return Err(Error::bad_input(format!(
+                "{} jobs are called `{text}`; give the number of one, which `rotamax jobs` lists",
+                jobs.len()
+            )));
+        }
+        Ok(*jobs.last().expect("there is at least one"))
     }
 }
 
-/// Refuses a number that is also another job's name. No new job can have such a name.
-fn check_number(jobs: &[NamedJob], text: &str, number: JobId) -> Result<()> {
-    match jobs.iter().find(|it| it.name == text && it.job != number) {
+fn expired(name: &str, job: JobId, lack: &str) -> Error {
+    Error::not_found(format!(
+        "`{name}` means job {job}, which has expired and {lack}; give another job by its number"
+    ))
+}
+
+/// Refuses a number that is also the name of one of these jobs. No new job can have such a name.
+fn check_number(named: &[NamedJob], text: &str, number: JobId) -> Result<()> {
+    match named.iter().find(|it| it.job != number) {
         Some(NamedJob { job, .. }) => Err(Error::bad_input(format!(
             "`{text}` is a number, and also the name of job {job}; give {job} for that job, or \
              0{text} for job {number}"
@@ -216,73 +292,46 @@ fn check_number(jobs: &[NamedJob], text: &str, number: JobId) -> Result<()> {
     }
 }
 
-/// No new job can be called `NAME@EPOCH`, but an old one may be. The caller's own jobs then decide
-/// which is meant.
-fn choose_model(jobs: &[NamedJob], text: &str, user: &str) -> Result<ModelName> {
-    // It is `None` if no job has the name, and otherwise whether the caller has one.
-    let claim = |name| jobs.iter().filter(|it| it.name == name).map(|it| it.user == user).max();
-    let (name, epoch) = match split_epoch(text) {
-        Some((name, epoch)) if claim(text).is_none() || claim(name) > claim(text) => {
-            (name, Some(epoch))
-        }
-        Some((name, epoch)) if claim(name) == claim(text) => {
-            return Err(Error::bad_input(format!(
-                "`{text}` is a job's name, and also epoch {epoch} of `{name}`; give the job's \
-                 number, which `rotamax jobs` lists"
-            )));
-        }
-        _ => (text, None),
-    };
-    Ok(ModelName { job: choose(jobs, name, user, SharedName::NewestDone)?, epoch })
-}
-
-fn choose(jobs: &[NamedJob], name: &str, user: &str, shared: SharedName) -> Result<JobId> {
-    let mut named = Vec::from_iter(jobs.iter().filter(|job| job.name == name));
-    if named.iter().any(|job| job.user == user) {
-        named.retain(|job| job.user == user);
-    }
-    if let Some([a, b]) = named.windows(2).find(|pair| pair[0].user != pair[1].user) {
+/// Returns the name and the epoch in `text`. No new job can be called `NAME@EPOCH`, but an old one may
+/// be, and the caller's own jobs then decide. `jobs` are those called `text`, and those called `name`.
+fn choose_reading<'a>(
+    text: &'a str,
+    (name, epoch): (&'a str, u32),
+    jobs: [&[NamedJob]; 2],
+    user: &str,
+) -> Result<(&'a str, Option<u32>)> {
+    // A claim is `None` if no job has the name, and otherwise whether the caller has one.
+    let [whole, split] = jobs.map(|jobs| jobs.iter().map(|it| it.user == user).max());
+    if whole.is_some() && whole == split {
         return Err(Error::bad_input(format!(
-            "{} and {} both have a job called `{name}` ({} and {}); give its number",
-            a.user, b.user, a.job, b.job
+            "`{text}` is a job's name, and also epoch {epoch} of `{name}`; give the job's number, \
+             which `rotamax jobs` lists"
         )));
     }
-    if shared == SharedName::Refuse && named.len() > 1 {
-        return Err(Error::bad_input(format!(
-            "{} jobs are called `{name}`; give the number of one, which `rotamax jobs` lists",
-            named.len()
-        )));
-    }
-    let is_preferred = |job: &NamedJob| shared == SharedName::NewestDone && job.is_done;
-    let chosen = named.iter().max_by_key(|job| (is_preferred(job), job.job));
-    chosen.map(|job| job.job).ok_or_else(|| {
-        Error::not_found(format!("there is no job called `{name}`; `rotamax jobs` lists them"))
-    })
+    Ok(if whole > split { (text, None) } else { (name, Some(epoch)) })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn job(job: JobId, name: &str, user: &str) -> NamedJob {
-        NamedJob { job, name: name.into(), user: user.into(), is_done: true }
+    fn job(job: JobId, user: &str) -> [NamedJob; 1] {
+        [NamedJob { job, user: user.into(), is_done: true, expired_namesake: None }]
     }
 
     #[test]
     fn an_old_name_with_an_epoch_captures_nobody_elses_reference() {
-        let jobs = [job(1, "weekly", "ann"), job(2, "weekly@3", "bob")];
-        let find = |user| choose_model(&jobs, "weekly@3", user);
-        assert_eq!(find("ann"), Ok(ModelName { job: 1, epoch: Some(3) }));
-        assert_eq!(find("bob"), Ok(ModelName { job: 2, epoch: None }));
+        let (whole, split) = (job(2, "bob"), job(1, "ann"));
+        let find = |user| choose_reading("weekly@3", ("weekly", 3), [&whole, &split], user);
+        assert_eq!(find("ann"), Ok(("weekly", Some(3))));
+        assert_eq!(find("bob"), Ok(("weekly@3", None)));
         assert!(find("cy").unwrap_err().message.contains("give the job's number"));
     }
 
     #[test]
     fn a_number_that_is_another_jobs_old_name_is_refused() {
-        let jobs = [job(2, "1", "ann"), job(3, "3", "ann")];
-        assert!(check_number(&jobs, "1", 1).unwrap_err().message.contains("01 for job 1"));
-        for (text, number) in [("01", 1), ("2", 2), ("3", 3)] {
-            check_number(&jobs, text, number).unwrap();
-        }
+        assert!(check_number(&job(2, "ann"), "1", 1).unwrap_err().message.contains("01 for job 1"));
+        check_number(&[], "01", 1).unwrap();
+        check_number(&job(3, "ann"), "3", 3).unwrap();
     }
 }

@@ -8,7 +8,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rotamax_base::Error;
-use rotamax_wire::{Archive, JobId, NodeName, archive::ChosenArchive};
+use rotamax_wire::{Archive, JobId, NodeName, archive::ChosenArchive, record::ClusterRecord};
 
 use crate::{cluster::Cluster, job::Job, membership::Member, queue::JobQueue, tasks::TaskHandle};
 
@@ -76,7 +76,12 @@ impl Archiver {
 
     /// Takes in the tasks that have ended, and starts those that are due. Returns whether an attempt has
     /// succeeded.
-    pub fn advance(&mut self, cluster: &mut Cluster, jobs: &mut JobQueue) -> bool {
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        jobs: &mut JobQueue,
+        record: &ClusterRecord,
+    ) -> bool {
         let (Self { archive: Some(_), attempts, nodes }, mut has_succeeded) = (self, false) else {
             return false;
         };
@@ -105,7 +110,7 @@ impl Archiver {
             }
             let own = attempts.entry(job.id()).or_default();
             if own.running.is_none() && cluster.now >= own.not_before {
-                own.running = own.start(cluster, job, nodes);
+                own.running = own.start(cluster, job, nodes, record);
                 begun += usize::from(own.has_begun() && !has_begun);
             }
         }
@@ -118,9 +123,15 @@ impl Attempts {
         self.writer.is_some() || self.running.is_some()
     }
 
-    fn start(&self, cluster: &mut Cluster, job: &Job, nodes: &mut NodeChoice) -> Option<Running> {
+    fn start(
+        &self,
+        cluster: &mut Cluster,
+        job: &Job,
+        nodes: &mut NodeChoice,
+        record: &ClusterRecord,
+    ) -> Option<Running> {
         let node = nodes.choose(cluster, self.writer.as_ref().map(|it| &it.0))?;
-        let task = job.archive_task(self.writer.is_none())?;
+        let task = job.archive_task(self.writer.is_none(), record)?;
         let (address, task) = (task.address.clone(), cluster.start(&node, task, 0));
         nodes.busy.push(node.clone());
         Some(Running { task, node, address, began: cluster.now })

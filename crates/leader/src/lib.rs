@@ -20,6 +20,7 @@
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
 //! | `archiver` | `Archiver` | The attempts to write finished models to the archive |
+//! | `name_notes` | `NameNotes` | The attempt to tell the archive of deleted jobs |
 //! | `own_memory` | `OwnMemory` | Whether this node has the memory to lead |
 //!
 //! The first four are bundled as a `Cluster`, which is what a job runs on. `requests` answers the
@@ -42,6 +43,7 @@ mod ingest;
 mod ingest_notes;
 mod job;
 mod membership;
+mod name_notes;
 mod own_memory;
 mod queue;
 mod repair;
@@ -75,6 +77,7 @@ use self::{
     copy_limit::CopyLimit,
     drains::Drains,
     job::Job,
+    name_notes::NameNotes,
     own_memory::OwnMemory,
     queue::{JobQueue, MetadataTotals},
     repair::{DesiredReplicas, Repair, Sweep},
@@ -114,6 +117,7 @@ pub struct Leader {
     jobs: JobQueue,
     accounts: Accounts,
     archiver: Archiver,
+    name_notes: NameNotes,
     repair: Repair,
     /// It takes the place of `repair` while this leader is overfull.
     sweep: Sweep,
@@ -157,6 +161,7 @@ impl Leader {
             jobs,
             accounts,
             archiver,
+            name_notes: NameNotes::default(),
             repair: Repair::default(),
             sweep: Sweep::default(),
             copy_limit: CopyLimit::default(),
@@ -326,10 +331,12 @@ impl Leader {
         }
         self.archiver.greet_jobs(&mut self.jobs);
         self.jobs.collect(&mut self.cluster);
-        if self.archiver.advance(&mut self.cluster, &mut self.jobs) {
+        if self.archiver.advance(&mut self.cluster, &mut self.jobs, &self.record) {
             // The next review may come too late for the proof.
             self.request_handler().expire_jobs();
         }
+        let archive = self.accounts.policy().chosen_archive();
+        self.name_notes.advance(&mut self.cluster, &mut self.record, &self.jobs, archive);
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if self.jobs.take_need_of_spare_metadata() {
@@ -429,6 +436,7 @@ impl Leader {
     fn request_handler(&mut self) -> RequestHandler<'_> {
         let Self { cluster, jobs, accounts, repair, drains, record, memory, reports, .. } = self;
         RequestHandler {
+            notes_fail: self.name_notes.is_failing(),
             cluster,
             jobs,
             accounts,

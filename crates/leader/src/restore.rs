@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rotamax_algorithm::fingerprint;
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AuditEvent, JobId, Policy, SavedBlock, Source, Users,
+    AuditEvent, ExpiryStart, JobId, Policy, SavedBlock, Source, Users,
     pages::Pages,
     record::{AbsentNode, ClusterRecord, Dropped, JobKey, Key, Progress, StoredRecord},
 };
@@ -165,7 +165,8 @@ pub(crate) struct Restored {
 }
 
 /// Reads the records, and adds the members that they list to `cluster`. If there is no record of the
-/// cluster itself, then the cluster is new, and gets the identity `new_id`.
+/// cluster itself, then the cluster is new, and gets the identity `new_id`. After a recovery, a new
+/// era does.
 pub(crate) fn restore(
     cluster: &mut Cluster,
     mut records: BTreeMap<Key, Box<dyn StoredRecord>>,
@@ -182,7 +183,7 @@ pub(crate) fn restore(
         cluster.log.adopt_pages(key.clone(), pages);
     }
     let mut records = Records(records);
-    let record = records.take(Key::Cluster)?.unwrap_or_else(|| {
+    let mut record = records.take(Key::Cluster)?.unwrap_or_else(|| {
         let record = ClusterRecord::new(new_id);
         cluster.log.put(Key::Cluster, &record);
         record
@@ -195,6 +196,10 @@ pub(crate) fn restore(
     cluster.members.set_absent(absent.collect());
     let memory = OwnMemory::new(records.take_if_readable(Key::LeaderMemory).unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
+    if policy.expiry_start == ExpiryStart::UndatedRecovery {
+        record.names.begin_era(record.next_job, new_id);
+        cluster.log.put(Key::Cluster, &record);
+    }
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());
     let mut job_ids = Vec::new();
     for key in keys {

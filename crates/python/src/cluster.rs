@@ -220,10 +220,7 @@ impl Cluster {
     }
 
     fn delete(&self, py: Python, job: JobId, force: bool) -> PyResult<()> {
-        match force {
-            true => self.ask(py, |cluster| cluster.delete(job)).map(drop),
-            false => self.ask(py, |cluster| cluster.delete_unless_needed(job)).map(drop),
-        }
+        self.ask(py, |cluster| cluster.delete_for_user(job, force)).map(drop)
     }
 
     fn model(&self, py: Python, job: JobId, epoch: Option<u32>) -> PyResult<Model> {

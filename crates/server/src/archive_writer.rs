@@ -8,12 +8,15 @@ use std::process::Stdio;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_transport::ConnectionFile;
 use rotamax_wire::Archive;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 /// The hidden subcommand that reads an [`ArchiveOrder`] from one line of stdin, and prints a
 /// `Result<bool>`, both as JSON. It ends when stdin is closed, and so never outlives its node.
 pub const ARCHIVE_COMMAND: &str = "write-to-archive";
+
+/// The one that reads a [`rotamax_wire::name_history::WriteNotes`] in the same way.
+pub const NOTES_COMMAND: &str = "note-in-archive";
 
 /// What a node tells the process.
 #[derive(Serialize, Deserialize)]
@@ -26,18 +29,25 @@ pub struct ArchiveOrder {
 
 impl ArchiveOrder {
     pub(crate) async fn carry_out(self) -> Result<bool> {
-        // This is the running program, even if an upgrade has replaced its file.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("rotamax").arg(ARCHIVE_COMMAND).env("RAYON_NUM_THREADS", "1");
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
-        let mut writer = command.spawn().map_err(|it| Error::from(it).at("starting the writer"))?;
-        let mut stdin = writer.stdin.take().expect("it is a pipe");
-        let order = serde_json::to_string(&self).expect("it is plain data") + "\n";
-        stdin.write_all(order.as_bytes()).await?;
-        let output = writer.wait_with_output().await?;
-        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
-            let problem = format!("the writer ended with {}; see the node's log", output.status);
-            Err(Error::new(ErrorKind::Io, problem))
-        })
+        run_writer(ARCHIVE_COMMAND, self).await
     }
+}
+
+pub(crate) async fn run_writer<T: DeserializeOwned>(
+    subcommand: &str,
+    order: impl Serialize,
+) -> Result<T> {
+    // This is the running program, even if an upgrade has replaced its file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("rotamax").arg(subcommand).env("RAYON_NUM_THREADS", "1");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut writer = command.spawn().map_err(|it| Error::from(it).at("starting the writer"))?;
+    let mut stdin = writer.stdin.take().expect("it is a pipe");
+    let order = serde_json::to_string(&order).expect("it is plain data") + "\n";
+    stdin.write_all(order.as_bytes()).await?;
+    let output = writer.wait_with_output().await?;
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
+        let problem = format!("the writer ended with {}; see the node's log", output.status);
+        Err(Error::new(ErrorKind::Io, problem))
+    })
 }

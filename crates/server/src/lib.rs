@@ -20,7 +20,7 @@ mod run;
 mod web;
 
 pub use address::{Address, refuse_open_address};
-pub use archive_writer::{ARCHIVE_COMMAND, ArchiveOrder};
+pub use archive_writer::{ARCHIVE_COMMAND, ArchiveOrder, NOTES_COMMAND};
 pub use disk::usable_bytes;
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
 use lock::FolderLock;

@@ -14,14 +14,18 @@ use futures::future::BoxFuture;
 use rotamax_base::{Error, Result};
 use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
-use rotamax_wire::{Archive, JobId};
+use rotamax_wire::{Archive, JobId, name_history::WriteNotes};
 use rotamax_worker::Machine;
 use rustix::{
     fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat},
     io::Errno,
 };
 
-use crate::{ArchiveOrder, crash, process};
+use crate::{
+    ArchiveOrder,
+    archive_writer::{NOTES_COMMAND, run_writer},
+    crash, process,
+};
 
 const S3: &str = "s3://";
 /// Linux follows as many in one path.
@@ -50,6 +54,10 @@ impl Machine for ThisMachine {
 
     fn archive(&self, task: Archive) -> BoxFuture<'static, Result<bool>> {
         Box::pin(ArchiveOrder { task, cluster: self.connection.clone() }.carry_out())
+    }
+
+    fn write_notes(&self, task: WriteNotes) -> BoxFuture<'static, Result<()>> {
+        Box::pin(run_writer(NOTES_COMMAND, task))
     }
 
     fn cores(&self) -> u32 {

@@ -13,6 +13,7 @@ use crate::{
     AdminChange, AuditEvent, ClusterView, CompareFiles, Comparison, Destination, DrainNodes,
     GetJobByKey, GetTally, JobId, JobState, JobView, KeyedJob, Located, ModelView, NodeName,
     NormalizerShard, Policy, ScoringRequest, Submission, Term, UserView,
+    name_history::{GetName, NameView},
 };
 
 /// The longest that the leader holds back the answer to [`WaitForJob`].
@@ -73,6 +74,7 @@ request_enum! {
         Guarded -> GuardedReply,
         NoteReader -> Term,
         GetJobByKey -> Option<Box<KeyedJob>>,
+        GetName -> NameView,
         GetNextJob -> JobId,
         GetHistory -> JobView,
         CompareFiles -> Comparison,

@@ -33,8 +33,8 @@ impl ChosenArchive {
     }
 }
 
-/// What the name of a model's folder says. They are ordered as their jobs were submitted.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What the name of a model's folder says. They are ordered by their times.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ArchivedModel {
     /// When its job was submitted, as in `20270108T124528Z`.
     pub time: String,

@@ -25,6 +25,7 @@ mod located_list;
 mod log_position;
 mod measurements;
 pub mod migration;
+pub mod name_history;
 mod names;
 pub mod pages;
 mod progress;

@@ -45,4 +45,9 @@ fn from_version_4(_key: &[&str], _record: &mut Value) {}
 fn from_version_5(_key: &[&str], _record: &mut Value) {}
 
 /// Converts a record of release 0.6.0.
-fn from_version_6(_key: &[&str], _record: &mut Value) {}
+fn from_version_6(key: &[&str], record: &mut Value) {
+    // The archive has no notes of the models that it has got so far.
+    if let (["cluster"], Some(next_job)) = (key, record.get("next_job")) {
+        record["names"] = serde_json::json!({ "unnoted_below": next_job });
+    }
+}

@@ -8,7 +8,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, Peer, ScoringRequest, SliceView};
+use crate::{JobId, NodeName, Object, Peer, ScoringRequest, SliceView, name_history::NameRecord};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -90,6 +90,9 @@ pub struct ClusterRecord {
     /// forget a node from a mistyped one.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub forgotten_nodes: VecDeque<NodeName>,
+    /// What the jobs' names need to keep their meanings.
+    #[serde(default, skip_serializing_if = "NameRecord::is_empty")]
+    pub names: NameRecord,
 }
 
 impl ClusterRecord {
@@ -108,6 +111,7 @@ impl ClusterRecord {
             highest_forgotten: 0,
             revision,
             forgotten_nodes,
+            names: NameRecord::default(),
         }
     }
 
@@ -301,6 +305,10 @@ pub struct Progress {
     /// Whether the job is exempt from expiry.
     #[serde(default)]
     pub kept: bool,
+    /// The newest done job of its owner and its name that has expired, if this job would otherwise
+    /// have taken the name from it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_namesake: Option<JobId>,
     /// Guards the changes to `kept`.
     #[serde(default)]
     pub revision: Revision,

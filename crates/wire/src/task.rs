@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BlockRun, Destination, Durability, FencingToken, IngestStep, JobId, Located, NodeName, Object,
     Peer, StepName, StepOutput, StoredCopy,
+    name_history::{NewNote, WriteNotes},
 };
 
 request_enum! {
@@ -31,6 +32,7 @@ request_enum! {
         ListCopies -> Vec<StoredCopy>,
         SaveFromMemory -> bool,
         Archive -> bool,
+        WriteNotes -> (),
     }
 }
 
@@ -48,6 +50,10 @@ pub struct Archive {
     pub address: String,
     /// Whether to write the model first, if it is missing or damaged.
     pub may_write: bool,
+    /// The cluster's identity.
+    pub cluster: u64,
+    /// The note that is written with the model, if its job has a name.
+    pub note: Option<NewNote>,
 }
 
 /// Run one step of ingest.

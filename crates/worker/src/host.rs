@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
-use rotamax_wire::{Archive, JobId, NodeSpec, Timeouts};
+use rotamax_wire::{Archive, JobId, NodeSpec, Timeouts, name_history::WriteNotes};
 
 use crate::{departure::Departure, memory::Memory, metrics::Counters};
 
@@ -61,6 +61,11 @@ pub trait Machine: Send + Sync + 'static {
     /// archive.
     fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<bool>> {
         Box::pin(async { Err(Error::unavailable("this machine can reach no archive")) })
+    }
+
+    /// Writes notes in the archive. A simulated machine keeps none, because no simulated client reads them.
+    fn write_notes(&self, _task: WriteNotes) -> BoxFuture<'static, Result<()>> {
+        Box::pin(async { Ok(()) })
     }
 
     /// Returns how many cores the process may run on, which can be more than the node's threads.

@@ -157,6 +157,11 @@ impl TaskRunner {
                 let reply = replier(&it, token, reports);
                 reply(self.machine.archive(it).await?);
             }
+            Task::WriteNotes(it) => {
+                let reply = replier(&it, token, reports);
+                self.machine.write_notes(it).await?;
+                reply(());
+            }
             Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {
                 let reply = replier(&it, token, reports);

@@ -10,14 +10,16 @@ use std::{
 };
 
 use rotamax_base::{Error, Result, address, guard};
-use rotamax_client::{Blocking, ModelName};
+use rotamax_client::{Archive, Blocking, ModelName};
 use rotamax_model::{Folder, Parts, SavedBlocks};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{
     AdminChange, Policy,
     archive::{ChosenArchive, MARK},
     limits::check_archive,
+    name_history::WriteNotes,
 };
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::output;
 
@@ -102,6 +104,28 @@ fn check_mark(folder: &Path, archive: &ChosenArchive) -> Result<()> {
 
 /// See [`rotamax_server::ARCHIVE_COMMAND`].
 pub fn write_for_node() -> Result<()> {
+    serve_node(|order: ArchiveOrder| {
+        let task = &order.task;
+        in_archive(&task.archive, |top, check_marks| {
+            let place = Path::new(&task.address).strip_prefix(&task.archive.address);
+            let is_there =
+                open_or_write(&order, &top.join(place.map_err(Error::internal)?), check_marks)?;
+            if task.may_write {
+                Archive::at(top).write_notes(task.cluster, task.note.as_slice())?;
+            }
+            Ok(is_there)
+        })
+    })
+}
+
+/// See [`rotamax_server::NOTES_COMMAND`].
+pub fn note_for_node() -> Result<()> {
+    serve_node(|task: WriteNotes| {
+        in_archive(&task.archive, |top, _| Archive::at(top).write_notes(task.cluster, &task.notes))
+    })
+}
+
+fn serve_node<T: DeserializeOwned, R: Serialize>(carry_out: fn(T) -> Result<R>) -> Result<()> {
     let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
     let order = serde_json::from_str(&line);
     let order = order.map_err(|_| Error::bad_input("only a node can use this command"))?;
@@ -109,23 +133,25 @@ pub fn write_for_node() -> Result<()> {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         process::exit(1)
     })?;
-    output::print_bytes(&serde_json::to_vec(&carry_out(&order)).expect("it is plain data"))
+    output::print_bytes(&serde_json::to_vec(&carry_out(order)).expect("it is plain data"))
 }
 
-fn carry_out(order: &ArchiveOrder) -> Result<bool> {
-    let (archive, out) = (&order.task.archive, Path::new(&order.task.address));
+/// Gives `work` a path that leads to the archive, and a function that fails if that has gone.
+fn in_archive<T>(
+    archive: &ChosenArchive,
+    work: impl FnOnce(&Path, &dyn Fn() -> Result<()>) -> Result<T>,
+) -> Result<T> {
     if address::is_address(&archive.address) {
-        return open_or_write(order, out, || Ok(()));
+        return work(archive.address.trim_end_matches('/').as_ref(), &|| Ok(()));
     }
     let folder = Path::new(&archive.address);
     check_mark(folder, archive)?;
     // The working folder stays on the marked volume, whatever is mounted at its path later.
     env::set_current_dir(folder)?;
     let check_marks = || check_mark(Path::new("."), archive).and(check_mark(folder, archive));
-    let out = out.strip_prefix(folder).map_err(Error::internal)?;
-    let is_there = open_or_write(order, out, check_marks);
+    let result = work(Path::new("."), &check_marks);
     check_marks()?;
-    is_there.map_err(|error| error.at(&archive.address))
+    result.map_err(|error| error.at(&archive.address))
 }
 
 /// Returns whether the model is at `out` in the end.

@@ -22,9 +22,7 @@ pub fn run(Args { job, force }: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
     let job = cluster.find_job(&job, SharedName::Refuse)?;
     let (mut report, mut text) = (json!({ "deleted": job }), format!("deleted job {job}"));
-    if force {
-        cluster.run(cluster.delete(job))?;
-    } else if let Some(address) = cluster.run(cluster.delete_unless_needed(job))? {
+    if let Some(address) = cluster.run(cluster.delete_for_user(job, force))? {
         text += &format!("; its model stays in the archive, at {address}");
         report["archive_address"] = address.into();
     }

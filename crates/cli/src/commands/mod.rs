@@ -64,6 +64,8 @@ pub enum Command {
     Completions(completions::Args),
     #[command(name = rotamax_server::ARCHIVE_COMMAND, hide = true)]
     WriteToArchive,
+    #[command(name = rotamax_server::NOTES_COMMAND, hide = true)]
+    NoteInArchive,
 }
 
 impl Command {
@@ -113,6 +115,7 @@ impl Command {
             Self::Credentials(args) => credentials::run(args, global),
             Self::Completions(args) => completions::run(args, global),
             Self::WriteToArchive => archive::write_for_node(),
+            Self::NoteInArchive => archive::note_for_node(),
         };
         done.map(|()| 0)
     }

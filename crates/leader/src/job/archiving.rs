@@ -1,12 +1,11 @@
 //! What a job knows of its way into the archive. `crate::archiver` does the work.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use rotamax_base::Error;
 use rotamax_wire::{
     Archive, JobState,
-    archive::{ArchivedModel, ChosenArchive, UNNAMED, file_name},
+    archive::{ChosenArchive, UNNAMED, file_name},
     limits::printable,
+    record::ClusterRecord,
 };
 
 use super::{
@@ -14,8 +13,6 @@ use super::{
     inquiries::{Finding, Inquiries, Purpose},
 };
 use crate::cluster::Cluster;
-
-const END_OF_YEAR_9999: u64 = 253_402_300_799;
 
 /// Only the address of a model that has been archived is recorded, with the archive's mark. A new leader
 /// starts the rest again.
@@ -125,17 +122,21 @@ impl Job {
 
     /// Returns the task for its model at `ARCHIVE/NAME/TIME-USER-jobNUMBER-FINGERPRINT`.
     /// Every leader chooses the same address, and no other model has it, even of another cluster.
-    pub fn archive_task(&self, may_write: bool) -> Option<Archive> {
+    pub fn archive_task(&self, may_write: bool, record: &ClusterRecord) -> Option<Archive> {
         let archive = self.archiving.archive.clone()?;
         let fingerprint = self.committed_epochs.epochs.last()?.view.fingerprint;
         let name = self.submission.name.as_deref().map_or(UNNAMED.to_owned(), file_name);
-        let submitted = self.progress.submitted_at.unwrap_or(0).min(END_OF_YEAR_9999);
-        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(submitted));
-        let (time, job) = (time.to_string().replace(['-', ':'], ""), self.id);
-        let user = file_name(&self.submission.user);
-        let model = ArchivedModel { time, job, user, fingerprint: fingerprint.short() };
+        let (model, note) = (self.archived_model()?, self.name_note(&record.names));
         let address = format!("{}/{name}/{model}", archive.address.trim_end_matches('/'));
-        Some(Archive { job, fingerprint, archive, address, may_write })
+        Some(Archive {
+            job: self.id,
+            fingerprint,
+            archive,
+            address,
+            may_write,
+            cluster: record.id,
+            note,
+        })
     }
 
     /// Records that two machines have just opened its model at `address`.

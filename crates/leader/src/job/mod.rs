@@ -22,6 +22,7 @@ mod last_copies;
 mod lifecycle;
 mod loss;
 mod metadata;
+mod name;
 mod needs;
 mod objects;
 mod other_recipe;

@@ -4,6 +4,7 @@
 //! and a leader that has been replaced tells clients nothing.
 
 mod guarded;
+mod names;
 mod permissions;
 mod removals;
 mod submission;
@@ -46,6 +47,8 @@ pub(crate) struct RequestHandler<'a> {
     pub memory: &'a OwnMemory,
     /// How many reports the leader has received, which the cluster's status shows.
     pub reports: u64,
+    /// Whether the last attempt to write notes in the archive has failed.
+    pub notes_fail: bool,
 }
 
 impl RequestHandler<'_> {
@@ -126,6 +129,7 @@ impl RequestHandler<'_> {
                 Ok(job.view_up_to(it.most_epochs))
             }),
             R::GetJobByKey(it) => it.answer(|it| Ok(self.job_with_key(&it.user, it.key))),
+            R::GetName(it) => it.answer(|it| Ok(self.name_view(&it.name))),
             R::CompareFiles(it) => it.answer(|it| {
                 let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
                 job.compare_files(self.cluster, it.nonce)

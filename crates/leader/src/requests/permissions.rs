@@ -46,6 +46,7 @@ pub(super) fn check(
         | ClientRequest::ChargeUpload(_)
         | ClientRequest::AbandonUpload(_)
         | ClientRequest::GetJob(_)
+        | ClientRequest::GetName(_)
         | ClientRequest::GetHistory(_)
         | ClientRequest::GetNextJob(_)
         | ClientRequest::WaitForJob(_)

@@ -26,6 +26,7 @@ impl RequestHandler<'_> {
         request: DeleteJob,
     ) -> Result<(Removed, Option<String>)> {
         let DeleteJob { job: id, force } = request;
+        self.check_room_to_note_deletion(id)?;
         let Some(job) = self.jobs.get_mut(id) else {
             // Deleting a job twice is no error, because the first response may have been lost.
             let has_existed = (1..self.record.next_job).contains(&id);
@@ -62,6 +63,7 @@ impl RequestHandler<'_> {
     fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
         let Some(job) = self.jobs.remove(id) else { return };
         let (key, detail) = (job.key(JobKey::Submission), job.description());
+        self.keep_name_of(&job, action);
         self.record.note_deleted(id, job.submission().nonce);
         self.cluster.log.put(Key::Cluster, self.record);
         job.delete(self.cluster);

@@ -1,0 +1,253 @@
+//! Decides what a name means, over a cluster's jobs and its archive's models together.
+//!
+//! A job has the same place in a name's history before and after it expires, and no clock orders the
+//! history. So a meaning changes only when the name's owner finishes a job or deletes one.
+
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, fmt, path::PathBuf};
+
+use rotamax_base::{Error, Result};
+use rotamax_wire::{
+    JobId,
+    archive::file_name,
+    name_history::{NameView, NamedJob, Note},
+};
+
+use crate::archive::Listing;
+
+/// Every job and archived model that has one name.
+pub(crate) struct NameHistory {
+    name: String,
+    entries: Vec<Entry>,
+}
+
+/// One job, whether or not it still exists.
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    /// The [`file_name`] of its owner.
+    user: String,
+    origin: Origin,
+    fate: Fate,
+    /// Its number in the cluster that ran it.
+    pub job: JobId,
+    pub remains: Remains,
+}
+
+/// What there is of a job.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Remains {
+    /// This cluster has the job.
+    Job,
+    /// The archive has its model, in this folder.
+    Model(PathBuf),
+    /// It has expired, and the archive lacks its model.
+    Nothing,
+}
+
+/// How a job has ended. The later ones have the better claim to a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    Unfinished,
+    Deleted,
+    Done,
+}
+
+/// Where a job has run. The later ones have the better claim to a name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    /// A cluster that first archived its owner's name after this one had come to the archive.
+    Beside(Other),
+    /// Its model has no note, as release 0.6.0 wrote none. Only its time is known.
+    Unknown(String),
+    /// A cluster that had archived its owner's name when this one came.
+    Before(Other),
+    /// This cluster, in the era of this number.
+    Here(u64),
+}
+
+/// An era of another cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Other {
+    arrival: u64,
+    cluster: u64,
+    era: u64,
+    /// How many clusters had come when it last archived a model of this owner's name.
+    clusters_at_last: u64,
+}
+
+/// Whether the archive may have a better claim to a name than the jobs of `user`.
+pub(crate) fn needs_archive(view: &NameView, user: &str) -> bool {
+    // A restored backup knows nothing of the jobs that came after it.
+    let is_newest = |it: &NamedJob| {
+        it.expired_namesake < Some(it.job)
+            && view.record.era_of(it.job) == view.record.present_era()
+    };
+    !view.jobs.iter().rfind(|it| it.user == user && it.is_done).is_some_and(is_newest)
+}
+
+impl NameHistory {
+    pub fn new(name: &str, view: &NameView, archive: &Listing) -> Self {
+        let here = |user: &str, job, fate, remains| Entry {
+            user: file_name(user),
+            origin: Origin::Here(view.record.era_of(job).number),
+            fate,
+            job,
+            remains,
+        };
+        let jobs = view.jobs.iter().map(|it| {
+            let fate = if it.is_done { Fate::Done } else { Fate::Unfinished };
+            here(&it.user, it.job, fate, Remains::Job)
+        });
+        let expired = view.jobs.iter().filter_map(|it| {
+            Some(here(&it.user, it.expired_namesake?, Fate::Done, Remains::Nothing))
+        });
+        // Of the entries for one job, the last is chosen.
+        let entries = expired.chain(archived(view, archive)).chain(jobs).collect();
+        Self { name: name.to_owned(), entries }
+    }
+
+    /// Returns the job that the name means as a model.
+    pub fn model(&self, caller: &str) -> Result<&Entry> {
+        let own = self.of_owner(caller)?;
+        let chosen = *own.iter().max_by_key(|it| it.claim()).ok_or_else(|| self.unknown())?;
+        match own.iter().filter(|it| it.rivals(chosen)).max_by_key(|it| it.claim()) {
+            None => Ok(chosen),
+            Some(rival) => Err(Error::bad_input(format!(
+                "two clusters that ran side by side have each archived a `{}`; give the address of \
+                 {rival} or of {chosen}",
+                self.name
+            ))),
+        }
+    }
+
+    /// Returns the job whose data the name means. A deleted job has none, nor has another cluster's.
+    pub fn data(&self, caller: &str) -> Result<&Entry> {
+        let had_data =
+            |it: &&Entry| matches!(it.origin, Origin::Here(_)) && it.fate != Fate::Deleted;
+        let own = self.of_owner(caller)?.into_iter().filter(had_data);
+        own.max_by_key(|it| it.claim()).ok_or_else(|| self.unknown())
+    }
+
+    /// Returns the jobs that the cluster has of the name's owner, oldest first. There is at least one.
+    pub fn jobs(&self, caller: &str) -> Result<Vec<JobId>> {
+        let own = self.of_owner(caller)?.into_iter().filter(|it| it.remains == Remains::Job);
+        let jobs = Vec::from_iter(own.map(|it| it.job));
+        if jobs.is_empty() { Err(self.unknown()) } else { Ok(jobs) }
+    }
+
+    /// Returns the entries of the caller or, if there are none, of the one other user who has the name.
+    fn of_owner(&self, caller: &str) -> Result<Vec<&Entry>> {
+        let (mut claims, caller) = (Vec::from_iter(&self.entries), file_name(caller));
+        let mut prefer = |is_preferred: &dyn Fn(&Entry) -> bool| {
+            if claims.iter().any(|it| is_preferred(it)) {
+                claims.retain(|it| is_preferred(it));
+            }
+        };
+        prefer(&|it| !matches!(it.origin, Origin::Beside(_)));
+        prefer(&|it| it.user == caller);
+        if claims.iter().any(|it| it.fate == Fate::Done) {
+            claims.retain(|it| it.fate != Fate::Deleted);
+        }
+        let last = claims.last().ok_or_else(|| self.unknown())?;
+        match claims.iter().rfind(|it| it.user != last.user) {
+            None => Ok(self.entries.iter().filter(|it| it.user == last.user).collect()),
+            Some(other) => Err(Error::bad_input(format!(
+                "{} and {} both have a job called `{}` ({other} and {last}); give its number, or \
+                 its address in the archive",
+                other.user, last.user, self.name
+            ))),
+        }
+    }
+
+    fn unknown(&self) -> Error {
+        let name = &self.name;
+        Error::not_found(match self.entries.iter().any(|it| it.remains == Remains::Job) {
+            false => format!("there is no job called `{name}`; `rotamax jobs` lists them"),
+            true => format!(
+                "your own `{name}` is only in the archive; give another user's job by its number"
+            ),
+        })
+    }
+}
+
+impl Entry {
+    fn claim(&self) -> impl Ord {
+        let is_beside = matches!(self.origin, Origin::Beside(_));
+        (self.fate != Fate::Unfinished, !is_beside, self.fate, &self.origin, self.job)
+    }
+
+    /// Whether this one's cluster went on archiving the name after that of `chosen` had come. Then
+    /// neither has taken over from the other.
+    fn rivals(&self, chosen: &Self) -> bool {
+        use Origin::{Before, Beside};
+        let ((Before(own), Before(theirs)) | (Beside(own), Beside(theirs))) =
+            (&self.origin, &chosen.origin)
+        else {
+            return false;
+        };
+        self.fate == chosen.fate
+            && own.cluster != theirs.cluster
+            && own.clusters_at_last > theirs.arrival
+    }
+}
+
+impl fmt::Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.remains {
+            Remains::Model(path) => path.display().fmt(f),
+            Remains::Job | Remains::Nothing => self.job.fmt(f),
+        }
+    }
+}
+
+/// Returns an entry for each archived model. Two clusters that write one folder get one each.
+fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
+    // For each model and cluster, its first note and whether its job was deleted.
+    let mut noted = BTreeMap::<_, BTreeMap<u64, (&Note, bool)>>::new();
+    for note in &archive.notes {
+        let by_cluster = noted.entry(&note.model).or_default();
+        let (first, is_deleted) = by_cluster.entry(note.cluster).or_insert((note, false));
+        *first = std::cmp::min_by_key(*first, note, |it| it.clusters);
+        // What a restored copy of this cluster deletes is not deleted here.
+        let counts = |era| note.cluster != view.cluster || view.record.has_era(era);
+        *is_deleted |= note.deleted_in.is_some_and(counts);
+    }
+    // For each cluster and user, how many clusters had come at its first model and at its last.
+    let mut spans = BTreeMap::new();
+    for (note, _) in noted.values().flat_map(BTreeMap::values) {
+        let span = spans.entry((note.cluster, &note.model.user)).or_insert([note.clusters; 2]);
+        *span = [span[0].min(note.clusters), span[1].max(note.clusters)];
+    }
+    let own_arrival = archive.clusters.iter().position(|&it| it == view.cluster);
+    let origin = |note: &Note| {
+        let [clusters_at_first, clusters_at_last] = spans[&(note.cluster, &note.model.user)];
+        let Note { arrival, cluster, era, .. } = *note;
+        let other = Other { arrival, cluster, era: era.number, clusters_at_last };
+        match cluster == view.cluster {
+            true if view.record.has_era(era.id) => Origin::Here(era.number),
+            false if own_arrival.is_none_or(|it| clusters_at_first <= it as u64) => {
+                Origin::Before(other)
+            }
+            _ => Origin::Beside(other),
+        }
+    };
+    let mut entries = Vec::new();
+    for (model, path) in &archive.models {
+        let deletion = view.record.unnoted_deletions.iter().find(|it| it.model == *model);
+        let origins = match (deletion, noted.get(model)) {
+            (Some(deletion), _) => vec![(Origin::Here(deletion.era.number), true)],
+            (None, Some(notes)) => notes.values().map(|it| (origin(it.0), it.1)).collect(),
+            (None, None) => vec![(Origin::Unknown(model.time.clone()), false)],
+        };
+        entries.extend(origins.into_iter().map(|(origin, is_deleted)| Entry {
+            user: model.user.clone(),
+            origin,
+            fate: if is_deleted { Fate::Deleted } else { Fate::Done },
+            job: model.job,
+            remains: Remains::Model(path.clone()),
+        }));
+    }
+    entries
+}

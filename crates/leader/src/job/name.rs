@@ -1,0 +1,44 @@
+//! A job's place in the history of its name.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use rotamax_wire::{
+    JobId,
+    archive::{ArchivedModel, file_name},
+    name_history::{NameRecord, NewNote},
+};
+
+use super::Job;
+use crate::cluster::Cluster;
+
+const END_OF_YEAR_9999: u64 = 253_402_300_799;
+
+impl Job {
+    /// Returns the name of its model's folder in an archive.
+    pub(super) fn archived_model(&self) -> Option<ArchivedModel> {
+        let fingerprint = self.committed_epochs.epochs.last()?.view.fingerprint.short();
+        let submitted = self.progress.submitted_at.unwrap_or(0).min(END_OF_YEAR_9999);
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(submitted));
+        let time = time.to_string().replace(['-', ':'], "");
+        Some(ArchivedModel {
+            time,
+            job: self.id,
+            user: file_name(&self.submission.user),
+            fingerprint,
+        })
+    }
+
+    /// Returns the note that goes beside its archived model. A job without a name needs none.
+    pub fn name_note(&self, names: &NameRecord) -> Option<NewNote> {
+        let (name, model) = (self.submission.name.clone()?, self.archived_model()?);
+        Some(NewNote { name, model, era: names.era_of(self.id), deleted_in: None })
+    }
+
+    /// Records that its name belongs to a job that has expired.
+    pub fn note_expired_namesake(&mut self, cluster: &mut Cluster, expired: JobId) {
+        if self.progress.expired_namesake < Some(expired) && !self.is_damaged() {
+            self.progress.expired_namesake = Some(expired);
+            self.save_progress(cluster);
+        }
+    }
+}
