@@ -6,19 +6,48 @@
 set -euo pipefail
 
 # retrain WEEK [LABEL_MAP]: WEEK is an s3:// address, or a folder that the nodes share. It reads the table
-# WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers-JOB.
+# WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers-JOB. Between weeks it keeps
+# listings.rmx, previous.rmx, served.log and renames/ in the working folder.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 submitted job report threshold
+    local week=$1 maps=() number=0 known map submitted job fingerprint report threshold
     [[ $week == s3://* ]] || week=$(realpath "$week") || return
 
+    # Keep each week's label map, whatever becomes of its model. renames/N.csv is that of the week
+    # on line N of renames/weeks.
+    mkdir -p renames && touch renames/weeks served.log || return
+    grep -qFx -- "$week" renames/weeks || echo "$week" >>renames/weeks || return
+    while IFS= read -r known; do
+        map=renames/$((++number)).csv
+        if [[ $known == "$week" && ${2:-} ]]; then
+            rm -f renames/new || return
+            if [[ $2 == s3://* ]]; then ln -s "$2" renames/new; else cp -- "$2" renames/new; fi || return
+            mv -f renames/new "$map" || return
+        fi
+        if [[ -e $map || -L $map ]]; then
+            maps+=(--earlier-label-map "$(readlink "$map" || echo "$map")")
+        fi
+    done <renames/weeks
+    if [[ ${2:-} && $(tail -n 1 renames/weeks) == "$week" ]]; then
+        maps[-2]=--label-map
+    fi
+    echo "label maps: ${maps[*]:-none}" >&2
+
     # 1. Train. The nodes read the table themselves.
-    submitted=$(rotamax submit "$week/train" --shared --name listings --wait --json ${2:+--label-map "$2"} \
+    submitted=$(rotamax submit "$week/train" --shared --name listings --wait --json "${maps[@]}" \
         --label-column category --text-column title --category-column brand --number-column price) || return
     job=$(jq --exit-status .job <<<"$submitted") || return
+    fingerprint=$(jq --exit-status --raw-output .fingerprint <<<"$submitted") || return
 
-    # 2. Stop with status 5 if the new model is worse than the one in use.
+    # 2. Stop with status 5 if the new model was rolled back, or is worse than the one in use.
     rotamax compact "$job" --out "candidate-$job.rmx" || return
+    if [ -e listings.rmx ] && grep -qFx "$fingerprint" served.log; then
+        report=$(rotamax compare listings.rmx "candidate-$job.rmx" --json) || return
+        if [ "$(jq .identical <<<"$report")" != true ]; then
+            echo "error: model $fingerprint was taken out of use; remove it from served.log to serve it again" >&2
+            return 5
+        fi
+    fi
     if [ -e listings.rmx ]; then
         rotamax compare listings.rmx "candidate-$job.rmx" "$week/test.csv" \
             --html "$week/report.html" --fail-if-worse || return
@@ -34,7 +63,7 @@ retrain() {
     if [ -e listings.rmx ] && ! cmp --silent listings.rmx "candidate-$job.rmx"; then
         ln --force listings.rmx previous.rmx || return
     fi
-    mv "candidate-$job.rmx" listings.rmx
+    mv "candidate-$job.rmx" listings.rmx && echo "$fingerprint" >>served.log
 }
 
 make_up() { # make_up WEEK ROWS

@@ -76,11 +76,69 @@ def test_compare_gives_one_verdict_for_old_and_new_test_labels(old: rotamax.Mode
     assert old.compare(rotamax.train(TRAIN, label_map=MAP), TEST)["test"] == found["test"]
 
 
-def test_compare_also_applies_the_old_models_map(old: rotamax.Model) -> None:
+def accuracy(model: rotamax.Model, rows: pd.DataFrame) -> float:
+    return float(np.mean(model.predict(rows).labels[:, 0] == rows.label))
+
+
+def test_the_old_models_map_renames_rows_but_not_the_new_models_answers(old: rotamax.Model) -> None:
     mapped = rotamax.train(TRAIN, label_map=MAP)
+    found = mapped.compare(rotamax.train(renamed(TRAIN)), TEST)["test"]
+    assert found["passes"] and found["top1"]["new"]["value"] == accuracy(mapped, renamed(TEST))
+    found = mapped.compare(old, renamed(TEST))["test"]
+    assert "top1" in found["worse"]
+    assert found["top1"]["new"]["value"] == accuracy(old, renamed(TEST))
     found = mapped.compare(old, TEST)["test"]
-    assert found == mapped.compare(old, TEST, label_map=MAP)["test"]
-    assert found["changed"]["value"] < 0.1
+    assert not found["passes"] and "train it with that map" in found["cannot_tell"]
+
+
+def test_a_merge_that_is_undone_is_not_made_again(old: rotamax.Model) -> None:
+    merged = rotamax.train(TRAIN, label_map={"k1": "k2"})
+    found = merged.compare(old, TEST)["test"]
+    shares = [found["top1"][side]["value"] for side in ("old", "new")]
+    assert found["passes"] and shares == [accuracy(merged, TEST), accuracy(old, TEST)]
+
+
+def test_a_rename_without_a_map_lets_no_worse_model_pass(old: rotamax.Model) -> None:
+    assert old.compare(rotamax.train(renamed(TRAIN)), renamed(TEST))["test"]["passes"]
+    for rows in TRAIN[:40], TRAIN[TRAIN.label != "k0"]:
+        assert not old.compare(rotamax.train(renamed(rows)), renamed(TEST))["test"]["passes"]
+
+
+def test_a_split_that_no_model_can_learn_does_not_stop_the_gate(old: rotamax.Model) -> None:
+    def split(rows: pd.DataFrame) -> pd.DataFrame:
+        moves = rows.label.isin(["k0", "k1", "k2"]) & (rows.index % 3 > 0)
+        return rows.assign(label=rows.label.mask(moves, rows.label + " large"))
+
+    found = old.compare(rotamax.train(split(TRAIN)), split(TEST))["test"]
+    assert found["top1"]["change"]["low"] > 0.02 and found["log_loss"]["change"]["low"] > 0.04
+    assert found["passes"]
+
+
+def test_tune_undoes_a_merge_as_train_does(files: None) -> None:
+    command("train", "train.csv", "--label-map", "map.csv", "--out", "merged")
+    Path("undo.csv").write_text("k1,k1\n")
+    job = "train.csv", "--warm-start", "merged", "--label-map", "undo.csv", "--out", "tuned"
+    command("tune", *job, "--validation", "test.csv", "--try", "C=3,10")
+    assert "k1" in rotamax.Model.load("tuned").labels
+
+
+def test_earlier_maps_are_inherited_as_a_parents_is(files: None) -> None:
+    for name, text in ("gone", "cups,mugs"), ("undo", "k1,k1"), ("own", "tableware,dishes"):
+        Path(name).write_text(text)
+    earlier = [f"--earlier-label-map={it}" for it in ("gone", "map.csv", "undo")]
+    command("train", "train.csv", earlier[0], "--no-save")
+    found = command("train", "train.csv", *earlier, "--label-map", "own", "--no-save")
+    whole = {"k0": "Mugs, tall", "k3": "dishes", "k4": "dishes"}
+    assert found["fingerprint"] == rotamax.train(TRAIN, label_map=whole).fingerprint
+
+
+def test_a_warm_start_takes_no_map_from_stored_data_unasked(files: None, cluster: Path) -> None:
+    client = rotamax.Client(cluster)
+    parent = client.submit("train.csv", wait=True)
+    stored = client.submit("test.csv", warm_start=parent, label_map=MAP, wait=True)
+    with pytest.raises(BadInputError, match="label.map"):
+        client.submit(data_of=stored, warm_start=parent)
+    client.submit(data_of=stored, warm_start=parent, label_map=MAP, wait=True)
 
 
 def test_a_warm_start_inherits_renamed_classes(files: None, cluster: Path) -> None:

@@ -1,9 +1,11 @@
 """The weekly example's function `retrain`, copied out of its script as the guide says to."""
 
 import os
+import random
 import re
 import shutil
 import subprocess
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -101,3 +103,74 @@ def test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket(sto
         "_SUCCESS",
         ".parquet",
     }
+
+
+class Shop:
+    """Products of twelve kinds, whose categories are renamed, merged and split."""
+
+    def __init__(self, seed: int) -> None:
+        self.draw = random.Random(seed)
+        self.categories = [f"Shop > K{kind}" for kind in range(12)]
+
+    def write(self, path: Path, rows: int, clarity: float = 0.7) -> pd.DataFrame:
+        def word(kind: int) -> str:
+            kind = kind if self.draw.random() < clarity else self.draw.randrange(12)
+            return f"w{kind}x{self.draw.randrange(30)}"
+
+        kinds = [self.draw.randrange(12) for _ in range(rows)]
+        table = pd.DataFrame({"sku": range(rows), "brand": "Acme", "price": 5})
+        table["title"] = [" ".join(word(kind) for _ in range(5)) for kind in kinds]
+        table["category"] = [self.categories[kind] for kind in kinds]
+        path.parent.mkdir(parents=True, exist_ok=True)
+        table.to_csv(path, index=False)
+        return table
+
+    def change(self, week: int) -> dict[str, str]:
+        """Draws a week's change of categories, and returns its label map."""
+        names = sorted(set(self.categories))
+        merged = [kind for kind, it in enumerate(self.categories) if self.categories.count(it) > 1]
+        event, renames = self.draw.choice(["none", "rename", "merge", "split"]), {}
+        if event == "rename":
+            renames = {it: f"{it} w{week}" for it in self.draw.sample(names, 4)}
+        elif event == "merge" and len(names) > 7:
+            old, new = self.draw.sample(names, 2)
+            renames = {old: new}
+        elif event == "split" and merged:
+            self.categories[self.draw.choice(merged)] = f"Shop > Split w{week}"
+        self.categories = [renames.get(it, it) for it in self.categories]
+        return renames
+
+
+def test_a_year_of_drawn_weeks_serves_by_plain_accuracy(run: Callable[[str], int]) -> None:
+    shop, maps, week_of = Shop(seed=1), [], {}
+    seen = {"stopped": 0, "better": 0, "rolled back": 0}
+
+    def accuracy(model: Model, week: int, test: pd.DataFrame) -> float:
+        answers = pd.Series(model.predict(test).labels[:, 0])
+        for renames in maps[week + 1 :]:
+            answers = answers.replace(renames)
+        return float((answers == test.category).mean())
+
+    for week in range(52):
+        folder, is_faulty = Path(f"week-{week}"), week > 0 and shop.draw.random() < 0.35
+        maps.append(shop.change(week))
+        shop.write(folder / "train/part.csv", 3000, clarity=0.12 if is_faulty else 0.7)
+        shop.write(folder / "unlabelled.csv", 20)
+        test = shop.write(folder / "test.csv", 1500)
+        Path("map.csv").write_text("".join(f"{old},{new}\n" for old, new in maps[-1].items()))
+        call = f"set -euo pipefail; retrain {folder} {'map.csv' if maps[-1] else ''}"
+        standard = accuracy(Model.load("listings.rmx"), week_of[served()], test) if week else 0
+        status = run(call)
+        candidate = Client().model("listings")
+        gain = accuracy(candidate, week, test) - standard
+        assert status in ([5] if gain < -0.04 else [0] if gain > 0 else [0, 5]), (week, gain)
+        assert (served() == candidate.fingerprint) == (status == 0)
+        week_of[candidate.fingerprint] = week
+        seen["stopped"] += gain < -0.04
+        seen["better"] += gain > 0.04
+        if status == 0 and week > 0 and shop.draw.random() < 0.25:
+            os.replace("previous.rmx", "listings.rmx")
+            assert run(call) == 5 and served() != candidate.fingerprint
+            seen["rolled back"] += 1
+        delete_jobs()
+    assert min(seen.values()) >= 3, seen

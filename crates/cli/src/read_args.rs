@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use rotamax_base::{Error, Result};
-use rotamax_sources::{CharNgrams, Format, ReadOptions, TextFeatures, read_label_map};
+use rotamax_sources::{CharNgrams, Format, LabelMap, ReadOptions, TextFeatures, read_label_map};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
@@ -69,6 +69,10 @@ pub struct ReadArgs {
     /// --warm-start model
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
+    /// The --label-map of an earlier job, to which this job's is added as in a warm start. Repeat it,
+    /// oldest first
+    #[arg(long, value_name = "FILE")]
+    earlier_label_map: Vec<PathBuf>,
     /// Match features with the --warm-start model's by index, even if they seem to be renumbered
     // Off by default. `ReadOptions::same_indices` says what it gains, why it is off and when to
     // turn it on, from journal/tables.md.
@@ -86,7 +90,7 @@ impl ReadArgs {
     /// Returns the options of a job file, overridden by the flags that were given.
     pub fn over(&self, file: ReadOptions) -> Result<ReadOptions> {
         let columns = |flags: &[String], file| if flags.is_empty() { file } else { flags.to_vec() };
-        let options = ReadOptions {
+        let mut options = ReadOptions {
             format: self.format.unwrap_or(file.format),
             ngrams: self.ngrams.or(file.ngrams),
             char_ngrams: self.char_ngrams.or(file.char_ngrams),
@@ -112,6 +116,11 @@ impl ReadArgs {
             same_indices: self.same_indices || file.same_indices,
             ..ReadOptions::default()
         };
+        let mut earlier = LabelMap::default();
+        for path in &self.earlier_label_map {
+            earlier = read_label_map(path)?.after(&earlier);
+        }
+        options.inherit_label_map(&earlier);
         options.validate().map(|()| options)
     }
 }

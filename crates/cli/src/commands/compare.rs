@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long, value_name = "SHARE", requires = "data", allow_negative_numbers = true)]
     max_churn: Option<f64>,
     /// A CSV file of old,new: labels that were renamed or merged. It applies to the rows and to both models
-    /// [default: the one that NEW was trained with]
+    /// [default: those that the models were trained with, which rename no class of NEW]
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
     #[command(flatten)]

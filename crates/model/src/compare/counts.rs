@@ -41,6 +41,8 @@ pub(super) struct LabelCounts {
     pub(super) fixed: GivenClasses,
     /// For the rows that only the old model gets right, how often the new one gives each class.
     pub(super) broken: GivenClasses,
+    /// For the rows that both get wrong, how often the old one gave each class that the new one lacks.
+    pub(super) both_wrong: GivenClasses,
 }
 
 impl Counts {
@@ -51,7 +53,7 @@ impl Counts {
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
             curve.add(answer.best_probability(), answer.is_in_top(1));
         }
-        let [(_, old), (_, new)] = answers;
+        let [(_, old), (new_model, new)] = answers;
         self.chance[0].add(old);
         self.chance[1].add(new);
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
@@ -78,6 +80,7 @@ impl Counts {
                 self.freed_rows.add(old);
             }
             (true, false) => label.broken.add(new),
+            (false, false) if new_model.class_of(old_label).is_none() => label.both_wrong.add(old),
             (false, false) => {}
         }
     }
@@ -104,7 +107,17 @@ impl Counts {
             (own.old_class, own.is_in_new_model) = (more.old_class, more.is_in_new_model);
             own.fixed.merge(more.fixed);
             own.broken.merge(more.broken);
+            own.both_wrong.merge(more.both_wrong);
         }
+    }
+
+    /// Returns how much mean log-loss the labels that only the new model has may cost it on the other rows.
+    ///
+    /// A row in which it gives those labels the share `m` costs it `−ln(1 − m)` if the row has another label.
+    /// If `m` is true, that is `−(1 − m) ln(1 − m) ≤ m` on average, and `m` adds up to those labels' rows.
+    pub(super) fn cost_of_new_labels(&self) -> f64 {
+        let new = self.by_label.values().filter(|it| it.is_in_new_model && it.old_class.is_none());
+        new.map(|it| it.rows).sum::<u64>() as f64 / self.loss.count().max(1) as f64
     }
 
     /// Returns how many rows both models have answered, and how many others there were.
@@ -114,7 +127,8 @@ impl Counts {
 
     pub(crate) fn memory_bytes(&self) -> u64 {
         let label_bytes = |(label, it): (&String, &LabelCounts)| {
-            240 + label.len() as u64 + it.fixed.memory_bytes() + it.broken.memory_bytes()
+            let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
+            288 + label.len() as u64 + given.iter().sum::<u64>()
         };
         self.by_label
             .iter()

@@ -11,6 +11,7 @@ mod lost_features;
 mod pairing;
 mod report;
 mod test_set;
+mod unmapped;
 
 use std::path::{Path, PathBuf};
 
@@ -48,7 +49,7 @@ pub struct CompareOptions {
     /// read the same files.
     pub old_data: Vec<PathBuf>,
     /// The new names of labels, which apply to the rows and to both models. By default they are
-    /// those that either model was trained with.
+    /// those that either model was trained with, but no class of the new model is renamed.
     pub label_map: Option<LabelMap>,
     /// How far the models may differ.
     pub limits: Limits,
@@ -70,7 +71,13 @@ impl CompareOptions {
     pub fn label_map_for(&self, old: &Catalogue, new: &Catalogue) -> Result<LabelMap> {
         match &self.label_map {
             Some(given) => check_label_map(given, &[old, new]).map(|()| given.clone()),
-            None => Ok(new.options().label_map.after(&old.options().label_map)),
+            None => {
+                let [earlier, own] = [old, new].map(|it| &it.options().label_map);
+                // A label that the new model answers is in use again, whatever the old map says.
+                let retired = earlier.pairs().filter(|(label, _)| new.class_of(label).is_none());
+                let retired = LabelMap::new(retired.map(|(old, new)| (old.into(), new.into())))?;
+                Ok(own.after(&retired))
+            }
         }
     }
 }

@@ -103,8 +103,12 @@ impl TestSet {
         all.into_iter()
             .filter_map(|(key, name, paired, is_share)| {
                 let paired = paired?;
+                // The log-loss leaves out the rows that have moved to a new class, as in a split.
+                let is_explained =
+                    paired.seen_change.low <= self.limits.margin(false) + self.cost_of_new_labels;
                 let verdict =
                     match Verdict::of(paired.seen_change, is_share, self.limits.margin(is_share)) {
+                        Verdict::Worse if !is_share && is_explained => Verdict::Unclear,
                         // A new model that loses even to a handicapped one is worse in any case.
                         Verdict::Worse => Verdict::Worse,
                         _ if self.hides_old_model => Verdict::CannotTell,

@@ -15,6 +15,7 @@ use super::{
     estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
+    unmapped::{why_a_map_may_be_lost, why_a_map_may_be_missing},
 };
 use crate::{Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
@@ -61,6 +62,9 @@ pub struct TestSet {
     /// Whether the rows lack features of the old model, so that its figures are not its own.
     #[serde(skip)]
     pub(super) hides_old_model: bool,
+    /// See [`Counts::cost_of_new_labels`].
+    #[serde(skip)]
+    pub(super) cost_of_new_labels: f64,
     /// The share of rows whose best label changed, which is called the churn.
     pub changed: Estimate,
     /// How many rows went from wrong to right.
@@ -257,6 +261,10 @@ impl Counts {
         let fates = Vec::from_iter(self.by_label.values().map(|it| it.fate(&self.freed_rows.0)));
         let judged = classes.iter().zip(lost_classes(&fates, limits.margin(true)));
         let collapsed = Vec::from_iter(judged.filter(|it| it.1).map(|it| it.0.clone()));
+        let why_unmapped = why_a_map_may_be_lost(&self, models.catalogues).or_else(|| {
+            let labels = (models.catalogues, models.label_map);
+            why_a_map_may_be_missing(&self, fates, labels, limits.margin(true))
+        });
         let ranked = |classes: &[ClassChange], sign: i64| {
             let mut moved: Vec<_> =
                 classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
@@ -281,6 +289,7 @@ impl Counts {
             passes: false,
             worse: Vec::new(),
             hides_old_model: why_hidden.is_some(),
+            cost_of_new_labels: self.cost_of_new_labels(),
             cannot_tell: why_hidden.or_else(|| self.why_too_weak()),
             coverage: OldAndNew { old, new },
             unseen,
@@ -293,6 +302,7 @@ impl Counts {
         // However few the rows, a change for the worse that they show is real.
         if test.worse.is_empty() {
             evidence?;
+            test.cannot_tell = test.cannot_tell.or(why_unmapped);
             // A script that looks only at `worse` must not pass a model that has not been judged.
             if test.hides_old_model {
                 test.worse = test.gated_metrics().map(|metric| metric.key).collect();

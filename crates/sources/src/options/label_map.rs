@@ -74,8 +74,8 @@ impl LabelMap {
     #[must_use]
     pub fn after(&self, earlier: &Self) -> Self {
         let is_named = |label: &str| self.mentions(label) || self.0.staying.contains(label);
-        let kept = earlier.0.new_by_old.iter().filter(|(old, _)| !is_named(old));
-        let pairs = kept.map(|(old, new)| (&**old, self.apply(new))).chain(self.pairs());
+        let kept = earlier.pairs().filter(|(old, _)| !is_named(old));
+        let pairs = kept.map(|(old, new)| (old, self.apply(new))).chain(self.pairs());
         Self::of_checked_pairs(pairs.map(|(old, new)| (old.to_owned(), new.to_owned())).collect())
     }
 

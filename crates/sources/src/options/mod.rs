@@ -294,6 +294,17 @@ impl ReadOptions {
         }
     }
 
+    /// Makes its label map follow an `earlier` one, whose pairs need not match the rows.
+    pub fn inherit_label_map(&mut self, earlier: &LabelMap) {
+        let both = self.label_map.after(earlier);
+        if !earlier.is_empty() {
+            let given = self.own_label_map.as_ref().unwrap_or(&self.label_map);
+            let own = if both == *earlier { LabelMap::default() } else { given.clone() };
+            self.own_label_map = (own != both).then_some(own);
+        }
+        self.label_map = both;
+    }
+
     /// Returns these options, with those that were not given taken from the model that a warm start
     /// begins from.
     #[must_use]
@@ -312,12 +323,7 @@ impl ReadOptions {
             options.missing_labels.clone_from(&parent.missing_labels);
             options.mark_classes.clone_from(&parent.mark_classes);
         }
-        options.label_map = self.label_map.after(&parent.label_map);
-        if !parent.label_map.is_empty() {
-            let adds_pairs = options.label_map != parent.label_map;
-            let own = if adds_pairs { self.label_map.clone() } else { LabelMap::default() };
-            options.own_label_map = (own != options.label_map).then_some(own);
-        }
+        options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {

@@ -139,9 +139,13 @@ impl ReadOptions {
             ("--max-bad-rows", self.max_bad_rows.is_some_and(|it| it != stored.bad_row_limit())),
             (
                 "--missing-label",
-                !self.missing_labels.is_empty() && self.missing_labels != stored.missing_labels,
+                (is_warm_start || !self.missing_labels.is_empty())
+                    && self.missing_labels != stored.missing_labels,
             ),
-            ("--label-map", !self.label_map.is_empty() && self.label_map != stored.label_map),
+            (
+                "--label-map",
+                (is_warm_start || !self.label_map.is_empty()) && self.label_map != stored.label_map,
+            ),
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices && is_text),
         ];

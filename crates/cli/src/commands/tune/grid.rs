@@ -62,7 +62,10 @@ impl Trial {
             features.entry("ngrams").or_insert(read.ngrams.unwrap_or(1).into());
         }
         let changed = || {
-            let (config, read) = (with_keys(config, job)?, with_keys(read, features)?);
+            // JSON has no pairs that undo a merge, because no model stores them.
+            let read =
+                ReadOptions { label_map: read.label_map.clone(), ..with_keys(read, features)? };
+            let config = with_keys(config, job)?;
             config.validate().and(read.validate()).map(|()| Self { settings, config, read })
         };
         changed().map_err(|error| error.at("--try"))

@@ -1,0 +1,87 @@
+//! Notices when a verdict may rest on a rename that no label map states. The old model then gets every
+//! row of that class wrong, which would let a far worse model pass.
+
+use std::collections::BTreeMap;
+
+use super::{
+    collapse::{Fate, lost_classes},
+    counts::Counts,
+    estimate::{Outcomes, Paired},
+    gate::Verdict,
+};
+use crate::renaming::RenamedClasses;
+use rotamax_features::Catalogue;
+use rotamax_sources::LabelMap;
+
+/// If the rows have a label that the old model's map has retired, and the new model answers that and
+/// never its new name, says so. The map may have been forgotten, or the rename undone.
+pub(super) fn why_a_map_may_be_lost(
+    counts: &Counts,
+    [old, new]: [&Catalogue; 2],
+) -> Option<String> {
+    let (retired, name) = old.options().label_map.pairs().find(|&(retired, name)| {
+        counts.by_label.get(retired).is_some_and(|it| it.is_in_new_model && it.old_class.is_none())
+            && new.class_of(new.options().label_map.apply(name)).is_none()
+    })?;
+    Some(format!(
+        "the old model's label map renames `{retired}` to `{name}`, but the new model answers \
+         `{retired}`; train it with that map or, if the rename was undone, with `{name},{retired}`"
+    ))
+}
+
+/// If the new model would be worse, had each class that it lacks been renamed to the label that most of
+/// that class's answers have, says so. `fates` are those of the labels in `counts`.
+pub(super) fn why_a_map_may_be_missing(
+    counts: &Counts,
+    mut fates: Vec<Fate>,
+    ([old, new], map): ([&Catalogue; 2], &LabelMap),
+    margin: f64,
+) -> Option<String> {
+    let name_of = |class: u32| map.apply(&old.labels()[class as usize]);
+    let renamed = RenamedClasses::new(new, map);
+    let is_gone = |name: &str| new.class_of(name).is_none() && renamed.of(name).is_empty();
+    // For each such class: its answers to one label's rows, those that the new model has put right,
+    // and that label's place.
+    let mut heirs = BTreeMap::<u32, (u64, u64, usize)>::new();
+    for (place, label) in counts.by_label.values().enumerate() {
+        let classes = label.fixed.0.keys().chain(label.both_wrong.0.keys());
+        for &class in classes.filter(|&&class| is_gone(name_of(class))) {
+            let [fixed, wrong] =
+                [&label.fixed, &label.both_wrong].map(|by| by.0.get(&class).map_or(0, |it| *it));
+            let heir = heirs.entry(class).or_default();
+            *heir = (*heir).max((fixed + wrong, fixed, place));
+        }
+    }
+    heirs.retain(|&class, &mut (rows, ..)| {
+        counts.by_label.get(name_of(class)).is_none_or(|it| it.both_right + it.broken.rows() < rows)
+    });
+    for (class, &(rows, fixed, place)) in &heirs {
+        let Fate { outcomes, freed_rows, .. } = &mut fates[place];
+        outcomes.fixed -= fixed;
+        outcomes.both_right += fixed;
+        outcomes.broken += rows - fixed;
+        *freed_rows += counts.freed_rows.0.get(class).map_or(0, |all| all - fixed);
+    }
+    let (&class, &(.., place)) = heirs.iter().max_by_key(|it| it.1)?;
+    let label = counts.by_label.keys().nth(place).filter(|_| is_worse(&fates, margin))?;
+    Some(format!(
+        "the new model lacks classes of the old one, and is worse if they were renamed, as `{}` \
+         may have been to `{label}`; give the renames with --label-map",
+        name_of(class)
+    ))
+}
+
+fn is_worse(fates: &[Fate], margin: f64) -> bool {
+    let labels = Vec::from_iter(fates.iter().map(|it| it.outcomes));
+    let sum = |count: fn(&Outcomes) -> u64| labels.iter().map(count).sum();
+    let all = Outcomes {
+        rows: sum(|it| it.rows),
+        both_right: sum(|it| it.both_right),
+        fixed: sum(|it| it.fixed),
+        broken: sum(|it| it.broken),
+    };
+    let has_fallen = |groups: &[Outcomes]| {
+        Verdict::of(Paired::mean_of_shares(groups).seen_change, true, margin) == Verdict::Worse
+    };
+    has_fallen(&[all]) || has_fallen(&labels) || lost_classes(fates, margin).contains(&true)
+}
