@@ -37,7 +37,7 @@ impl Global {
         printed.or_else(|error| if error == reader_left() { Ok(()) } else { Err(error) })
     }
 
-    /// Fails if writing `output` would change the data, a model or the connection file.
+    /// Fails if writing `output` would change the data, the connection file, or anything that rotamax keeps.
     pub fn check_output(
         &self,
         output: &Path,
@@ -51,6 +51,7 @@ impl Global {
             false => path.clone(),
         }));
         guard::check_not_input(output, &inputs)
+            .and_then(|()| rotamax_model::check_output_place(output))
     }
 }
 

@@ -116,6 +116,7 @@ impl Blocking {
         parts: Parts,
         written: &(dyn Fn() + Sync),
     ) -> Result<()> {
+        rotamax_model::check_output_place(out)?;
         let Err(error) = self.run(model.export(out, parts, written)) else { return Ok(()) };
         let name =
             ModelName { job: model.read_pin.view().job, epoch: Some(model.provenance().epoch) };

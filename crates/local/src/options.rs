@@ -63,8 +63,10 @@ impl Options {
     /// there, which is better found before training than after it.
     pub(crate) fn checked(&self) -> Result<Self> {
         self.out.as_deref().map_or(Ok(()), ModelWriter::check_destination)?;
-        if let Some(kept) = self.keep_epochs.as_ref().filter(|it| is_address(it)) {
-            ModelWriter::check_destination(&kept.join("epoch-1"))?;
+        match self.keep_epochs.as_ref().map(|kept| kept.join("epoch-1")) {
+            Some(first) if is_address(&first) => ModelWriter::check_destination(&first)?,
+            Some(first) => rotamax_model::check_output_place(&first)?,
+            None => {}
         }
         let resolve =
             |path: &Option<PathBuf>| path.as_deref().map(ModelWriter::resolve).transpose();

@@ -22,6 +22,7 @@ mod explain;
 mod folder;
 mod inherit;
 mod local;
+mod output_guard;
 mod part;
 mod predict;
 mod renaming;
@@ -50,6 +51,7 @@ pub use folder::{
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};
+pub use output_guard::{ARCHIVE_CLUSTERS, ARCHIVE_MARK, check_output_place};
 pub use part::{
     LoadedModel, PartScoring, PartSummary, PredictionReport, ScoredRows, ScoringWork, Tally, Wanted,
 };

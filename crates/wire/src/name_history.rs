@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The file that lists the clusters' identities, one on each line.
-pub const CLUSTERS: &str = ".rotamax-clusters";
+pub const CLUSTERS: &str = rotamax_model::ARCHIVE_CLUSTERS;
 /// The folder of a name's notes.
 pub const NOTES: &str = ".history";
 

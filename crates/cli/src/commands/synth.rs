@@ -69,6 +69,7 @@ struct Written {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let Args { rows, features, classes, nnz: nonzeros, seed, ref out, .. } = args;
+    rotamax_model::check_output_place(&out.join("train"))?;
     let synth = match features {
         Some(features) => Synth::new(Spec { rows, features, classes, nonzeros, seed })?,
         None if args.whole => Synth::whole_listings(rows, classes, seed)?,

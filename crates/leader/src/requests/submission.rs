@@ -97,6 +97,7 @@ pub(super) fn check_scoring(
     (request, mut uploaded): (ScoringRequest, Vec<ParentRecord>),
 ) -> Result<Checked> {
     jobs.check_number_of_jobs(&submission)?;
+    request.out.iter().try_for_each(|out| check_outside_inputs(jobs, out))?;
     let missing = check_uploads(cluster, &submission, &uploaded)?;
     if !missing.is_empty() {
         return Ok(Checked::UploadsMissing(missing));
@@ -116,6 +117,21 @@ pub(super) fn check_scoring(
     };
     let scoring = Some(ScoringRecord { request, models });
     Ok(Checked::Ready(Box::new(JobRecords { scoring, ..JobRecords::new(submission, progress) })))
+}
+
+/// Fails if answers in the folder `out` would become rows of a job that may read its files again. The
+/// nodes judge every other use of a folder by the files in it, but only the leader knows this one.
+fn check_outside_inputs(jobs: &JobQueue, out: &str) -> Result<()> {
+    for job in jobs.iter().filter(|job| job.is_active() || job.data().is_some()) {
+        let mut inputs = job.submission().source.paths().iter();
+        if let Some(input) = inputs.find(|it| std::path::Path::new(out).starts_with(it)) {
+            let job = job.id();
+            let problem =
+                format!("it is inside {input}, which job {job} reads; name another output");
+            return Err(Error::bad_input(problem).at(out));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the job that `--data-of` names, if the submission can use that job's stored data.

@@ -30,9 +30,9 @@ use rotamax_sources::{
 };
 use rustix::fs::{Mode, OFlags};
 
-const SUCCESS: &str = "_SUCCESS";
+use crate::output_guard::{STAGING, SUCCESS, check_place};
+
 const OPEN: &str = "open";
-const STAGING: &str = "_staging-";
 /// No note is longer, so no more is read of a file that takes the place of one.
 const MOST_NOTE_BYTES: u64 = 4 << 20;
 
@@ -86,7 +86,10 @@ impl AnswerFolder {
     /// Makes the folder, which may hold nothing but this job's files, and may not be among the `inputs`.
     pub fn prepare(name: &str, tag: u64, inputs: &[String], access: WriteAccess) -> Result<()> {
         guard::check_not_input(name.as_ref(), inputs)?;
+        check_folder_place(name, access)?;
         make_folder(name, access)?;
+        // Another job may have taken a folder above it meanwhile.
+        check_folder_place(name, access)?;
         let folder = Self::open(name, tag, access)?;
         let has_finished = folder.check_contents()?;
         match &folder.held {
@@ -331,6 +334,27 @@ impl AnswerFolder {
 /// A note's name has the recipe, so that the parts which another release has staged are scored again.
 fn note_name(part: u32) -> String {
     format!("{part}.note-{}", rotamax_algorithm::RECIPE)
+}
+
+/// Asks the guard about the place that `name` really leads to. It leaves one that `access` refuses to
+/// [`make_folder`], so that a client learns nothing about other folders.
+fn check_folder_place(name: &str, access: WriteAccess) -> Result<()> {
+    let path = Path::new(name);
+    let Some((above, held)) =
+        path.ancestors().find_map(|it| Some((it, access(it.to_str()?).ok()?)))
+    else {
+        return Ok(());
+    };
+    let rest = path.strip_prefix(above).expect("it is an ancestor");
+    if rest.iter().any(|it| it == "..") {
+        return access(name).map(drop);
+    }
+    let place = (*held).as_ref().join(rest);
+    let is_refused = |first| (*held).as_ref().join(first).is_symlink();
+    match rest.iter().next().is_some_and(is_refused) {
+        true => Ok(()),
+        false => check_place(&place).map_err(|error| error.at(name)),
+    }
 }
 
 /// Makes a folder and those above it, as far as they are missing and `access` allows.

@@ -42,6 +42,7 @@ pub fn compact(source: &dyn CompactSource, prune: f64, out: &Path) -> Result<Com
 
 /// Has `write` fill a new file in the folder of `out`, and then durably gives it that name.
 pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>) -> Result<()> {
+    crate::check_output_place(out)?;
     if let Some(address) = in_s3(out) {
         let key = Key::new(address)?;
         let start = |it: S3Object| it.read(0..it.len().min(MAGIC.len() as u64));

@@ -19,8 +19,8 @@ use rotamax_sources::bucket::{Key, SmallObject, names_under};
 use serde::{Deserialize, Serialize};
 
 use super::{CHECKSUMS, WEIGHTS, at, checksums::Checksums, is_model_file, json};
+use crate::output_guard::POINTER;
 
-const POINTER: &str = "current.json";
 const POINTER_VERSION: u32 = 1;
 /// How often a writer or a reader starts again because another writer has come between.
 pub(super) const MOST_ATTEMPTS: u32 = 8;

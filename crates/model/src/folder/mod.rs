@@ -25,8 +25,9 @@ pub use self::{
     writer::{CatalogueWriter, ModelWriter},
 };
 
+use crate::output_guard::CHECKSUMS;
+
 const MANIFEST: &str = "manifest.json";
-const CHECKSUMS: &str = "checksums.b3";
 const CATALOGUE: &str = "catalogue.bin";
 const LABELS: &str = "labels.json";
 const FEATURES: &str = "features.safetensors";

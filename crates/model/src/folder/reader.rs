@@ -213,6 +213,7 @@ impl Folder {
         if !(is_whole && resolve(self.path()).ok() == Some(resolve(destination)?)) {
             rotamax_base::guard::check_not_input(destination, &[self.path()])?;
         }
+        crate::check_output_place(destination)?;
         let staging = Staging::begin(destination, Durability::Synced)?;
         let names = self.saved.files.checksums.0.par_iter().map(|(name, _)| name);
         let wanted = names.filter(|name| parts == Parts::All || !name.starts_with(NORMALIZERS));

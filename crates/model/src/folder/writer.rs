@@ -51,7 +51,7 @@ pub struct ModelWriter {
 impl ModelWriter {
     /// Fails if a model may not be put at `destination`. It is worth asking before a long job.
     pub fn check_destination(destination: &Path) -> Result<()> {
-        check_destination(destination)
+        crate::check_output_place(destination).and_then(|()| check_destination(destination))
     }
 
     /// Returns where a model for `destination` really goes: an absolute path, with links followed.

@@ -11,8 +11,11 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
-    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, aws::AmazonS3,
-    multipart::MultipartStore, path::Path,
+    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+    multipart::MultipartStore,
+    path::Path,
 };
 use rotamax_base::{Error, Result};
 
@@ -53,6 +56,28 @@ pub struct SmallObject {
 pub fn names_under(folder: &str) -> Result<Vec<String>> {
     let keys = every_key(folder).map_err(|error| error.at(folder))?;
     Ok(keys.into_iter().filter(|name| !(name.is_empty() || name.ends_with('/'))).collect())
+}
+
+/// Whether any object's address is seen to begin with `prefix`. None is in a store that refuses the listing.
+pub fn has_key_starting(prefix: &str) -> Result<bool> {
+    let (_, bucket, key) = resolve(prefix)?;
+    let mut page_token = None;
+    loop {
+        let options = PaginatedListOptions { page_token, max_keys: Some(1), ..Default::default() };
+        let answer = ask(|| {
+            let (bucket, key, options) = (bucket.clone(), key.to_owned(), options.clone());
+            async move { bucket.list_paginated(Some(&key), options).await }
+        });
+        page_token = match answer {
+            Ok(page) if !page.result.objects.is_empty() => return Ok(true),
+            Ok(page) => page.page_token.filter(|token| !token.is_empty()),
+            Err(Failure { cause: Cause::Missing | Cause::Refused | Cause::Faulty, .. }) => None,
+            Err(failure) => return Err(failure.error.at(prefix)),
+        };
+        if page_token.is_none() || page_token == options.page_token {
+            return Ok(false);
+        }
+    }
 }
 
 impl Key {

@@ -1,0 +1,123 @@
+//! Decides where an output may go: never into a model, an archive, a job's answers or a node's folder.
+//!
+//! Each of those is known by its own files. So a command, Python and a node all give one verdict,
+//! whoever made the folder. [`rotamax_base::guard`] protects a command's own inputs.
+
+use std::{
+    fs::{self, File},
+    io::Read,
+    path::{Component, Path, PathBuf},
+};
+
+use rotamax_base::{Error, Result, address::in_s3, guard};
+use rotamax_sources::bucket::{Key, has_key_starting};
+
+/// A model's folder lists its files in this one.
+pub(crate) const CHECKSUMS: &str = "checksums.b3";
+/// In a bucket, this names the subfolder that has a model's files.
+pub(crate) const POINTER: &str = "current.json";
+/// A finished folder of answers has this file.
+pub(crate) const SUCCESS: &str = "_SUCCESS";
+/// An unfinished one has a folder whose name begins so.
+pub(crate) const STAGING: &str = "_staging-";
+/// An archive's folder has this file.
+pub const ARCHIVE_MARK: &str = ".rotamax-archive";
+/// An archive that a cluster has used has this file, also in a bucket.
+pub const ARCHIVE_CLUSTERS: &str = ".rotamax-clusters";
+
+/// What a folder is if it has a file of this name with this text. Other programs use such names too.
+const MARKS: [(&str, &str, &str); 5] = [
+    ("archive", ARCHIVE_MARK, ""),
+    ("archive", ARCHIVE_CLUSTERS, ""),
+    ("model", CHECKSUMS, "catalogue.bin"),
+    ("model", POINTER, "\"model-"),
+    ("folder of answers", SUCCESS, "\"part-*-"),
+];
+/// Those texts are within this many bytes of their files' starts.
+const MARK_BYTES: u64 = 1024;
+
+/// Fails if `output`, which need not exist, is inside a folder that rotamax keeps for something else.
+pub fn check_output_place(output: &Path) -> Result<()> {
+    let target = if in_s3(output).is_some() { output.into() } else { guard::follow_links(output)? };
+    check_place(&target).map_err(|error| error.at(output.display()))
+}
+
+/// Does the same without naming the output in its error.
+pub(crate) fn check_place(output: &Path) -> Result<()> {
+    let output = match in_s3(output) {
+        Some(_) => output.to_owned(),
+        None => real_path(output)?,
+    };
+    if output.iter().any(|name| name.to_string_lossy().starts_with(STAGING)) {
+        return Err(Error::bad_input(format!(
+            "names that begin with {STAGING} are those of unfinished answers; name another output"
+        )));
+    }
+    let is_in_bucket = in_s3(&output).is_some();
+    for folder in output.ancestors().skip(1) {
+        let kind = match in_s3(folder) {
+            Some(address) => kind_in_bucket(address).map_err(|it| it.at("it cannot be written"))?,
+            None if is_in_bucket => break,
+            None => kind_on_disk(folder),
+        };
+        if let Some(kind) = kind {
+            let folder = folder.display();
+            return Err(Error::bad_input(format!(
+                "it is inside the {kind} {folder}; name another output"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Follows links as far as the path exists.
+fn real_path(path: &Path) -> Result<PathBuf> {
+    let mut real = PathBuf::new();
+    for name in std::path::absolute(path)?.components() {
+        match name {
+            Component::ParentDir => _ = real.pop(),
+            name => real.push(name),
+        }
+        real = real.canonicalize().unwrap_or(real);
+    }
+    Ok(real)
+}
+
+fn has_text(start: &[u8], text: &str) -> bool {
+    String::from_utf8_lossy(start).contains(text)
+}
+
+fn kind_on_disk(folder: &Path) -> Option<&'static str> {
+    let is_marked = |name: &str, text: &str| {
+        let (path, mut start) = (folder.join(name), Vec::new());
+        path.is_file() && {
+            _ = File::open(path).and_then(|it| it.take(MARK_BYTES).read_to_end(&mut start));
+            has_text(&start, text)
+        }
+    };
+    if let Some((kind, ..)) = MARKS.iter().find(|(_, name, text)| is_marked(name, text)) {
+        return Some(kind);
+    }
+    if folder.join("lock").is_file()
+        && ["objects", "member"].iter().any(|it| folder.join(it).is_dir())
+    {
+        return Some("node's folder");
+    }
+    // A running job's folder has nothing else, so a long listing ends at its first name.
+    let names = fs::read_dir(folder).ok()?.map_while(|it| it.ok()?.file_name().into_string().ok());
+    let first = names.into_iter().find(|name| !name.starts_with("part-"))?;
+    first.starts_with(STAGING).then_some("folder of answers")
+}
+
+/// A folder that the credentials may not look into counts as an ordinary one.
+fn kind_in_bucket(folder: &str) -> Result<Option<&'static str>> {
+    // A bucket has no mount points, and so no mark against them.
+    for (kind, name, text) in MARKS.into_iter().filter(|it| it.1 != ARCHIVE_MARK) {
+        if let Some(file) = Key::new(&format!("{folder}/{name}"))?.file()?
+            && (text.is_empty() || has_text(&file.read(0..file.len().min(MARK_BYTES))?, text))
+        {
+            return Ok(Some(kind));
+        }
+    }
+    Ok(has_key_starting(&format!("{folder}/{STAGING}"))?.then_some("folder of answers"))
+}
