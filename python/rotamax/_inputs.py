@@ -20,6 +20,7 @@ from ._addresses import is_data_address, local_path
 from ._data import Matrix
 from ._missing import with_nulls_plain
 from ._numbers import Features
+from ._records import check_keys, with_rows_as_dictionaries
 from ._table import (
     FEATURE_KEYS,
     CheckPeriods,
@@ -392,6 +393,7 @@ def _takes_names_as_own(training: Prepared, width: int) -> bool:
 
 
 def _table_for(X: Any, model: Reading) -> Table:
+    X = with_rows_as_dictionaries(X, model.columns)
     table = as_table(X)
     if table is None:
         is_blank = isinstance(X, list | tuple) and all(row is None for row in X)
@@ -405,9 +407,7 @@ def _table_for(X: Any, model: Reading) -> Table:
     others = [label, weight] if weight else [label]
     table.match_names(model.columns, others)
     if isinstance(X, list | tuple) and any(name in table.columns for name in model.columns):
-        # A key that a dictionary leaves out is a missing value, unless it seems to be misspelt.
-        if set(table.columns) - {*model.columns, *others}:
-            table.require(model.columns)
+        check_keys(table.records or (), model.columns, others)
         table = Table({name: [None] * len(X) for name in model.columns} | table.columns)
     else:
         table.spell_periods(model.check_periods)

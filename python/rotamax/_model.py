@@ -19,6 +19,7 @@ from ._addresses import model_place
 from ._data import StrPath
 from ._numbers import Features
 from ._progress import progress_bar
+from ._records import index_of
 from .errors import BadInputError
 
 _MOST_BAD_ROWS_LISTED = 100
@@ -208,7 +209,8 @@ class Model:
             suffix = f"_{rank + 1}" if rank else ""
             columns[f"label{suffix}"] = labels[:, rank]
             columns[f"probability{suffix}"] = probabilities[:, rank]
-        index = X.index if isinstance(X, pd.DataFrame | pd.Series) else None
+        is_pandas = isinstance(X, pd.DataFrame | pd.Series)
+        index = index_of(X, self._reading.columns) if is_pandas else None
         frame = pd.DataFrame(columns, index=index)
         frame.attrs["unseen"] = best.unseen
         return frame

@@ -23,6 +23,7 @@ from .errors import BadInputError
 FEATURE_KEYS = "text_column", "category_column", "number_column", "vector_column"
 _ROWS_AT_ONCE = 65_536
 _MOST_NAMES_SHOWN = 30
+_UUID_BYTES = 16
 _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
 # Line breaks become spaces, which every kind of column treats alike, so row N is on line N + 2.
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
@@ -335,6 +336,10 @@ def _decoded(name: str, value: bytes) -> str:
         return value.decode()
     except UnicodeDecodeError:
         problem = f"column {name!r} has bytes that are not UTF-8; decode them first"
+        # Polars drops the type of Parquet's UUIDs, whose spelling in a file depends on that type.
+        if len(value) == _UUID_BYTES:
+            advice = "or, if they are UUIDs, read the file with pandas or Arrow"
+            raise BadInputError(f"{problem} {advice}") from None
         warnings.warn(problem, UserWarning, stacklevel=1)
         return value.decode(errors="replace")
 
@@ -353,5 +358,5 @@ def _spelling(value: Any) -> str:
 
 def label_of(value: Any) -> str:
     """Returns the name of the class that a label gives. It is the same for 3, 3.0 and "3"."""
-    text = value.decode(errors="replace") if isinstance(value, bytes) else _spelling(value)
+    text = _decoded("label", value) if isinstance(value, bytes) else _spelling(value)
     return _native.standard_label(text)

@@ -24,6 +24,7 @@ from ._addresses import local_path
 from ._data import StrPath
 from ._model import Model
 from ._native import __version__
+from ._records import index_of
 from ._table import FEATURE_KEYS, matched_names
 
 __all__ = ["log_model", "save_model"]
@@ -71,11 +72,18 @@ def _arguments(model: Model, compact: bool, more: dict[str, Any]) -> Iterator[di
             "loader_module": __name__,
             "data_path": str(data),
             "pip_requirements": [f"rotamax[mlflow]=={__version__}"],
-            # MLflow passes on only the parameters that a signature declares.
-            "signature": ModelSignature(params=ParamSchema(_PARAMETERS)),
             **more,
+            "signature": _with_parameters(more.get("signature")),
             "metadata": {**identity, **(more.get("metadata") or {})},
         }
+
+
+def _with_parameters(given: ModelSignature | None) -> ModelSignature:
+    """Adds rotamax's parameters to a signature, as MLflow passes on only those that it declares."""
+    if not given:
+        return ModelSignature(params=ParamSchema(_PARAMETERS))
+    by_name = {it.name: it for it in [*_PARAMETERS, *(given.params.params if given.params else ())]}
+    return ModelSignature(given.inputs, given.outputs, ParamSchema(list(by_name.values())))
 
 
 class _Pyfunc:
@@ -102,8 +110,10 @@ class _Pyfunc:
             min_probability=least or None,
             label_separator=separator or None,
         )
+        if not isinstance(data, pd.DataFrame | pd.Series):
+            return frame
         # pandas matches rows by index when the result is assigned to the caller's frame.
-        return frame.set_axis(data.index) if isinstance(data, pd.DataFrame | pd.Series) else frame
+        return frame.set_axis(index_of(data, self._model._reading.columns))
 
 
 def _check_widths(text: str) -> None:
@@ -149,13 +159,10 @@ def _scalar(value: Any) -> Any:
     return value.item() if isinstance(value, np.ndarray) and value.ndim == 0 else value
 
 
-def _with_every_key(request: Any) -> Any:
-    """Gives all `instances` the same keys. MLflow would close up the gaps in each column."""
+def _instances(request: Any) -> list[Any] | None:
+    """Returns `instances` that are objects. MLflow would make columns, and close up their gaps."""
     rows = request.get("instances")
-    if not isinstance(rows, list) or not all(isinstance(row, dict) for row in rows):
-        return request
-    missing = dict.fromkeys(name for row in rows for name in row)
-    return request | {"instances": [missing | row for row in rows]}
+    return rows if isinstance(rows, list) and all(isinstance(row, dict) for row in rows) else None
 
 
 def _named_rows(request: Any) -> list[Any] | None:
@@ -190,7 +197,9 @@ def _keep_requests() -> None:
         return frame
 
     def parse_json_and_keep(request: Any, schema: Any = None) -> Any:
-        parsed = parse_json(request if schema else _with_every_key(request), schema)
+        if schema is None and (rows := _instances(request)):
+            return rows
+        parsed = parse_json(request, schema)
         if schema is None and isinstance(parsed, pd.DataFrame) and (rows := _named_rows(request)):
             parsed.attrs[_EXACT_ROWS] = lambda: rows
         return parsed

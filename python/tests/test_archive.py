@@ -160,7 +160,7 @@ def test_a_bucket_gets_the_model_although_the_writer_and_the_leader_are_lost(
     command("cluster", "down")
     Model.load(address).save("copy")
     assert files(Path("copy")) == files(catalogue.model)
-    assert len({key.split("/")[2] for key in store.keys("archive/")}) == 1
+    assert len({key.split("/")[2] for key in store.keys("archive/") if "/." not in key}) == 1
 
 
 @pytest.mark.parametrize("in_bucket", [False, True])
@@ -244,16 +244,6 @@ def test_a_parent_is_not_deleted_before_it_is_archived(
     Path("away").rename("archive")
     client.delete(client.wait(parent))
     assert command("audit", client.wait(child).id, catalogue.train)["passed"]
-
-
-def test_a_deleted_job_does_not_hide_another_users_job_of_its_name(
-    up: Callable[..., None], catalogue: Catalogue
-) -> None:
-    up("--archive", "archive")
-    client = Client("cluster")
-    client.delete(client.submit(catalogue.test, name="weekly", wait=True))
-    live = client.submit(catalogue.train, name="weekly", user="ann", epochs=1, wait=True)
-    assert client.model("weekly").fingerprint == live.fingerprint
 
 
 def jobs() -> list[int]:

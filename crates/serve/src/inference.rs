@@ -307,7 +307,10 @@ impl<'a> Request<'a> {
                     text_bytes += length * size_of::<Value>();
                     check_row_bytes(text_bytes)?;
                     let numbers = (0..length).map(|place| tensor.get(row * length + place));
-                    object.insert(input.name.clone(), numbers.collect::<Result<_>>()?);
+                    let numbers: Vec<Value> = numbers.collect::<Result<_>>()?;
+                    // NaN is read as null, and a vector of nothing else is a missing one.
+                    let vector = Some(numbers).filter(|it| !it.iter().all(Value::is_null));
+                    object.insert(input.name.clone(), vector.into());
                     continue;
                 }
                 [_, length] if length > 1 => {

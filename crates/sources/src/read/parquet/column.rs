@@ -268,10 +268,13 @@ impl Column {
             _ => {}
         }
         let at = self.next_value - 1;
+        let whole = |it: f64| (it.fract() == 0.0 && it != 0.0).then(|| format!("{it:.0}"));
         let exact = match (&self.batch, self.meaning) {
             (AnyBatch::Double(batch), _) if batch.values[at].fract().abs() > 0.0 => {
                 Some(batch.values[at].to_string())
             }
+            (AnyBatch::Double(batch), _) => whole(batch.values[at]),
+            (AnyBatch::Float(batch), _) => whole(batch.values[at].into()),
             (
                 AnyBatch::Int64(batch),
                 Meaning::Timestamp(1) | Meaning::Period(Frequency::Fixed(1)),

@@ -1,0 +1,62 @@
+"""Rows that name their cells: dictionaries, a frame's rows, named tuples and Spark's rows."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from ._table import matched_names
+from .errors import BadInputError
+
+
+def with_rows_as_dictionaries(data: Any, columns: Sequence[str]) -> Any:
+    """Turns one named row, or a list of them, into a list of dictionaries. Other data is unchanged.
+
+    Such a row is also a sequence, which a model of one text would answer cell by cell.
+    """
+    if (row := _named_cells(data, columns)) is not None:
+        return [row]
+    if isinstance(data, list | tuple) and not all(isinstance(it, str | Mapping) for it in data):
+        return [_named_cells(row, columns) or row for row in data]
+    return data
+
+
+def index_of(data: Any, columns: Sequence[str]) -> Any:
+    """Returns the labels of the rows of a pandas frame, of one of its columns or of one row."""
+    return data.index if _named_cells(data, columns) is None else [data.name]
+
+
+def _named_cells(row: Any, columns: Sequence[str]) -> dict[Any, Any] | None:
+    if isinstance(row, tuple):
+        names = getattr(row, "_fields", None) or getattr(row, "__fields__", None)
+        return dict(zip(names, row, strict=True)) if names else None
+    is_series = hasattr(type(row), "iloc") and row.ndim == 1
+    return dict(row.items()) if is_series and _is_a_row(row, columns) else None
+
+
+def _is_a_row(series: Any, columns: Sequence[str]) -> bool:
+    """A row of a frame has the columns' names in its index, and a column has one as its name."""
+
+    def has_a_column(labels: Any) -> bool:
+        names = [label for label in labels if isinstance(label, str)]
+        return not set(columns).isdisjoint(names) or bool(matched_names(names, columns))
+
+    if series.index.dtype.kind in "iufmM" or not series.index.is_unique:
+        return False
+    return not has_a_column([series.name]) and has_a_column(series.index)
+
+
+def check_keys(
+    records: Sequence[Mapping[Any, Any]], columns: Sequence[str], others: Sequence[str]
+) -> None:
+    """Refuses each dictionary that `serve` would, whatever the other rows have.
+
+    A key that is left out is a missing value, unless all are, or an unknown key may stand for it.
+    """
+    first_rows: dict[tuple[Any, ...], int] = {}
+    for row, record in enumerate(records):
+        first_rows.setdefault(tuple(record), row)
+    for layout, row in first_rows.items():
+        keys = list(map(str, layout))
+        absent = [name for name in columns if name not in keys]
+        if absent and (len(absent) == len(columns) or set(keys) - {*columns, *others}):
+            shown = ", ".join(map(repr, keys)) or "no keys"
+            raise BadInputError(f"row {row} has no column {absent[0]!r}; it has {shown}")
