@@ -170,7 +170,7 @@ impl InBucket {
         Err(self.contended())
     }
 
-    /// Returns false, and leaves nothing behind, if another writer has published meanwhile.
+    /// Returns false, and leaves nothing behind, if another writer has published first.
     fn try_to_publish(&self, folder: &Path, files: &[&str]) -> Result<bool> {
         let (old_names, replaces) = self.own_names()?;
         let old = self.pointer()?;
@@ -188,11 +188,15 @@ impl InBucket {
         let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
         // The first test is for stores that ignore the condition. After an error the pointer may
         // have been written, so the files must stay.
-        let is_swapped = current()?.as_ref() == old.as_ref().map(|it| &it.0.folder)
-            && self.key(POINTER)?.swap(old.as_ref().map(|it| &it.1), pointer.to_bytes(number))?;
-        if !is_swapped && current()? != Some(generation) {
+        let is_sent = current()?.as_ref() == old.as_ref().map(|it| &it.0.folder);
+        let swap =
+            || self.key(POINTER)?.swap(old.as_ref().map(|it| &it.1), pointer.to_bytes(number));
+        if !(is_sent && swap()?) {
+            // If a reply was lost, this generation may have been current for a while. A higher number is
+            // that of a writer who began later, so either way its model is the one to stay.
+            let is_overtaken = is_sent && current()?.and_then(|it| number_of(&it)) > Some(number);
             self.remove(&new_names);
-            return Ok(false);
+            return Ok(is_overtaken);
         }
         let is_replaced =
             |name: &String| name != POINTER && generation_of(name).is_none_or(|it| it < number);

@@ -6,6 +6,8 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     sync::Arc,
+    thread,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -14,10 +16,10 @@ use object_store::{
     Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
-    multipart::MultipartStore,
+    multipart::{MultipartStore, PartId},
     path::Path,
 };
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
     Object,
@@ -34,6 +36,9 @@ const MOST_PARTS: u64 = 10_000;
 /// The parts that are on their way at one time take this much memory, unless a single one is larger.
 const SENDING_BYTES: u64 = 2 * PART_BYTES;
 const MOST_SMALL_BYTES: u64 = 16 << 20;
+/// A write that has failed, and is then seen to have had no effect, is repeated after each of these pauses.
+const PAUSES_BEFORE_REPEATS: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(3)];
 
 /// The place of one object in a bucket. The object need not exist.
 pub struct Key {
@@ -153,16 +158,53 @@ impl Key {
     }
 
     /// Writes a small object, but only in place of `old`, where `None` means that there is none.
-    /// Returns false if the store has something else, which may be these very bytes if the request
-    /// was repeated. A store without conditional writes always writes.
+    /// A store without conditional writes always writes.
+    ///
+    /// Returns false if another writer's object is there now. If a reply was lost, that may have replaced these
+    /// bytes and not `old`. After an error, they may have been written, or may yet be.
     pub fn swap(&self, old: Option<&SmallObject>, bytes: Vec<u8>) -> Result<bool> {
+        let bytes = Bytes::from(bytes);
+        let version = |it: &SmallObject| (it.bytes.clone(), it.e_tag.clone());
+        let read_back = || {
+            Ok(match self.read_small()? {
+                Some(now) if now.bytes == bytes => Some(true),
+                now => (now.as_ref().map(version) != old.map(version)).then_some(false),
+            })
+        };
+        self.settle(|| self.send_swap(old, &bytes).map(|()| true), read_back)
+    }
+
+    /// Makes a write that is not safe to repeat blindly. A failure does not say whether the store has carried
+    /// it out, so `read_back` looks. That returns `None` if nothing has changed.
+    fn settle<T>(
+        &self,
+        write: impl Fn() -> Result<T, Failure>,
+        read_back: impl Fn() -> Result<Option<T>>,
+    ) -> Result<T> {
+        let mut pauses = PAUSES_BEFORE_REPEATS.into_iter();
+        loop {
+            let failure = match write() {
+                Ok(outcome) => return Ok(outcome),
+                Err(failure) => failure,
+            };
+            // `ask` has already waited for a store that is busy.
+            let may_pass =
+                failure.cause == Cause::Other && failure.error.kind == ErrorKind::Unavailable;
+            match (read_back(), pauses.next()) {
+                (Ok(Some(outcome)), _) => return Ok(outcome),
+                (Ok(None), Some(pause)) if may_pass => thread::sleep(pause),
+                _ => return Err(self.explain(failure)),
+            }
+        }
+    }
+
+    fn send_swap(&self, old: Option<&SmallObject>, bytes: &Bytes) -> Result<(), Failure> {
         let mode = match old.map(|old| old.e_tag.clone()) {
             None => PutMode::Create,
             Some(None) => PutMode::Overwrite,
             Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
         };
-        let bytes = Bytes::from(bytes);
-        let swapped = ask(|| {
+        let is_written = ask(|| {
             let (bucket, path) = (self.bucket.clone(), self.path.clone());
             let (bytes, mode) = (bytes.clone(), mode.clone());
             async move {
@@ -176,15 +218,17 @@ impl Key {
                     put => put.map(|_| true),
                 }
             }
-        });
-        swapped.map_err(|failure| self.explain(failure))
+        })?;
+        let error = Error::unavailable("the store says that another write is in the way");
+        is_written.then_some(()).ok_or(Failure { error, cause: Cause::Other })
     }
 
     /// Fails if the object could not be written. It begins an upload and abandons it, which changes
     /// no object.
     pub fn check_writable(&self) -> Result<()> {
-        let upload = self.begin_upload().map_err(|error| error.at("it cannot be written"));
-        upload.map(|upload| self.abandon(upload)).map_err(|error| self.explain(error))
+        let upload = self.begin_upload(|error| error.at("it cannot be written"))?;
+        self.abandon(upload);
+        Ok(())
     }
 
     /// Makes `file` the object, which appears whole or not at all.
@@ -198,21 +242,57 @@ impl Key {
             });
             return put.map(drop).map_err(|failure| self.explain(failure));
         }
-        let upload = self.begin_upload().map_err(|error| self.explain(error))?;
-        self.send_parts(&upload, file, bytes).map_err(|error| {
-            self.abandon(upload);
-            self.explain(error)
+        let upload = self.begin_upload(|error| error)?;
+        let parts = self.send_parts(&upload, file, bytes).map_err(|error| self.explain(error));
+        let finished = parts.and_then(|parts| {
+            let read_back = || Ok(self.is_copy_of(file, bytes)?.then_some(()));
+            self.settle(|| self.finish_upload(&upload, &parts), read_back)
+        });
+        finished.inspect_err(|_| self.abandon(upload))
+    }
+
+    fn begin_upload(&self, describe: fn(Error) -> Error) -> Result<String> {
+        let begin = || {
+            let upload = ask(|| {
+                let (bucket, path) = (self.bucket.clone(), self.path.clone());
+                async move { bucket.create_multipart(&path).await }
+            });
+            upload.map_err(|it| Failure { error: describe(it.error), ..it })
+        };
+        // An upload that is never finished changes no object.
+        self.settle(begin, || Ok(None))
+    }
+
+    fn finish_upload(&self, upload: &str, parts: &[PartId]) -> Result<(), Failure> {
+        let answer = ask(|| {
+            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (upload, parts) = (upload.to_owned(), parts.to_vec());
+            async move { bucket.complete_multipart(&path, &upload, parts).await }
+        });
+        answer.map(drop).map_err(|failure| match failure.cause {
+            Cause::Missing => Failure {
+                error: Error::unavailable("the store no longer has the upload"),
+                ..failure
+            },
+            _ => failure,
         })
     }
 
-    fn begin_upload(&self) -> Result<String> {
-        Ok(ask(|| {
-            let (bucket, path) = (self.bucket.clone(), self.path.clone());
-            async move { bucket.create_multipart(&path).await }
-        })?)
+    /// Compares the contents, because stores differ in the tags that they give to objects of several parts.
+    fn is_copy_of(&self, file: &File, bytes: u64) -> Result<bool> {
+        let Some(object) = self.file()?.filter(|it| it.about.size == bytes) else {
+            return Ok(false);
+        };
+        for start in (0..bytes).step_by(PART_BYTES as usize) {
+            let range = start..bytes.min(start + PART_BYTES);
+            if object.read(range.clone())?[..] != read_part(file, range)?[..] {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
-    fn send_parts(&self, upload: &str, file: &File, bytes: u64) -> Result<()> {
+    fn send_parts(&self, upload: &str, file: &File, bytes: u64) -> Result<Vec<PartId>> {
         let part_bytes = PART_BYTES.max(bytes.div_ceil(MOST_PARTS));
         let starts = Vec::from_iter((0..bytes).step_by(part_bytes as usize));
         let target = || (self.bucket.clone(), self.path.clone(), upload.to_owned());
@@ -227,11 +307,7 @@ impl Key {
             let first = sent.len();
             sent.extend(ask(|| try_join_all((first..).zip(parts.clone()).map(send)))?);
         }
-        ask(|| {
-            let ((bucket, path, upload), sent) = (target(), sent.clone());
-            async move { bucket.complete_multipart(&path, &upload, sent).await }
-        })?;
-        Ok(())
+        Ok(sent)
     }
 
     /// If this fails, the upload's parts stay until the bucket's own rules remove them.

@@ -1,0 +1,123 @@
+"""Writes to a bucket whose replies do not arrive."""
+
+import http.client
+import socket
+import struct
+import threading
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from conftest import Catalogue, command
+from object_store import ObjectStore
+
+
+class Proxy(ThreadingHTTPServer):
+    """Passes requests on to the store, and spoils the first that `is_target`."""
+
+    def __init__(self, store: ObjectStore) -> None:
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.store = store.variables["AWS_ENDPOINT_URL"].removeprefix("http://")
+        self.is_target: Callable[[str], bool] = lambda request: False
+        self.meanwhile: Callable[[], object] = lambda: None
+        self.fault = "reset after"
+        self.spoiled: list[str] = []
+
+
+class Relay(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: Proxy
+
+    def relay(self) -> None:
+        proxy, request = self.server, f"{self.command} {self.path}"
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        is_spoiled = proxy.is_target(request) and not proxy.spoiled
+        if is_spoiled:
+            proxy.spoiled.append(request)
+            if proxy.fault == "reset before":
+                return self.reset()
+        elif request in proxy.spoiled and "uploadId" in request and proxy.fault != "reset before":
+            return self.reply(404, [], b"<Error><Code>NoSuchUpload</Code></Error>")
+        store = http.client.HTTPConnection(proxy.store)
+        store.request(self.command, self.path, body, dict(self.headers))
+        answer = store.getresponse()
+        contents = answer.read()
+        store.close()
+        if not is_spoiled:
+            return self.reply(answer.status, answer.getheaders(), contents)
+        proxy.meanwhile()
+        return self.reply(504, [], b"") if proxy.fault == "timeout" else self.reset()
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
+
+    def reply(self, status: int, headers: list[tuple[str, str]], body: bytes) -> None:
+        self.send_response_only(status)
+        named = {"content-length": str(len(body))} | {key.lower(): it for key, it in headers}
+        for name in named.keys() - {"connection", "transfer-encoding"}:
+            self.send_header(name, named[name])
+        self.end_headers()
+        self.wfile.write(body)
+
+    def reset(self) -> None:
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        socket.close(self.connection.detach())
+        self.close_connection = True
+
+
+@pytest.fixture
+def proxy(store: ObjectStore, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Proxy]:
+    monkeypatch.chdir(tmp_path)
+    with Proxy(store) as server:
+        threading.Thread(target=server.serve_forever).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        yield server
+        server.shutdown()
+    assert server.spoiled
+
+
+def train(catalogue: Catalogue, out: str, seed: int) -> str:
+    trained = command("train", catalogue.test, "--epochs", 1, "--seed", seed, "--out", out)
+    return str(trained["fingerprint"])
+
+
+def is_pointer(request: str) -> bool:
+    return request.startswith("PUT") and request.endswith("current.json")
+
+
+@pytest.mark.parametrize("fault", ["reset before", "reset after", "timeout"])
+def test_a_model_is_published_once_although_its_pointer_gets_no_reply(
+    proxy: Proxy, store: ObjectStore, catalogue: Catalogue, fault: str
+) -> None:
+    proxy.is_target, proxy.fault = is_pointer, fault
+    out = f"s3://shop/once/{fault}"
+    assert train(catalogue, out, 1) == command("predict", out, catalogue.test)["fingerprint"]
+    assert b'"model-1-' in store.get(f"once/{fault}/current.json")
+
+
+@pytest.mark.parametrize("fault", ["reset after", "timeout"])
+def test_a_writer_without_a_reply_leaves_a_later_model_in_place(
+    proxy: Proxy, catalogue: Catalogue, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    out, later = f"s3://shop/later/{fault}", []
+
+    def replace() -> None:
+        monkeypatch.setenv("TMPDIR", str(Path.cwd()))
+        later.append(train(catalogue, out, 3))
+
+    train(catalogue, out, 1)
+    proxy.is_target, proxy.fault, proxy.meanwhile = is_pointer, fault, replace
+    assert train(catalogue, out, 2) not in later
+    assert [command("predict", out, catalogue.test)["fingerprint"]] == later
+
+
+@pytest.mark.parametrize("fault", ["reset before", "reset after", "timeout"])
+def test_an_upload_in_parts_outlasts_the_loss_of_its_last_reply(
+    proxy: Proxy, store: ObjectStore, catalogue: Catalogue, fault: str
+) -> None:
+    proxy.is_target = lambda request: request.startswith("POST") and "uploadId" in request
+    proxy.fault = fault
+    Path("rows.svm").write_bytes(Path(catalogue.test).read_bytes() * 40)
+    for out in "answers", f"s3://shop/parts/{fault}":
+        command("predict", catalogue.model, "rows.svm", "--top", 40, "--out", out)
+    assert store.get(f"parts/{fault}") == Path("answers").read_bytes()
