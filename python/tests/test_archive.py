@@ -324,3 +324,37 @@ def test_only_force_deletes_a_model_that_cannot_be_archived(
     client.delete(1, force=True)
     assert command("delete", 2, "--force") == {"deleted": 2}
     assert not jobs()
+
+
+def test_every_kind_of_parent_lasts_as_long_as_its_child(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up()
+    rows = catalogue.test
+    done = command("submit", rows, "--epochs", 3, "--keep-epochs", "--wait")["job"]
+    cancelled = command("submit", catalogue.train, "--epochs", 1000)["job"]
+    status_once(cancelled, lambda it: it["committed_epoch"])
+    command("cancel", cancelled)
+    parents = done, f"{done}@1", cancelled, catalogue.model
+    children = [command("submit", rows, "--warm-start", it, "--wait")["job"] for it in parents]
+    for job in done, cancelled:
+        command("delete", job)
+    assert all(command("audit", job, rows)["passed"] for job in children)
+
+    command("policy", "--archive", "archive")
+    models = [command("delete", job)["archive_address"] for job in children]
+    command("submit", rows, "--warm-start", models[0], "--wait")
+    command("cluster", "down")
+    assert all(command("audit", model, rows)["passed"] for model in models)
+    assert len(list(Path("archive/@parents").iterdir())) <= len(parents)
+
+
+def test_a_sweep_keeps_its_jobs_while_it_runs_and_no_longer(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    command("policy", "--expire-after", "1s")
+    seeds = "seed=" + ",".join(map(str, range(8)))
+    sweep = "--shared", "--epochs", 40, "--try", seeds, "--parallel", 1, "--out", "tuned"
+    command("tune", catalogue.train, "--validation", catalogue.test, *sweep, timeout=300)
+    eventually(lambda: not jobs())

@@ -1,15 +1,17 @@
 """Writes to a bucket whose replies do not arrive."""
 
 import http.client
+import shutil
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from conftest import Catalogue, command
+from conftest import Catalogue, command, eventually
 from object_store import ObjectStore
 
 
@@ -117,7 +119,25 @@ def test_an_upload_in_parts_outlasts_the_loss_of_its_last_reply(
 ) -> None:
     proxy.is_target = lambda request: request.startswith("POST") and "uploadId" in request
     proxy.fault = fault
-    Path("rows.svm").write_bytes(Path(catalogue.test).read_bytes() * 40)
-    for out in "answers", f"s3://shop/parts/{fault}":
-        command("predict", catalogue.model, "rows.svm", "--top", 40, "--out", out)
-    assert store.get(f"parts/{fault}") == Path("answers").read_bytes()
+    copies = [shutil.copytree(catalogue.train, name) for name in "ab"]
+    for out in "answers.csv", f"s3://shop/parts/{fault}.csv":
+        command("predict", catalogue.model, *copies, "--top", 70, "--out", out)
+    assert store.get(f"parts/{fault}.csv") == Path("answers.csv").read_bytes()
+
+
+@pytest.mark.parametrize("options", [[], ["--force"]])
+def test_a_job_that_is_deleted_while_it_is_archived_leaves_no_part_of_a_model(
+    proxy: Proxy, store: ObjectStore, catalogue: Catalogue, options: list[str]
+) -> None:
+    proxy.is_target = lambda request: request.startswith("PUT") and "weights" in request
+    proxy.meanwhile = lambda: time.sleep(4)
+    archive, cluster = f"deleted-{len(options)}", ("--cluster", "cluster")
+    nodes = "--nodes", 2, "--memory", "128MiB"
+    command("cluster", "up", "--dir", "cluster", *nodes, "--archive", f"s3://shop/{archive}")
+    try:
+        job = command("submit", catalogue.test, "--name", "weekly", *cluster)["job"]
+        eventually(lambda: proxy.spoiled)
+        command("delete", job, *options, *cluster)
+        eventually(lambda: any(it.endswith("current.json") for it in store.keys(f"{archive}/")))
+    finally:
+        command("cluster", "down", *cluster)

@@ -10,7 +10,7 @@ use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_s3, guard};
 use rotamax_model::Folder;
 use rotamax_sources::bucket::{Key, names_under};
 use rotamax_wire::{
-    archive::{ArchivedModel, ChosenArchive, MARK, file_name},
+    archive::{ArchivedModel, ChosenArchive, MARK, PARENTS, file_name},
     name_history::{CLUSTERS, NOTES, NewNote, Note},
 };
 
@@ -65,7 +65,8 @@ impl Archive {
                 return Ok(Some(path));
             }
         }
-        Ok(None)
+        let parent = self.0.join(PARENTS).join(fingerprint.to_string());
+        Ok((name.is_none() && Folder::fingerprint_at(&parent) == Ok(fingerprint)).then_some(parent))
     }
 
     /// Lists all that a cluster's archive has of a name.

@@ -52,8 +52,7 @@ impl StoredModel {
             self.read_pin.client().runtime.sleep(Duration::from_millis(1)).await;
         }
         let () = copied?;
-        let epochs = view.epochs.iter().take(view.epoch as usize);
-        let losses: Vec<f64> = epochs.map(|epoch| epoch.loss).collect();
+        let losses = view.losses.clone();
         let writer = Arc::into_inner(writer).expect("every block has been written");
         self.read_pin.client().runtime.blocking(move || writer.commit(&losses)).await
     }

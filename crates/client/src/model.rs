@@ -7,6 +7,7 @@ use rotamax_algorithm::{Layout, Schedule, fingerprint};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 use rotamax_model::Provenance;
+use rotamax_wire::JobId;
 
 use crate::{Client, ModelName, read_pin::ReadPin};
 
@@ -33,7 +34,15 @@ impl Client {
     /// Opens a committed model, and checks it against its fingerprint. This downloads neither its
     /// weights nor the names of its features.
     pub async fn stored_model(&self, name: ModelName) -> Result<StoredModel> {
-        let read_pin = ReadPin::take(self, name).await?;
+        self.open_pinned(ReadPin::take(self, name).await?).await
+    }
+
+    /// Does the same for the model that this job started from. It has no normalizers.
+    pub async fn stored_parent(&self, job: JobId) -> Result<StoredModel> {
+        self.open_pinned(ReadPin::on_parent(self, job).await?).await
+    }
+
+    async fn open_pinned(&self, read_pin: ReadPin) -> Result<StoredModel> {
         let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
         let has_limits = read_pin.view().config.has_limits();
         let read = move || -> Result<_> {

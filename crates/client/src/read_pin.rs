@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result};
 use rotamax_runtime::{PIECE_BYTES, Spawned};
 use rotamax_wire::{
-    GetModel, JobId, LONGEST_READER_PAUSE, Located, ModelView, NoteReader, Object, Peer,
+    GetModel, GetParent, JobId, LONGEST_READER_PAUSE, Located, ModelView, NoteReader, Object, Peer,
     READ_PIN_TIME, ReadRanges,
 };
 
@@ -39,6 +39,8 @@ pub struct ReadPin {
 
 struct Held {
     client: Client,
+    /// Whether the model is the parent of the view's job.
+    is_parent: bool,
     view: Mutex<Arc<ModelView>>,
 }
 
@@ -47,7 +49,10 @@ impl Held {
     async fn refresh(&self, limit: Duration) -> Result<()> {
         let old = self.view.lock().unwrap().clone();
         let request = GetModel { job: old.job, epoch: Some(old.epoch) };
-        let mut new = self.client.ask_within(limit, request).await?;
+        let mut new = match self.is_parent {
+            true => self.client.ask_within(limit, GetParent { job: old.job }).await?,
+            false => self.client.ask_within(limit, request).await?,
+        };
         if new.fingerprint != old.fingerprint {
             return Err(Error::damaged(format!(
                 "epoch {} of job {} has changed from model {} to model {} while it was being read",
@@ -71,12 +76,21 @@ impl Held {
 impl ReadPin {
     pub async fn take(client: &Client, name: ModelName) -> Result<Self> {
         let request = GetModel { job: name.job, epoch: name.epoch };
-        let view = client.ask(request).await?;
+        Ok(Self::hold(client, client.ask(request).await?, false))
+    }
+
+    /// Reads a warm start's parent, which stays for as long as the nodes have that job's model.
+    pub async fn on_parent(client: &Client, job: JobId) -> Result<Self> {
+        Ok(Self::hold(client, client.ask(GetParent { job }).await?, true))
+    }
+
+    fn hold(client: &Client, view: ModelView, is_parent: bool) -> Self {
         let client = &client.for_long_use();
         // A job's last epoch is never replaced by a later one.
-        let may_be_replaced = view.epoch < view.config.last_epoch();
+        let may_be_replaced = !is_parent && view.epoch < view.config.last_epoch();
         let reader = may_be_replaced.then(|| announce_reader(client, view.job, view.epoch));
-        let held = Arc::new(Held { client: client.clone(), view: Mutex::new(view.into()) });
+        let held =
+            Arc::new(Held { client: client.clone(), is_parent, view: Mutex::new(view.into()) });
         let renewed = held.clone();
         let renewal = client.runtime.spawn(async move {
             loop {
@@ -85,7 +99,7 @@ impl ReadPin {
                 let _ = renewed.refresh(READ_PIN_TIME).await;
             }
         });
-        Ok(Self { held, _renewal: renewal, _reader: reader })
+        Self { held, _renewal: renewal, _reader: reader }
     }
 
     pub fn client(&self) -> &Client {

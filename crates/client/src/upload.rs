@@ -16,7 +16,8 @@ use rotamax_runtime::Sender;
 use rotamax_sources::{Piece, ReadOptions, number_lines};
 use rotamax_wire::{
     AbandonUpload, Destination, GetNextJob, JobId, JobView, Object, Origin, Peer, Pin, PlaceUpload,
-    Source, SubmitJob, SubmitScoring, Submitted, WriteObject, record::ParentRecord,
+    Source, SubmitJob, SubmitScoring, Submitted, WriteObject,
+    record::{ParentOrigin, ParentRecord},
 };
 
 use crate::{
@@ -376,10 +377,14 @@ fn record_of(folder: &Folder, objects: &[Object]) -> ParentRecord {
     let entries = &folder.manifest().class_blocks;
     let (tables, blocks) = objects.split_at(objects.len() - entries.len());
     let (&schedule, catalogue) = tables.split_last().expect("a model has a schedule");
+    let rotamax_model::Provenance { config, data_hash, .. } = &folder.manifest().provenance;
+    let losses = folder.manifest().losses.clone();
+    let origin = ParentOrigin { config: config.clone(), data_hash: *data_hash, losses };
     ParentRecord {
         catalogue: catalogue.into(),
         catalogue_digest: folder.manifest().catalogue_digest,
         ignores_limits: false,
+        origin: (config.recipe == rotamax_algorithm::RECIPE).then_some(origin.into()),
         schedule,
         blocks: blocks.into(),
         shape: folder.catalogue().shape(),

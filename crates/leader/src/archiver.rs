@@ -26,6 +26,8 @@ pub(crate) struct Archiver {
     /// The policy's archive, as it was last seen.
     archive: Option<ChosenArchive>,
     attempts: BTreeMap<JobId, Attempts>,
+    /// The tasks whose results nobody needs any more. A writer that was killed would leave part of a model.
+    finishing: Vec<Running>,
     nodes: NodeChoice,
 }
 
@@ -63,7 +65,10 @@ impl Archiver {
     pub fn follow_policy(&mut self, archive: Option<ChosenArchive>, jobs: &mut JobQueue) {
         if self.archive != archive {
             jobs.iter_mut().for_each(|job| job.want_archive(archive.as_ref()));
-            *self = Self { archive, ..Self::default() };
+            let running =
+                std::mem::take(&mut self.attempts).into_values().filter_map(|it| it.running);
+            self.finishing.extend(running);
+            (self.archive, self.nodes) = (archive, NodeChoice::default());
         }
     }
 
@@ -82,11 +87,20 @@ impl Archiver {
         jobs: &mut JobQueue,
         record: &ClusterRecord,
     ) -> bool {
-        let (Self { archive: Some(_), attempts, nodes }, mut has_succeeded) = (self, false) else {
+        self.finishing.retain(|it| {
+            matches!(cluster.tasks.poll(&it.task), Ok(None))
+                && cluster.now < it.began + FIRST_TIME_LIMIT
+        });
+        // The oldest are the likeliest to hang.
+        self.finishing.drain(..self.finishing.len().saturating_sub(MOST_AT_ONCE));
+        let (Self { archive: Some(_), attempts, finishing, nodes }, mut has_succeeded) =
+            (self, false)
+        else {
             return false;
         };
         attempts.retain(|&id, attempts| {
             let Some(job) = jobs.get_mut(id).filter(|job| job.needs_archiver()) else {
+                finishing.extend(attempts.running.take());
                 return false;
             };
             let is_over = attempts.collect(cluster, job, nodes);
@@ -131,7 +145,7 @@ impl Attempts {
         record: &ClusterRecord,
     ) -> Option<Running> {
         let node = nodes.choose(cluster, self.writer.as_ref().map(|it| &it.0))?;
-        let task = job.archive_task(self.writer.is_none(), record)?;
+        let task = job.archive_task(cluster, self.writer.is_none(), record)?;
         let (address, task) = (task.address.clone(), cluster.start(&node, task, 0));
         nodes.busy.push(node.clone());
         Some(Running { task, node, address, began: cluster.now })

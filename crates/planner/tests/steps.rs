@@ -12,6 +12,7 @@ fn making_a_warm_starts_schedule_has_room_to_match_the_features() {
         catalogue: vec![object],
         catalogue_digest: None,
         ignores_limits: false,
+        origin: None,
         schedule: object,
         blocks: vec![object],
         shape,

@@ -80,6 +80,8 @@ request_enum! {
         CompareFiles -> Comparison,
         DrainNodes -> bool,
         SubmitScoring -> Submitted,
+        GetParent -> ModelView,
+        HoldJob -> (),
         GetTally -> Located,
     }
 }
@@ -247,6 +249,13 @@ pub struct GetModel {
     pub epoch: Option<u32>,
 }
 
+/// Asks where the objects of a warm start's parent are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetParent {
+    /// The number of the job that started from it.
+    pub job: JobId,
+}
+
 /// Asks where a committed epoch's normalizers are. They are not part of [`ModelView`], because
 /// there is a shard for each node and epoch, and no query needs any of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -269,6 +278,21 @@ pub struct ForgetNode {
     /// Whether to forget it even if it may have the last copy of something that cannot be made again.
     #[serde(default)]
     pub force: bool,
+}
+
+/// Has a job treated as if it were kept, for [`HoldJob::TIME`] or until the hold is ended. So a command can
+/// rely on its jobs while it runs, and leaves none kept for good if it is killed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldJob {
+    /// The job's number.
+    pub job: JobId,
+    /// False to end the hold.
+    pub held: bool,
+}
+
+impl HoldJob {
+    /// How long a hold lasts after the latest request, or after an election.
+    pub const TIME: Duration = Duration::from_secs(15 * 60);
 }
 
 /// Sets whether a job is exempt from expiry.

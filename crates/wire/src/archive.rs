@@ -12,6 +12,8 @@ use crate::JobId;
 pub const MARK: &str = ".rotamax-archive";
 /// The folder of the jobs that have no name. No name gives it, because of its `@`.
 pub const UNNAMED: &str = "@unnamed";
+/// The folder of the warm starts' parents that are nowhere else in the archive. Each is called by its fingerprint.
+pub const PARENTS: &str = "@parents";
 /// A name is cut to this many bytes, so that it fits in a file's name.
 const MOST_NAME_BYTES: usize = 100;
 

@@ -305,6 +305,9 @@ pub struct Progress {
     /// Whether the job is exempt from expiry.
     #[serde(default)]
     pub kept: bool,
+    /// Whether a client [holds](crate::HoldJob) the job.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held: bool,
     /// The newest done job of its owner and its name that has expired, if this job would otherwise
     /// have taken the name from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -466,6 +469,21 @@ pub struct ParentRecord {
     /// Whether `catalogue` is its data's, and has limits that the model itself does not.
     #[serde(default)]
     pub ignores_limits: bool,
+    /// With this, the model can be written as a folder again. It is missing for a scoring job's models, for a
+    /// folder of another recipe, and in the records of releases before 0.7.0.
+    #[serde(default)]
+    pub origin: Option<Box<ParentOrigin>>,
+}
+
+/// What a parent's manifest says, and its objects do not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ParentOrigin {
+    /// The options that it was trained with.
+    pub config: rotamax_algorithm::Config,
+    /// The hash of the data that it was trained on.
+    pub data_hash: Digest,
+    /// The mean loss of each of its epochs.
+    pub losses: Vec<f64>,
 }
 
 impl ParentRecord {

@@ -48,6 +48,8 @@ pub struct Archive {
     pub archive: crate::archive::ChosenArchive,
     /// The model's address, which is inside that.
     pub address: String,
+    /// The fingerprint of its parent, if that must be in the archive too.
+    pub parent: Option<Digest>,
     /// Whether to write the model first, if it is missing or damaged.
     pub may_write: bool,
     /// The cluster's identity.

@@ -205,8 +205,8 @@ pub struct ModelView {
     /// The class blocks, in order. A block whose every copy is down or lost has no storage nodes.
     #[serde(with = "crate::located_list")]
     pub blocks: Vec<Located>,
-    /// The job's epochs from the first up to this one.
-    pub epochs: Vec<EpochView>,
+    /// The running loss of each epoch, from the first up to this one.
+    pub losses: Vec<f64>,
 }
 
 /// The state of the cluster, as `rotamax cluster status` shows it.

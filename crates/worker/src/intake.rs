@@ -258,6 +258,7 @@ impl Intake {
             | ClientRequest::ListEvents(_)
             | ClientRequest::GetCluster(_)
             | ClientRequest::GetModel(_)
+            | ClientRequest::GetParent(_)
             | ClientRequest::GetNormalizers(_) => {
                 let place = Some(all.long.take(user, 1).await);
                 let long_kind = Some(kind);

@@ -296,7 +296,9 @@ impl Node {
                 let mut turn = Box::pin(turn).await?;
                 let locates_model = matches!(
                     it.client_request,
-                    ClientRequest::GetModel(_) | ClientRequest::GetNormalizers(_)
+                    ClientRequest::GetModel(_)
+                        | ClientRequest::GetParent(_)
+                        | ClientRequest::GetNormalizers(_)
                 );
                 let is_user = caller != Caller::Node;
                 let is_polling = self.intake.is_polling(user, &it.client_request);

@@ -9,13 +9,13 @@ use std::{
     process, thread,
 };
 
-use rotamax_base::{Error, Result, address, guard};
+use rotamax_base::{Digest, Error, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
 use rotamax_model::{Folder, Parts, SavedBlocks};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{
     AdminChange, Policy,
-    archive::{ChosenArchive, MARK},
+    archive::{ChosenArchive, MARK, PARENTS},
     limits::check_archive,
     name_history::WriteNotes,
 };
@@ -154,26 +154,43 @@ fn in_archive<T>(
     result.map_err(|error| error.at(&archive.address))
 }
 
-/// Returns whether the model is at `out` in the end.
+/// Returns whether the model is at `out` in the end, and its parent in the same archive.
 fn open_or_write(
     ArchiveOrder { task, cluster }: &ArchiveOrder,
     out: &Path,
     check_marks: impl Fn() -> Result<()>,
 ) -> Result<bool> {
-    let open = || match Folder::fingerprint_at(out)? == task.fingerprint {
-        true => SavedBlocks::open(out)?.verify(),
-        false => Err(Error::damaged("it is another model").at(out.display())),
+    let provide = |out: &Path, fingerprint: Digest, is_parent: bool| {
+        let is_there = open(out, fingerprint).is_ok();
+        if is_there || !task.may_write {
+            return Ok(is_there);
+        }
+        let (cluster, job) = (Blocking::connect_with(cluster)?, task.job);
+        let (model, parts) = match is_parent {
+            true => (cluster.run(cluster.stored_parent(job))?, Parts::WithoutNormalizers),
+            false => {
+                (cluster.run(cluster.stored_model(ModelName { job, epoch: None }))?, Parts::All)
+            }
+        };
+        if model.provenance().fingerprint != fingerprint {
+            return Err(Error::fenced(format!("job {job} has another model now")));
+        }
+        check_marks()?;
+        cluster.run(model.export_within(IN_FLIGHT_BYTES, out, parts, &|| ()))?;
+        open(out, fingerprint).map(|()| true)
     };
-    match open() {
-        Err(_) if task.may_write => {}
-        opened => return Ok(opened.is_ok()),
+    let has_model = provide(out, task.fingerprint, false)?;
+    let Some(parent) = task.parent.filter(|_| has_model) else { return Ok(has_model) };
+    let found = Archive::around(out).and_then(|it| it.find(parent, None).ok()?);
+    let top = out.ancestors().nth(2).expect("a model is two folders down");
+    Ok(found.is_some_and(|path| open(&path, parent).is_ok())
+        || provide(&top.join(PARENTS).join(parent.to_string()), parent, true)?)
+}
+
+/// Fails unless the model with this fingerprint is at `path`, with all its files whole.
+fn open(path: &Path, fingerprint: Digest) -> Result<()> {
+    match Folder::fingerprint_at(path)? == fingerprint {
+        true => SavedBlocks::open(path)?.verify(),
+        false => Err(Error::damaged("it is another model").at(path.display())),
     }
-    let cluster = Blocking::connect_with(cluster)?;
-    let model = cluster.run(cluster.stored_model(ModelName { job: task.job, epoch: None }))?;
-    if model.provenance().fingerprint != task.fingerprint {
-        return Err(Error::fenced(format!("job {} has another model now", task.job)));
-    }
-    check_marks()?;
-    cluster.run(model.export_within(IN_FLIGHT_BYTES, out, Parts::All, &|| ()))?;
-    open().map(|()| true)
 }

@@ -6,11 +6,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Result, guard::WorkFolder};
+use rotamax_base::{ErrorKind, Result, guard::WorkFolder};
 use rotamax_client::{Archive, FoundModel};
 use rotamax_local::{AuditOptions, AuditReport, Sample, Source, audit};
 use rotamax_model::{Folder, Parts};
 use rotamax_sources::Format;
+use rotamax_wire::JobId;
 use serde::Serialize;
 
 use super::export::export;
@@ -71,12 +72,18 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         u32::MAX => (Sample::All, None),
         blocks => (Sample::Random { blocks, seed }, Some(seed)),
     };
-    let (model, _exported) = as_folder(global.find_model(&args.model)?, Parts::All, global)?;
+    let place = global.find_model(&args.model)?;
+    let job = if let Place::Cluster(_, name) = &place { Some(name.job) } else { None };
+    let (model, _exported) = as_folder(place, Parts::All, global)?;
     let parent = match &args.warm_start {
         Some(parent) => Some(global.find_model(parent)?),
         None => find_parent(&model, global.names_job(&args.model), global)?,
     };
-    let parent = parent.map(|it| as_folder(it, Parts::WithoutNormalizers, global)).transpose()?;
+    let parent = match (parent, job) {
+        (Some(place), _) => Some(as_folder(place, Parts::WithoutNormalizers, global)?),
+        (None, Some(job)) => export_parent(job, global)?,
+        (None, None) => None,
+    };
     let (warm_start, _exported_parent) = parent.unzip();
     let (format, machine) = (args.format, args.machine.into());
     let options = AuditOptions { sample, format, machine, warm_start };
@@ -105,6 +112,19 @@ fn find_parent(model: &Path, is_of_job: bool, global: &Global) -> Result<Option<
         FoundModel::Job(job) => Place::Cluster(Box::new(cluster), job),
         FoundModel::Folder { path, .. } => Place::Path(path),
     }))
+}
+
+/// Exports the job's own copy of its parent, if it has one, as [`as_folder`] does.
+fn export_parent(job: JobId, global: &Global) -> Result<Option<(PathBuf, Option<WorkFolder>)>> {
+    let cluster = global.connect()?;
+    let parent = match cluster.run(cluster.stored_parent(job)) {
+        Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+        parent => parent?,
+    };
+    let scratch = WorkFolder::temporary()?;
+    let folder = scratch.path().canonicalize()?.join("parent");
+    cluster.run(parent.export(&folder, Parts::WithoutNormalizers, &|| ()))?;
+    Ok(Some((folder, Some(scratch))))
 }
 
 /// Returns the folder of a MODEL argument. A job is exported to a temporary folder, which lasts as

@@ -226,6 +226,7 @@ mod tests {
             catalogue: vec![object(); catalogue_parts],
             catalogue_digest: None,
             ignores_limits: false,
+            origin: None,
             schedule: object(),
             blocks: (0..1000).map(|block| Object::of(&vec![0; 1000 + block])).collect(),
             shape: Shape::new(10_000, 100_000, 100, 1000),

@@ -37,10 +37,15 @@ impl Job {
     /// Whether its model was in the present archive when the nodes last looked. That may be long ago, so
     /// nothing is removed on this word. See [`Self::may_lose_copies`].
     pub(super) fn is_archived(&self) -> bool {
+        self.has_been_archived() && self.archiving.last_error.is_none()
+    }
+
+    /// The same, but whatever has failed since.
+    pub(super) fn has_been_archived(&self) -> bool {
         let address = self.progress.archive_address.as_deref().unwrap_or_default();
         let has_it =
             |it: &ChosenArchive| it.has_place(address) && it.mark == self.progress.archive_mark;
-        self.archiving.archive.as_ref().is_some_and(has_it) && self.archiving.last_error.is_none()
+        self.archiving.archive.as_ref().is_some_and(has_it)
     }
 
     /// Says whether two machines have just opened its model in the archive, and has them do so if not.
@@ -83,7 +88,7 @@ impl Job {
         self.archiving.is_overdue = true;
     }
 
-    pub(super) fn is_archive_overdue(&self) -> bool {
+    pub fn is_archive_overdue(&self) -> bool {
         self.archiving.is_overdue
     }
 
@@ -122,7 +127,12 @@ impl Job {
 
     /// Returns the task for its model at `ARCHIVE/NAME/TIME-USER-jobNUMBER-FINGERPRINT`.
     /// Every leader chooses the same address, and no other model has it, even of another cluster.
-    pub fn archive_task(&self, may_write: bool, record: &ClusterRecord) -> Option<Archive> {
+    pub fn archive_task(
+        &self,
+        cluster: &Cluster,
+        may_write: bool,
+        record: &ClusterRecord,
+    ) -> Option<Archive> {
         let archive = self.archiving.archive.clone()?;
         let fingerprint = self.committed_epochs.epochs.last()?.view.fingerprint;
         let name = self.submission.name.as_deref().map_or(UNNAMED.to_owned(), file_name);
@@ -133,6 +143,7 @@ impl Job {
             fingerprint,
             archive,
             address,
+            parent: self.parent_to_archive(cluster),
             may_write,
             cluster: record.id,
             note,

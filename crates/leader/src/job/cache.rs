@@ -30,9 +30,14 @@ impl Job {
         self.progress.dropped.is_some() || (self.relies_on_archive() && !self.is_archive_overdue())
     }
 
-    /// Whether it has a cache that gives way to other jobs. No disk is reserved for that.
+    /// Whether it has a cache that gives way to other jobs.
     pub fn has_cache(&self) -> bool {
         self.relies_on_archive()
+    }
+
+    /// Whether it has a cache, or will have again once the archive is back. No disk is reserved for that.
+    pub fn gives_way(&self) -> bool {
+        self.has_been_archived() && self.archive_would_suffice()
     }
 
     /// Whether a client is reading one of its models.

@@ -154,7 +154,7 @@ impl Job {
     /// The objects that it would keep if it ended now, and the working space to rebuild them. A
     /// deferred job also has its uploaded files, so that their disk is promised to no other job.
     pub fn stored(&self, nodes: &[&NodeSpec], counted: &mut Counted) -> Reservation {
-        if self.has_cache() || self.progress.dropped.is_some() {
+        if self.gives_way() || self.progress.dropped.is_some() {
             let retained_bytes = self.uncounted_bytes(self.uploaded_data(), counted);
             return Reservation { retained_bytes, working_bytes: 0 };
         }
@@ -170,6 +170,11 @@ impl Job {
             retained_bytes: self.uncounted_bytes(objects, counted),
             working_bytes: rebuild.map_or(0, |it| it.working_bytes),
         }
+    }
+
+    /// The disk that it takes and would [give up](Self::gives_way), leaving out the objects in `counted`.
+    pub fn cache_bytes(&self, counted: &mut Counted) -> u64 {
+        if self.gives_way() { self.uncounted_bytes(self.cached_objects(), counted) } else { 0 }
     }
 
     /// The disk that all copies of its uploaded files take, leaving out those in `counted`.

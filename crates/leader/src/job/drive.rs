@@ -485,6 +485,9 @@ impl Job {
         rebuilds: &mut Rebuilds,
     ) {
         self.resume();
+        if self.progress.held && cluster.now > self.held_until {
+            self.set_held(cluster, false);
+        }
         if self.needs_no_model_on_nodes() {
             self.review_cache(cluster);
         }

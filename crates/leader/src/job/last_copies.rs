@@ -86,7 +86,7 @@ impl Job {
 
     /// Whether a user wants all that it has stored to stay on the nodes.
     fn is_held(&self) -> bool {
-        self.progress.kept
+        self.progress.kept || self.progress.held
     }
 
     /// Whether an archived model would do in place of its [cache](Self::cached_objects).

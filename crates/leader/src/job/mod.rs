@@ -9,7 +9,7 @@
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
 //! `archiving` says where its model belongs in the archive, and whether it is there. `cache` then gives up
 //! the nodes' copies. `last_copies` decides whether those may go, on the proofs that `inquiries` collects.
-//! `scoring` has all that is different about a job that scores rows.
+//! `parent` gives out the model that a warm start began from. `scoring` has all that is different about a job that scores rows.
 
 mod archiving;
 mod cache;
@@ -26,6 +26,7 @@ mod name;
 mod needs;
 mod objects;
 mod other_recipe;
+mod parent;
 mod phase;
 mod readers;
 mod recovery;
@@ -38,7 +39,7 @@ use std::{cell::OnceCell, sync::Arc, time::Duration};
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_planner::{Footprint, Metadata, StepMemory};
 use rotamax_wire::{
-    JobId, Object, READ_PIN_TIME, Source, Submission,
+    HoldJob, JobId, Object, READ_PIN_TIME, Source, Submission,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress, ScoringRecord},
 };
 
@@ -140,6 +141,8 @@ pub(crate) struct Job {
     is_lent: bool,
     /// Until then, a client that is waiting for it may ask again.
     awaited_until: Duration,
+    /// When a client's hold on it lapses, if it has one.
+    held_until: Duration,
     work: Work,
     /// Present if it is a scoring job, which has no data, no epochs and no other work.
     scoring: Option<Box<ScoringState>>,
@@ -184,10 +187,12 @@ impl Job {
             disk_replicas: submission.replicas,
             keep_epochs: submission.keep_epochs,
         };
+        let origin = parent.as_ref().and_then(|it| it.origin.as_ref());
         Self {
             id,
             submission_bytes: submission.stored_bytes(),
-            submission_metadata: metadata::of_texts(&(&submission, &files)),
+            submission_metadata: metadata::of_texts(&(&submission, &files))
+                + origin.map(metadata::of_texts).unwrap_or_default(),
             submission,
             progress,
             data,
@@ -204,6 +209,7 @@ impl Job {
             archiving: Archiving::default(),
             is_lent: false,
             awaited_until: Duration::ZERO,
+            held_until: cluster.now + HoldJob::TIME,
             work: Work::default(),
             scoring: scoring.map(ScoringState::new),
             loss: Loss::None,

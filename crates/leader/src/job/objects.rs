@@ -1,7 +1,10 @@
 //! The objects that a job's records name, and that must therefore stay on the disks.
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_wire::{Object, Source, record::ParentRecord};
+use rotamax_wire::{
+    Object, Source,
+    record::{ParentOrigin, ParentRecord},
+};
 
 use super::Job;
 use crate::{cluster::Cluster, committed_epochs::Committed};
@@ -73,7 +76,12 @@ impl Job {
         let most_rows = footprint.layout().blocks().iter().map(|block| block.max_features).max();
         // A row of weights takes at least three bytes.
         let stored_rows = model.blocks.iter().map(|block| block.object.bytes / 3).max();
+        let epochs = self.committed_epochs.epochs.iter().take(model.view.epoch as usize);
+        let losses = epochs.map(|it| it.view.loss).collect();
+        let origin = ParentOrigin { config: self.config(), data_hash: data.hash, losses };
         Ok(ParentRecord {
+            // JSON has no other numbers.
+            origin: origin.losses.iter().all(|it| it.is_finite()).then(|| origin.into()),
             ignores_limits: !self.submission.config.has_limits(),
             shape: data.shape,
             most_block_rows: u64::from(most_rows.unwrap_or(0)).min(stored_rows.unwrap_or(0)) as u32,

@@ -286,7 +286,7 @@ impl Job {
             catalogue: cluster.locate_all(&self.progress.catalogue(data)),
             schedule: cluster.locate(*schedule),
             blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
-            epochs: past.iter().map(|past| past.view.clone()).collect(),
+            losses: past.iter().map(|past| past.view.loss).collect(),
         };
         committed_epochs
             .read_pins

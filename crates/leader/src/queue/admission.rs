@@ -41,9 +41,15 @@ impl Judgement {
 pub(super) struct Judge {
     /// The ledgers for the nodes that are up, and for all the members.
     ledgers: [OnceCell<Ledger>; 2],
+    counts_caches: bool,
 }
 
 impl Judge {
+    /// Returns a judge for whom the caches' disk is not free.
+    pub fn beside_caches() -> Self {
+        Self { counts_caches: true, ..Self::default() }
+    }
+
     /// Judges a job whose size is known. Returns `None` for any other.
     pub fn verdict(
         &self,
@@ -158,8 +164,10 @@ impl Judge {
             let members =
                 cluster.members.iter().filter(|it| with_all || (it.up && it.leaving.is_none()));
             let nodes = Vec::from_iter(members.map(|member| &member.spec));
-            let ledger = self.ledgers[usize::from(with_all)]
-                .get_or_init(|| Ledger::new(jobs, cluster, &nodes));
+            let ledger = self.ledgers[usize::from(with_all)].get_or_init(|| {
+                let ledger = Ledger::new(jobs, cluster, &nodes);
+                if self.counts_caches { ledger.with_caches(jobs, &nodes) } else { ledger }
+            });
             verdict_on(jobs, &nodes, ledger, job, needs)
         };
         let on_those_up = judge(false, &needs);

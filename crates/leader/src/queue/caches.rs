@@ -1,13 +1,19 @@
 //! Drops archived models from the nodes, oldest first, when their disk or their metadata is needed.
 //!
-//! Admission takes all that room to be free, so it has to be made before any job runs short of it.
+//! No job is refused for that room, but one that needs it is admitted only once it has been made.
 
 use std::collections::BTreeSet;
 
-use rotamax_planner::{Metadata, capacity_bytes};
+use rotamax_base::JobScope;
+use rotamax_planner::{Concessions, Metadata, Verdict, capacity_bytes};
 use rotamax_wire::{JobId, record::Dropped};
 
-use super::{JobQueue, capacity::nodes_up, limits::MAX_DROPPED_JOBS};
+use super::{
+    JobQueue,
+    admission::{Judge, Judgement},
+    capacity::nodes_up,
+    limits::MAX_DROPPED_JOBS,
+};
 use crate::{
     cluster::Cluster,
     job::{Counted, Job},
@@ -68,6 +74,36 @@ impl JobQueue {
             bytes = bytes.saturating_add(job.reservation(&nodes, &mut Counted::default()).bytes());
             bytes <= capacity_bytes(&nodes, job.submission().replicas)
         })
+    }
+
+    /// Puts off admitting a job until the caches whose disk it needs have gone, because they can go only while
+    /// the archive answers. Returns `None` while one is being dropped.
+    pub(super) fn once_caches_have_gone(
+        &mut self,
+        cluster: &Cluster,
+        id: JobId,
+        (verdict, concessions): (Verdict, Concessions),
+    ) -> Option<Verdict> {
+        let admits = |verdict: &Verdict| matches!(verdict, Verdict::Fits | Verdict::Later(_));
+        let job = &self.jobs[&id];
+        if !admits(&verdict) || job.is_admitted() || !self.iter().any(Job::gives_way) {
+            return Some(verdict);
+        }
+        let judge = || Judge::beside_caches().verdict(&self.jobs, cluster, job, None);
+        match JobScope::enter(Some(id), judge) {
+            Some(Judgement::Verdict(it, made)) if admits(&it) && made == concessions => {
+                Some(verdict)
+            }
+            _ if self.drop_a_cache() && !self.iter().any(Job::is_archive_overdue) => None,
+            _ => {
+                let error = self.iter().filter(|it| it.gives_way()).find_map(Job::archive_error);
+                Some(Verdict::Undecided(format!(
+                    "the room of archived models, which go once nobody reads them and the archive has \
+                     been checked{}",
+                    error.map(|error| format!(": {error}")).unwrap_or_default()
+                )))
+            }
+        }
     }
 
     /// Begins to drop a cache, unless one is being dropped already. Returns whether one is now.

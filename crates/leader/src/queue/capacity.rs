@@ -80,6 +80,19 @@ impl Ledger {
         Self { all, without_queue, working, waiting, taken_data, metadata }
     }
 
+    /// Also counts the disk of the caches.
+    pub fn with_caches(mut self, jobs: &Jobs, nodes: &[&NodeSpec]) -> Self {
+        let counted = &mut Counted::default();
+        for job in jobs.values() {
+            job.stored(nodes, counted);
+            job.parent_bytes(counted);
+        }
+        let bytes = jobs.values().map(|job| job.cache_bytes(counted)).sum();
+        take_for_good(&mut self.all, bytes);
+        take_for_good(&mut self.without_queue, bytes);
+        self
+    }
+
     /// What is taken beside a job that is waiting, or is yet to be submitted. That includes every
     /// parent model, even its own.
     ///

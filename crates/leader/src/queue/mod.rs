@@ -382,6 +382,11 @@ impl JobQueue {
                 self.needs_spare_metadata = true;
                 continue;
             }
+            let Some(verdict) = self.once_caches_have_gone(cluster, id, (verdict, concessions))
+            else {
+                continue;
+            };
+            let job = &self.jobs[&id];
             let is_change = match &verdict {
                 Verdict::Undecided(_) => !job.is_queued(),
                 Verdict::Fits if !is_blocked => true,

@@ -174,6 +174,7 @@ fn warm_start(parent_blocks: u32, seed: u32) -> JobRecords {
         catalogue: vec![object()],
         catalogue_digest: None,
         ignores_limits: false,
+        origin: None,
         schedule: object(),
         blocks: (0..parent_blocks).map(block).collect(),
         shape: Shape::new(8000, 80_000, 2000, parent_blocks),

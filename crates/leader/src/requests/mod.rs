@@ -78,6 +78,7 @@ impl RequestHandler<'_> {
                 | R::SubmitScoring(_)
                 | R::GetTally(_)
                 | R::GetModel(_)
+                | R::GetParent(_)
                 | R::GetNormalizers(_)
                 | R::ForgetNode(ForgetNode { force: false, .. })
         );
@@ -140,6 +141,10 @@ impl RequestHandler<'_> {
             }),
             R::ListJobs(it) => it.answer(|_| Ok(self.jobs.list(self.memory.bytes()))),
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
+            R::HoldJob(it) => it.answer(|it| {
+                let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
+                job.check_undamaged().map(|()| job.set_held(self.cluster, it.held))
+            }),
             R::KeepJob(it) => it.answer(|it| self.keep(user, it)),
             R::DeleteJob(it) => it.answer(|it| self.delete_for(user, it)),
             R::GetModel(it) => it.answer(|GetModel { job: id, epoch }| {
@@ -149,6 +154,9 @@ impl RequestHandler<'_> {
                 }
                 let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
                 job.read_model(self.cluster, epoch)
+            }),
+            R::GetParent(it) => it.answer(|it| {
+                self.jobs.get(it.job).ok_or_else(|| no_such_job(it.job))?.read_parent(self.cluster)
             }),
             R::GetNormalizers(it) => it.answer(|GetNormalizers { job: id, epoch }| {
                 let job = self.jobs.get(id).ok_or_else(|| no_such_job(id))?;

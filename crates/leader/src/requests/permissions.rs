@@ -2,7 +2,7 @@
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    CancelJob, CheckSize, ClientRequest, DeleteJob, KeepJob, Priority, Source, Submission,
+    CancelJob, CheckSize, ClientRequest, DeleteJob, HoldJob, KeepJob, Priority, Source, Submission,
     SubmitJob, SubmitScoring,
 };
 
@@ -19,6 +19,7 @@ pub(super) fn check(
     let forbidden = match request {
         ClientRequest::CancelJob(CancelJob { job: id })
         | ClientRequest::DeleteJob(DeleteJob { job: id, .. })
+        | ClientRequest::HoldJob(HoldJob { job: id, .. })
         | ClientRequest::KeepJob(KeepJob { job: id, .. }) => {
             let owner = jobs.get(*id).map(|job| &job.submission().user);
             let other = owner.filter(|&owner| owner != user);
@@ -53,6 +54,7 @@ pub(super) fn check(
         | ClientRequest::ListJobs(_)
         | ClientRequest::GetTally(_)
         | ClientRequest::GetModel(_)
+        | ClientRequest::GetParent(_)
         | ClientRequest::NoteReader(_)
         | ClientRequest::GetNormalizers(_)
         | ClientRequest::GetCluster(_)

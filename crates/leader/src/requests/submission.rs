@@ -102,13 +102,14 @@ pub(super) fn check_scoring(
     if !missing.is_empty() {
         return Ok(Checked::UploadsMissing(missing));
     }
-    let objects_of = |&ModelId { job, fingerprint, .. }: &ModelId| match job {
+    let mut objects_of = |&ModelId { job, fingerprint, .. }: &ModelId| match job {
         Some(id) => {
             jobs.get(id).ok_or_else(|| no_such_job(id))?.model_as_parent(cluster, fingerprint)
         }
         None => with_fingerprint(uploaded.remove(0), fingerprint),
     };
-    let models = request.models.iter().map(objects_of).collect::<Result<_>>()?;
+    let record_of = |model| Ok(ParentRecord { origin: None, ..objects_of(model)? });
+    let models = request.models.iter().map(record_of).collect::<Result<_>>()?;
     let progress = Progress {
         turn: jobs.next_turn(&submission.user),
         submitted_at: Some(cluster.unix_seconds()),

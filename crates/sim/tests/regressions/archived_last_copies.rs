@@ -1,9 +1,13 @@
 //! The nodes' last copies of a model go only when two machines have just opened it in the archive.
 
 use rotamax_sim::archive::{self, ArchiveFault};
-use rotamax_wire::{Source, Until};
+use rotamax_wire::{HoldJob, Source, Until};
 
-use crate::{archives::*, *};
+use crate::{
+    archives::*,
+    capacity::{least_nodes, with_disks},
+    *,
+};
 
 fn address(job: JobId) -> String {
     records(job).unwrap().progress.archive_address.unwrap()
@@ -140,4 +144,47 @@ fn a_node_with_a_last_copy_is_forgotten_only_once_the_archive_has_been_checked()
         };
         simulate(seed, test).assert_clean();
     }
+}
+
+#[test]
+fn a_held_job_keeps_its_copies_through_an_election_until_its_client_has_long_been_gone() {
+    let test = async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let job = archived_job(&cluster, JobPlan::default(), true).await;
+        let hold = cluster.client.hold(job).await.unwrap();
+        cluster.expire_jobs().await.unwrap();
+        destroy_a_class_block(job);
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        cluster.boot(leader);
+        sleep(HoldJob::TIME + seconds(60)).await;
+        assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+        drop(hold);
+        sleep(HoldJob::TIME + seconds(10)).await;
+        assert!(records(job).is_none());
+    };
+    simulate(0, test).assert_clean();
+}
+
+#[test]
+fn a_job_is_not_admitted_into_the_room_of_caches_until_they_have_gone() {
+    let test = || async {
+        let plan = |seed| JobPlan { seed, ..JobPlan::default() };
+        let large = JobPlan { rows: 4 * plan(0).rows, ..plan(99) }.prepare();
+        let nodes = least_nodes(&large.needs, with_disks(3, 0), |node| node.disk_bytes += 100);
+        let roomier = |it: NodePlan| NodePlan { disk_bytes: it.disk_bytes * 9 / 8, ..it };
+        let cluster = start_with_archive(nodes.into_iter().map(roomier).collect()).await;
+        for seed in 0..10 {
+            archived_job(&cluster, plan(seed), true).await;
+        }
+        archive::set_fault(Some(ArchiveFault::Refuses));
+        let job = cluster.submit_with(&large, Some(cluster.share(&large)), None).await.unwrap();
+        sleep(seconds(30)).await;
+        let view = cluster.status(job).await.unwrap();
+        assert_eq!((view.admitted, view.error), (false, None));
+        assert!(view.waiting_for.unwrap().contains("the archive does not answer"));
+        archive::set_fault(None);
+        assert_finishes(&cluster, job).await;
+    };
+    (0..4).for_each(|seed| simulate(seed, test()).assert_clean());
 }

@@ -1,10 +1,14 @@
 //! Runs a sweep on a cluster. For each choice of features, the first trial's job reads the data,
 //! and the other trials train on its copy.
 
-use std::{collections::BTreeSet, num::NonZero, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZero,
+    sync::Arc,
+};
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
+use rotamax_client::{Blocking, Data, Hold, Input, ModelName, NewJob, Until, outcome};
 use rotamax_model::{Folder, Parts, Scorer, default_memory};
 use rotamax_sources::ReadOptions;
 use rotamax_wire::{JobId, Source, limits::check_job_name};
@@ -86,10 +90,17 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
         parent,
         parent_folder,
         disposable: BTreeSet::new(),
+        // Only its owner can hold the parent.
+        holds: parent
+            .iter()
+            .filter_map(|it| Some((it.job, cluster.run(cluster.hold(it.job)).ok()?)))
+            .collect(),
     };
     let report = jobs.run(global);
     // If the sweep failed, that is the error to show, and not a failure to delete its jobs.
     let tidied = jobs.disposable.clone().into_iter().try_for_each(|job| jobs.discard(job));
+    // A hold that cannot be ended lapses.
+    let _ = jobs.holds.into_values().try_for_each(|hold| cluster.run(cluster.release(hold)));
     report.and_then(|report| tidied.map(|()| report))
 }
 
@@ -108,6 +119,8 @@ struct Jobs<'a> {
     parent_folder: Option<Arc<Folder>>,
     /// The jobs that this sweep has submitted, and that should not outlast it.
     disposable: BTreeSet<JobId>,
+    /// Keeps the data and the models that the sweep may still need on the nodes.
+    holds: BTreeMap<JobId, Hold>,
 }
 
 impl Jobs<'_> {
@@ -164,6 +177,7 @@ impl Jobs<'_> {
         let view = follow(&self.cluster, id, Until::Admitted)?;
         self.cluster.run(self.cluster.delete(id))?;
         self.disposable.remove(&id);
+        self.holds.remove(&id);
         outcome(&view)
     }
 
@@ -265,14 +279,16 @@ impl Jobs<'_> {
         bar.finish_and_clear();
         let id = submitted?.job;
         self.disposable.insert(id);
+        self.holds.insert(id, self.cluster.run(self.cluster.hold(id))?);
         Ok(id)
     }
 
     /// Deletes a job that is no longer needed, unless the user keeps them all.
     fn discard(&mut self, job: JobId) -> Result<()> {
-        if self.disposable.remove(&job) && !self.args.keep_jobs {
-            self.cluster.run(self.cluster.delete(job))?;
+        let hold = self.holds.remove(&job);
+        match self.disposable.remove(&job) && !self.args.keep_jobs {
+            true => self.cluster.run(self.cluster.delete(job)),
+            false => hold.map_or(Ok(()), |hold| self.cluster.run(self.cluster.release(hold))),
         }
-        Ok(())
     }
 }

@@ -1,0 +1,14 @@
+# An uploaded parent was never archived
+
+**How it showed.** Its owner replaced the parent's folder with the new model, which could then not be audited.
+
+**Cause.** Only jobs' own models were archived.
+
+**Fix.** As for [a deleted parent](deleted-parent-was-never-archived.md). A folder of another recipe is still not covered, because
+the client uploads a stand-in for its schedule, from which no folder can be written.
+
+**Test.** `test_every_kind_of_parent_lasts_as_long_as_its_child` in `python/tests/test_archive.py`.
+
+**Cost.** The archive holds the parent's weights once, without normalizers.
+
+**Found by:** a tester.
