@@ -6,6 +6,8 @@ use rotamax_algorithm::{Layout, Normalizer, PartialSum};
 use rotamax_base::ByteSize;
 use rotamax_wire::BlockRun;
 
+use crate::threads::further_stack_bytes;
+
 /// What a node keeps for the process itself, unless it is very small or very large.
 const PROCESS_BYTES: u64 = 32 << 20;
 
@@ -28,12 +30,16 @@ pub const HARMLESS_ROW_SPREAD: u64 = 1 << 14;
 /// The program, its threads' stacks, its connections, the pieces that they are moving, and a
 /// little [`Metadata`](crate::Metadata). A larger node is given larger jobs, which leave more in its heap.
 pub fn process_bytes(memory_bytes: u64) -> u64 {
+    bytes_with_few_threads(memory_bytes) + further_stack_bytes(memory_bytes)
+}
+
+fn bytes_with_few_threads(memory_bytes: u64) -> u64 {
     (memory_bytes / 8 * 3).clamp(24 << 20, PROCESS_BYTES).max(memory_bytes / 24)
 }
 
 /// The part of [`process_bytes`] that the allocator may keep after it has been freed.
 pub fn allocator_slack_bytes(memory_bytes: u64) -> u64 {
-    process_bytes(memory_bytes).saturating_sub(PROCESS_BYTES) / 3 * 2
+    bytes_with_few_threads(memory_bytes).saturating_sub(PROCESS_BYTES) / 3 * 2
 }
 
 /// All that a node's tasks and queries may hold together.
@@ -43,7 +49,8 @@ pub fn task_budget_bytes(memory_bytes: u64) -> u64 {
 
 /// A node with this much memory has a task budget of at least `task_bytes`.
 pub fn memory_for_task(task_bytes: u64) -> ByteSize {
-    rounded_up(task_bytes + PROCESS_BYTES.max(task_bytes.div_ceil(23)))
+    let least_bytes = least_memory_bytes(|it| task_budget_bytes(it) >= task_bytes);
+    rounded_up(least_bytes.max(task_bytes + PROCESS_BYTES))
 }
 
 /// Advice is printed to a tenth of its unit, and must not be rounded to less than is needed.

@@ -17,6 +17,7 @@ mod placement;
 mod problem;
 mod scoring;
 mod steps;
+mod threads;
 
 pub use admission::{Taken, Verdict, admit, admit_to_disks};
 pub use chunks::{CHUNK_MEMORY_FACTOR, expected_sizes, fitting_chunk_bytes, small_chunk_bytes};
@@ -41,3 +42,4 @@ pub use placement::Placement;
 pub use problem::{Candidate, Problem, Throughput};
 pub use scoring::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, ScoringNeeds};
 pub use steps::{PAGES_AT_ONCE, StepMemory, VALIDATION_GROUP_BYTES, VALIDATION_TABLE_BYTES};
+pub use threads::{PLANNED_STACK_BYTES, Threads};

@@ -10,16 +10,11 @@ use std::{
 
 use libc::{PF_W, PT_LOAD};
 use rotamax_base::Result;
-use rotamax_planner::allocator_slack_bytes;
+use rotamax_planner::{PLANNED_STACK_BYTES, Threads, allocator_slack_bytes};
 use rotamax_runtime::STACK_BYTES;
 use tokio::runtime::{Builder, Runtime};
 
-/// The blocking threads that are allowed besides those for arithmetic. They are enough that a few
-/// slow fsyncs do not hold up a read.
-const DISK_THREADS: usize = 6;
-/// One network thread can encrypt and copy the class blocks for about this many threads of
-/// arithmetic.
-const THREADS_PER_NETWORK_THREAD: usize = 6;
+const _: () = assert!(STACK_BYTES as u64 <= PLANNED_STACK_BYTES);
 
 /// See [`trim_heap`]. It makes ten seconds.
 const TRIMS_PER_RELEASE_OF_CODE: u32 = 20;
@@ -33,13 +28,14 @@ const SPLIT_CODE_BELOW_BYTES: u64 = 96 << 20;
 const CODE_PIECE_BYTES: usize = 16 << 10;
 
 /// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
-/// `threads` threads of arithmetic. Call it before any thread is started.
-pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
+/// `threads` threads of arithmetic, or as many as fit. Call it before any thread is started.
+pub fn prepare(threads: u32, memory_bytes: u64) -> Result<Runtime> {
     crate::crash::install()?;
     rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
     rotamax_base::job_memory::keep_accounts();
     allow_many_sockets();
-    let mut builder = match threads.div_ceil(THREADS_PER_NETWORK_THREAD) {
+    let threads = Threads::within(threads, memory_bytes);
+    let mut builder = match threads.network {
         0 | 1 => Builder::new_current_thread(),
         network_threads => {
             let mut builder = Builder::new_multi_thread();
@@ -47,8 +43,7 @@ pub fn prepare(threads: usize, memory_bytes: u64) -> Result<Runtime> {
             builder
         }
     };
-    // For each thread, ingest may be saving two example blocks and indexing a third.
-    builder.enable_all().max_blocking_threads(3 * (threads - 1) + 1 + DISK_THREADS);
+    builder.enable_all().max_blocking_threads(threads.blocking);
     // A thread that has ended may not be startable again once the budget is nearly used.
     builder.thread_stack_size(STACK_BYTES).thread_keep_alive(Duration::from_secs(24 * 3600));
     Ok(builder.build()?)

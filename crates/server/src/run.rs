@@ -68,6 +68,10 @@ impl Settings {
             Some(bytes) => bytes,
             None => objects.held_bytes()? + usable_bytes(&self.folder)?,
         };
+        let threads = rotamax_planner::Threads::within(self.threads, self.memory_bytes).arithmetic;
+        if threads < self.threads {
+            tracing::info!("--memory has room for {threads} of the {} threads", self.threads);
+        }
         Ok(NodeSpec {
             peer: Peer {
                 name: self.name.as_str().into(),
@@ -78,7 +82,7 @@ impl Settings {
             version: rotamax_base::RELEASE.into(),
             incarnation: host.runtime.random(),
             pid: std::process::id(),
-            threads: self.threads,
+            threads,
             memory_bytes: self.memory_bytes,
             disk_bytes,
             only_admins_read_files: self.only_admins_read_files,
@@ -91,7 +95,7 @@ impl Settings {
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
     process::split_code(settings.memory_bytes);
-    process::prepare(settings.threads as usize, settings.memory_bytes)?.block_on(serve(settings))
+    process::prepare(settings.threads, settings.memory_bytes)?.block_on(serve(settings))
 }
 
 async fn serve(mut settings: Settings) -> Result<Infallible> {

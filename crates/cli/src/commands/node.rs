@@ -27,7 +27,7 @@ pub struct Args {
     /// A hard budget for the folder [default: what it holds, and 90% of the free space]
     #[arg(long, value_name = "SIZE")]
     disk: Option<ByteSize>,
-    /// Threads for arithmetic [default: one for each core]
+    /// Threads for arithmetic, as far as --memory has room for them [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroU32>,
     /// The node's name, which must be unique in the cluster and the same at every start [default:

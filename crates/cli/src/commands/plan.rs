@@ -229,7 +229,7 @@ impl ClusterArgs {
             version: rotamax_base::RELEASE.into(),
             incarnation: 0,
             pid: 0,
-            threads: self.threads,
+            threads: self.usable_threads(),
             memory_bytes: self.memory.0,
             disk_bytes: self.disk.unwrap_or(PLENTY).0,
             only_admins_read_files: false,
@@ -237,8 +237,12 @@ impl ClusterArgs {
         (0..self.nodes).map(node).collect()
     }
 
+    fn usable_threads(&self) -> u32 {
+        rotamax_planner::Threads::within(self.threads, self.memory.0).arithmetic
+    }
+
     fn candidate(&self) -> Result<Candidate> {
-        let Self { memory, threads, speed, .. } = *self;
+        let (memory, threads, speed) = (self.memory, self.usable_threads(), self.speed);
         if !(speed > 0.0 && speed.is_finite()) {
             return Err(Error::bad_input("--speed must be positive"));
         }

@@ -154,7 +154,8 @@ pub(super) async fn order(cx: &StepContext<'_>, step: &OrderClasses) -> Result<O
                 .to_bytes()),
         };
         // If the system will not start more threads, this one does the work alone.
-        match (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build()) {
+        let pool = ThreadPoolBuilder::new().stack_size(rotamax_runtime::STACK_BYTES);
+        match (threads > 1).then(|| pool.num_threads(threads).build()) {
             Some(Ok(pool)) => pool.install(|| order(true)),
             _ => order(false),
         }
