@@ -3,27 +3,25 @@
 //! The columns are the ids, `label` and `probability`, then `label_2`, `probability_2` and so on, and
 //! last `given_label` and `given_probability`. A value that is absent is empty in CSV, and null in Parquet.
 
-use std::{fs::File, io, path::Path, sync::Arc};
+use std::{fs::File, path::Path, sync::Arc};
 
 use parquet::{
-    basic::{Compression, LogicalType, Repetition, Type as PhysicalType},
+    basic::{LogicalType, Repetition, Type as PhysicalType},
     data_type::{ByteArray, ByteArrayType, DataType, FloatType, Int64Type},
-    errors::{ParquetError, Result as ParquetResult},
-    file::{
-        metadata::KeyValue,
-        properties::WriterProperties,
-        writer::{SerializedFileWriter, SerializedRowGroupWriter},
-    },
+    errors::Result as ParquetResult,
+    file::{metadata::KeyValue, writer::SerializedRowGroupWriter},
     schema::types::Type,
 };
 use rotamax_base::{Error, Result};
 use rotamax_sources::RowId;
 use serde::{Deserialize, Serialize};
 
+use super::parquet_file::{ParquetFile, parquet_failure};
 use crate::{Batch, Predictions};
 
-/// A row group is held in memory until it has this many labels and ids.
+/// A row group is held in memory until it has this many labels and ids, or this much of their text.
 const CELLS_PER_GROUP: usize = 64 << 10;
+const TEXT_BYTES_PER_GROUP: usize = 3 << 19;
 /// Parquet's writer is given this many values at a time.
 const CELLS_AT_ONCE: usize = 1024;
 
@@ -120,7 +118,7 @@ enum Writer {
 type Pair<'a> = (Option<&'a str>, Option<f32>);
 
 impl AnswerTable {
-    /// The memory that it takes, unless the ids or the labels are very long.
+    /// The memory that it takes, however many rows it has.
     pub const MEMORY_BYTES: u64 = 8 << 20;
 
     /// Begins a table in the format that the extension of `name` says. Parquet records the `model`'s
@@ -149,6 +147,7 @@ impl AnswerTable {
                     KeyValue::new("rotamax.epoch".into(), model.1.to_string()),
                 ],
                 writer: None,
+                text_bytes: 0,
                 ids: vec![Vec::new(); columns.ids.len()],
                 pairs: columns.pairs().map(|_| Pairs::default()).collect(),
             })),
@@ -196,7 +195,7 @@ impl AnswerTable {
             Writer::Parquet(mut parquet) => {
                 parquet.write_group(&self.columns)?;
                 let (writer, types) = parquet.writer.expect("a group has been written");
-                writer.close().map(|_| types).map_err(parquet_failure)
+                writer.finish().map(|()| types)
             }
         }
     }
@@ -206,10 +205,11 @@ struct Parquet {
     file: Option<File>,
     notes: Vec<KeyValue>,
     /// The writer takes the file with the first row group, whose ids decide their columns' types.
-    writer: Option<(SerializedFileWriter<File>, Vec<IdType>)>,
+    writer: Option<(ParquetFile, Vec<IdType>)>,
     /// The columns of the next row group.
     ids: Vec<Vec<RowId>>,
     pairs: Vec<Pairs>,
+    text_bytes: usize,
 }
 
 /// A column of labels and that of their probabilities.
@@ -228,23 +228,23 @@ impl Parquet {
         ids: impl Iterator<Item = &'a RowId>,
         pairs: &[Pair],
     ) -> Result<()> {
-        if self.pairs[0].rows.len() * (self.ids.len() + pairs.len()) >= CELLS_PER_GROUP {
+        let cells = self.pairs[0].rows.len() * (self.ids.len() + pairs.len());
+        if cells >= CELLS_PER_GROUP || self.text_bytes >= TEXT_BYTES_PER_GROUP {
             self.write_group(columns)?;
         }
-        self.ids.iter_mut().zip(ids).for_each(|(column, id)| column.push(id.clone()));
+        for (column, id) in self.ids.iter_mut().zip(ids) {
+            self.text_bytes += if let RowId::Text(text) = id { text.len() } else { 0 };
+            column.push(id.clone());
+        }
         for (column, &(label, probability)) in self.pairs.iter_mut().zip(pairs) {
+            self.text_bytes += label.map_or(0, str::len);
             column.text.extend(label.unwrap_or_default().as_bytes());
             column.rows.push((label.map(|it| it.len() as u32), probability));
         }
         Ok(())
     }
 
-    fn start(
-        &mut self,
-        file: File,
-        columns: &AnswerColumns,
-        types: &[IdType],
-    ) -> ParquetResult<SerializedFileWriter<File>> {
+    fn schema(columns: &AnswerColumns, types: &[IdType]) -> ParquetResult<Type> {
         let column = |name: &str, (physical, logical)| {
             let column = Type::primitive_type_builder(name, physical).with_logical_type(logical);
             column.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
@@ -261,46 +261,52 @@ impl Parquet {
             [column(&label, text()), column(&probability, (PhysicalType::FLOAT, None))]
         });
         let fields = ids.chain(answers).collect::<ParquetResult<_>>()?;
-        let schema = Type::group_type_builder("answers").with_fields(fields).build()?;
-        let properties = WriterProperties::builder()
-            .set_compression(Compression::SNAPPY)
-            .set_dictionary_enabled(false)
-            .set_key_value_metadata(Some(std::mem::take(&mut self.notes)));
-        SerializedFileWriter::new(file, schema.into(), properties.build().into())
+        Type::group_type_builder("answers").with_fields(fields).build()
     }
 
     fn write_group(&mut self, columns: &AnswerColumns) -> Result<()> {
         if let Some(file) = self.file.take() {
             let types = Vec::from_iter(self.ids.iter().map(|ids| IdType::of(ids)));
-            self.writer =
-                Some((self.start(file, columns, &types).map_err(parquet_failure)?, types));
+            let schema = Self::schema(columns, &types).map_err(parquet_failure)?;
+            let notes = std::mem::take(&mut self.notes);
+            self.writer = Some((ParquetFile::new(file, schema, notes)?, types));
         }
         let (writer, types) = self.writer.as_mut().expect("it has been started");
-        let mut group = writer.next_row_group().map_err(parquet_failure)?;
-        for (ids, &kind) in self.ids.iter_mut().zip(&*types) {
+        if self.pairs[0].rows.is_empty() {
+            return Ok(());
+        }
+        self.text_bytes = 0;
+        writer
+            .add_group(|group| Self::write_columns(group, (&mut self.ids, types), &mut self.pairs))
+    }
+
+    /// Writes the columns of a row group, and leaves them empty.
+    fn write_columns(
+        group: &mut SerializedRowGroupWriter<File>,
+        (ids, types): (&mut [Vec<RowId>], &[IdType]),
+        pairs: &mut [Pairs],
+    ) -> Result<()> {
+        for (ids, &kind) in ids.iter_mut().zip(types) {
             let text =
                 |id: RowId| Ok((!id.is_missing()).then_some(id.to_text()?.into_bytes().into()));
             match kind {
-                IdType::Text => write_column::<ByteArrayType>(&mut group, ids.drain(..).map(text))?,
-                _ => write_column::<Int64Type>(
-                    &mut group,
-                    ids.drain(..).map(|id| kind.bits_of(&id)),
-                )?,
+                IdType::Text => write_column::<ByteArrayType>(group, ids.drain(..).map(text))?,
+                _ => write_column::<Int64Type>(group, ids.drain(..).map(|id| kind.bits_of(&id)))?,
             }
         }
-        for Pairs { text, rows } in &mut self.pairs {
+        for Pairs { text, rows } in pairs {
             let (text, mut end) = (ByteArray::from(std::mem::take(text)), 0);
             let mut next_label = |length: u32| {
                 end += length as usize;
                 text.slice(end - length as usize, length as usize)
             };
             write_column::<ByteArrayType>(
-                &mut group,
+                group,
                 rows.iter().map(|row| Ok(row.0.map(&mut next_label))),
             )?;
-            write_column::<FloatType>(&mut group, rows.drain(..).map(|row| Ok(row.1)))?;
+            write_column::<FloatType>(group, rows.drain(..).map(|row| Ok(row.1)))?;
         }
-        group.close().map(drop).map_err(parquet_failure)
+        Ok(())
     }
 }
 
@@ -323,16 +329,6 @@ fn write_column<T: DataType>(
             .map_err(parquet_failure)?;
     }
     column.close().map_err(parquet_failure)
-}
-
-/// Keeps the kind of the disk's error, so that a full disk gives its own exit status.
-fn parquet_failure(error: ParquetError) -> Error {
-    match error {
-        ParquetError::External(cause) => {
-            cause.downcast::<io::Error>().map_or_else(Error::internal, |error| Error::from(*error))
-        }
-        other => Error::internal(other),
-    }
 }
 
 /// Keeps the kind of the disk's error, as [`parquet_failure`] does.
