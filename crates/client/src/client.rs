@@ -25,6 +25,7 @@ use tokio::sync::Notify;
 use crate::{
     hedge::{Backoff, first_response, is_transient},
     link::Link,
+    releases::Releases,
 };
 
 /// A call fails if its node is silent for this long. A node that is working says so twice a second.
@@ -166,11 +167,12 @@ impl Client {
         let (mut last_failure, last_tried) = (None, AtomicUsize::new(0));
         // Is held while a long reply arrives. The call's own timeout then bounds each step of it.
         let arrival = tokio::sync::Mutex::new(());
+        let releases = Releases::default();
         let rounds = async {
             let mut backoff = Backoff::new();
             let mut first = self.preferred.load(Ordering::Relaxed);
             loop {
-                let round = self.ask_some_nodes(first, &last_tried, &request, hedge);
+                let round = self.ask_some_nodes(first, (&last_tried, &releases), &request, hedge);
                 first += NODES_PER_ROUND;
                 let response = match round.await {
                     Ok(Answer::Whole(response)) => Ok(*response),
@@ -183,7 +185,10 @@ impl Client {
                     Err(error) => Err(error),
                 };
                 match response {
-                    Err(error) if is_transient(&error) => last_failure = Some(error),
+                    Err(error) if is_transient(&error) => match releases.refusal_after(self.nodes.len()) {
+                        Some(refusal) => return Err(refusal),
+                        None => last_failure = Some(error),
+                    },
                     Ok(ClientResponse::Guarded(reply)) => {
                         match (*reply, &mut request.client_request) {
                             (GuardedReply::RevisionIs(number), ClientRequest::Guarded(guarded)) => {
@@ -217,7 +222,8 @@ impl Client {
             let waited = self.deadline(began, limit).saturating_sub(began);
             let silence = || Error::unavailable(format!("no answer within {waited:.1?}"));
             let why = last_failure.unwrap_or_else(silence);
-            Err(Error::unavailable(format!("the cluster does not answer: {why}")))
+            let unanswered = Error::unavailable(format!("the cluster does not answer: {why}"));
+            Err(releases.refusal_after(1).unwrap_or(unanswered))
         })
     }
 
@@ -268,18 +274,18 @@ impl Client {
     /// Makes one round of tries, beginning with the node whose turn is `first`. It notes each turn
     /// in `last_tried`. The round ends when a node announces a long reply, because further copies
     /// of it would only share the link.
-    async fn ask_some_nodes(
-        &self,
+    async fn ask_some_nodes<'a>(
+        &'a self,
         first: usize,
-        last_tried: &AtomicUsize,
+        (last_tried, releases): (&AtomicUsize, &'a Releases),
         request: &Ask,
         hedge: Duration,
-    ) -> Result<Answer<'_>> {
+    ) -> Result<Answer<'a>> {
         let count = self.nodes.len();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
             last_tried.store(turn % count, Ordering::Relaxed);
             let has_begun = Arc::new(Notify::new());
-            let mut rest = self.ask_node(turn % count, request.clone(), has_begun.clone()).boxed();
+            let mut rest = self.ask_node(turn % count, request.clone(), releases, has_begun.clone()).boxed();
             tokio::select! {
                 biased;
                 response = &mut rest => response.map(|it| Answer::Whole(it.into())),
@@ -294,13 +300,12 @@ impl Client {
         &self,
         turn: usize,
         request: Ask,
+        releases: &Releases,
         has_begun: Arc<Notify>,
     ) -> Result<ClientResponse> {
         let address = &self.nodes[position_in_turn(turn, self.nodes.len())];
-        let AskReply { response, timeouts } = self
-            .dialer
-            .call_with_progress(address, request, move || has_begun.notify_one())
-            .await?;
+        let call = self.dialer.call_with_progress(address, request, move || has_begun.notify_one());
+        let AskReply { response, timeouts } = releases.call((turn, address), call).await?;
         *self.timeouts.lock().unwrap() = timeouts;
         self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
         let response = self.unwrap_unsaved(response?);

@@ -25,6 +25,7 @@ mod new_job;
 mod normalizers;
 mod query;
 mod read_pin;
+mod releases;
 mod scoring;
 mod submit;
 mod upload;
