@@ -1,8 +1,10 @@
 """Saves what a release stores, so that later builds can show that they open it.
 
-    python tests/upgrades/make_fixtures.py PROGRAM tests/upgrades/VERSION
+    python tests/upgrades/make_fixtures.py PROGRAM tests/upgrades/VERSION [PART...]
 
 Run it once for each release, with that release's program. README.md describes what it writes.
+A PART is `cluster`, `exports` or `archive`, and by default all are made. `upgraded` is only
+for release 0.6.0.
 """
 
 import base64
@@ -39,6 +41,16 @@ MODELS = {
     "exact": ["train.svm", "--exact", "-C", "2"],
     "warm": ["later.csv", *TABLE, "--warm-start", "models/csv"],
 }
+VECTORS = ["--text-column", "title", "--vector-column", "photo", "--vector-column", "sound"]
+# The jobs of the cluster that has an archive. The last is deleted.
+ARCHIVED = {
+    "vectors": ["vectors.jsonl", *VECTORS, "--epochs", "3"],
+    "dense": ["dense.svm", "--epochs", "3"],
+    "exact": ["dense.svm", "--exact", "--epochs", "3"],
+    "gone": ["dense.svm", "--epochs", "2"],
+}
+if OUT.name == "0.4.0":
+    del ARCHIVED["vectors"]
 # Words whose tokens a later release may cut otherwise: decomposed and composed accents, tone marks,
 # vowel signs, capitals and wide letters.
 SPELLINGS = ["cafe\u0301", "caf\u00e9", "ไม้", "ไม่", "किताब", "İzmir", "\uff34\uff36", "東京"]
@@ -157,6 +169,11 @@ def dump_etcd() -> dict[str, Any]:
     return {"revision": reply["header"]["revision"], "values": values}
 
 
+def kill_nodes() -> None:
+    for pid_file in (WORK / "cluster/pids").glob("node-*.pid"):
+        os.killpg(int(pid_file.read_text()), signal.SIGKILL)
+
+
 def fill_cluster(on: list[str]) -> None:
     def submit(name: str, *arguments: object, user: list[str] = on) -> None:
         run("submit", *arguments, "--name", name, *user)
@@ -208,8 +225,7 @@ def fill_cluster(on: list[str]) -> None:
     seen = {
         name: run_json(*name.split(), *on) for name in ["jobs", "user list", "policy", "events"]
     }
-    for pid_file in (WORK / "cluster/pids").glob("node-*.pid"):
-        os.killpg(int(pid_file.read_text()), signal.SIGKILL)
+    kill_nodes()
     for client in clients:
         client.kill()
     (WORK / "answers/cluster.json").write_text(json.dumps(seen, indent=1) + "\n")
@@ -228,16 +244,19 @@ def record_unfinished() -> None:
         record_answers(f"{name}/epoch-{epoch}", f"job-{name}", data)
 
 
-def make_cluster() -> None:
+def start_cluster(*options: object) -> None:
     # `cluster up` never chooses these ports, so the addresses in the records are nobody else's.
     nodes = [{"name": f"node-{n}", "port": 7420 + n, "options": {}} for n in range(3)]
     settings = {"etcd_ports": [7410, 7413, 7416], "data_roots": [], "every_node": {}}
     (WORK / "cluster").mkdir()
     (WORK / "cluster/cluster.json").write_text(json.dumps(settings | {"nodes": nodes}))
-    # Slow links make epochs and ingest last long enough to be caught halfway.
-    budgets = ["--memory", "256MiB", "--disk", "1GiB", "--link-rate", "4Mbit"]
+    run("cluster", "up", "--dir", "cluster", "--memory", "256MiB", "--disk", "1GiB", *options)
+
+
+def make_cluster() -> None:
     try:
-        run("cluster", "up", "--dir", "cluster", *budgets)
+        # Slow links make epochs and ingest last long enough to be caught halfway.
+        start_cluster("--link-rate", "4Mbit")
         fill_cluster(["--cluster", "cluster"])
     finally:
         run("cluster", "down", "--dir", "cluster")
@@ -250,10 +269,86 @@ def pack(archive: str, *folders: str) -> None:
     subprocess.run(command, cwd=WORK, check=True)
 
 
-if __name__ == "__main__":
-    WORK.mkdir()
-    for part in ["data", "models", "answers"]:
-        (WORK / part).mkdir()
+def write_vectors(name: str, count: int, seed: int) -> None:
+    """Writes a table with two vector columns, and a dense matrix with one tiny column."""
+    draw = random.Random(seed)
+    with (
+        (WORK / f"data/{name}-vectors.jsonl").open("w") as table,
+        (WORK / f"data/{name}-dense.svm").open("w") as matrix,
+    ):
+        for _ in range(count):
+            kind = int(40 * draw.random() ** 1.5)
+            centre = random.Random(kind)
+            values = [round(centre.gauss(0, 0.5) + draw.gauss(0, 1), 2) for _ in range(64)]
+            row = {"label": f"kind-{kind}", "title": f"word{kind + draw.randrange(5)}"}
+            print(json.dumps(row | {"photo": values[:24], "sound": values[24:40]}), file=table)
+            values[0] *= 1e-5
+            print(kind, *(f"{index}:{value:g}" for index, value in enumerate(values)), file=matrix)
+
+
+def record_exports(file: str, names: list[str], *cluster: str) -> None:
+    """Records the manifest and the checksums of the release's own export of each job."""
+    exports = {}
+    for name in names:
+        run("export", name, "--out", "export", *cluster)
+        lines = (WORK / "export/checksums.b3").read_text().splitlines()
+        manifest = json.loads((WORK / "export/manifest.json").read_text())
+        del manifest["class_blocks"]
+        exports[name] = {"manifest": manifest, "files": dict(it.split()[::-1] for it in lines)}
+    (OUT / "answers" / file).write_text(json.dumps(exports) + "\n")
+
+
+def make_archive() -> None:
+    """Makes a second cluster, which has an archive, vectors and a dense matrix."""
+    write_vectors("train", 800, 0)
+    write_vectors("test", 30, 1)
+    start_cluster("--archive", WORK / "archive")
+    on = ["--cluster", "cluster"]
+    try:
+        for name, (data, *options) in ARCHIVED.items():
+            run("submit", f"data/train-{data}", *options, "--name", name, "--wait", *on)
+            answers = run("predict", name, f"data/test-{data}", "--top", 3, *on)
+            (OUT / f"answers/archived-{name}.predicted").write_text(answers)
+        run("delete", "gone", *on)
+        record_exports("archived-exports.json", [it for it in ARCHIVED if it != "gone"], *on)
+        kill_nodes()
+        (WORK / "cluster/etcd.json").write_text(json.dumps(dump_etcd(), indent=1))
+    finally:
+        run("cluster", "down", "--dir", "cluster")
+    shutil.rmtree(WORK / "cluster/etcd")
+    pack("archive.tar.xz", "data", "cluster", "archive")
+
+
+def make_exports() -> None:
+    subprocess.run(["tar", "-xf", OUT / "cluster.tar.xz"], cwd=WORK, check=True)
+    try:
+        run("cluster", "up", "--dir", "cluster")
+        ended = ["uploaded", "shared", "reused", "warm", "adopted", "cancelled"]
+        record_exports("exports.json", ended, "--cluster", "cluster")
+    finally:
+        run("cluster", "down", "--dir", "cluster")
+
+
+def make_upgraded() -> None:
+    """Upgrades the second cluster of release 0.5.0, and exports models of that release's data."""
+    subprocess.run(["tar", "-xf", OUT.parent / "0.5.0/archive.tar.xz"], cwd=WORK, check=True)
+    on = ["--cluster", "cluster"]
+    try:
+        # This fails once it has started the nodes, because etcd's folders were not saved.
+        start("cluster", "up", "--dir", "cluster").wait()
+        run("cluster", "recover", *on)
+        run("policy", "--archive", "none", *on)
+        run("submit", "--data-of", "vectors", "--epochs", 3, "--name", "reused", "--wait", *on)
+        answers = run("predict", "reused", "data/test-vectors.jsonl", "--top", 3, *on)
+        (OUT / "answers/upgraded-reused.predicted").write_text(answers)
+        for name in ["reused", "dense"]:
+            run("export", name, "--out", f"upgraded/{name}", *on)
+    finally:
+        run("cluster", "down", "--dir", "cluster")
+    pack("upgraded.tar.xz", "data/test-vectors.jsonl", "upgraded")
+
+
+def make_models_and_cluster() -> None:
     for seed, (name, count) in enumerate([("train", 600), ("later", 1500), ("test", 30)]):
         write_rows(name, count, seed)
     make_models()
@@ -262,3 +357,14 @@ if __name__ == "__main__":
     pack("models.tar.xz", "data", "models", "interrupted")
     pack("cluster.tar.xz", "cluster")
     shutil.copytree(WORK / "answers", OUT / "answers")
+
+
+if __name__ == "__main__":
+    parts = {"cluster": make_models_and_cluster, "exports": make_exports, "archive": make_archive}
+    OUT.mkdir(exist_ok=True)
+    for part in sys.argv[3:] or parts:
+        WORK.mkdir()
+        for folder in ["data", "models", "answers"]:
+            (WORK / folder).mkdir()
+        (parts | {"upgraded": make_upgraded})[part]()
+        shutil.rmtree(WORK)

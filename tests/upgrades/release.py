@@ -20,7 +20,7 @@ from known_issues.clusters import (
     run,
 )
 
-RECIPES = {"0.3.0": 5, "0.4.0": 6, "0.5.0": 7}
+RECIPES = {"0.3.0": 5, "0.4.0": 6, "0.5.0": 7, "0.6.0": 8}
 # A link in the test's working folder to the folder of its release.
 RELEASE = Path("release")
 ROUNDING = 5e-6
@@ -70,20 +70,32 @@ def files_under(folder: Path) -> dict[str, bytes]:
     return {str(path.relative_to(folder)): path.read_bytes() for path in files}
 
 
+def check_exports(cluster: LocalCluster, record: str) -> None:
+    """Fails unless the jobs are exported as their release did that, so that it can audit them."""
+    for name, old in recorded(record).items():
+        cluster.run("export", name, "--out", "export")
+        lines = Path("export/checksums.b3").read_text().splitlines()
+        del old["files"]["manifest.json"]
+        assert old["files"].items() <= dict(line.split()[::-1] for line in lines).items(), name
+        # Every release ignores keys that it does not know, except within `config`.
+        manifest = json.loads(Path("export/manifest.json").read_text())
+        assert {key: manifest[key] for key in old["manifest"]} == old["manifest"]
+
+
 class OldCluster(LocalCluster):
     """The release's stopped cluster, moved to this folder and to free ports."""
 
-    def __init__(self, clean_up: ExitStack):
+    def __init__(self, clean_up: ExitStack, packed: str = "cluster.tar.xz"):
         self._clean_up = clean_up
         self.connection = self.folder = Path("cluster").resolve()
         self.nodes = [f"node-{number}" for number in range(3)]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
-        unpack("cluster.tar.xz", "--exclude=cluster/etcd")
+        unpack(packed, "--exclude=cluster/etcd")
         # The jobs that were submitted with `--shared` name files in this folder.
         self._shared = Path(f"/tmp/rotamax-{version()}/data")
         self._place_shared_files()
         self.settings = json.loads((self.folder / "cluster.json").read_text())
-        del self.settings["every_node"]["link-rate"]
+        self.settings["every_node"].pop("link-rate", None)
         self._take_free_ports()
         clean_up.callback(self.attempt, "cluster", "down")
 

@@ -17,6 +17,7 @@ from .release import (
     TABLE,
     OldCluster,
     check_answers,
+    check_exports,
     predictions,
     recorded,
     unpack,
@@ -123,6 +124,11 @@ def test_old_jobs_are_exported_and_serve_as_parents_and_as_data(cluster: OldClus
             assert cluster.run("submit", *child, parent, "--wait")["fingerprint"] == expected
     cluster.run("compact", old_jobs()["shared"]["job"], "--out", "shared.rmx")
     check_answers("shared.rmx", "text.rmx", "data/test.txt")
+
+
+def test_old_jobs_are_exported_as_their_release_can_audit_them(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    check_exports(cluster, "exports.json")
 
 
 def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> None:

@@ -15,6 +15,7 @@ from .release import (
     files_under,
     predictions,
     recorded,
+    unpack,
     version,
 )
 
@@ -48,11 +49,22 @@ def test_a_model_passes_on_what_it_knows_as_a_parent(name: str, suffix: str) -> 
     assert found["top5"] >= parents["top5"] - 0.1 and found["top1"] >= parents["top1"] - 0.1
 
 
-@pytest.mark.parametrize("models", ["0.5.0"], indirect=True)
+@pytest.mark.parametrize("models", ["0.5.0", "0.6.0"], indirect=True)
 def test_a_model_with_a_vector_does_all_of_that() -> None:
     test_a_model_and_its_compact_file_answer_as_they_did("vector", "parquet")
     test_a_model_is_compacted_as_it_was("vector", "parquet")
     test_a_model_passes_on_what_it_knows_as_a_parent("vector", "parquet")
+
+
+@pytest.mark.parametrize("models", ["0.6.0"], indirect=True)
+def test_a_model_of_vectors_that_the_release_before_had_stored_opens() -> None:
+    unpack("upgraded.tar.xz")
+    expected = (RELEASE / "answers/upgraded-reused.predicted").read_text()
+    check_predictions(predictions("upgraded/reused", "data/test-vectors.jsonl"), expected)
+    run("compact", "upgraded/reused", "--out", "reused.rmx")
+    run("train", "data/test-vectors.jsonl", "--warm-start", "upgraded/reused", "--out", "child")
+    for model in ["reused.rmx", "child"]:
+        assert run("evaluate", model, "data/test-vectors.jsonl")["top5"] > 0.9
 
 
 def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None:

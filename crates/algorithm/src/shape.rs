@@ -219,6 +219,11 @@ impl DataStats {
         postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 4]].concat()).map_err(Error::damaged)
     }
 
+    /// The `shape` with its vector columns counted, which those of release 0.5.0 are not.
+    pub fn shape_for_training(&self) -> Shape {
+        Shape { vectors: self.vectors.len() as u32, ..self.shape }
+    }
+
     /// Whether the `vectors` that were read from bytes are sound, and agree with the shape.
     pub fn has_sound_vectors(&self) -> bool {
         let features: u64 = self.vectors.iter().map(|it| u64::from(it.features())).sum();

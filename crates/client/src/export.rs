@@ -1,10 +1,12 @@
-//! Downloads a model, as exactly the files that `rotamax train` would have written.
+//! Downloads a model, as exactly the files that `rotamax train` would have written. For a job from before
+//! an upgrade, those are the files of its own release, which alone can audit it.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_algorithm::ClassBlock;
+use rotamax_algorithm::{ClassBlock, RECIPE};
 use rotamax_base::{Error, Result};
+use rotamax_features::CatalogueHeader;
 use rotamax_model::{BlockSpool, CatalogueWriter, Manifest, ModelWriter, Parts};
 
 use crate::{StoredModel, normalizers::read_normalizers};
@@ -54,7 +56,7 @@ impl StoredModel {
         let () = copied?;
         let losses = view.losses.clone();
         let writer = Arc::into_inner(writer).expect("every block has been written");
-        self.read_pin.client().runtime.blocking(move || writer.commit(&losses)).await
+        self.read_pin.client().runtime.blocking(move || writer.commit_if_it_opens(&losses)).await
     }
 
     /// Downloads the class blocks to a temporary file in this folder.
@@ -71,13 +73,27 @@ impl StoredModel {
 
     /// Begins the folder. The catalogue goes to the disk a page at a time.
     async fn export_catalogue(&self, out: &Path) -> Result<ModelWriter> {
-        let mut writer = CatalogueWriter::create(out, self.header.clone())?;
+        let header = self.stored_header().await?;
+        let mut writer = CatalogueWriter::create(out, self.header.clone(), &header)?;
+        drop(header);
         let mut pages = std::pin::pin!(self.pages());
         while let Some(page) = pages.try_next().await? {
             writer.push(&page)?;
         }
+        let schedule = self.read_pin.fetch("the schedule", |view| &view.schedule).await?;
         let view = self.read_pin.view();
-        Ok(writer.finish(&view.config, &self.schedule, view.data_hash)?.with_sources(&view.sources))
+        let writer = writer.finish(&view.config, (&self.schedule, &schedule), view.data_hash)?;
+        Ok(writer.with_sources(&view.sources))
+    }
+
+    /// The catalogue's header, in a form that the release which trained the model can read.
+    async fn stored_header(&self) -> Result<Vec<u8>> {
+        let config = &self.provenance().config;
+        if config.recipe == RECIPE {
+            return Ok(self.header.to_bytes());
+        }
+        let stored = self.read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
+        CatalogueHeader::stored_keeping_limits(&stored, config.has_limits())
     }
 
     fn blocks_in_flight(&self, memory_bytes: u64) -> usize {

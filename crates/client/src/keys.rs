@@ -80,6 +80,12 @@ impl Client {
                     job.options.difference_from(&then.options, chosen.as_deref(), is_warm_start);
                 flag.map(str::to_owned)
             }
+            // Before recipe 8, a warm start recorded only its command's label map, and not its parent's.
+            _ if then.config.recipe < 8 => {
+                let mut given = job.options.clone();
+                given.label_map = given.own_label_map.take().unwrap_or(given.label_map);
+                other_key(&given, &then.options, &[])
+            }
             _ => other_key(&job.options, &then.options, &[]),
         };
         let other = |what: &str| Ok(Some(format!("that job has {what}")));

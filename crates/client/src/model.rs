@@ -45,8 +45,10 @@ impl Client {
     async fn open_pinned(&self, read_pin: ReadPin) -> Result<StoredModel> {
         let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
         let has_limits = read_pin.view().config.has_limits();
+        let has_earlier_data = read_pin.view().has_earlier_data;
         let read = move || -> Result<_> {
-            let header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
+            let mut header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
+            header.has_earlier_blocks |= has_earlier_data;
             Ok((header.prediction_digest(), header))
         };
         let (header_digest, header) = self.runtime.blocking(read).await?;

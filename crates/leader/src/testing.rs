@@ -78,6 +78,7 @@ pub fn object() -> Object {
 pub fn data(shape: Shape) -> DataRecord {
     let object = object();
     DataRecord {
+        recipe: rotamax_algorithm::RECIPE,
         hash: object.digest,
         shape,
         catalogue: vec![object],

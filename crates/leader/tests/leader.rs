@@ -68,6 +68,7 @@ fn records(committed_epoch: u32, shards: u32) -> BTreeMap<Key, Vec<u8>> {
         Progress { committed_epoch, shape: Some(shape), started: true, ..Progress::default() };
     let example_blocks = vec![object; shards as usize];
     let data = DataRecord {
+        recipe: rotamax_algorithm::RECIPE,
         block_sizes: Vec::new(),
         hash: digest,
         shape,

@@ -96,6 +96,7 @@ struct ClosedModel {
     /// The options to read the rows with.
     read: ReadOptions,
     checked_blocks: Vec<u32>,
+    has_earlier_data: bool,
 }
 
 impl ClosedModel {
@@ -103,12 +104,6 @@ impl ClosedModel {
     fn check(folder: Folder, options: &AuditOptions) -> Result<Self> {
         // This also refuses a model of an older recipe, and names the version that can audit it.
         let schedule = folder.schedule()?;
-        if folder.catalogue().header().has_earlier_blocks {
-            let problem = "it was trained on data that an earlier release had stored on a cluster, and \
-                           this build reads the same files into other example blocks; train on the \
-                           files again to get a model that can be audited";
-            return Err(Error::bad_input(problem).at(folder.path().display()));
-        }
         if !folder.has_normalizers() {
             let problem = "it was saved without its normalizers, which an audit needs; export the \
                            job again without --no-normalizers";
@@ -126,6 +121,7 @@ impl ClosedModel {
                 ..folder.catalogue().header().options_for_training()
             },
             checked_blocks,
+            has_earlier_data: folder.catalogue().header().has_earlier_blocks,
         })
     }
 }
@@ -136,21 +132,47 @@ fn check(
     options: &AuditOptions,
     progress: Progress,
 ) -> Result<AuditReport> {
-    let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, std::env::temp_dir());
-    let opening_bytes = Folder::opening_bytes(model)?;
-    let open = |data| {
-        budget.spare_beside(data, opening_bytes).map_err(|it| it.at("to open the model"))?;
-        Folder::open(model)
-    };
+    let budget = Budget::new(options.machine.memory_bytes)?;
     // Ingest may take all the memory, so the model is closed meanwhile.
-    let ClosedModel { fingerprint, parent: named_parent, read, checked_blocks } =
-        ClosedModel::check(open(None)?, options)?;
+    let closed = ClosedModel::check(open(model, &budget, None)?, options)?;
+    let has_earlier_data = closed.has_earlier_data;
+    check_against_data((model, closed), source, (options, budget), progress).map_err(|error| {
+        match error.kind {
+            ErrorKind::AuditFailed if has_earlier_data => cannot_check().at(model.display()),
+            _ => error,
+        }
+    })
+}
+
+/// A difference shows nothing about a model whose data this build cannot make again.
+fn cannot_check() -> Error {
+    Error::bad_input(
+        "it was trained on data that an earlier release had stored on a cluster, and this build \
+         makes other data of these files, so it cannot check the model; train on the files again \
+         to get a model that can be audited",
+    )
+}
+
+fn open(model: &Path, budget: &Budget, data: Option<&Dataset>) -> Result<Folder> {
+    let bytes = Folder::opening_bytes(model)?;
+    budget.spare_beside(data, bytes).map_err(|it| it.at("to open the model"))?;
+    Folder::open(model)
+}
+
+fn check_against_data(
+    (model, closed): (&Path, ClosedModel),
+    source: Source,
+    (options, budget): (&AuditOptions, Budget),
+    progress: Progress,
+) -> Result<AuditReport> {
+    let ClosedModel { fingerprint, parent: named_parent, read, checked_blocks, .. } = closed;
+    let scratch = std::env::temp_dir();
     let parent = ClosedParent::check(options.warm_start.as_deref(), named_parent, &budget)?;
     let parent = parent.filter(|_| named_parent.is_some());
     let (mut data, _) =
         source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
 
-    let folder = open(Some(&data))?;
+    let folder = open(model, &budget, Some(&data))?;
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
     if provenance.fingerprint != fingerprint {
         let problem = "it was replaced by another model during the audit; run the audit again";

@@ -442,9 +442,17 @@ pub struct DataRecord {
     /// that the blocks' stored sizes serve instead.
     #[serde(default)]
     pub block_sizes: Vec<(u64, u64)>,
+    /// The recipe of the release that stored it, or zero if that was 0.6.0 or an earlier one.
+    #[serde(default)]
+    pub recipe: u32,
 }
 
 impl DataRecord {
+    /// Whether an earlier release stored it. This one may make other data of the same files.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.recipe != rotamax_algorithm::RECIPE
+    }
+
     /// Every object that the data set consists of.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.catalogue.iter().chain([&self.stats, &self.order]).chain(&self.example_blocks)

@@ -195,6 +195,8 @@ pub struct ModelView {
     pub shape: Shape,
     /// The hash that identifies that data.
     pub data_hash: Digest,
+    /// Whether an earlier release stored that data.
+    pub has_earlier_data: bool,
     /// Where that data was read.
     pub sources: Vec<rotamax_sources::DataSource>,
     /// The parts of the catalogue, which are read end to end.

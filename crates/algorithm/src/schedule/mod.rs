@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::normalizers::LossSum;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, DataStats, InheritedColumns, Layout, Limit,
-    Novelty, ParentBlock, RECIPE, Shape,
+    Novelty, ParentBlock, RECIPE,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
@@ -116,7 +116,7 @@ impl Schedule {
             return Ok(cold.after_an_idle_epoch());
         }
         let config = &config.with_share_of_epochs(stats.shape, novelty.effort());
-        let shape = Shape { vectors: stats.vectors.len() as u32, ..stats.shape };
+        let shape = stats.shape_for_training();
         let block_members =
             group_classes(order, parent, shape.classes, block_width(config, shape))?;
         let contents = |members: &BlockMembers| BlockContents {

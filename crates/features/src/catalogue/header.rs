@@ -44,7 +44,8 @@ pub struct CatalogueHeader {
     pub sketches: Vec<RowSketch>,
     /// The hashes of some rows, which show a warm start what is gone. It is empty if the `sketches` are.
     pub row_sample: RowSample,
-    /// Whether an earlier release read the data, and this build makes other example blocks of the same rows.
+    /// Whether an earlier release than the model's own read the data. The same rows may then give other
+    /// example blocks, statistics or an order of classes, so an audit may be unable to check the model.
     pub has_earlier_blocks: bool,
 }
 

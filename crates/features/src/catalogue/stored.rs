@@ -44,6 +44,11 @@ pub(super) fn split_version(bytes: &[u8]) -> (u8, &[u8]) {
     marked.map_or((1, bytes), |(&version, rest)| (version, rest))
 }
 
+/// Returns what follows the `T` at the start of `bytes`.
+fn skip<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<&'a [u8]> {
+    postcard::take_from_bytes::<T>(bytes).map(|(_, rest)| rest).map_err(|_| damaged())
+}
+
 impl CatalogueHeader {
     /// The stored form, which starts with its version.
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -81,6 +86,22 @@ impl CatalogueHeader {
             Some((header, [])) if header.is_sound() => Ok(header),
             _ => Err(damaged()),
         }
+    }
+
+    /// Does what [`Self::keeping_limits`] does to a header in its stored form, which keeps its version.
+    /// So the release that stored it can still read it.
+    pub fn stored_keeping_limits(bytes: &[u8], has_limits: bool) -> Result<Vec<u8>> {
+        if has_limits || Self::from_bytes(bytes)?.stats().limits.is_empty() {
+            return Ok(bytes.to_vec());
+        }
+        let from_limits = match split_version(bytes) {
+            (3, rest) => skip::<(&str, Names, Contents)>(rest)?,
+            (_, rest) => skip::<(&str, bool, Names, Inherited, Contents)>(rest)?,
+        };
+        let before = bytes[..bytes.len() - from_limits.len()].to_vec();
+        let mut stored = postcard::to_extend(&Vec::<Limit>::new(), before).expect("it is empty");
+        stored.extend(skip::<Vec<Limit>>(from_limits)?);
+        Ok(stored)
     }
 
     /// Reads what follows the version, which must be one that has its pages after its header, and

@@ -174,6 +174,7 @@ fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
     let example_blocks = Vec::from_iter(example_blocks.iter().map(|block| block.object));
     let digests = |objects: &[Object]| Vec::from_iter(objects.iter().map(|object| object.digest));
     DataRecord {
+        recipe: rotamax_algorithm::RECIPE,
         hash: data_hash(catalogue_digest(data.digest, digests(&pages)), &digests(&example_blocks)),
         catalogue_digest: catalogue_digest(data.prediction_digest, digests(&pages)),
         unlimited_digest: data.unlimited_digest.map(|it| catalogue_digest(it, digests(&pages))),

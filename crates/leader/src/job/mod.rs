@@ -383,7 +383,10 @@ impl Job {
         let own = &self.submission.source;
         let is_read_by_nodes = matches!(own, Source::Shared(_) | Source::Local { .. });
         // Another release's data is not what this one would make from the same files.
-        self.files.as_ref().or(is_read_by_nodes.then_some(own)).filter(|_| !self.has_other_recipe())
+        self.files
+            .as_ref()
+            .or(is_read_by_nodes.then_some(own))
+            .filter(|_| !self.has_other_recipe() && !self.has_earlier_data())
     }
 
     /// Whether it is reading files that each lie on one machine, and so may wait for any node.

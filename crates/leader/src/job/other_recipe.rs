@@ -16,6 +16,20 @@ impl Job {
         self.submission.config.recipe != RECIPE
     }
 
+    /// Whether an earlier release stored its data.
+    pub(super) fn has_earlier_data(&self) -> bool {
+        self.data.as_ref().is_some_and(|data| data.is_of_earlier_release())
+    }
+
+    /// What the owner of a new job on such data must know.
+    pub(super) fn warning_of_earlier_data(&self) -> Option<String> {
+        (self.has_earlier_data() && !self.has_other_recipe()).then(|| {
+            "an earlier release stored this data, so the same files may now give another model, and \
+             then no audit can check this one; submit the files again if it needs an audit"
+                .to_owned()
+        })
+    }
+
     /// Says why lost parts of its model cannot be computed again, as the end of a sentence.
     pub(super) fn recipe_obstacle(&self) -> Option<String> {
         let recipe = self.submission.config.recipe;

@@ -170,6 +170,7 @@ impl Job {
         if let Loss::NotNeededYet(warning) = &self.loss {
             warnings.push(warning.clone());
         }
+        warnings.extend(self.warning_of_earlier_data());
         warnings.extend(self.progress.reads_once.then(|| {
             "the disks have no room to read its files again beside its stored data, so add disk or \
              nodes if every copy of some of that data is lost"
@@ -282,6 +283,7 @@ impl Job {
             config,
             shape: data.shape,
             data_hash: data.hash,
+            has_earlier_data: data.is_of_earlier_release(),
             sources: self.progress.sources.clone(),
             catalogue: cluster.locate_all(&self.progress.catalogue(data)),
             schedule: cluster.locate(*schedule),

@@ -11,10 +11,22 @@ use serde::{Deserialize, Serialize};
 use crate::{TableSize, scoring::MAX_WIDTH};
 
 /// The version of the folder that this build writes.
-pub(super) const FORMAT: u32 = 6;
+const FORMAT: u32 = 6;
 
 /// The oldest version that it still reads, which has a file of `f32` weights for each class block.
 const DENSE_FORMAT: u32 = 1;
+
+/// Returns the version of the folder for a model of this recipe. Only the release that has a recipe
+/// can audit its models, so a job from before an upgrade is exported in that release's version.
+pub(super) fn format_of_recipe(recipe: u32) -> u32 {
+    match recipe {
+        5 => 3,
+        6 => 4,
+        7 => 5,
+        8 => 6,
+        _ => FORMAT,
+    }
+}
 
 /// The inputs that decide a model's bits, and the bits that they gave.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,7 +140,9 @@ impl Manifest {
         digest: impl FnOnce() -> Digest,
     ) -> bool {
         let is_covered = |recorded| recorded == digest() && catalogue.reads_as_its_digest_implies();
-        catalogue.stats().shape == self.shape
+        let stats = catalogue.stats();
+        // The two differ if release 0.5.0 stored the data, and its own models have the first.
+        [stats.shape, stats.shape_for_training()].contains(&self.shape)
             && self.catalogue_digest.map_or(self.format < 3, is_covered)
     }
 

@@ -222,7 +222,7 @@ impl Folder {
             self.saved.files.stream(name, |bytes| copy.write(bytes))?;
             copy.finish().map(drop)
         })?;
-        staging.commit()
+        staging.commit(|copy| SavedBlocks::open(copy)?.verify())
     }
 }
 
@@ -280,6 +280,14 @@ impl UnloadedFolder {
             .then_some(())
             .ok_or_else(another_catalogue)
     }
+}
+
+/// Opens a model that has just been written, and reads each of its class blocks and files.
+pub(super) fn read_back(path: &Path) -> Result<()> {
+    let folder = UnloadedFolder::open(path)?.ok_or_else(another_catalogue)?;
+    let mut blocks = 0..folder.manifest().class_blocks.len() as u32;
+    blocks.try_for_each(|index| folder.block(index).map(drop))?;
+    folder.saved.verify()
 }
 
 fn another_catalogue() -> Error {

@@ -149,9 +149,15 @@ impl Staging {
         self.checksums.lock().expect("no writer panicked").0.contains_key(name)
     }
 
-    pub fn commit(self) -> Result<()> {
+    /// Puts the folder in place, if `read_back` accepts it where it has been filled.
+    pub fn commit(self, read_back: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         let checksums = self.checksums.lock().expect("no writer panicked").to_string();
         self.write(CHECKSUMS, &[checksums.as_bytes()])?;
+        read_back(&self.work.path().join(NEW)).map_err(|error| {
+            Error::internal(format!(
+                "the model is not saved, as it could not be read back: {error}"
+            ))
+        })?;
         match &self.place {
             Place::Users => check_replaceable(&self.destination)?,
             Place::WorkFolder => {}

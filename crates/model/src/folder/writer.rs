@@ -15,8 +15,9 @@ use super::{
     BlockEntry, CATALOGUE, MANIFEST, Manifest, NormalizerWriter, PROGRESS, Provenance, SCHEDULE,
     copies::CatalogueCopy,
     json,
-    manifest::FORMAT,
+    manifest::format_of_recipe,
     normalizers_name,
+    reader::read_back,
     staging::{Durability, NewFile, Staging, check_destination, local_stand_in, resolve},
     weights_file::WeightsFile,
 };
@@ -74,7 +75,7 @@ impl ModelWriter {
     ) -> Result<Self> {
         let staging = Staging::begin(destination, Durability::Synced)?;
         let (written, catalogue_digest) = rayon::join(
-            || write_descriptions(&staging, schedule, catalogue),
+            || write_descriptions(&staging, || schedule.to_bytes(), catalogue),
             || {
                 let mut file = staging.create(CATALOGUE)?;
                 file.write(&catalogue.header().to_bytes())?;
@@ -197,6 +198,16 @@ impl ModelWriter {
     /// Puts the model in place, durably. `losses` has one mean loss for each epoch that was run.
     /// The normalizers must have been given for every epoch, or for none.
     pub fn commit(self, losses: &[f64]) -> Result<Manifest> {
+        self.commit_after(losses, |_| Ok(()))
+    }
+
+    /// Like [`Self::commit`], for a model whose parts another process has made. It is put in place
+    /// only once it has been opened, which takes the memory of its catalogue's header again.
+    pub fn commit_if_it_opens(self, losses: &[f64]) -> Result<Manifest> {
+        self.commit_after(losses, read_back)
+    }
+
+    fn commit_after(self, losses: &[f64], check: fn(&Path) -> Result<()>) -> Result<Manifest> {
         let epoch = losses.len() as u32;
         let blocks = self.blocks.into_inner().expect("no writer panicked");
         let mut class_blocks: Vec<_> =
@@ -214,7 +225,7 @@ impl ModelWriter {
         );
         let digests: Vec<_> = class_blocks.iter().map(|block| block.digest).collect();
         let manifest = Manifest {
-            format: FORMAT,
+            format: format_of_recipe(self.config.recipe),
             provenance: Provenance {
                 fingerprint: fingerprint(self.catalogue_digest, &digests),
                 epoch,
@@ -230,13 +241,8 @@ impl ModelWriter {
             class_blocks,
         };
         let text = json(&manifest);
-        Manifest::parse(&text).map_err(|error| {
-            Error::internal(format!(
-                "the model is not saved, as it could not be read back: {error}"
-            ))
-        })?;
         self.staging.write(MANIFEST, &[&text, b"\n"])?;
-        self.staging.commit()?;
+        self.staging.commit(|folder| Manifest::parse(&text).and_then(|_| check(folder)))?;
         Ok(manifest)
     }
 }
@@ -258,11 +264,11 @@ struct SavedCatalogue {
 }
 
 impl CatalogueWriter {
-    /// `destination` is as for [`ModelWriter::create`].
-    pub fn create(destination: &Path, header: Arc<CatalogueHeader>) -> Result<Self> {
+    /// `destination` is as for [`ModelWriter::create`], and `bytes` are the header's stored form.
+    pub fn create(destination: &Path, header: Arc<CatalogueHeader>, bytes: &[u8]) -> Result<Self> {
         let staging = Staging::begin(destination, Durability::Synced)?;
-        let (mut file, bytes) = (staging.create(CATALOGUE)?, header.to_bytes());
-        file.write(&bytes)?;
+        let mut file = staging.create(CATALOGUE)?;
+        file.write(bytes)?;
         let header_bytes = bytes.len() as u64;
         let saved = SavedCatalogue { staging, header, header_bytes, page_bytes: Vec::new() };
         Ok(Self { file, saved, page_digests: Vec::new() })
@@ -279,12 +285,12 @@ impl CatalogueWriter {
     pub fn finish(
         self,
         config: &Config,
-        schedule: &Schedule,
+        (schedule, stored_schedule): (&Schedule, &[u8]),
         data_hash: Digest,
     ) -> Result<ModelWriter> {
         let Self { file, saved, page_digests } = self;
         file.finish()?;
-        write_descriptions(&saved.staging, schedule, &saved)?;
+        write_descriptions(&saved.staging, || stored_schedule, &saved)?;
         let digest = catalogue_digest(saved.header.prediction_digest(), page_digests);
         Ok(ModelWriter::new(saved.staging, config, schedule, Some(digest), data_hash))
     }
@@ -308,9 +314,9 @@ impl CataloguePages for SavedCatalogue {
 
 /// Writes the schedule, and the files that repeat the catalogue for programs that are not rotamax.
 /// They are written side by side, so that their waits for the disk overlap.
-fn write_descriptions(
+fn write_descriptions<B: AsRef<[u8]>>(
     staging: &Staging,
-    schedule: &Schedule,
+    schedule: impl FnOnce() -> B + Send,
     catalogue: &dyn CataloguePages,
 ) -> Result<()> {
     let write_copy = |copy: &CatalogueCopy| {
@@ -320,7 +326,7 @@ fn write_descriptions(
     };
     let copies = CatalogueCopy::ALL.par_iter().filter(|copy| copy.exists_for(catalogue.header()));
     let (schedule, copies) = rayon::join(
-        || staging.write(SCHEDULE, &[&schedule.to_bytes()]),
+        || staging.write(SCHEDULE, &[schedule().as_ref()]),
         || copies.try_for_each(write_copy),
     );
     schedule.and(copies)

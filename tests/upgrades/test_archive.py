@@ -1,0 +1,68 @@
+"""Each release's second cluster, which has an archive, vectors and a dense matrix."""
+
+import fcntl
+import shutil
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from known_issues.clusters import attempt, run
+
+from .release import (
+    RELEASE,
+    OldCluster,
+    check_exports,
+    check_predictions,
+    predictions,
+    recorded,
+    version,
+)
+
+pytestmark = pytest.mark.parametrize("models", ["0.4.0", "0.5.0", "0.6.0"], indirect=True)
+
+
+def rows_of(job: str, part: str) -> str:
+    return f"data/{part}-{'vectors.jsonl' if job == 'vectors' else 'dense.svm'}"
+
+
+@pytest.fixture
+def archive(models: None, clean_up: ExitStack) -> Path:
+    """The archive's place. The records name it, so the tests of one release take turns there."""
+    path = Path(f"/tmp/rotamax-{version()}/archive")
+    path.parent.mkdir(exist_ok=True)
+    fcntl.flock(clean_up.enter_context(path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
+    shutil.rmtree(path, ignore_errors=True)
+    clean_up.callback(shutil.rmtree, path, ignore_errors=True)
+    return path
+
+
+@pytest.fixture
+def cluster(archive: Path, clean_up: ExitStack) -> OldCluster:
+    """The upgraded cluster."""
+    cluster = OldCluster(clean_up, "archive.tar.xz")
+    shutil.move("archive", archive)
+    cluster.upgrade()
+    return cluster
+
+
+def test_the_archived_models_answer_by_name_once_their_jobs_are_gone(cluster: OldCluster) -> None:
+    check_exports(cluster, "archived-exports.json")
+    for name in recorded("archived-exports.json"):
+        cluster.run("delete", name)
+    for name in [*recorded("archived-exports.json"), "gone"]:
+        found = predictions(name, rows_of(name, "test"), "--cluster", cluster.folder)
+        check_predictions(found, (RELEASE / f"answers/archived-{name}.predicted").read_text())
+
+
+def test_new_models_of_old_data_open_and_are_not_called_forged(cluster: OldCluster) -> None:
+    for name in recorded("archived-exports.json").keys() - {"exact"}:
+        job, rows = cluster.run("submit", "--data-of", name, "--wait"), rows_of(name, "test")
+        assert any("an earlier release stored" in it for it in job["warnings"])
+        cluster.run("export", job["job"], "--out", "new")
+        expected = predictions(job["job"], rows, "--cluster", cluster.folder)
+        assert predictions("new", rows) == predictions(job["archive_address"], rows) == expected
+        assert run("evaluate", "new", rows)["top5"] > 0.8
+
+        outcome = attempt("audit", "new", rows_of(name, "train"))
+        cannot_check = outcome.status == 2 and "an earlier release" in outcome.error
+        assert outcome.status == 0 or cannot_check, outcome.error
