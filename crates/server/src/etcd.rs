@@ -35,6 +35,9 @@ use crate::{
 const RENEWAL_HEDGE: Duration = Duration::from_millis(300);
 /// The same delay for every other call.
 const HEDGE: Duration = Duration::from_secs(1);
+/// A member whose disk hangs still answers at once from its own copy, which never changes again. So
+/// a read takes that copy only after the next member has had its chance to give a current one.
+const OWN_COPY_AFTER: Duration = Duration::from_millis(1500);
 /// The pause after a member has refused a call, as all of them do during an election.
 const RETRY: Duration = Duration::from_millis(50);
 /// The time limit of a call, including all its attempts.
@@ -250,6 +253,7 @@ impl EtcdCluster {
                 Err(error) => return error,
             }
         }
+        self.prefer((sent.member + 1) % self.members.len(), None);
         Error::unavailable(format!("etcd: a transaction took over {TRANSACTION_TIME:?}"))
     }
 }
@@ -302,9 +306,21 @@ impl Etcd for EtcdCluster {
     }
 
     async fn peek(&self, prefix: &str) -> Result<Vec<KeyValue>> {
-        let call = |client: Client| async move {
+        let read = |client: Client, options: GetOptions| async move {
             let mut store = client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
-            store.get(prefix, Some(GetOptions::new().with_prefix().with_serializable())).await
+            store.get(prefix, Some(options.with_prefix())).await
+        };
+        let call = |client: Client| async move {
+            let current = read(client.clone(), GetOptions::new());
+            let own_copy = async {
+                sleep(OWN_COPY_AFTER).await;
+                read(client, GetOptions::new().with_serializable()).await
+            };
+            tokio::select! {
+                biased;
+                reply = current => reply,
+                reply = own_copy => reply,
+            }
         };
         Ok(key_values(self.hedged(HEDGE, call).await?.2).collect())
     }

@@ -15,7 +15,7 @@ use tokio::{
 const LONGEST_LINE_BYTES: u64 = 64 << 10;
 
 /// What etcd 3.4 and 3.5 say when they end because this member must be replaced.
-const MUST_REJOIN: [&str; 12] = [
+const MUST_REJOIN: [&str; 14] = [
     // The log is shorter than the member had told the leader.
     "is out of range [lastIndex",
     // The other members no longer count it.
@@ -31,6 +31,9 @@ const MUST_REJOIN: [&str; 12] = [
     "invalid database",
     "checksum error",
     "freepages: failed",
+    // The database is cut short.
+    "file size too small",
+    "signal SIGBUS",
 ];
 
 /// Copies etcd's log to this process's, until etcd ends. Returns whether the member must rejoin.

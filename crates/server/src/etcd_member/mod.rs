@@ -166,6 +166,8 @@ struct Survey {
     logs: Vec<Option<LogSummary>>,
     /// Whether every member has answered, and was given the same `--etcd` as this one.
     is_unanimous: bool,
+    /// Whether a member that has answered was given another `--etcd`.
+    is_contradicted: bool,
 }
 
 struct Launcher {
@@ -246,6 +248,7 @@ impl Launcher {
             |it: &Option<Answer>| it.as_ref().is_some_and(|it| it.members == self.founders());
         Survey {
             is_unanimous: answers.iter().all(agrees),
+            is_contradicted: answers.iter().any(|it| it.is_some() && !agrees(it)),
             statuses: answers.iter().map(|it| Some(it.as_ref()?.status)).collect(),
             logs: answers.into_iter().map(|it| it?.log).collect(),
         }
@@ -405,6 +408,7 @@ impl Launcher {
             None => self.find_predecessor(&mut client, survey).await?,
             found => found,
         };
+        self.check_may_change_members(survey, former.is_none()).await?;
         self.store.mark_as_learner()?;
         if let Some(former) = former {
             client.member_remove(former.id()).await.map_err(Error::unavailable)?;
@@ -415,6 +419,23 @@ impl Launcher {
         let added = client.member_add([url], learner).await.map_err(Error::unavailable)?;
         tracing::info!("the others have a quorum: rejoining as a learner, with an empty disk");
         Ok(added.member_list().iter().flat_map(|member| member.peer_urls().to_vec()).collect())
+    }
+
+    /// Fails if this launcher's options contradict what is running. A mistyped command must neither
+    /// remove a member nor add one.
+    async fn check_may_change_members(&self, survey: &Survey, adds_one: bool) -> Result<()> {
+        let advertise = &self.settings.advertise;
+        if find_quorum(std::slice::from_ref(advertise), self.etcd_tls.as_ref()).await.is_some() {
+            return Err(Error::unavailable(format!(
+                "another member is running at {advertise}; give this one its own --advertise"
+            )));
+        }
+        if adds_one && survey.is_contradicted {
+            return Err(Error::unavailable(
+                "another member has another --etcd; restart the members with the same --etcd",
+            ));
+        }
+        Ok(())
     }
 
     /// Returns the member whose place this one takes, if etcd would otherwise have more members than
