@@ -105,19 +105,43 @@ impl Cluster {
     /// The earliest and the latest that the time may be, in whole seconds since 1970, given that
     /// some clocks may be wrong. Only these may decide whether a job is old enough to be deleted.
     pub fn unix_seconds_bounds(&self) -> [u64; 2] {
-        let heard = |it: &Member| it.clock_origin.or(it.up.then(|| self.wall_clock.origin()));
-        let origins = || self.members.iter().map(heard);
-        // A member that has not been heard cannot vouch for a late date, nor speak against one.
+        let clocks = self.clocks_of_machines();
+        // A machine that has not been heard cannot vouch for a late date, nor speak against one.
         let [earliest, _] =
-            self.wall_clock.bounds(origins().map(Option::unwrap_or_default).collect());
-        let [_, latest] = self.wall_clock.bounds(origins().flatten().collect());
+            self.wall_clock.bounds(clocks.iter().map(|it| it.unwrap_or_default()[0]).collect());
+        let [_, latest] = self.wall_clock.bounds(clocks.iter().flatten().map(|it| it[1]).collect());
         [earliest, latest].map(|it| it.saturating_add(self.now).as_secs())
     }
 
-    /// Whether another member's clock could correct the leader's, or there is no other member.
+    /// The time by which certificates expire: the earlier of the leader's and that of most machines
+    /// which it has heard.
+    pub fn unix_seconds_for_certificates(&self) -> u64 {
+        let heard = self.clocks_of_machines().into_iter().flatten().map(|it| it[0]);
+        self.wall_clock.bounds(heard.collect())[0].saturating_add(self.now).as_secs()
+    }
+
+    /// Whether another machine's clock could correct the leader's.
     pub fn has_second_clock(&self) -> bool {
-        let heard = self.members.iter().filter(|it| it.up || it.clock_origin.is_some());
-        heard.take(2).count() == self.members.iter().take(2).count()
+        self.clocks_of_machines().iter().flatten().count() >= 2
+    }
+
+    /// For each machine, the earliest and the latest origin that its nodes' clocks have given, if any
+    /// has been heard. Every job has been on two machines, so there are at least two, even if one has
+    /// been forgotten.
+    fn clocks_of_machines(&self) -> Vec<Option<[Duration; 2]>> {
+        let mut clocks = std::collections::BTreeMap::<&str, Option<[Duration; 2]>>::new();
+        for member in self.members.iter() {
+            let clock = clocks.entry(&member.spec.host).or_default();
+            if let Some(origin) =
+                member.clock_origin.or(member.up.then(|| self.wall_clock.origin()))
+            {
+                let [earliest, latest] = clock.unwrap_or([origin; 2]);
+                *clock = Some([earliest.min(origin), latest.max(origin)]);
+            }
+        }
+        let mut clocks = Vec::from_iter(clocks.into_values());
+        clocks.resize(clocks.len().max(2), None);
+        clocks
     }
 
     /// Returns what `judge` would if the [spare metadata](Self::spare_metadata) had been dropped.

@@ -65,7 +65,10 @@ impl Accounts {
         cluster: &mut Cluster,
         certificate: &UserCertificate,
     ) -> Result<bool> {
-        self.users.admit(certificate, cluster.unix_seconds())?;
+        // The other machines' clocks are looked at only if the leader's own would refuse.
+        self.users
+            .admit(certificate, cluster.unix_seconds())
+            .or_else(|_| self.users.admit(certificate, cluster.unix_seconds_for_certificates()))?;
         if self.users.lacks_first_admin(certificate) {
             // Only the first admin is admitted without a record. From now on they have one too.
             let certificate = certificate.clone();
