@@ -185,10 +185,12 @@ impl Client {
                     Err(error) => Err(error),
                 };
                 match response {
-                    Err(error) if is_transient(&error) => match releases.refusal_after(self.nodes.len()) {
-                        Some(refusal) => return Err(refusal),
-                        None => last_failure = Some(error),
-                    },
+                    Err(error) if is_transient(&error) => {
+                        match releases.refusal_after(self.nodes.len()) {
+                            Some(refusal) => return Err(refusal),
+                            None => last_failure = Some(error),
+                        }
+                    }
                     Ok(ClientResponse::Guarded(reply)) => {
                         match (*reply, &mut request.client_request) {
                             (GuardedReply::RevisionIs(number), ClientRequest::Guarded(guarded)) => {
@@ -285,7 +287,8 @@ impl Client {
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
             last_tried.store(turn % count, Ordering::Relaxed);
             let has_begun = Arc::new(Notify::new());
-            let mut rest = self.ask_node(turn % count, request.clone(), releases, has_begun.clone()).boxed();
+            let mut rest =
+                self.ask_node(turn % count, request.clone(), releases, has_begun.clone()).boxed();
             tokio::select! {
                 biased;
                 response = &mut rest => response.map(|it| Answer::Whole(it.into())),

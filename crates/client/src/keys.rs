@@ -7,7 +7,7 @@ use std::{path::Path, time::Duration};
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_sources::Piece;
+use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{
     CompareFiles, Comparison, GetJobByKey, JobId, KeyClaim, KeyedJob, Object, Source, Submission,
 };
@@ -80,13 +80,7 @@ impl Client {
                     job.options.difference_from(&then.options, chosen.as_deref(), is_warm_start);
                 flag.map(str::to_owned)
             }
-            // Before recipe 8, a warm start recorded only its command's label map, and not its parent's.
-            _ if then.config.recipe < 8 => {
-                let mut given = job.options.clone();
-                given.label_map = given.own_label_map.take().unwrap_or(given.label_map);
-                other_key(&given, &then.options, &[])
-            }
-            _ => other_key(&job.options, &then.options, &[]),
+            _ => other_reading(&job.options, &then.options, then.config.recipe),
         };
         let other = |what: &str| Ok(Some(format!("that job has {what}")));
         if !self.has_parent_of(then, job).await? {
@@ -200,6 +194,16 @@ fn other_setting(job: &NewJob, then: &Submission) -> Option<String> {
         .or_else(|| other_key(&job.bounds, &then.bounds, &[]))
 }
 
+/// The first option for reading in which a job differs from an earlier one, of this recipe.
+fn other_reading(now: &ReadOptions, then: &ReadOptions, recipe: u32) -> Option<String> {
+    let mut now = now.clone();
+    // Before recipe 8, a warm start recorded only its command's label map, and not its parent's.
+    if recipe < 8 {
+        now.label_map = now.own_label_map.take().unwrap_or(now.label_map);
+    }
+    other_key(&now, then, &[])
+}
+
 /// The first key, apart from those `ignored`, that has different values in the JSON of the two.
 fn other_key<T: Serialize>(ours: &T, theirs: &T, ignored: &[&str]) -> Option<String> {
     let [Ok(Value::Object(ours)), Ok(Value::Object(theirs))] =
@@ -209,4 +213,18 @@ fn other_key<T: Serialize>(ours: &T, theirs: &T, ignored: &[&str]) -> Option<Str
     };
     let mut keys = ours.keys().chain(theirs.keys()).filter(|key| !ignored.contains(&key.as_str()));
     keys.find(|&key| ours.get(key) != theirs.get(key)).map(|key| format!("`{key}`"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_warm_start_of_recipe_7_is_compared_by_its_own_label_map() {
+        let label_map = rotamax_sources::LabelMap::new([("a".to_owned(), "b".to_owned())]).unwrap();
+        let given = ReadOptions { label_map, ..Default::default() };
+        let inherited = ReadOptions { own_label_map: Some(Default::default()), ..given.clone() };
+        let differs = |now, recipe| other_reading(now, &ReadOptions::default(), recipe).is_some();
+        assert!(!differs(&inherited, 7) && differs(&given, 7) && differs(&inherited, 8));
+    }
 }

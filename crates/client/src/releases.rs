@@ -51,7 +51,8 @@ mod tests {
     #[test]
     fn a_refusal_is_final_only_if_no_node_has_this_release() {
         let releases = Releases::default();
-        let call = |turn, result| releases.call((turn, "n1"), ready(result)).now_or_never().unwrap();
+        let call =
+            |turn, result| releases.call((turn, "n1"), ready(result)).now_or_never().unwrap();
         assert!(is_transient(&call(0, Err(Error::bad_input(FormatVersion::REFUSED))).unwrap_err()));
         assert_eq!(releases.refusal_after(2), None);
         call(1, Err(Error::unavailable("it is down"))).unwrap_err();
