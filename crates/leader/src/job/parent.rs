@@ -28,6 +28,7 @@ impl Job {
             )));
         };
         Ok(ModelView {
+            has_earlier_data: false,
             job: self.id,
             epoch: origin.losses.len() as u32,
             fingerprint,
