@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -101,13 +102,69 @@ def test_a_table_is_read_in_a_bucket_by_the_nodes_and_in_part(
         ({"add": {"path": "a.parquet", "deletionVector": {"cardinality": 1}}}, "deletion vector"),
         ({"add": {"path": "s3://elsewhere/a.parquet"}}, "absolute address"),
         ({"remove": {"path": "file:///table/a.parquet"}}, "absolute address"),
-        ({"add": {"path": "Xy/a.parquet", "partitionValues": {"shop": "a"}}}, "FilePrefixes"),
     ],
 )
 def test_a_feature_that_is_not_read_is_named(tmp_path: Path, action: object, name: str) -> None:
     write_deltalake(tmp_path, rows(0))
     (tmp_path / f"_delta_log/{1:020}.json").write_text(json.dumps(action))
     assert name in refusal(tmp_path)
+
+
+@pytest.mark.parametrize("folder", ["label=wrong/shop=wrong", "Xy"])
+@pytest.mark.parametrize("kind", [pa.string(), pa.binary()])
+def test_partitions_values_come_from_the_log(tmp_path: Path, folder: str, kind: Any) -> None:
+    table, written = tmp_path / "table", rows(0).set_column(2, "shop", rows(0)["shop"].cast(kind))
+    pq.write_table(written, tmp_path / "plain.parquet")
+    write_deltalake(table, written, partition_by=["label", "shop"])
+    (table / folder).mkdir(parents=True)
+    commit = table / f"_delta_log/{0:020}.json"
+    actions = [json.loads(line) for line in commit.read_text().splitlines()]
+    for number, added in enumerate(it["add"] for it in actions if "add" in it):
+        (table / unquote(added["path"])).rename(table / f"{folder}/{number}.parquet")
+        added["path"] = f"{folder}/{number}.parquet"
+    commit.write_text("\n".join(map(json.dumps, actions)))
+    assert fingerprint(table) == fingerprint(tmp_path / "plain.parquet")
+
+
+def test_a_commit_that_is_being_written_is_left_out(tmp_path: Path) -> None:
+    write_deltalake(tmp_path, rows(0))
+    expected, log = fingerprint(tmp_path), tmp_path / "_delta_log"
+    (log / ".tmp").mkdir()
+    for name in ".{}.json.4f1c.tmp", "{}.json#1", ".tmp/{}.json", "{}.json.tmp":
+        (log / name.format(f"{1:020}")).write_text("{")
+    assert fingerprint(tmp_path) == expected
+
+
+def test_a_field_that_a_struct_has_gained_is_missing_in_older_files(tmp_path: Path) -> None:
+    table, export = tmp_path / "table", tmp_path / "export.parquet"
+    for attrs in [{"size": 1}] * 120, [{"size": 1, "colour": f"c{n % 5}"} for n in range(120)]:
+        more = rows(0).append_column("attrs", pa.array(attrs))
+        write_deltalake(table, more, mode="append", schema_mode="merge")
+    pq.write_table(DeltaTable(table).to_pyarrow_table(), export)
+    job = [*JOB, "--category-column", "attrs.colour", "--no-save"]
+    assert len({command("train", data, *job)["fingerprint"] for data in (table, export)}) == 1
+
+
+def test_a_key_is_compared_with_a_table_in_a_bucket(tmp_path: Path, store: Any) -> None:
+    table, cluster = tmp_path / "table", tmp_path / "cluster"
+
+    def append_and_upload(first: int) -> None:
+        write_deltalake(table, rows(first), mode="append")
+        for file in filter(Path.is_file, table.rglob("*")):
+            store.put(f"keyed/{file.relative_to(table)}", file.read_bytes())
+
+    small = "--nodes", 2, "--memory", "128MiB", "--threads", 1
+    command("cluster", "up", "--dir", cluster, *small, "--data-root", "s3://shop/")
+    try:
+        words = "submit", "s3://shop/keyed/", "--shared", *JOB, "--key", "week", "--wait"
+        append_and_upload(0)
+        assert len({command(*words, "--cluster", cluster, timeout=120)["job"] for _ in "ab"}) == 1
+        append_and_upload(100)
+        with pytest.raises(subprocess.CalledProcessError) as failure:
+            command(*words, "--cluster", cluster, stderr=subprocess.PIPE, text=True)
+        assert "the key belongs to job" in failure.value.stderr
+    finally:
+        command("cluster", "down", "--cluster", cluster)
 
 
 def test_a_table_that_lacks_a_file_or_a_commit_is_refused(tmp_path: Path) -> None:

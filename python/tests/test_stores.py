@@ -33,6 +33,7 @@ class Store(ThreadingHTTPServer):
         self.objects = {"week/rows.svm": ROWS}
         self.refuse: Callable[[str, str], tuple[int, str] | None] = lambda verb, key: None
         self.signatures: list[str] = []
+        self.starts_with_empty_pages = False
 
     def train(self, address: str, **variables: str | None) -> subprocess.CompletedProcess[str]:
         given = {
@@ -60,6 +61,9 @@ class Handler(BaseHTTPRequestHandler):
             self.reply(
                 status, f"<Error><Code>{code}</Code><Message>Why.</Message></Error>".encode()
             )
+        elif verb == "LIST" and self.server.starts_with_empty_pages and "token" not in url.query:
+            more = "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
+            self.reply(200, f"<ListBucketResult>{more}</ListBucketResult>".encode())
         elif verb == "LIST":
             page = "".join(
                 f"<Contents><Key>{escape(name)}</Key><Size>{len(body)}</Size><ETag>1</ETag>"
@@ -223,6 +227,25 @@ def test_what_may_be_a_delta_tables_file_is_refused_while_its_log_is_hidden(stor
 
 
 UUID = "f4496267-1239-44b5-93e3-4bf4d7e0729d"
+
+
+def test_an_empty_page_hides_no_log(store: Store) -> None:
+    store.objects, store.starts_with_empty_pages = delta_table(), True
+    for address in "t/day=a%20b/", "t/day=a%20b/old.svm":
+        assert_refused(store.train(f"s3://shop/{address}"), "Delta table")
+
+
+@pytest.mark.parametrize(
+    ("log", "ending"), [(LOGS["Delta"], "parquet"), ("_spark_metadata/0", "svm")]
+)
+def test_no_brief_denial_hides_a_log(store: Store, log: str, ending: str) -> None:
+    store.objects = {f"t/{log}": b"{}", f"t/day=1/part-0-{UUID}.{ending}": ROWS}
+    denials: list[tuple[int, str]] = []
+    store.refuse = lambda verb, key: denials.pop() if denials and log.split("/")[0] in key else None
+    for count in range(16):
+        denials[:] = [(403, "AccessDenied")] * count
+        done = store.train("s3://shop/t/day=1/")
+        assert "Delta table" in done.stderr or "Spark stream" in done.stderr, count
 
 
 @pytest.mark.parametrize(

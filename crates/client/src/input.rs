@@ -101,7 +101,11 @@ impl Input {
     }
 
     fn cut(parts: Vec<Part>, adjust: impl Fn(Part) -> Part) -> Result<Vec<Self>> {
-        let names = |part: &Part| part.name.len() + part.added_columns.join(r#"",""#).len();
+        let names = |part: &Part| {
+            part.name.len()
+                + part.added_columns.join(r#"",""#).len()
+                + part.partition_values.text_bytes()
+        };
         let longest_names = parts.iter().map(names).max().unwrap_or(0);
         let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_names);
         if parts.len() >= most_pieces {

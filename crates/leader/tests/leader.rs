@@ -258,7 +258,8 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     data.example_blocks
         .fill(Object { bytes: (800 << 20) / u64::from(shape.example_blocks), ..object() });
     records.extend([record(JobKey::Data, &data)]);
-    records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&submission(1)).unwrap());
+    let second = Submission { source: Source::Shared(vec!["s3://data/".into()]), ..submission(1) };
+    records.insert(Key::Job(2, JobKey::Submission), serde_json::to_vec(&second).unwrap());
     records
         .insert(Key::Job(2, JobKey::Progress), serde_json::to_vec(&Progress::default()).unwrap());
     let mut leader =

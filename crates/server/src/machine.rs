@@ -251,7 +251,7 @@ fn climbs(path: &Path) -> bool {
 mod tests {
     use std::{fs, os::unix::fs::symlink};
 
-    use rotamax_sources::{Piece, list_parts_through};
+    use rotamax_sources::{Piece, Search, list_parts_with};
 
     use super::*;
 
@@ -350,7 +350,10 @@ mod tests {
     fn a_listing_does_not_look_into_a_folder_outside_the_roots() {
         let (scratch, roots) = root_and_secret();
         let at = |name: &str| scratch.path().join(name);
-        let list = || list_parts_through(&[at("root/ann")], &|name| roots.check(name));
+        let access = |name: &str| roots.check(name);
+        let list = || {
+            list_parts_with(&[at("root/ann")], &Search::new(Default::default()).through(&access))
+        };
         assert_eq!(list().unwrap()[0].bytes, 3);
         symlink(at("private"), at("root/ann/link")).unwrap();
         let message = list().unwrap_err().message;

@@ -276,6 +276,12 @@ pub struct Progress {
     /// Identifies the files that the nodes listed for it, and their versions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub files_digest: Option<Digest>,
+    /// Lets a later reading find those files as they were, on whichever nodes have them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input: Option<crate::FixedInput>,
+    /// Lets a later reading leave out the files that have been added since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_names: Option<crate::FileNames>,
     /// The size of the job's data, if it has been refused for that size.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refused_shape: Option<Shape>,

@@ -3,13 +3,11 @@
 //! Such a job has a [`Submission`](crate::Submission) like any other, of which only the owner, the name,
 //! the priority, the source and the reading options matter.
 
-use std::{collections::BTreeSet, sync::Arc};
-
 use rotamax_base::Digest;
 use rotamax_model::{ScoredRows, ScoringWork};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object};
+use crate::{FileNames, FixedInput, JobId, NodeName, Object};
 
 /// What a scoring job is to do with its rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,37 +66,9 @@ pub struct ScoringPlan {
     /// settled.
     #[serde(default)]
     pub names: Option<FileNames>,
-}
-
-/// A set of files, as the sorted short hashes of their names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileNames(Arc<[u32]>);
-
-impl FileNames {
-    /// More than this would make too large a record.
-    const MOST: usize = 16_384;
-
-    /// Returns `None` if there are too many.
-    pub fn of<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> Option<Self> {
-        (names.len() <= Self::MOST)
-            .then(|| Self(BTreeSet::from_iter(names.map(Self::hash)).into_iter().collect()))
-    }
-
-    /// Whether the file is in the set. For up to one other file in 100,000, it is wrongly true.
-    pub fn contains(&self, name: &str) -> bool {
-        self.0.binary_search(&Self::hash(name)).is_ok()
-    }
-
-    /// The size of its stored form.
-    pub fn record_bytes(&self) -> u64 {
-        11 * self.0.len() as u64
-    }
-
-    /// Every hash has ten digits, so that the length of a record does not depend on the names.
-    fn hash(name: &str) -> u32 {
-        let digest = Digest::of(name.as_bytes());
-        u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")) | 1 << 31
-    }
+    /// Lets a new leader find those files as they were, on whichever nodes have them.
+    #[serde(default)]
+    pub input: Option<FixedInput>,
 }
 
 /// The part of a job's status that only a scoring job has.

@@ -9,18 +9,19 @@ use rotamax_algorithm::{Branch, Layout, Shape};
 use rotamax_base::{Digest, request_enum};
 use rotamax_ingest::{Bounds, PieceSize, ReadReport};
 use rotamax_model::Metrics;
-use rotamax_sources::{Part, Piece, ReadOptions};
+use rotamax_sources::{Part, Piece, ReadOptions, Survey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Destination, HoldModels, Inherit, Located, MakeSchedule, MergeTallies, Object, Peer, ScorePart,
-    ScoredPart, StoredTally, TendAnswers, Validate, ValidatePart,
+    Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule, MergeTallies, Object, Peer,
+    ScorePart, ScoredPart, StoredTally, SurveyFiles, TendAnswers, Validate, ValidatePart,
 };
 
 request_enum! {
     /// Any step of ingest.
     IngestStep -> StepOutput {
         ListParts -> Vec<Part>,
+        SurveyFiles -> Survey,
         Parse -> Parsed,
         MergeSummaries -> StoredSummary,
         CountTerms -> Object,
@@ -78,13 +79,6 @@ pub struct Regroup {
     pub sources: Sources,
     /// Where to save the object.
     pub to: Destination,
-}
-
-/// Find the files under some paths.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListParts {
-    /// Files, folders or S3 addresses.
-    pub paths: Vec<String>,
 }
 
 /// Read one piece of the input, and save its rows as chunks, with a summary of them.
@@ -456,18 +450,12 @@ impl IngestStep {
     pub fn users_path(&self) -> Option<&str> {
         match self {
             Self::ListParts(it) => it.users_path(),
+            Self::SurveyFiles(it) => it.listing.users_path(),
             Self::Parse(it) => it.users_path(),
             Self::ScorePart(it) => it.pieces.first().map(|piece| &*piece.name),
             Self::TendAnswers(it) => Some(&it.place.name),
             _ => None,
         }
-    }
-}
-
-impl ListParts {
-    /// See [`IngestStep::users_path`].
-    pub fn users_path(&self) -> Option<&str> {
-        self.paths.first().map(String::as_str)
     }
 }
 

@@ -114,7 +114,12 @@ impl Input {
         let (Piece { name, .. }, origin) =
             missing.as_ref().map_or((piece, origin), |it| (it.0, &it.1));
         let awaited = match origin {
-            Origin::Anywhere => return Ok(cx.steps.pick_any(cluster, memory_bytes)),
+            Origin::Anywhere => {
+                if let Some(awaited) = cx.steps.awaited_reader(cluster, memory_bytes) {
+                    cx.waiting_for = Some(awaited);
+                }
+                return Ok(cx.steps.pick_reader(cluster, slot, memory_bytes));
+            }
             Origin::Machine(nodes) if !self.is_machine_down(cluster) => {
                 return cx.steps.pick_on_machine(cluster, nodes, slot, memory_bytes);
             }

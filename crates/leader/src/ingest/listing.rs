@@ -2,16 +2,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::Path,
     sync::Arc,
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
-use rotamax_sources::{DataSource, Part, Piece, compare_names, cut_pieces, share_format};
-use rotamax_wire::{Cutting, FileNames, ListParts, NodeName, Source, StepName};
+use rotamax_planner::slice_budget_bytes;
+use rotamax_sources::{
+    DataSource, ListingRules, Part, Piece, Survey, compare_names, cut_pieces, is_s3_address,
+    share_format,
+};
+use rotamax_wire::{Cutting, FileNames, FixedInput, ListParts, NodeName, Source, StepName};
 
 use super::{
     Context,
+    agreement::{Agreement, Verdict},
     input::{Input, Origin},
+    readers::Readers,
     steps::Slot,
 };
 use crate::cluster::Cluster;
@@ -37,7 +44,8 @@ const MOST_JOINED_FILES: usize = 4096;
 /// Finds a job's files.
 #[derive(Default)]
 pub(super) struct Listing {
-    /// If every node can read the files, one node lists them.
+    /// If every node can read the files, one node lists them, once all agree on what they are.
+    agreement: Agreement,
     shared: Slot<ListParts>,
     /// If each machine has its own files, every node lists those that it can see.
     local: BTreeMap<NodeName, Slot<ListParts>>,
@@ -47,8 +55,16 @@ pub(super) struct Listing {
     pub sources: Option<Vec<DataSource>>,
     /// If it is set, every other file is left out.
     pub only: Option<FileNames>,
+    /// The files of an admitted job. Once the nodes have listed the files, it describes those.
+    pub input: Option<FixedInput>,
+    /// See [`ListingRules::in_turn`].
+    pub in_turn: bool,
+    /// It is set once shared files have been listed, unless they are all in S3.
+    pub readers: Option<Box<Readers>>,
     /// Whether the nodes remember their own files for later leaders.
     has_receipts: bool,
+    /// Whether no node has an admitted job's files as they were, so that the present ones are listed.
+    has_changed: bool,
 }
 
 /// The files of each machine that is up, by their names, with the nodes that have listed them.
@@ -73,6 +89,13 @@ impl Listing {
     /// A listing that later leaders can repeat even if machines have left with their files.
     pub fn with_receipts() -> Self {
         Self { has_receipts: true, ..Self::default() }
+    }
+
+    /// Makes it look for the files with which the job was admitted.
+    pub fn look_for(&mut self, input: Option<&FixedInput>, names: Option<&FileNames>) {
+        if !self.has_changed {
+            (self.input, self.only) = (input.cloned(), names.cloned());
+        }
     }
 
     /// Returns the pieces once they are known. There is at least one.
@@ -106,9 +129,50 @@ impl Listing {
         cx: &mut Context,
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
-        match &cx.submission.source {
-            Source::Local { parts, .. } => self.list_local(cx, *parts as usize, is_admitted),
-            source => self.list_shared(cx, source.paths()),
+        let files = match &cx.submission.source {
+            Source::Local { parts, .. } => self.list_local(cx, *parts as usize, is_admitted)?,
+            _ => self.list_shared(cx, is_admitted)?,
+        };
+        Ok(files.inspect(|files| self.fix(cx, files)))
+    }
+
+    /// Makes these files the input that every later step looks for.
+    fn fix(&mut self, cx: &Context, files: &[(Part, Origin)]) {
+        let (parts, source) = (files.iter().map(|(part, _)| part), &cx.submission.source);
+        let is_shared = matches!(source, Source::Shared(_));
+        let (surveys, survey) =
+            (std::mem::take(&mut self.agreement).into_surveys(), Survey::of(parts.clone()));
+        let survey = Survey { contents: surveys.contents_of(&survey), ..survey };
+        // With local parts, each machine may have a table of its own at one address.
+        let tables = BTreeSet::from_iter(
+            parts.clone().filter_map(|it| it.table.as_ref()).filter(|_| is_shared),
+        );
+        let table_versions = tables.into_iter().take(FixedInput::MOST_TABLES).cloned().collect();
+        self.input = Some(FixedInput { survey, table_versions });
+        self.only = FileNames::of(parts.map(|part| &*part.name));
+        if is_shared && !is_all_in_s3(source) {
+            self.readers = Some(Box::new(Readers::new(surveys, self.step(cx, true), survey)));
+        }
+    }
+
+    /// The step that lists the files. Any node may come to lead, and must then hold their list, so a new
+    /// job's must fit the smallest.
+    fn step(&self, cx: &Context, is_admitted: bool) -> ListParts {
+        let source = &cx.submission.source;
+        let budgets = cx.cluster.members.up().map(|it| slice_budget_bytes(it.spec.memory_bytes));
+        ListParts {
+            paths: source.paths().to_vec(),
+            rules: ListingRules {
+                in_turn: self.in_turn && matches!(source, Source::Shared(_)),
+                may_lack_paths: matches!(source, Source::Local { .. }),
+                table_versions: self
+                    .input
+                    .iter()
+                    .flat_map(|it| it.table_versions.clone())
+                    .collect(),
+            },
+            only: self.only.clone(),
+            most_memory_bytes: budgets.min().filter(|_| !is_admitted).map(|it| it.max(1 << 20)),
         }
     }
 
@@ -119,20 +183,45 @@ impl Listing {
     fn list_shared(
         &mut self,
         cx: &mut Context,
-        paths: &[String],
+        is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
-        cx.steps.collect(cx.cluster, &mut self.shared)?;
-        if let Some(on) = cx.steps.pick_any(cx.cluster, 0).filter(|_| self.shared.is_idle()) {
-            cx.steps.start(cx.cluster, &mut self.shared, on, ListParts { paths: paths.to_vec() });
+        let (step, fixed) = (self.step(cx, is_admitted), self.input.as_ref().map(|it| it.survey));
+        let listed =
+            cx.steps.collect(cx.cluster, &mut self.shared).map(|_| self.shared.take_output());
+        let verdict = match listed {
+            Ok(Some(parts)) if fixed.is_none_or(|it| it.looks == Survey::of(&parts).looks) => {
+                return Ok(Some(parts.into_iter().map(|part| (part, Origin::Anywhere)).collect()));
+            }
+            Err(error) if error.kind != ErrorKind::BadInput || fixed.is_none() => {
+                return Err(error);
+            }
+            Ok(Some(_)) | Err(_) => Verdict::Changed,
+            Ok(None) if !self.shared.is_idle() => Verdict::Pending,
+            Ok(None) if is_all_in_s3(&cx.submission.source) => {
+                Verdict::ListOn(cx.cluster.members.hash_ring().to_vec())
+            }
+            Ok(None) => self.agreement.advance(cx, &step, fixed.as_ref())?,
+        };
+        match verdict {
+            Verdict::Pending => {}
+            Verdict::ListOn(nodes) => {
+                if let Some(on) = cx.steps.pick(cx.cluster, &nodes, 0) {
+                    cx.steps.start(cx.cluster, &mut self.shared, on, step);
+                }
+            }
+            // Other files may have the same rows, as after a compaction. The caller compares those.
+            Verdict::Changed => {
+                (self.input, self.only, self.agreement) = Default::default();
+                self.has_changed = true;
+                return self.list_shared(cx, is_admitted);
+            }
         }
-        let parts =
-            self.shared.take_output().map(|it| it.into_iter().filter(|it| self.is_wanted(it)));
-        Ok(parts.map(|parts| parts.map(|part| (part, Origin::Anywhere)).collect()))
+        Ok(None)
     }
 
     /// Asks each node that is up which parts it has. Returns whether they have all answered.
-    pub fn ask_every_node(&mut self, cx: &mut Context) -> Result<bool> {
-        let (paths, mut all_answered) = (cx.submission.source.paths(), true);
+    pub fn ask_every_node(&mut self, cx: &mut Context, is_admitted: bool) -> Result<bool> {
+        let (step, mut all_answered) = (self.step(cx, is_admitted), true);
         for node in cx.cluster.members.hash_ring().to_vec() {
             let slot = self.local.entry(node.clone()).or_default();
             match cx.steps.collect(cx.cluster, slot) {
@@ -147,8 +236,13 @@ impl Listing {
             all_answered = false;
             if let Some(on) = cx.steps.pick(cx.cluster, [&node], 0).filter(|_| slot.is_idle()) {
                 let name = StepName::of::<ListParts>(Digest::of(node.as_bytes()), 0, 1);
-                let step = ListParts { paths: paths.to_vec() };
-                cx.steps.start_named(cx.cluster, slot, on, step, self.has_receipts.then_some(name));
+                cx.steps.start_named(
+                    cx.cluster,
+                    slot,
+                    on,
+                    step.clone(),
+                    self.has_receipts.then_some(name),
+                );
             }
         }
         Ok(all_answered)
@@ -188,11 +282,11 @@ impl Listing {
         expected: usize,
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
-        if !self.ask_every_node(cx)? {
+        if !self.ask_every_node(cx, is_admitted)? {
             return Ok(None);
         }
         self.adopt(cx.cluster);
-        let parts = self.distinct_parts(cx.cluster)?;
+        let parts = self.distinct_parts(cx, is_admitted)?;
         if parts.len() == expected {
             // The number may be right only because a node that is down has not listed its files. For
             // an admitted job, they have all been counted before.
@@ -248,7 +342,8 @@ impl Listing {
 
     /// The parts that the nodes have listed, in order. The nodes of one machine share its disk, so
     /// each of them lists the same files.
-    fn distinct_parts(&self, cluster: &Cluster) -> Result<Vec<(Part, Origin)>> {
+    fn distinct_parts(&self, cx: &Context, is_admitted: bool) -> Result<Vec<(Part, Origin)>> {
+        let (cluster, paths) = (&*cx.cluster, cx.submission.source.paths());
         let mut listed: Vec<(String, &Part, &NodeName)> = Vec::new();
         for (node, slot) in &self.local {
             let parts = slot.output().into_iter().flatten().filter(|it| self.is_wanted(it));
@@ -257,10 +352,11 @@ impl Listing {
         listed.sort_by(|a, b| compare_names(&a.0, &b.0));
         let host = |node: &NodeName| cluster.members.get(node).map(|member| &member.spec.host);
         let merge = |same_name: &[(String, &Part, &NodeName)]| {
-            // A machine that is down may have been replaced by one that has its files.
+            // A machine that is down may have been replaced by one that has its files. So may one that
+            // has returned since the job was admitted, when no part was repeated.
             let at_hand = same_name.iter().find(|it| cluster.members.is_up(it.2));
             let is_replaced = |it: &&(_, &Part, _)| {
-                !cluster.members.is_up(it.2)
+                (is_admitted || !cluster.members.is_up(it.2))
                     && at_hand
                         .is_some_and(|new| new.1.is_same_file(it.1) && host(new.2) != host(it.2))
             };
@@ -277,12 +373,23 @@ impl Listing {
         };
         let merged = listed.chunk_by(|a, b| a.0 == b.0).map(merge);
         let mut parts = merged.collect::<Result<Vec<_>>>()?;
+        if self.in_turn {
+            parts.sort_by_cached_key(|(part, _)| {
+                paths.iter().position(|it| Path::new(&part.name).starts_with(it))
+            });
+        }
         share_format(&mut Vec::from_iter(parts.iter_mut().map(|(part, _)| part)));
         Ok(parts)
     }
 }
 
-/// Identifies the files of these pieces and their versions, however they are cut. Uploads have none.
+/// Whether every machine is sure to see the same files.
+fn is_all_in_s3(source: &Source) -> bool {
+    source.paths().iter().all(|path| is_s3_address(path))
+}
+
+/// Identifies the files of these pieces and their versions, however they are cut. It is `None` if one
+/// has no version.
 pub(super) fn files_digest(inputs: &[Input]) -> Option<Digest> {
     let (mut hasher, mut last_name) = (Hasher::default(), None);
     for piece in inputs.iter().flat_map(Input::pieces) {

@@ -22,6 +22,7 @@
 //! named `adopt` put their outputs where a finished step's would go, and the rest is made as usual.
 
 mod advice;
+mod agreement;
 mod assembly;
 mod backlog;
 mod counting;
@@ -38,6 +39,7 @@ mod pipeline;
 mod plan;
 mod preloading;
 mod reach;
+mod readers;
 mod replacements;
 mod room;
 mod runs;
@@ -46,6 +48,7 @@ mod scoring;
 mod shuffle;
 mod sizing;
 mod steps;
+mod surveys;
 mod validate;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -55,7 +58,7 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_ingest::ReadReport;
 use rotamax_sources::ModelColumns;
 use rotamax_wire::{
-    IngestPhase, Measured, NumberedData, Submission,
+    FileNames, FixedInput, IngestPhase, Measured, NumberedData, Submission,
     record::{DataRecord, ParentRecord, Progress},
 };
 
@@ -70,8 +73,8 @@ pub(super) use self::{
     validate::Validating,
 };
 use self::{
-    listing::Listing, parsing::Parsing, pipeline::Pipeline, replacements::Replacements,
-    shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
+    listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers,
+    replacements::Replacements, shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
 };
 use super::{
     cluster::Cluster,
@@ -107,8 +110,8 @@ impl Context<'_> {
 pub(super) struct Ingest {
     steps: StepScheduler,
     state: State,
-    listed_sources: Option<Vec<rotamax_sources::DataSource>>,
-    files_digest: Option<Digest>,
+    listed: Option<Box<ListedFiles>>,
+    readers: Option<Box<Readers>>,
     replacements: Box<Replacements>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
     /// A job that has not been admitted does nothing else meanwhile.
@@ -121,9 +124,19 @@ pub(super) struct Ingest {
     waiting_for: Option<String>,
 }
 
+/// What the nodes have listed for a job.
+pub(super) struct ListedFiles {
+    /// Where the files are.
+    pub sources: Vec<rotamax_sources::DataSource>,
+    /// Identifies the files and their versions, unless their store tells no versions.
+    pub digest: Option<Digest>,
+    pub input: Option<FixedInput>,
+    pub names: Option<FileNames>,
+}
+
 enum State {
     /// The pieces are not yet known.
-    Listing(Listing),
+    Listing(Box<Listing>),
     Reading(Box<Pipeline>),
 }
 
@@ -131,10 +144,10 @@ impl Ingest {
     pub fn new() -> Self {
         Self {
             steps: StepScheduler::new(false),
-            state: State::Listing(Listing::with_receipts()),
-            files_digest: None,
+            state: State::Listing(Box::new(Listing::with_receipts())),
+            listed: None,
             replacements: Box::default(),
-            listed_sources: None,
+            readers: None,
             sizing: None,
             lack_of_disk: None,
             preloading: None,
@@ -143,9 +156,9 @@ impl Ingest {
         }
     }
 
-    /// Where the files are, once the nodes have listed them.
-    pub fn listed_sources(&self) -> Option<&[rotamax_sources::DataSource]> {
-        self.listed_sources.as_deref()
+    /// The files, once the nodes have listed them.
+    pub fn listed_files(&self) -> Option<&ListedFiles> {
+        self.listed.as_deref()
     }
 
     fn pipeline(&self) -> Option<&Pipeline> {
@@ -166,11 +179,6 @@ impl Ingest {
         let pipeline = self.pipeline()?;
         let (header, rows) = (pipeline.numbered()?.0.digest, pipeline.parsing.rows_hash()?);
         Some(Digest::of(&[&header.0[..], &rows.to_bytes()].concat()))
-    }
-
-    /// Identifies the files and their versions, once the nodes have listed them.
-    pub fn files_digest(&self) -> Option<Digest> {
-        self.files_digest
     }
 
     /// Whether any of the files that have been listed is Parquet.
@@ -311,17 +319,29 @@ impl Ingest {
         self.steps.begin_round();
         let (waiting_for, steps) = (self.steps.faults.last_fault(), &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
+        if let (State::Listing(listing), true) = (&mut self.state, is_admitted) {
+            listing.look_for(progress.input.as_ref(), progress.file_names.as_ref());
+        }
         if let State::Listing(listing) = &mut self.state
             && let cutting = plan::cutting(cx.cluster)
             && let Some(pieces) = listing.advance(&mut cx, cutting, is_admitted)?
         {
-            self.listed_sources = listing.sources.take();
-            self.files_digest = listing::files_digest(&pieces);
+            self.readers = listing.readers.take();
+            self.listed = listing.sources.take().map(|sources| {
+                let (input, names) = (listing.input.take(), listing.only.take());
+                Box::new(ListedFiles {
+                    sources,
+                    digest: listing::files_digest(&pieces),
+                    input,
+                    names,
+                })
+            });
             let plan = plan::for_pieces(&cx, cutting, &pieces);
             let parsing = Parsing::new(pieces, plan);
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);
         }
+        self.readers.iter_mut().try_for_each(|readers| readers.advance(&mut cx))?;
         if let State::Reading(pipeline) = &mut self.state {
             let sizing = self.sizing.as_deref_mut().map(Sizing::parsing_mut);
             let mut parsings = [Some(&mut pipeline.parsing), sizing];

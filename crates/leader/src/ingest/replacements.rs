@@ -33,7 +33,7 @@ impl Replacements {
         }
         let search = self.search.get_or_insert_default();
         // The nodes may be full of steps that wait for the rows of those files.
-        let is_over = cx.making_way(true, |cx| search.ask_every_node(cx))?;
+        let is_over = cx.making_way(true, |cx| search.ask_every_node(cx, true))?;
         if !(is_over || is_due) {
             return Ok(None);
         }

@@ -102,9 +102,9 @@ impl Job {
             advanced => drop(advanced?),
         }
         let Progress { shape, measured, rows_digest, files_digest, .. } = self.progress;
-        match (ingest.files_digest(), shape.zip(rows_digest)) {
+        match (ingest.listed_files().map(|it| it.digest), shape.zip(rows_digest)) {
             (None, _) => Ok(Comparison::Pending),
-            (listed, _) if listed == files_digest => Ok(Comparison::Same),
+            (Some(listed @ Some(_)), _) if listed == files_digest => Ok(Comparison::Same),
             (_, None) if self.is_active() && !self.is_admitted() => Ok(Comparison::Pending),
             (_, None) => different("its files have changed"),
             (_, Some((shape, _))) if ingest.has_outgrown(shape, measured) => {
@@ -112,7 +112,7 @@ impl Job {
             }
             (_, Some((_, admitted))) => match ingest.rows_digest() {
                 Some(read) if read == admitted => Ok(Comparison::Same),
-                Some(_) if files_digest.is_none() => {
+                Some(_) if files_digest.is_none() && self.progress.input.is_none() => {
                     different("an earlier release read its files, so they cannot be compared")
                 }
                 Some(_) => different("its files give other rows now"),

@@ -130,11 +130,11 @@ impl Job {
             (Some(read), _) => self.progress.rows_digest = Some(read),
             (None, _) => {}
         }
-        if self.progress.shape.is_none() {
-            self.progress.files_digest = ingest.files_digest();
-            if let Some(sources) = ingest.listed_sources() {
-                sources.clone_into(&mut self.progress.sources);
-            }
+        if let Some(listed) = ingest.listed_files().filter(|_| self.progress.shape.is_none()) {
+            self.progress.files_digest = listed.digest;
+            self.progress.sources.clone_from(&listed.sources);
+            self.progress.input.clone_from(&listed.input);
+            self.progress.file_names.clone_from(&listed.names);
         }
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();

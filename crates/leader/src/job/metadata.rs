@@ -33,8 +33,11 @@ impl Job {
         let text_bytes: u64 = texts.map(|text| text.len() as u64 + TEXT_BYTES).sum();
         let text_bytes = text_bytes + progress.readers.len() as u64 * TEXT_BYTES;
         let text_bytes = text_bytes + self.model_columns_bytes();
-        let names = progress.scoring.as_ref().and_then(|it| it.plan.as_ref()?.names.as_ref());
-        let text_bytes = text_bytes + names.map_or(0, |it| it.record_bytes());
+        let plan = progress.scoring.as_ref().and_then(|it| it.plan.as_ref());
+        let (names, input) =
+            plan.map_or((&progress.file_names, &progress.input), |it| (&it.names, &it.input));
+        let text_bytes = text_bytes + names.as_ref().map_or(0, |it| it.record_bytes());
+        let text_bytes = text_bytes + input.as_ref().map_or(0, |it| it.record_bytes());
         let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
         let header = usize::from(progress.model_header.is_some());
         let objects =

@@ -8,7 +8,8 @@ use rotamax_sources::{Part, Piece};
 use rotamax_wire::{
     ChargeUpload, Command, Hold, Ingest, IngestStep,
     JobState::{self, Cancelled, Failed, Loading, Queued},
-    ListParts, MakeSchedule, NodeSpec, Object, Priority, Scheduled, Source, StoredCopy, Task,
+    ListParts, MakeSchedule, NodeSpec, Object, Priority, Scheduled, Source, StoredCopy,
+    SurveyFiles, Task,
     record::ParentRecord,
 };
 
@@ -421,6 +422,7 @@ impl Bench {
                 let Action::Command(session, Command::Start(token, job, task)) = action else {
                     continue;
                 };
+                let part = Part { name: "/rows".into(), bytes: 100, ..Part::default() };
                 let result = match *task {
                     Task::Hold(_) => Ok(Hold::wrap(())),
                     Task::Ingest(Ingest { step, memory_bytes, .. }) => match *step {
@@ -436,11 +438,12 @@ impl Bench {
                             };
                             Ok(Ingest::wrap(MakeSchedule::wrap(made)))
                         }
-                        IngestStep::ListParts(_) => Ok(Ingest::wrap(ListParts::wrap(vec![Part {
-                            name: "/rows".into(),
-                            bytes: 100,
-                            ..Part::default()
-                        }]))),
+                        IngestStep::SurveyFiles(_) => {
+                            Ok(Ingest::wrap(SurveyFiles::wrap(rotamax_sources::Survey::of([
+                                &part,
+                            ]))))
+                        }
+                        IngestStep::ListParts(_) => Ok(Ingest::wrap(ListParts::wrap(vec![part]))),
                         _ if memory_bytes >= PARSING_BYTES => return true,
                         _ => Err(Failure {
                             memory_bytes: Some(PARSING_BYTES),

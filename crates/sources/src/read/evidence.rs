@@ -9,8 +9,11 @@ use std::collections::BTreeMap;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::place::{LineCounts, Place};
-use crate::ReadOptions;
+use super::{
+    place::{LineCounts, Place},
+    table_doubts::{Doubt, DoubtFinding, TableDoubts},
+};
+use crate::{Piece, ReadOptions};
 
 /// Something that one row shows about the program which wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +74,11 @@ pub enum Clue {
     KnownLabel,
     /// The label map has renamed a row's label.
     RenamedLabel,
+
+    /// A quoted value that is read has kept two backslashes, which is how Spark writes one.
+    DoubledBackslash,
+    /// A quoted value has a backslash that escapes nothing, which Spark would have doubled.
+    LoneBackslash,
 }
 
 /// A set of clues.
@@ -78,7 +86,7 @@ pub enum Clue {
 pub(crate) struct Clues(u32);
 
 impl Clues {
-    const ALL: [Clue; 26] = [
+    const ALL: [Clue; 28] = [
         Clue::RowsAsOneValue,
         Clue::ValueOfLines,
         Clue::NeededQuotes,
@@ -105,6 +113,8 @@ impl Clues {
         Clue::UnknownLaterLabel,
         Clue::KnownLabel,
         Clue::RenamedLabel,
+        Clue::DoubledBackslash,
+        Clue::LoneBackslash,
     ];
 
     pub fn of(clue: Clue) -> Self {
@@ -132,9 +142,13 @@ impl Clues {
     }
 }
 
-/// The first place of each clue that some rows have given.
+/// What some rows have shown of the programs that wrote them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence(BTreeMap<Clue, Place>);
+pub struct Evidence {
+    /// The first place of each clue.
+    clues: BTreeMap<Clue, Place>,
+    doubts: TableDoubts,
+}
 
 const ROWS_OR_VALUE: &str = "a quote opens in this row and takes in lines that are whole rows";
 
@@ -142,37 +156,48 @@ impl Evidence {
     /// Notes the clues of a row that comes after all those so far.
     pub(crate) fn add(&mut self, clues: Clues, place: &Place) {
         for clue in Clues::ALL.into_iter().filter(|&clue| clues.has(clue)) {
-            self.0.entry(clue).or_insert_with(|| place.clone());
+            self.clues.entry(clue).or_insert_with(|| place.clone());
         }
+    }
+
+    /// Ends the evidence of one piece, and adds what its decoder has found.
+    pub(super) fn end_piece(&mut self, piece: &Piece, mut findings: Vec<(Doubt, DoubtFinding)>) {
+        let of_backslashes = match self.has(Clue::DoubledQuote) || self.has(Clue::LoneBackslash) {
+            true => Some(DoubtFinding::Settled),
+            false => self.first(Clue::DoubledBackslash).cloned().map(DoubtFinding::raised_at),
+        };
+        findings.extend(of_backslashes.map(|it| (Doubt::DoubledBackslash, it)));
+        self.doubts = TableDoubts::of(piece, findings);
     }
 
     /// Adds the evidence of other rows. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
-        for (clue, place) in other.0 {
-            if self.0.get(&clue).is_none_or(|ours| place < *ours) {
-                self.0.insert(clue, place);
+        self.doubts.merge(other.doubts);
+        for (clue, place) in other.clues {
+            if self.clues.get(&clue).is_none_or(|ours| place < *ours) {
+                self.clues.insert(clue, place);
             }
         }
     }
 
     /// The first row that gave this clue.
     pub fn first(&self, clue: Clue) -> Option<&Place> {
-        self.0.get(&clue)
+        self.clues.get(&clue)
     }
 
     /// Whether any row gave this clue.
     pub fn has(&self, clue: Clue) -> bool {
-        self.0.contains_key(&clue)
+        self.clues.contains_key(&clue)
     }
 
     /// Fails if a row has two meanings, and the others do not show that it was given the right one. The
     /// evidence must cover the whole data set.
     pub fn check(&self, options: &ReadOptions, lines: &LineCounts) -> Result<()> {
         let mut doubts =
-            self.0.iter().filter_map(|(&clue, at)| Some((at, self.doubt(clue, options)?)));
+            self.clues.iter().filter_map(|(&clue, at)| Some((at, self.doubt(clue, options)?)));
         match doubts.next() {
             Some((place, doubt)) => Err(Error::bad_input(doubt).at(lines.locate(place))),
-            None => Ok(()),
+            None => self.doubts.check(lines),
         }
     }
 
@@ -272,6 +297,7 @@ impl Evidence {
 
     /// The approximate memory that it takes.
     pub fn memory_bytes(&self) -> usize {
-        self.0.values().map(|place| place.file.len() + 64).sum()
+        self.clues.values().map(|place| place.file.len() + 64).sum::<usize>()
+            + self.doubts.memory_bytes()
     }
 }

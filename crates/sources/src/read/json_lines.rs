@@ -1,4 +1,7 @@
 //! Reads JSON Lines, in which each line is an object that maps the names of columns to their values.
+//!
+//! Spark leaves out the key of a null. So a key that a row lacks is a null, if another row of its table
+//! has that key.
 
 use std::{borrow::Cow, collections::BTreeMap};
 
@@ -7,8 +10,13 @@ use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
 use super::{
-    Decoder, LineProgress, Position, Purpose, ReadError, lines::Lines, no_such_column,
-    partition::Partition, roles::Roles,
+    Decoder, LineProgress, Position, Purpose, ReadError,
+    lines::Lines,
+    no_such_column,
+    partition::Partition,
+    place::Place,
+    roles::Roles,
+    table_doubts::{Doubt, DoubtFinding},
 };
 use crate::{
     CellSink, ColumnKind, Holding, NewSink, Piece, RawRow, ReadOptions, RowId,
@@ -43,6 +51,65 @@ struct Objects {
     partition: Partition,
     purpose: Purpose,
     sink: Box<dyn CellSink>,
+    /// The most that any row has shown of each id's key, and then of each input's.
+    presences: Vec<Presence>,
+}
+
+/// What a row shows of a column.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Presence {
+    /// The object that would have its key is null.
+    Unknown,
+    Absent,
+    Present,
+}
+
+type Object<'a> = BTreeMap<String, &'a RawValue>;
+
+/// Finds the value of the key `name`, or else of a field that is named as `outer.inner`.
+fn find<'a>(
+    object: &Object<'a>,
+    name: &str,
+    wanted: &[String],
+) -> Result<(Presence, Option<&'a RawValue>)> {
+    let get = |name| -> Result<_> {
+        let place = find_column(object.keys().map(String::as_bytes), name, wanted)?;
+        Ok(place.and_then(|place| object.values().nth(place)).copied())
+    };
+    if let Some(value) = get(name)? {
+        return Ok((Presence::Present, Some(value)));
+    }
+    for (dot, _) in name.match_indices('.') {
+        let found = match get(&name[..dot])?.map(|outer| serde_json::from_str(outer.get())) {
+            Some(Ok(Some(inner))) => find(&inner, &name[dot + 1..], &[])?,
+            Some(Ok(None)) => (Presence::Unknown, None),
+            _ => continue,
+        };
+        if found.0 != Presence::Absent {
+            return Ok(found);
+        }
+    }
+    Ok((Presence::Absent, None))
+}
+
+/// Rewrites each bare `NaN`, which is how Python writes a missing number, as a null.
+fn with_nulls_for_nans(line: &[u8]) -> Cow<'_, [u8]> {
+    if memchr::memmem::find(line, b"NaN").is_none() {
+        return line.into();
+    }
+    let (mut strict, mut rest, mut is_in_string) = (Vec::with_capacity(line.len()), line, false);
+    while let Some(&byte) = rest.first() {
+        if let Some(after) = rest.strip_prefix(b"NaN").filter(|_| !is_in_string) {
+            strict.extend(b"null");
+            rest = after;
+            continue;
+        }
+        is_in_string ^= byte == b'"';
+        let (kept, after) = rest.split_at(if byte == b'\\' { 2.min(rest.len()) } else { 1 });
+        strict.extend(kept);
+        rest = after;
+    }
+    strict.into()
 }
 
 impl<'a> JsonLines<'a> {
@@ -56,20 +123,26 @@ impl<'a> JsonLines<'a> {
         let by_name = |name: &str| Ok(Some(name.to_owned()));
         let roles = Roles::find(options, purpose, by_name, |_, _| unreachable!("all are found"))?;
         let wanted = options.wanted_columns().map(str::to_owned).collect();
-        let partition = Partition::of(&piece.name, options);
-        Ok(Self {
-            lines,
-            objects: Objects { roles, wanted, partition, purpose, sink: new_sink(options) },
-        })
+        let partition = Partition::of(piece, options);
+        let (sink, presences) =
+            (new_sink(options), vec![Presence::Unknown; roles.ids.len() + roles.inputs.len()]);
+        Ok(Self { lines, objects: Objects { roles, wanted, partition, purpose, sink, presences } })
     }
 }
 
 impl Objects {
     fn decode(&mut self, line: &[u8], row: &mut RawRow) -> Result<()> {
-        let object: BTreeMap<String, &RawValue> =
-            serde_json::from_slice(line).map_err(|error| {
-                Error::bad_input(format!("expected one JSON object on each line ({error})"))
-            })?;
+        if let Ok(object) = serde_json::from_slice(line) {
+            return self.decode_object(&object, row);
+        }
+        let strict = with_nulls_for_nans(line);
+        let object = serde_json::from_slice(&strict).map_err(|error| {
+            Error::bad_input(format!("expected one JSON object on each line ({error})"))
+        })?;
+        self.decode_object(&object, row)
+    }
+
+    fn decode_object(&mut self, object: &Object, row: &mut RawRow) -> Result<()> {
         let is_vector = |name: &str| {
             self.roles
                 .inputs
@@ -77,28 +150,37 @@ impl Objects {
                 .any(|(input, kind)| input == name && *kind == ColumnKind::Vector)
         };
         let get = |name: &str| -> Result<_> {
-            let place = find_column(object.keys().map(String::as_bytes), name, &self.wanted)?;
-            let value = place.and_then(|place| object.values().nth(place));
-            match value {
-                Some(value) if value.get().starts_with('[') && is_vector(name) => {
-                    Ok(Some(Value::Spelt(value.get().into())))
+            Ok(match find(object, name, &self.wanted)? {
+                (it, Some(value)) if value.get().starts_with('[') && is_vector(name) => {
+                    (it, Ok(Value::Spelt(value.get().into())))
                 }
-                Some(value) => Value::of(name, value).map(Some),
-                None => Ok(self.partition.value(name)?.map(|value| Value::OfFolder(value.cell()))),
-            }
-        };
-        let require = |name: &str, flag| {
-            get(name)?.ok_or_else(|| {
-                no_such_column(name, flag, object.keys(), self.purpose).at("in this JSON object")
+                (it, Some(value)) => (it, Value::of(name, value)),
+                (it, None) => match self.partition.value(name)? {
+                    Some(value) => (Presence::Present, Ok(Value::OfFolder(value.cell()))),
+                    None => (it, Ok(Value::Null)),
+                },
             })
+        };
+        let require = |name: &str, flag| match get(name)? {
+            (Presence::Absent, _) => {
+                Err(no_such_column(name, flag, object.keys(), self.purpose)
+                    .at("in this JSON object"))
+            }
+            (_, value) => value,
+        };
+        let mut presences = self.presences.iter_mut();
+        let mut next_nullable = |name: &str| {
+            let (most, (presence, value)) = (presences.next().expect("each has one"), get(name)?);
+            *most = presence.max(*most);
+            value
         };
         let Roles { label, weight, ids, inputs } = &self.roles;
         for name in ids {
-            row.ids.push(RowId::of(require(name, "--id-column")?.cell()));
+            row.ids.push(RowId::of(next_nullable(name)?.cell()));
         }
         let label = match (label, self.purpose) {
             (Some(name), Purpose::Training) => Some(require(name, "--label-column")?),
-            (Some(name), _) => get(name)?,
+            (Some(name), _) => Some(get(name)?.1?),
             (None, _) => None,
         };
         label.map_or(Ok(()), |label| label.cell().write_label(&mut row.label))?;
@@ -106,13 +188,8 @@ impl Objects {
             row.weight = super::weight_of(require(name, "--weight-column")?.cell())?;
         }
         self.sink.begin(row);
-        for (input, (name, kind)) in inputs.iter().enumerate() {
-            // Training refuses a column that no row has. A query would be answered without it.
-            let value = match self.purpose.is_new_query() {
-                true => require(name, kind.flag())?,
-                false => get(name)?.unwrap_or(Value::Null),
-            };
-            self.sink.add(input, value.cell(), row)?;
+        for (input, (name, _)) in inputs.iter().enumerate() {
+            self.sink.add(input, next_nullable(name)?.cell(), row)?;
         }
         self.sink.finish(row)
     }
@@ -155,12 +232,31 @@ impl Decoder for JsonLines<'_> {
             let Some(line) = self.lines.next(longest_line)? else { return Ok(false) };
             if line.len() > UNCOUNTED_LINE_BYTES {
                 let keys = memchr::memmem::find_iter(line, b"\":").count();
-                ask(memory_limit.as_ref(), Holding::Fields, KEY_BYTES * keys)?;
+                let copy_bytes = memchr::memmem::find(line, b"NaN").map_or(0, |_| 2 * line.len());
+                ask(memory_limit.as_ref(), Holding::Fields, KEY_BYTES * keys + copy_bytes)?;
             }
             if !line.trim_ascii().is_empty() {
                 return self.objects.decode(line, row).map(|()| true).map_err(ReadError::BadRow);
             }
         }
+    }
+
+    fn findings(&self, piece: &Piece) -> Vec<(Doubt, DoubtFinding)> {
+        let Objects { roles, presences, .. } = &self.objects;
+        let start = || Place {
+            file: piece.name.clone(),
+            position: Position::Line { from_byte: 0, line: 1 },
+        };
+        let names = roles.ids.iter().chain(roles.inputs.iter().map(|(name, _)| name));
+        let finding = |(name, presence): (&String, _)| {
+            let finding = match presence {
+                Presence::Unknown => return None,
+                Presence::Absent => DoubtFinding::raised_at(start()),
+                Presence::Present => DoubtFinding::Settled,
+            };
+            Some((Doubt::AbsentKey(name.clone()), finding))
+        };
+        names.zip(presences.iter().copied()).filter_map(finding).collect()
     }
 
     fn is_table(&self) -> bool {

@@ -1,5 +1,6 @@
-//! Recognises the tables of Delta Lake, Iceberg and Hudi. Their folders keep deleted and replaced
-//! rows, and only their logs say which files are current. So they must not be read as folders.
+//! Recognises the tables of Delta Lake, Iceberg and Hudi, and the output of Spark's structured streaming.
+//! Their folders keep deleted, replaced or uncommitted rows, and only their logs say which files are
+//! current. So they must not be read as folders.
 
 use std::fmt::Display;
 
@@ -8,15 +9,33 @@ use rotamax_base::{Error, Result};
 use crate::support::file_name::is_bookkeeping;
 
 /// A format whose log says which of a folder's files are its rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lakehouse {
     Delta,
     Iceberg,
     Hudi,
+    SparkStream,
 }
 
 impl Lakehouse {
-    pub const ALL: [Self; 3] = [Self::Delta, Self::Iceberg, Self::Hudi];
+    /// A folder is of the first kind whose log it has. A Delta table may keep the other kinds' logs
+    /// as well, for their readers or from before it was converted.
+    pub const ALL: [Self; 4] = [Self::Delta, Self::Iceberg, Self::Hudi, Self::SparkStream];
+
+    /// What a message calls the table in this folder.
+    pub fn describe(self, table: &str) -> String {
+        format!("the {} {table}", self.noun())
+    }
+
+    /// What a message calls such a table.
+    pub fn noun(self) -> &'static str {
+        match self {
+            Self::Delta => "Delta table",
+            Self::Iceberg => "Iceberg table",
+            Self::Hudi => "Hudi table",
+            Self::SparkStream => "Spark stream",
+        }
+    }
 
     /// The name of the folder, at the top of a table, that has its log.
     pub fn log_folder(self) -> &'static str {
@@ -24,6 +43,7 @@ impl Lakehouse {
             Self::Delta => "_delta_log",
             Self::Iceberg => "metadata",
             Self::Hudi => ".hoodie",
+            Self::SparkStream => "_spark_metadata",
         }
     }
 
@@ -52,6 +72,7 @@ impl Lakehouse {
             Self::Delta => &["00000000000000000000.json", "_last_checkpoint"],
             Self::Iceberg => &[],
             Self::Hudi => &["hoodie.properties"],
+            Self::SparkStream => &["0"],
         }
     }
 
@@ -90,21 +111,20 @@ impl Lakehouse {
         None
     }
 
-    /// Whether `folder` is a Delta table, given which logs it has. Fails if it is of another kind. A
-    /// Delta table may keep the other kinds' logs as well, for their readers.
-    pub fn is_delta(folder: &str, has_log: impl Fn(Self) -> Result<bool>) -> Result<bool> {
+    /// The kind of table that `folder` is, given which logs it has. Fails if that kind is not read.
+    pub fn of(folder: &str, has_log: impl Fn(Self) -> Result<bool>) -> Result<Option<Self>> {
         for kind in Self::ALL {
             if has_log(kind)? {
-                return kind.check_is_read(folder).map(|()| true);
+                return kind.check_is_read(folder).map(|()| Some(kind));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Refuses a folder that is, holds or is inside this `table`, unless rotamax reads its kind.
     pub fn check_is_read(self, table: impl Display) -> Result<()> {
         let name = match self {
-            Self::Delta => return Ok(()),
+            Self::Delta | Self::SparkStream => return Ok(()),
             Self::Iceberg => "an Iceberg",
             Self::Hudi => "a Hudi",
         };

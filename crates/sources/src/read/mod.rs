@@ -7,6 +7,7 @@
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
 pub(crate) mod column_names;
+mod commit_marks;
 mod compression;
 pub(crate) mod csr;
 pub(crate) mod data_source;
@@ -25,7 +26,7 @@ mod number;
 mod open;
 pub(crate) mod parquet;
 pub(crate) mod part;
-mod partition;
+pub(crate) mod partition;
 pub(crate) mod piece;
 mod piece_bytes;
 pub(crate) mod place;
@@ -34,9 +35,14 @@ pub(crate) mod reading_thread;
 mod roles;
 pub(crate) mod rows_file;
 pub(crate) mod s3;
+pub(crate) mod search;
+mod snapshot;
 pub(crate) mod sniff;
+mod spark_stream;
 pub(crate) mod store;
+pub(crate) mod survey;
 pub(crate) mod table;
+mod table_doubts;
 pub(crate) mod text;
 pub(crate) mod version;
 
@@ -51,6 +57,7 @@ use self::{
     open::{Opened, decoder, is_plain_parquet},
     place::{Place, Position},
     store::{OpenFile, Stream},
+    table_doubts::{Doubt, DoubtFinding},
 };
 use crate::{
     CsrRows, Format, LabelMap, MemoryLimit, MissingLabels, NewSink, Piece, RawRow, ReadOptions,
@@ -80,11 +87,6 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// Whether the rows need not be read exactly as training read them.
-    fn is_new_query(self) -> bool {
-        matches!(self, Self::Query { held_out: false, .. })
-    }
-
     /// Whether sample weights are read. A row of the training data that is bad for its weight must
     /// not come back as a held-out row.
     fn reads_weights(self) -> bool {
@@ -120,6 +122,11 @@ trait Decoder: Send {
     /// What the rows since the last call have shown of their dialect. It may repeat earlier clues.
     fn take_clues(&mut self) -> Clues {
         Clues::default()
+    }
+
+    /// What the rows so far have shown about the columns of the table that `piece` is from.
+    fn findings(&self, _piece: &Piece) -> Vec<(Doubt, DoubtFinding)> {
+        Vec::new()
     }
 
     /// Whether the file is raw text that nobody has said to be without a header.
@@ -465,6 +472,7 @@ impl<'a> PieceReader<'a> {
 
     /// Takes what the rows have shown of their dialect. Call it at the end of the piece.
     pub fn take_evidence(&mut self) -> Evidence {
+        self.evidence.end_piece(&self.piece, self.decoder.findings(&self.piece));
         std::mem::take(&mut self.evidence)
     }
 
@@ -527,6 +535,11 @@ pub(crate) fn read_error(error: io::Error) -> Error {
         // The network's errors keep their kind, so that a cluster knows to try again.
         _ => error.downcast().unwrap_or_else(Error::from),
     }
+}
+
+/// Converts an error from a stream of JSON.
+fn json_error(error: serde_json::Error) -> Error {
+    if error.is_io() { read_error(error.into()) } else { Error::bad_input(error) }
 }
 
 /// A row's sample weight, from the cell that holds it.

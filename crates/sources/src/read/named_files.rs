@@ -1,4 +1,4 @@
-//! Checks files that no table's log has listed against the log of the Delta, Iceberg or Hudi table that
+//! Checks files that no table's log has listed against the log of any table that
 //! they are inside. They may have been named one by one, as by `table/*.parquet`, or reached through links.
 
 use std::{
@@ -11,20 +11,25 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result, address::S3};
 
 use super::{
-    delta::Snapshot,
     lakehouse::{Lakehouse, uuid_in},
     parquet, s3,
+    search::Search,
+    snapshot::Snapshot,
     store::{self, Entry, FileAccess},
 };
-use crate::OpenFile;
+use crate::{
+    OpenFile,
+    support::file_name::{is_part, table_folder},
+};
 
-/// Fails if one of these files or objects is inside a table, unless that is a Delta table whose log
+/// Fails if one of these files or objects is inside a table, unless its log is read and
 /// shows all the file's rows to be present. That table is noted in the entry. Each folder and each log
 /// is looked at once.
 pub(super) fn check<'a>(
     entries: impl Iterator<Item = &'a mut Entry>,
-    access: FileAccess,
+    search: &Search,
 ) -> Result<()> {
+    let access = search.access;
     let mut tables = BTreeMap::<String, Option<Arc<Snapshot>>>::new();
     for entry in entries {
         for place in places_of(&entry.name, access) {
@@ -32,13 +37,12 @@ pub(super) fn check<'a>(
             let ends = place.rmatch_indices('/').map(|(slash, _)| slash + 1);
             for (folder, file) in ends.filter(|&it| it > root_bytes).map(|it| place.split_at(it)) {
                 if !tables.contains_key(folder) {
-                    let table = store::is_delta_table(folder, access)?
-                        .then(|| store::delta_snapshot(folder, access));
+                    let table = store::table_kind(folder, access)?
+                        .map(|kind| store::snapshot(folder, kind, search));
                     tables.insert(folder.to_owned(), table.transpose()?);
                 }
                 if let Some(table) = &tables[folder] {
-                    table.check_file(file)?;
-                    entry.table = Some(table.clone());
+                    entry.table = Some((table.clone(), table.file(file)?.partition_values.clone()));
                     break;
                 }
             }
@@ -74,30 +78,43 @@ pub(super) fn check_writers<'a>(
     Ok(())
 }
 
-/// Fails if one of these is an object that may belong to a Delta table, and the credentials do not show
-/// whether there is one.
-pub(super) fn check_no_log_is_hidden<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
-    let objects = names.filter(|name| s3::is_address(name));
-    for table in BTreeSet::from_iter(objects.filter_map(possible_table)) {
-        if s3::has_log(table, Lakehouse::Delta)?.is_none() {
-            return Err(Error::bad_input(format!(
-                "the files under {table} are named as a Delta table's are, and the credentials do not \
-                 show whether it is one, whose deleted rows would be read too; allow listing and \
-                 reading {table}_delta_log/, even if there is no such folder"
-            )));
+/// Fails if one of these objects, which have been taken for plain files, may belong to a table after all.
+/// Each comes with the path under which it was found. The listing of that would have shown a log within it.
+pub(super) fn check_no_log_is_hidden<'a>(
+    found: impl Iterator<Item = (&'a Path, &'a str)>,
+) -> Result<()> {
+    let mut logs = BTreeSet::new();
+    for (listed, name) in found.filter(|(_, name)| s3::is_address(name)) {
+        if let Some(table) = possible_table(name).filter(|it| !Path::new(it).starts_with(listed)) {
+            logs.extend(name.ends_with(".parquet").then_some((table, Lakehouse::Delta)));
+            logs.extend(is_part(name).then_some((table, Lakehouse::SparkStream)));
+        }
+    }
+    for (table, kind) in logs {
+        let (noun, log) = (kind.noun(), kind.log_folder());
+        match s3::has_log(table, kind)? {
+            Some(false) => {}
+            Some(true) => {
+                return Err(Error::unavailable(format!(
+                    "{table} is a {noun}, whose log could not be seen a moment ago; try again"
+                )));
+            }
+            None => {
+                return Err(Error::bad_input(format!(
+                    "the files under {table} are named as a {noun}'s are, and the credentials do not \
+                     show whether it is one, whose deleted or repeated rows would be read too; allow \
+                     listing and reading {table}{log}/, even if there is no such folder"
+                )));
+            }
         }
     }
     Ok(())
 }
 
-/// Returns the one folder that could be this object's Delta table. Delta's writers put a UUID in the name
-/// of every file, and keep it in the table's folder or under partitions' folders there.
+/// Returns the one folder that could be this object's table. Spark and Delta's other writers put a UUID in
+/// the name of every file.
 fn possible_table(object: &str) -> Option<&str> {
-    let (mut folder, name) = object.strip_suffix(".parquet")?.rsplit_once('/')?;
-    while let Some((above, _)) = folder.rsplit_once('/').filter(|it| it.1.contains('=')) {
-        folder = above;
-    }
-    uuid_in(name).map(|_| &object[..=folder.len()])
+    uuid_in(object.rsplit('/').next()?).map(|_| table_folder(object))
 }
 
 /// Returns a file's real path. For a link it also returns the link's own, since either may be in a table.

@@ -12,11 +12,12 @@ use rotamax_base::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileAccess, FileVersion, Format, Holding, MemoryLimit, OpenFile, Piece, ReadLog, ReadOptions,
-    any_file, compare_names,
+    FileAccess, FileVersion, Format, Holding, ListingRules, MemoryLimit, OpenFile, PartitionValues,
+    Piece, ReadLog, ReadOptions, Search, compare_names,
     read::{
-        delta::Snapshot,
+        commit_marks::CommitMarks,
         named_files, parquet, read_error, s3,
+        snapshot::Snapshot,
         sniff::{self, Detected},
         store::{self, Entry, Kind},
     },
@@ -43,10 +44,12 @@ pub struct Part {
     pub is_format_sure: bool,
     /// How the file is cut into pieces.
     pub cutting: Cutting,
-    /// The address and the version of the Delta table whose log has the file, if there is one.
+    /// The address and the version of the table whose log has the file, if there is one.
     pub table: Option<(String, u64)>,
     /// See [`Piece::added_columns`].
     pub added_columns: Vec<String>,
+    /// See [`Piece::partition_values`].
+    pub partition_values: PartitionValues,
 }
 
 /// The ways of cutting a file.
@@ -110,25 +113,39 @@ impl Part {
 /// Lists the files at or under `paths`. They are sorted by [`Part::full_name`], and that order
 /// decides the numbers of the rows.
 pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
-    list_parts_through(paths, &any_file)
-}
-
-/// Like [`list_parts`], but looks at no file or folder that `access` refuses.
-pub fn list_parts_through(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Part>> {
-    sorted_parts(list_each(paths, access)?.into_iter().flatten(), access)
+    list_parts_with(paths, &Search::new(ListingRules::default()))
 }
 
 /// Like [`list_parts`], but the paths keep their order, and each is a data set of its own.
 pub fn list_parts_in_turn(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
-    let lists = list_each(paths, &any_file)?.into_iter();
-    let parts = lists.map(|entries| sorted_parts(entries.into_iter(), &any_file));
-    Ok(parts.collect::<Result<Vec<_>>>()?.concat())
+    list_parts_with(paths, &Search::new(ListingRules { in_turn: true, ..ListingRules::default() }))
+}
+
+/// Lists the files at or under `paths`, by the rules and within the limits of `search`.
+pub fn list_parts_with(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Part>> {
+    let lists = list_each(paths, search)?;
+    if !search.rules.in_turn || lists.len() == 1 {
+        return sorted_parts(lists.into_iter().flatten(), search);
+    }
+    let mut parts = Vec::with_capacity(lists.iter().map(Vec::len).sum());
+    for entries in lists {
+        parts.extend(sorted_parts(entries.into_iter(), search)?);
+    }
+    Ok(parts)
 }
 
 /// Lists the files at or under each path.
-fn list_each(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Vec<Entry>>> {
-    let lists = paths.iter().map(|path| list_one(path.as_ref(), access));
+fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entry>>> {
+    let mut marks = CommitMarks::default();
+    let lists = paths.iter().map(|path| list_one(path.as_ref(), &mut marks, search));
     let mut lists = lists.collect::<Result<Vec<_>>>()?;
+    let is_empty = |(_, entries): &(_, &Vec<Entry>)| entries.is_empty();
+    if let Some((path, _)) = paths.iter().map(AsRef::as_ref).zip(&lists).find(is_empty)
+        && (!search.rules.may_lack_paths || lists.iter().all(Vec::is_empty))
+    {
+        (search.access)(&store::name_of(path)?)?;
+        return Err(Error::bad_input("the folder has no data files").at(path.display()));
+    }
     // The listing of a folder has looked for tables around all that it found, except for links' targets.
     let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {
         entries.iter_mut().filter(|Entry { name, kind, table }| {
@@ -138,17 +155,19 @@ fn list_each(paths: &[impl AsRef<Path>], access: FileAccess) -> Result<Vec<Vec<E
                 && (path.as_ref() == Path::new(name) || is_link())
         })
     });
-    named_files::check(unchecked, access)?;
-    let plain = lists.iter().flatten().filter(|entry| entry.table.is_none());
-    let plain = plain.filter(|entry| !matches!(entry.kind, Kind::Pipe)).map(|entry| &*entry.name);
-    named_files::check_writers(plain.clone(), access)?;
+    named_files::check(unchecked, search)?;
+    let plain = paths.iter().zip(&lists).flat_map(|(path, entries)| {
+        let is_plain = |it: &&Entry| it.table.is_none() && !matches!(it.kind, Kind::Pipe);
+        entries.iter().filter(is_plain).map(|entry| (path.as_ref(), &*entry.name))
+    });
+    named_files::check_writers(plain.clone().map(|(_, name)| name), search.access)?;
     named_files::check_no_log_is_hidden(plain)?;
     Ok(lists)
 }
 
 /// Returns the columns that a Delta table has gained since its oldest file was written.
 fn added_columns(table: &Snapshot, access: FileAccess) -> Result<Vec<String>> {
-    let mut columns = table.stored_columns();
+    let mut columns = table.stored_columns.clone();
     let Some(oldest) = table.oldest_file().filter(|_| !columns.is_empty()) else {
         return Ok(Vec::new());
     };
@@ -161,7 +180,8 @@ fn added_columns(table: &Snapshot, access: FileAccess) -> Result<Vec<String>> {
     Ok(columns)
 }
 
-fn sorted_parts(entries: impl Iterator<Item = Entry>, access: FileAccess) -> Result<Vec<Part>> {
+fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result<Vec<Part>> {
+    let access = search.access;
     let mut entries = Vec::from_iter(entries.map(|entry| (absolute(&entry.name), entry)));
     // Two files have one full name if a path has `link/..` in it. Their real paths tell them apart.
     let real = |entry: &Entry| std::fs::canonicalize(&*access(&entry.name).ok()?).ok();
@@ -175,10 +195,12 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, access: FileAccess) -> Res
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
     let mut added = BTreeMap::new();
-    for table in entries.iter().filter_map(|(_, entry)| entry.table.as_ref()) {
-        if let btree_map::Entry::Vacant(place) = added.entry(table.identity()) {
-            place.insert(added_columns(table, access)?);
-        }
+    for (table, _) in entries.iter().filter_map(|(_, entry)| entry.table.as_ref()) {
+        let columns = match added.entry(identity_of(table)) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(place) => place.insert(added_columns(table, access)?),
+        };
+        search.hold_files(0, columns.iter().map(|name| name.len() + 8).sum())?;
     }
     let describe = |(_, entry)| {
         let part = describe(entry, access)?;
@@ -221,6 +243,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
             as_table: part.cutting == Cutting::Table,
             version: part.version,
             added_columns: part.added_columns.clone(),
+            partition_values: part.partition_values.clone(),
             reads: ReadLog::empty(),
             ..Piece::whole(&part.name, part.bytes)
         };
@@ -239,12 +262,26 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
     pieces
 }
 
-fn list_one(path: &Path, access: FileAccess) -> Result<Vec<Entry>> {
-    let entries = store::list(&store::name_of(path)?, access)?;
-    if entries.is_empty() {
-        return Err(Error::bad_input("the folder has no data files").at(path.display()));
+fn list_one(path: &Path, marks: &mut CommitMarks, search: &Search) -> Result<Vec<Entry>> {
+    let name = store::name_of(path)?;
+    let is_absent = |error: Error| matches!(error.kind, ErrorKind::BadInput | ErrorKind::NotFound);
+    if search.rules.may_lack_paths && (search.access)(&name).is_err_and(is_absent) {
+        return Ok(Vec::new());
     }
-    Ok(entries)
+    let committed = |entry: Entry| match marks.rule_out(&entry, search) {
+        Ok(true) if entry.name == name => Some(Err(Error::bad_input(
+            "by Databricks' _started_ and _committed_ marks, the file is uncommitted or has been \
+             removed; name its folder instead of the files",
+        )
+        .at(&name))),
+        ruled_out => ruled_out.map(|is_out| (!is_out).then_some(entry)).transpose(),
+    };
+    store::list(&name, search)?.into_iter().filter_map(committed).collect()
+}
+
+fn identity_of(table: &Snapshot) -> (String, u64) {
+    let (address, version) = table.identity();
+    (address.to_owned(), version)
 }
 
 /// Takes a file's size and version, and looks at its start unless it is compressed.
@@ -279,7 +316,7 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         Format::Csv => Cutting::Table,
         _ => Cutting::Lines,
     };
-    let (table, added_columns) = (table.map(|it| it.identity()), Vec::new());
+    let (table, partition_values) = table.map(|(it, values)| (identity_of(&it), values)).unzip();
     Ok(Part {
         name,
         bytes,
@@ -288,7 +325,8 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         is_format_sure: is_sure,
         cutting,
         table,
-        added_columns,
+        added_columns: Vec::new(),
+        partition_values: partition_values.unwrap_or_default(),
     })
 }
 

@@ -1,16 +1,45 @@
 //! Reads the columns that Hive, Spark, Arrow and DuckDB keep only in the names of a table's folders,
-//! as in `category=mug/part-0.parquet`.
+//! as in `category=mug/part-0.parquet`, and those that a Delta table keeps in its log.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use percent_encoding::percent_decode_str;
 use rotamax_base::Result;
+use serde::{Deserialize, Serialize};
 
 use super::column_names::find_column;
-use crate::{Cell, ReadOptions};
+use crate::{Cell, Piece, ReadOptions};
 
 /// What stands in a folder's name for a missing value.
 const MISSING: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// The columns that a table's log gives for all the rows of one file. `None` is a null.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionValues(Box<[(String, Option<String>)]>);
+
+impl FromIterator<(String, Option<String>)> for PartitionValues {
+    fn from_iter<I: IntoIterator<Item = (String, Option<String>)>>(values: I) -> Self {
+        Self(values.into_iter().collect())
+    }
+}
+
+impl PartitionValues {
+    /// About how much they take in a message or a record.
+    pub fn text_bytes(&self) -> usize {
+        self.0
+            .iter()
+            .map(|(name, value)| 8 + name.len() + value.as_ref().map_or(2, String::len))
+            .sum()
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.text_bytes() + size_of_val(&*self.0)
+    }
+
+    pub(super) fn value_mut(&mut self, column: &str) -> Option<&mut String> {
+        self.0.iter_mut().find(|(name, _)| name == column)?.1.as_mut()
+    }
+}
 
 /// Where a column's values are. `T` says where in a file.
 pub(super) enum ColumnIn<T> {
@@ -29,30 +58,30 @@ impl FolderValue {
     }
 }
 
-/// The columns in the names of the folders on one file's path.
+/// The columns that have one value in all the rows of a file, which need not store them.
 pub(super) struct Partition {
     values: BTreeMap<Vec<u8>, FolderValue>,
     wanted: Vec<String>,
 }
 
 impl Partition {
-    /// Of two folders that name one column, the nearer to the file counts.
-    pub fn of(path: &str, options: &ReadOptions) -> Self {
+    /// Of two folders that name one column, the nearer to the file counts. A table's log comes before
+    /// both, because the names of its folders mean nothing.
+    pub fn of(piece: &Piece, options: &ReadOptions) -> Self {
         let decoded = |text| Vec::from_iter(percent_decode_str(text));
-        let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
-        let values = folders.filter_map(|folder| folder.split_once('=')).map(|(name, value)| {
+        let folders = piece.name.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
+        let named = folders.filter_map(|folder| folder.split_once('=')).map(|(name, value)| {
             (decoded(name), FolderValue((value != MISSING).then(|| decoded(value).into())))
         });
+        let lacking = piece.added_columns.iter().map(|name| (name, None));
+        let logged = piece.partition_values.0.iter().map(|(name, value)| (name, value.as_ref()));
+        let of_table = lacking.chain(logged).map(|(name, value)| {
+            (name.as_bytes().into(), FolderValue(value.map(|it| it.as_bytes().into())))
+        });
         Self {
-            values: values.collect(),
+            values: named.chain(of_table).collect(),
             wanted: options.wanted_columns().map(str::to_owned).collect(),
         }
-    }
-
-    /// Gives these columns a missing value, for a file that lacks them.
-    pub fn with_missing(mut self, columns: &[String]) -> Self {
-        self.values.extend(columns.iter().map(|name| (name.as_bytes().into(), FolderValue(None))));
-        self
     }
 
     /// The value of the column `name`, if a folder has it.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileVersion, Format, ReadLog, read::place::Position};
+use crate::{FileVersion, Format, PartitionValues, ReadLog, read::place::Position};
 
 /// The share of one file that one parser reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct Piece {
     /// The columns that the file's Delta table has gained. If the file lacks one, its values are missing.
     #[serde(default)]
     pub added_columns: Vec<String>,
+    /// The columns that the log of the file's table gives for all its rows.
+    #[serde(default)]
+    pub partition_values: PartitionValues,
     /// What this process has read of the piece's file, which must stay as it was.
     #[serde(skip)]
     pub reads: ReadLog,
@@ -51,6 +54,7 @@ impl Piece {
             version: None,
             lines_before: None,
             added_columns: Vec::new(),
+            partition_values: PartitionValues::default(),
             reads: ReadLog::default(),
             shares_row_groups: false,
         }

@@ -15,6 +15,12 @@ pub(super) struct Roles<T> {
 }
 
 impl<T> Roles<T> {
+    /// Every column that is read.
+    pub fn all(&self) -> impl Iterator<Item = &T> {
+        let inputs = self.inputs.iter().map(|(column, _)| column);
+        self.label.iter().chain(&self.weight).chain(&self.ids).chain(inputs)
+    }
+
     /// Looks for the columns that the options name. `lacking` makes the error for one that is needed
     /// and is not found, from its name and its flag.
     pub fn find(

@@ -13,10 +13,14 @@ use rotamax_base::{Error, Result, address};
 
 use crate::{
     read::{
-        delta::Snapshot,
+        delta,
         lakehouse::Lakehouse,
+        partition::PartitionValues,
         read_log::{LoggedFile, ReadLog},
         s3,
+        search::Search,
+        snapshot::{DataFile, Snapshot},
+        spark_stream,
         version::FileVersion,
     },
     support::file_name::is_bookkeeping,
@@ -44,8 +48,29 @@ pub fn any_file(name: &str) -> Result<CheckedPath> {
 pub struct Entry {
     pub name: String,
     pub kind: Kind,
-    /// The Delta table whose log has the file.
-    pub(super) table: Option<Arc<Snapshot>>,
+    /// The table whose log has the file, and the columns that the log gives it.
+    pub(super) table: Option<(Arc<Snapshot>, PartitionValues)>,
+}
+
+impl Entry {
+    fn plain(name: String, kind: Kind) -> Self {
+        Self { name, kind, table: None }
+    }
+
+    fn logged(name: String, kind: Kind, table: &Arc<Snapshot>, file: &DataFile) -> Self {
+        Self { name, kind, table: Some((table.clone(), file.partition_values.clone())) }
+    }
+
+    /// Adds it to `entries`, if `search` wants it.
+    fn add_to(self, entries: &mut Vec<Self>, search: &Search) -> Result<()> {
+        if search.wants(&self.name) {
+            let of_table =
+                self.table.as_ref().map(|it| it.0.identity().0.len() + it.1.text_bytes());
+            search.hold_files(1, self.name.len() + of_table.unwrap_or(0))?;
+            entries.push(self);
+        }
+        Ok(())
+    }
 }
 
 /// What an [`Entry`] is.
@@ -57,43 +82,53 @@ pub enum Kind {
 }
 
 /// Lists the file at `name`, or the files under it, in no particular order.
-pub fn list(name: &str, access: FileAccess) -> Result<Vec<Entry>> {
+pub fn list(name: &str, search: &Search) -> Result<Vec<Entry>> {
     address::check_supported(name)?;
-    if name == STDIN {
-        return access(name)
-            .map(|_| vec![Entry { name: name.to_owned(), kind: Kind::Pipe, table: None }]);
-    }
-    if s3::is_address(name) {
-        access(name)?;
-        let s3::Listing { objects, delta_tables } = s3::list(name)?;
-        let entry = |(name, listed)| Entry { name, kind: Kind::Object(listed), table: None };
-        let (mut entries, folder) =
-            (Vec::from_iter(objects.into_iter().map(entry)), with_slash(name));
-        for table in delta_tables {
-            let within = folder.strip_prefix(&table).unwrap_or("");
-            let snapshot = delta_snapshot(&table, access)?;
-            for file in snapshot.files_under(within) {
-                // A table's files never change, so they need no version.
-                let (rest, bytes) = file?;
-                let object =
-                    (format!("{table}{within}{rest}"), s3::Listed { bytes, version: None });
-                entries.push(Entry { table: Some(snapshot.clone()), ..entry(object) });
-            }
-        }
-        return Ok(entries);
-    }
     let mut entries = Vec::new();
-    walk(name, 0, access, &mut entries)?;
+    if name == STDIN {
+        (search.access)(name)?;
+        Entry::plain(name.to_owned(), Kind::Pipe).add_to(&mut entries, search)?;
+    } else if s3::is_address(name) {
+        (search.access)(name)?;
+        list_objects(name, search, &mut entries)?;
+    } else {
+        walk(name, 0, search, &mut entries)?;
+    }
     Ok(entries)
 }
 
-fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) -> Result<()> {
-    let (path, unreadable) = (access(name)?, |error| unreadable(name, error));
+fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Result<()> {
+    let s3::Listing { objects, tables, in_tables } = s3::list(address, search)?;
+    for (name, listed) in objects {
+        Entry::plain(name, Kind::Object(listed)).add_to(entries, search)?;
+    }
+    let folder = with_slash(address);
+    for (table, kind) in tables {
+        let within = folder.strip_prefix(&table).unwrap_or("");
+        let snapshot = snapshot(&table, kind, search)?;
+        for found in snapshot.files_under(within) {
+            let (rest, file) = found?;
+            let name = format!("{table}{within}{rest}");
+            let listed = match in_tables.get(&name) {
+                Some(&listed) => listed,
+                // It may have been committed since the folder was listed.
+                None => {
+                    let (bytes, version) = OpenFile::open(&name, search.access)?.describe()?;
+                    s3::Listed { bytes, version }
+                }
+            };
+            Entry::logged(name, Kind::Object(listed), &snapshot, file).add_to(entries, search)?;
+        }
+    }
+    Ok(())
+}
+
+fn walk(name: &str, depth: usize, search: &Search, entries: &mut Vec<Entry>) -> Result<()> {
+    let (path, unreadable) = ((search.access)(name)?, |error| unreadable(name, error));
     let metadata = fs::metadata(&*path).map_err(unreadable)?;
     if !metadata.is_dir() {
         let kind = if metadata.is_file() { Kind::File } else { Kind::Pipe };
-        entries.push(Entry { name: name.to_owned(), kind, table: None });
-        return Ok(());
+        return Entry::plain(name.to_owned(), kind).add_to(entries, search);
     }
     if depth == DEEPEST {
         return Err(Error::bad_input(format!(
@@ -107,11 +142,12 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     let folders = if depth == 0 || Path::new(name).is_symlink() { usize::MAX } else { 1 };
     let slashed = |folder: &Path| with_slash(&folder.to_string_lossy());
     for table in real.ancestors().take(folders).map(slashed) {
-        if is_delta_table(&table, access)? {
-            let snapshot = delta_snapshot(&table, access)?;
-            for file in snapshot.files_under(&slashed(&real)[table.len()..]) {
-                let (name, table) = (with_slash(name) + file?.0, Some(snapshot.clone()));
-                entries.push(Entry { name, kind: Kind::File, table });
+        if let Some(kind) = table_kind(&table, search.access)? {
+            let snapshot = snapshot(&table, kind, search)?;
+            for found in snapshot.files_under(&slashed(&real)[table.len()..]) {
+                let (rest, file) = found?;
+                let name = [&with_slash(name), rest].concat();
+                Entry::logged(name, Kind::File, &snapshot, file).add_to(entries, search)?;
             }
             return Ok(());
         }
@@ -119,7 +155,7 @@ fn walk(name: &str, depth: usize, access: FileAccess, entries: &mut Vec<Entry>) 
     for child in fs::read_dir(&*path).map_err(unreadable)? {
         let child = child.map_err(unreadable)?.file_name();
         if !is_bookkeeping(&child.to_string_lossy()) {
-            walk(&name_of(&Path::new(name).join(child))?, depth + 1, access, entries)?;
+            walk(&name_of(&Path::new(name).join(child))?, depth + 1, search, entries)?;
         }
     }
     Ok(())
@@ -141,50 +177,68 @@ fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
         }
         _ => return false,
     };
-    // Only Iceberg's folder has a name that other programs use too.
+    // Only Iceberg's folder has a name that other programs use too. A stream's log is empty until its
+    // first batch is committed.
     entries.map_or(kind != Lakehouse::Iceberg, |entries| {
-        entries.flatten().any(|it| kind.is_in_log(&it.file_name().to_string_lossy()))
+        kind == Lakehouse::SparkStream
+            || entries.flatten().any(|it| kind.is_in_log(&it.file_name().to_string_lossy()))
     })
 }
 
-/// Whether `folder` is a Delta table. Fails if it is a table of another kind.
-pub(super) fn is_delta_table(folder: &str, access: FileAccess) -> Result<bool> {
-    Lakehouse::is_delta(folder, |kind| match s3::is_address(folder) {
+/// The kind of table that `folder` is, if any. Fails if that kind is not read.
+pub(super) fn table_kind(folder: &str, access: FileAccess) -> Result<Option<Lakehouse>> {
+    Lakehouse::of(folder, |kind| match s3::is_address(folder) {
         true => Ok(s3::has_log(folder, kind)? == Some(true)),
         false => Ok(has_log(Path::new(folder), kind, access)),
     })
 }
 
-/// Reads the present version of the Delta table in the folder `table`, which ends in a slash.
-pub(super) fn delta_snapshot(table: &str, access: FileAccess) -> Result<Arc<Snapshot>> {
-    let log = format!("{table}{}/", Lakehouse::Delta.log_folder());
-    let unlisted = |error| {
-        Error::bad_input(error)
-            .at("cannot list a Delta table's log, which says which of its files are present")
+/// Reads the log of the table in the folder `table`, which ends in a slash.
+pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<Arc<Snapshot>> {
+    let log = format!("{table}{}/", kind.log_folder());
+    let unlisted = |error: Error| {
+        error.at(format_args!(
+            "cannot list a {}'s log, which says which of its files are present",
+            kind.noun()
+        ))
     };
-    let open = |name: &str| Ok(OpenFile::open(&format!("{log}{name}"), access)?.stream_from(0));
-    Snapshot::read(table, &names_under(&log, access).map_err(unlisted)?, open).map(Arc::new)
+    let names = names_starting(&log, "", search).map_err(unlisted)?;
+    let open =
+        |name: &str| Ok(OpenFile::open(&format!("{log}{name}"), search.access)?.stream_from(0));
+    Ok(Arc::new(match kind {
+        Lakehouse::Delta => delta::read(table, &names, open, search)?,
+        Lakehouse::SparkStream => spark_stream::read(table, &names, open, search)?,
+        Lakehouse::Iceberg | Lakehouse::Hudi => unreachable!("it was refused when it was found"),
+    }))
 }
 
-/// Returns the names of what is in a log's folder and in the folders directly under it.
-fn names_under(log: &str, access: FileAccess) -> Result<BTreeSet<String>> {
-    if s3::is_address(log) {
-        access(log)?;
-        return Ok(s3::bucket::names_under(log)?.into_iter().collect());
+/// Returns the names in `folder` that begin with `start`, and those directly under any that is a folder.
+pub(super) fn names_starting(
+    folder: &str,
+    start: &str,
+    search: &Search,
+) -> Result<BTreeSet<String>> {
+    if s3::is_address(folder) {
+        (search.access)(folder)?;
+        let rests = s3::keys_starting(&format!("{folder}{start}"), search);
+        let rests = rests.map_err(|error| error.at(folder))?;
+        return Ok(rests.into_iter().map(|rest| format!("{start}{rest}")).collect());
     }
-    let children = |folder: &str| {
-        let unreadable = |error| Error::bad_input(error).at(folder);
-        let entries = fs::read_dir(&*access(folder)?).map_err(unreadable)?;
-        entries.collect::<Result<Vec<_>, _>>().map_err(unreadable)
-    };
-    let mut names = BTreeSet::new();
-    for child in children(log)? {
-        let name = child.file_name().to_string_lossy().into_owned();
-        if child.file_type().is_ok_and(|kind| kind.is_dir()) {
-            let inner = children(&format!("{log}{name}"))?;
-            names.extend(inner.iter().map(|it| format!("{name}/{}", it.file_name().display())));
+    let (mut names, mut folders) = (BTreeSet::new(), vec![String::new()]);
+    while let Some(inner) = folders.pop() {
+        let path = format!("{folder}{inner}");
+        let unreadable = |error| unreadable(&path, error);
+        for child in fs::read_dir(&*(search.access)(&path)?).map_err(unreadable)? {
+            let child = child.map_err(unreadable)?;
+            let name = format!("{inner}{}", child.file_name().display());
+            if name.starts_with(start) {
+                if inner.is_empty() && child.file_type().is_ok_and(|kind| kind.is_dir()) {
+                    folders.push(format!("{name}/"));
+                }
+                search.hold_item(name.len())?;
+                names.insert(name);
+            }
         }
-        names.insert(name);
     }
     Ok(names)
 }

@@ -9,9 +9,25 @@ pub(crate) fn extension(name: &str) -> &str {
 }
 
 /// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as
-/// `_SUCCESS`, `.part-0.crc` or `.DS_Store`. A partition's folder, such as `_day=3`, is not.
+/// `_SUCCESS`, `.part-0.crc`, `.DS_Store` or the unfinished `part-0._COPYING_`. A partition's folder,
+/// such as `_day=3`, is not.
 pub(crate) fn is_bookkeeping(file_name: &str) -> bool {
-    file_name.starts_with('.') || (file_name.starts_with('_') && !file_name.contains('='))
+    file_name.starts_with('.')
+        || file_name.ends_with("._COPYING_")
+        || (file_name.starts_with('_') && !file_name.contains('='))
+}
+
+/// Whether the file is named as Spark and Hadoop name the parts of one table.
+pub(crate) fn is_part(path: &str) -> bool {
+    path.rsplit('/').next().is_some_and(|name| name.starts_with("part-"))
+}
+
+/// The start of a file's path, without its name and any partitions' folders before that.
+pub(crate) fn table_folder(path: &str) -> &str {
+    let mut names = path.split_inclusive('/').rev();
+    let own_bytes = names.next().map_or(0, str::len);
+    let partition_bytes: usize = names.take_while(|name| name.contains('=')).map(str::len).sum();
+    &path[..path.len() - own_bytes - partition_bytes]
 }
 
 /// Compares two names by their bytes, except that digits compare as numbers, so that `part-2` comes

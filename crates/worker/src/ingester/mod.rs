@@ -2,10 +2,11 @@
 //!
 //! The computations are pure functions in `rotamax-ingest`, `rotamax-algorithm` and `rotamax-model`.
 //! The steps here read their inputs, take memory for them, and save their outputs. In a job's
-//! order, they are in `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
+//! order, they are in `listing`, `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
 
 mod gathered;
 mod inherit;
+mod listing;
 mod notes;
 mod numbering;
 mod parse;
@@ -122,7 +123,8 @@ impl Ingester {
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
         let cx = &StepContext { ingester: self, token, permit, stalls, reading };
         match &step {
-            IngestStep::ListParts(it) => output_of(it, parse::list(cx, it)).await,
+            IngestStep::ListParts(it) => output_of(it, listing::list(cx, it)).await,
+            IngestStep::SurveyFiles(it) => output_of(it, listing::survey(cx, it)).await,
             IngestStep::Parse(it) => output_of(it, parse::parse(cx, it)).await,
             IngestStep::MergeSummaries(it) => {
                 output_of(it, numbering::merge_summaries(cx, it)).await

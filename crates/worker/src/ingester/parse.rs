@@ -1,5 +1,4 @@
-//! The first steps of ingest, which read the user's files. One lists them, and the other turns a
-//! piece of a file into chunks of rows and a summary.
+//! The step that turns a piece of a user's file into chunks of rows and a summary.
 
 use std::sync::{
     Arc,
@@ -10,11 +9,10 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_ingest::{
     Chunk, ExcessSearch, FeatureChoice, Parser, PieceSize, SHORT_NAME_BYTES, listed_terms,
 };
-use rotamax_runtime::check_message_size;
-use rotamax_sources::{Holding, Part, Piece, ReadingThread, StoredBytes, list_parts_through};
+use rotamax_sources::{Holding, Piece, ReadingThread, StoredBytes};
 use rotamax_wire::{
-    Durability, Failure, Keep, ListParts, Object, Parse, Parsed, PieceForecast, PieceLimits,
-    StoredChunk, StoredCopy, StoredSummary,
+    Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, StoredChunk,
+    StoredCopy, StoredSummary,
 };
 
 use super::StepContext;
@@ -59,21 +57,6 @@ struct Parsing {
 /// Marks a missing file as the user's mistake, so that the leader does not try the step again.
 pub(super) fn unreadable(error: Error) -> Error {
     if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
-}
-
-/// Lists the files under the job's paths. It looks only at what clients may have this node read.
-pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
-    let (machine, paths) = (cx.ingester.machine.clone(), step.paths.clone());
-    let list = move || list_parts_through(&paths, &|name| machine.readable(name));
-    let parts = cx.read(step.users_path(), list).await?.map_err(unreadable)?;
-    check_message_size(&parts).map_err(|error| {
-        Error::bad_input(format!(
-            "the list of the {} files is too long to send ({error}). Join them into fewer files, or \
-             give them shorter paths",
-            parts.len()
-        ))
-    })?;
-    Ok(parts)
 }
 
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only

@@ -108,7 +108,10 @@ fn a_step_waits_for_its_memory_and_fails_if_the_node_can_never_have_it() {
 #[test]
 fn a_path_that_the_machine_does_not_allow_is_not_listed() {
     World::run(async |world| {
-        let step = ListParts { paths: vec![env!("CARGO_MANIFEST_DIR").to_owned()] };
+        let step = ListParts {
+            paths: vec![env!("CARGO_MANIFEST_DIR").to_owned()],
+            ..ListParts::default()
+        };
         let failure =
             ingester(&world.node("a")).run(token(1), step.into(), 0, unread()).await.unwrap_err();
         assert_eq!(failure.error.kind, ErrorKind::Denied);
@@ -120,7 +123,12 @@ fn a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned() {
     World::run(async |world| {
         let ingester = ingester(&world.node("a"));
         let list = || {
-            ingester.run(token(1), ListParts { paths: vec!["/hung".into()] }.into(), 0, unread())
+            ingester.run(
+                token(1),
+                ListParts { paths: vec!["/hung".into()], ..ListParts::default() }.into(),
+                0,
+                unread(),
+            )
         };
         // No thread runs before the test waits for something, so this one has not returned.
         assert!(list().now_or_never().is_none());

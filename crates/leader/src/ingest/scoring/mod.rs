@@ -20,7 +20,8 @@ use rotamax_model::ScoredRows;
 use rotamax_planner::ScoringNeeds;
 use rotamax_sources::BadRows;
 use rotamax_wire::{
-    AnswerPlace, FolderAction, ScoringProgress, Source, Submission, record::ScoringRecord,
+    AnswerPlace, FolderAction, ScoringPlan, ScoringProgress, Source, Submission,
+    record::ScoringRecord,
 };
 
 pub(crate) use self::parts::HeldBytes;
@@ -111,6 +112,16 @@ impl Scoring {
             }
         }
         let Some(parts) = &mut self.parts else { return Ok(None) };
+        if let Some(readers) = &mut self.listing.readers {
+            let (submission, steps) = (job.submission, &mut self.steps);
+            readers.advance(&mut Context {
+                cluster,
+                submission,
+                steps,
+                waiting_for: None,
+                ended: Vec::new(),
+            })?;
+        }
         let preparing = self.preparing.get_or_insert_with(|| {
             Errands::everywhere(
                 parts.sites(),
@@ -175,7 +186,10 @@ impl Scoring {
         }
         let (submission, steps) = (job.submission, &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
-        self.listing.only = progress.plan.as_ref().and_then(|plan| plan.names.clone());
+        self.listing.in_turn = true;
+        if let Some(plan) = &progress.plan {
+            self.listing.look_for(plan.input.as_ref(), plan.names.as_ref());
+        }
         let files = self.listing.list_files(&mut cx, progress.plan.is_some())?;
         self.waiting_for = cx.waiting_for;
         let Some(files) = files else { return Ok(None) };
@@ -184,9 +198,12 @@ impl Scoring {
             .as_ref()
             .map_or_else(|| plan::part_bytes(cluster, &needs, &files), |it| it.part_bytes);
         let (plan, parts) = plan::cut(files, part_bytes);
-        let cut = (plan.files, plan.parts);
-        let first = progress.plan.get_or_insert(plan);
-        if (first.files, first.parts) != cut {
+        let plan = ScoringPlan {
+            names: self.listing.only.take(),
+            input: self.listing.input.take(),
+            ..plan
+        };
+        if !plan::have_same_parts(&plan, progress.plan.get_or_insert_with(|| plan.clone())) {
             return Err(Error::bad_input(
                 "the files have changed since the job began; run it again",
             ));

@@ -60,6 +60,8 @@ pub(super) struct Parts {
     awaits_room: bool,
     sites: BTreeMap<Site, SiteParts>,
     workers: BTreeMap<NodeName, Worker>,
+    /// The slots of the waiting parts that have failed, which remember where.
+    failed: BTreeMap<u32, Slot<ScorePart>>,
     /// The parts that have been done at least once, and the sum of their summaries.
     summarised: BTreeSet<u32>,
     summary: PartSummary,
@@ -80,6 +82,7 @@ impl Parts {
             awaits_room: false,
             sites,
             workers,
+            failed: BTreeMap::new(),
             summarised,
             summary,
         }
@@ -175,6 +178,8 @@ impl Parts {
         }
         for (part, mut slot) in ended {
             let Some(scored) = slot.take_output() else {
+                slot.cancel();
+                self.failed.insert(part, slot);
                 self.repeat(part);
                 continue;
             };
@@ -224,6 +229,8 @@ impl Parts {
                 waiting_for =
                     Some(format!("{}, which is down and has some of the files", nodes[0]));
             }
+            members.retain(|it| steps.may_read(it.name()));
+            waiting_for = steps.awaited_reader(cluster, self.needs.least_bytes()).or(waiting_for);
             if members.iter().any(|it| !is_spared(cluster, it)) {
                 members.retain(|it| !is_spared(cluster, it));
             }
@@ -294,7 +301,13 @@ impl Parts {
         let waiting = &mut self.sites.get_mut(site).expect("it is listed").waiting;
         let is_ready = worker.running.len() < member.spec.threads as usize
             && cluster.now >= worker.rests_until;
-        let Some(&part) = waiting.first().filter(|_| is_ready) else { return false };
+        let least_bytes = self.needs.least_bytes();
+        let suits = |part: &&u32| {
+            self.failed
+                .get(part)
+                .is_none_or(|slot| steps.suits_reader(cluster, slot, node, least_bytes))
+        };
+        let Some(&part) = waiting.iter().find(suits).filter(|_| is_ready) else { return false };
         let will_hold = worker.hold.is_none()
             && worker.failed_holds < MOST_FAILED_HOLDS
             && cluster.tasks.free_memory_bytes(member).saturating_sub(holding_bytes)
@@ -342,7 +355,8 @@ impl Parts {
             to: steps.scratch(cluster, node),
         };
         waiting.remove(&part);
-        steps.start(cluster, worker.running.entry(part).or_default(), on, step);
+        let slot = self.failed.remove(&part).unwrap_or_default();
+        steps.start(cluster, worker.running.entry(part).or_insert(slot), on, step);
         true
     }
 }

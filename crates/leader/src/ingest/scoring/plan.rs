@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rotamax_base::{ByteSize, Error, Hasher, Result};
 use rotamax_planner::{ScoringNeeds, task_budget_bytes};
 use rotamax_sources::{Piece, cut_pieces};
-use rotamax_wire::{FileNames, NodeName, ScoringPlan};
+use rotamax_wire::{NodeName, ScoringPlan};
 
 use crate::{cluster::Cluster, ingest::input::Origin, membership::Member};
 
@@ -67,7 +67,6 @@ pub(super) fn part_bytes(cluster: &Cluster, needs: &ScoringNeeds, files: &[File]
 pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>) {
     let most_files = files.len().div_ceil(FEWEST_JOINED_PARTS).min(MOST_JOINED_FILES);
     let (mut parts, mut hasher) = (Vec::<Part>::new(), Hasher::default());
-    let names = FileNames::of(files.iter().map(|file| &*file.0.name));
     for (file, origin) in files {
         let site = if let Origin::Machine(nodes) = origin { Some(nodes) } else { None };
         // A file that is only a little larger is not cut once more.
@@ -87,5 +86,22 @@ pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>)
             part.pieces.push(piece);
         }
     }
-    (ScoringPlan { files: hasher.finish(), part_bytes, parts: parts.len() as u32, names }, parts)
+    (
+        ScoringPlan {
+            files: hasher.finish(),
+            part_bytes,
+            parts: parts.len() as u32,
+            names: None,
+            input: None,
+        },
+        parts,
+    )
+}
+
+/// Whether two plans give each part the same rows. They may be of two machines' copies of the files.
+pub(super) fn have_same_parts(ours: &ScoringPlan, theirs: &ScoringPlan) -> bool {
+    let inputs = ours.input.as_ref().zip(theirs.input.as_ref());
+    let are_copies =
+        inputs.and_then(|(ours, theirs)| ours.survey.has_same_bytes_as(&theirs.survey));
+    ours.parts == theirs.parts && (ours.files == theirs.files || are_copies == Some(true))
 }

@@ -2,6 +2,7 @@
 
 mod blocked;
 mod faults;
+mod reading;
 mod slot;
 
 use std::{cell::RefCell, ops::Range};
@@ -11,8 +12,8 @@ use rotamax_planner::task_budget_bytes;
 use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, StepName};
 
 pub(crate) use self::blocked::BlockedStep;
-use self::faults::Faults;
 pub(super) use self::slot::Slot;
+use self::{faults::Faults, reading::ReaderSet};
 use super::reach::{is_bypassed, is_hard_to_reach, is_large};
 use crate::{cluster::Cluster, destinations, membership::Member};
 
@@ -43,6 +44,7 @@ pub(super) struct Picked {
 pub(super) struct StepScheduler {
     /// What the steps' failures have shown.
     pub faults: Faults,
+    readers: ReaderSet,
     /// The first step for which picking a node has found that it is blocked.
     blocked: RefCell<Option<BlockedStep>>,
     /// See [`Self::make_way`].
@@ -79,6 +81,7 @@ impl StepScheduler {
     pub fn new(is_admitted: bool) -> Self {
         Self {
             faults: Faults::new(is_admitted),
+            readers: ReaderSet::default(),
             blocked: RefCell::default(),
             makes_way: false,
             least_busy: RefCell::default(),
@@ -297,6 +300,9 @@ impl StepScheduler {
                 step,
                 MergeSummaries(_) | CountTerms(_) | Regroup(_) | Assemble(_) | ProfileClasses(_)
             );
+        if matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_)) {
+            slot.refused_by.get_or_insert_default();
+        }
         let is_watched = name.is_some() && !is_large(cluster) && !is_bypassed(cluster, &on.node);
         slot.watched_since = is_watched.then_some(cluster.now);
         let task = Ingest { step: Box::new(step), memory_bytes, name };
@@ -337,6 +343,14 @@ impl StepScheduler {
         slot.faults = if result.is_ok() { 0 } else { slot.faults.saturating_add(1) };
         match result {
             Ok(output) => slot.output = Some(S::unwrap(output)?),
+            Err(fault)
+                if slot
+                    .refused_by
+                    .as_mut()
+                    .is_some_and(|it| self.readers.doubts(cluster, &fault, it)) =>
+            {
+                return Ok(false);
+            }
             Err(fault) => return self.faults.record(cluster, &fault, slot.faults).map(|()| false),
         }
         self.faults.note_success();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, Variant};
-use rotamax_wire::{Ingest, IngestStep, PieceForecast};
+use rotamax_wire::{Ingest, IngestStep, NodeName, PieceForecast};
 
 use crate::{cluster::Cluster, tasks::TaskHandle};
 
@@ -15,6 +15,8 @@ pub(crate) struct Slot<S: Variant<Of = IngestStep>> {
     pub(super) can_move: bool,
     /// When the task began, if it is to be stopped should its node fall silent.
     pub(super) watched_since: Option<Duration>,
+    /// If the step reads the user's files, the nodes that have called those bad.
+    pub(super) refused_by: Option<Vec<NodeName>>,
     /// How often in a row the step has failed.
     pub(super) faults: u32,
     /// The memory that the step wanted, its error, and what it found by looking ahead, if it last
@@ -29,6 +31,7 @@ impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
             output: None,
             can_move: false,
             watched_since: None,
+            refused_by: None,
             faults: 0,
             shortage: None,
         }

@@ -14,14 +14,17 @@ use parquet::{
     schema::types::Type,
 };
 use rotamax_base::{Error, Result};
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::Value;
 
-use crate::support::panics::guarded;
+use crate::{
+    read::{json_error, partition::PartitionValues, search::Search},
+    support::panics::guarded,
+};
 
 /// The fields of a checkpoint that [`Action`] needs. A checkpoint's removals are of absent files.
 const CHECKPOINT_FIELDS: [(&str, &[&str]); 3] = [
-    ("add", &["path", "size", "modificationTime", "partitionValues", "deletionVector"]),
+    ("add", &["path", "modificationTime", "partitionValues", "deletionVector"]),
     ("metaData", &["id", "schemaString", "partitionColumns", "configuration"]),
     ("protocol", &["minReaderVersion", "readerFeatures"]),
 ];
@@ -30,11 +33,18 @@ const CHECKPOINT_FIELDS: [(&str, &[&str]); 3] = [
 /// a table has.
 #[derive(Deserialize)]
 pub(super) struct Action {
-    pub add: Option<FileAction>,
-    pub remove: Option<FileAction>,
-    pub protocol: Option<Protocol>,
+    pub add: Option<Box<FileAction>>,
+    pub remove: Option<Box<FileAction>>,
+    pub protocol: Option<Box<Protocol>>,
     #[serde(rename = "metaData")]
-    pub metadata: Option<Metadata>,
+    pub metadata: Option<Box<Metadata>>,
+}
+
+impl Action {
+    fn text_bytes(&self) -> usize {
+        let files = self.add.iter().chain(&self.remove);
+        files.map(|file| file.path.len() + file.partition_values.memory_bytes()).sum()
+    }
 }
 
 #[derive(Deserialize)]
@@ -42,10 +52,16 @@ pub(super) struct Action {
 pub(super) struct FileAction {
     /// A URI, which is usually relative to the table's folder.
     pub path: String,
-    pub size: Option<u64>,
     pub modification_time: Option<i64>,
-    pub partition_values: Option<BTreeMap<String, IgnoredAny>>,
+    #[serde(default, deserialize_with = "partition_values")]
+    pub partition_values: PartitionValues,
     pub deletion_vector: Option<IgnoredAny>,
+}
+
+/// By Delta's protocol, an empty string is a null of any type.
+fn partition_values<'de, D: Deserializer<'de>>(json: D) -> Result<PartitionValues, D::Error> {
+    let values = Option::<BTreeMap<String, Option<String>>>::deserialize(json)?.into_iter();
+    Ok(values.flatten().map(|(name, value)| (name, value.filter(|it| !it.is_empty()))).collect())
 }
 
 #[derive(Deserialize)]
@@ -64,12 +80,30 @@ pub(super) struct Metadata {
 }
 
 impl Metadata {
-    /// The names of the columns, but for those that are kept in the folders' names.
-    pub fn stored_columns(&self) -> Option<Vec<String>> {
-        let schema: Value = serde_json::from_str(self.schema_string.as_ref()?).ok()?;
-        let names = schema["fields"].as_array()?.iter().filter_map(|field| field["name"].as_str());
-        let is_stored = |name: &&str| !self.partition_columns.iter().flatten().any(|it| it == name);
-        Some(names.filter(is_stored).map(str::to_owned).collect())
+    /// See [`Snapshot::stored_columns`](crate::read::snapshot::Snapshot::stored_columns).
+    pub fn stored_columns(&self) -> Vec<String> {
+        let is_stored =
+            |name: &String| !self.partition_columns.iter().flatten().any(|it| it == name);
+        self.columns_with(|_| true).into_iter().filter(is_stored).collect()
+    }
+
+    pub fn binary_columns(&self) -> Vec<String> {
+        self.columns_with(|kind| kind == "binary")
+    }
+
+    /// The columns, and the fields of structs, that have a wanted type.
+    fn columns_with(&self, is_wanted: fn(&Value) -> bool) -> Vec<String> {
+        let schema = self.schema_string.as_ref().and_then(|it| serde_json::from_str(it).ok());
+        let schema: Value = schema.unwrap_or_default();
+        let (mut names, mut structs) = (Vec::new(), vec![(String::new(), &schema)]);
+        while let Some((prefix, kind)) = structs.pop() {
+            for field in kind["fields"].as_array().into_iter().flatten() {
+                let name = format!("{prefix}{}", field["name"].as_str().unwrap_or_default());
+                structs.push((format!("{name}."), &field["type"]));
+                names.extend(is_wanted(&field["type"]).then_some(name));
+            }
+        }
+        names
     }
 
     pub fn setting(&self, key: &str) -> Option<&str> {
@@ -79,36 +113,45 @@ impl Metadata {
 
 /// Gives `apply` the actions of a commit. The removals come first, because a commit that changes a
 /// file's deletion vector both removes the file and adds it, in any order.
-pub(super) fn read_commit(json: impl Read, apply: impl FnMut(Action)) -> Result<()> {
-    let unreadable = |error: serde_json::Error| match error.is_io() {
-        true => failure(error.into()),
-        false => Error::bad_input(error),
-    };
-    let actions = serde_json::Deserializer::from_reader(BufReader::new(json)).into_iter();
-    let mut actions = actions.collect::<Result<Vec<Action>, _>>().map_err(unreadable)?;
+pub(super) fn read_commit(
+    json: impl Read,
+    search: &Search,
+    mut apply: impl FnMut(Action) -> Result<()>,
+) -> Result<()> {
+    let mut actions = Vec::new();
+    for action in serde_json::Deserializer::from_reader(BufReader::new(json)).into_iter() {
+        let action: Action = action.map_err(json_error)?;
+        search.hold_item(action.text_bytes())?;
+        actions.push(action);
+    }
     if actions.is_empty() {
         return Err(Error::bad_input("it is empty"));
     }
     actions.sort_by_key(|action| action.remove.is_none());
-    actions.into_iter().for_each(apply);
-    Ok(())
+    actions.into_iter().try_for_each(|action| {
+        search.release_item(action.text_bytes());
+        apply(action)
+    })
 }
 
 /// Gives `apply` the actions of one part of a checkpoint.
-pub(super) fn read_checkpoint(mut file: impl Read, mut apply: impl FnMut(Action)) -> Result<()> {
+pub(super) fn read_checkpoint(
+    mut file: impl Read,
+    mut apply: impl FnMut(Action) -> Result<()>,
+) -> Result<()> {
     // Most of a checkpoint is statistics that we skip, so it is not held in memory.
     let mut copy = tempfile::tempfile()?;
     io::copy(&mut file, &mut copy).map_err(failure)?;
-    let read = || -> Result<(), ParquetError> {
-        let reader = SerializedFileReader::new(copy)?;
-        let fields = needed_fields(reader.metadata().file_metadata().schema())?;
-        for row in reader.get_row_iter(Some(fields))? {
-            let action = Action::deserialize(json_of_row(&row?));
-            apply(action.map_err(|error| ParquetError::General(error.to_string()))?);
+    guarded(|| {
+        let reader = SerializedFileReader::new(copy).map_err(Error::bad_input)?;
+        let fields = needed_fields(reader.metadata().file_metadata().schema());
+        let rows = fields.and_then(|fields| reader.get_row_iter(Some(fields)));
+        for row in rows.map_err(Error::bad_input)? {
+            let json = json_of_row(&row.map_err(Error::bad_input)?);
+            apply(Action::deserialize(json).map_err(Error::bad_input)?)?;
         }
         Ok(())
-    };
-    guarded(|| read().map_err(Error::bad_input))
+    })
 }
 
 fn failure(error: io::Error) -> Error {

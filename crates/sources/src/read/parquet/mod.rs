@@ -99,7 +99,7 @@ pub(super) fn decoder(
         let file = read_footer(&source)?;
         let metadata = file.metadata();
         let schema = metadata.file_metadata().schema_descr();
-        let partition = Partition::of(&piece.name, options).with_missing(&piece.added_columns);
+        let partition = Partition::of(piece, options);
         let chosen = Columns::choose(schema, &partition, options, purpose)?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = metadata.row_groups();
@@ -158,13 +158,14 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
     })
 }
 
-/// Returns the names of a file's columns.
+/// Returns the names of a file's columns, and those of the fields within them as `outer.inner`.
 pub(super) fn column_names(file: &OpenFile) -> Result<Vec<String>> {
     let source = Source::open(file, None)?;
     guarded(|| {
         let file = read_footer(&source)?;
-        let fields = file.metadata().file_metadata().schema().get_fields();
-        Ok(fields.iter().map(|field| field.name().to_owned()).collect())
+        let leaves = file.metadata().file_metadata().schema_descr().columns().iter();
+        let paths = leaves.map(|leaf| leaf.path().parts());
+        Ok(paths.flat_map(|path| (1..=path.len()).map(|depth| path[..depth].join("."))).collect())
     })
 }
 

@@ -1,13 +1,12 @@
 //! Finds the objects that an address names.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use object_store::{
-    ObjectMeta,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
 };
-use rotamax_base::{Result, address::S3};
+use rotamax_base::{Error, Result, address::S3};
 
 use super::{
     answers::listed_key,
@@ -15,26 +14,30 @@ use super::{
     object::{describe, version_of},
 };
 use crate::{
-    read::{lakehouse::Lakehouse, version::FileVersion},
+    read::{lakehouse::Lakehouse, search::Search, version::FileVersion},
     support::file_name::is_bookkeeping,
 };
 
 /// What a listing says about an object.
+#[derive(Clone, Copy)]
 pub struct Listed {
     pub bytes: u64,
     pub version: Option<FileVersion>,
 }
 
 /// The data that an address names.
+#[derive(Default)]
 pub struct Listing {
     /// The objects that are in no table, by their addresses.
-    pub objects: Vec<(String, Listed)>,
-    /// The Delta tables that are at the address, under it or around it. Each ends in a slash.
-    pub delta_tables: Vec<String>,
+    pub objects: Vec<Found>,
+    /// The tables that are at the address, under it or around it. Each ends in a slash.
+    pub tables: BTreeMap<String, Lakehouse>,
+    /// The other objects under the address. Only the tables' logs say which of them have rows.
+    pub in_tables: BTreeMap<String, Listed>,
 }
 
-/// An object, with its whole key.
-type Found = (String, ObjectMeta);
+/// An object, with its whole key or its address.
+type Found = (String, Listed);
 
 /// Whether `folder`, which ends in a slash, has the log of this kind of table. It is `None` if the
 /// credentials do not let that be seen.
@@ -51,25 +54,34 @@ pub fn has_log(folder: &str, kind: Lakehouse) -> Result<Option<bool>> {
 
 /// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
 /// ends in a slash, or if it has no bytes of its own and there is something under it.
-pub fn list(address: &str) -> Result<Listing> {
+pub fn list(address: &str, search: &Search) -> Result<Listing> {
     let (name, client, key) = resolve(address)?;
     let bucket = Bucket { address: format!("{S3}{name}/"), client };
-    let (objects, tables) = bucket.objects_at(key).map_err(|error| error.at(address))?;
-    let listed = |(key, object): Found| {
-        (
-            format!("{}{key}", bucket.address),
-            Listed { bytes: object.size, version: version_of(&object) },
-        )
-    };
-    let delta_tables = tables.iter().map(|key| format!("{}{key}", bucket.address)).collect();
-    Ok(Listing { objects: objects.into_iter().map(listed).collect(), delta_tables })
+    bucket.objects_at(key, search).map_err(|error| error.at(address))
+}
+
+/// Lists every key that starts as `address` does, without that start. A store that cannot list is bad input.
+pub fn keys_starting(address: &str, search: &Search) -> Result<Vec<String>> {
+    rests_of_keys(address, search).map_err(|failure| match failure.cause {
+        Cause::Faulty => Error::bad_input(failure.error),
+        _ => failure.error,
+    })
 }
 
 /// Lists every key under `folder`, which ends in a slash, without that prefix.
 pub(super) fn every_key(folder: &str) -> Result<Vec<String>> {
-    let (name, client, prefix) = resolve(folder)?;
-    let objects = Bucket { address: format!("{S3}{name}/"), client }.all_under(prefix)?;
-    Ok(objects.iter().filter_map(|(key, _)| Some(key.strip_prefix(prefix)?.to_owned())).collect())
+    Ok(rests_of_keys(folder, &Search::new(Default::default()))?)
+}
+
+fn rests_of_keys(address: &str, search: &Search) -> Result<Vec<String>, Failure> {
+    let (name, client, prefix) = resolve(address).map_err(not_of_the_store)?;
+    let objects = Bucket { address: format!("{S3}{name}/"), client }.all_under(prefix, search)?;
+    let rest = |(key, _): Found| Some(key.strip_prefix(prefix)?.to_owned());
+    Ok(objects.into_iter().filter_map(rest).collect())
+}
+
+fn not_of_the_store(error: Error) -> Failure {
+    Failure { error, cause: Cause::Other }
 }
 
 struct Bucket {
@@ -79,16 +91,19 @@ struct Bucket {
 }
 
 impl Bucket {
-    /// Returns the plain objects that `key` names, and the Delta tables.
-    fn objects_at(&self, key: &str) -> Result<(Vec<Found>, BTreeSet<String>)> {
+    fn objects_at(&self, key: &str, search: &Search) -> Result<Listing> {
         if key.is_empty() || key.ends_with('/') {
-            return self.data_among(key, self.all_under(key)?);
+            return self.data_among(key, self.all_under(key, search)?);
         }
         let named = match describe(&self.client, key) {
-            Ok(object) if object.size > 0 => {
-                return Ok((vec![(key.to_owned(), object)], BTreeSet::new()));
+            Ok(object) => {
+                let listed = Listed { bytes: object.size, version: version_of(&object) };
+                let objects = vec![(format!("{}{key}", self.address), listed)];
+                if listed.bytes > 0 {
+                    return Ok(Listing { objects, ..Listing::default() });
+                }
+                Ok(objects)
             }
-            Ok(object) => Ok(vec![(key.to_owned(), object)]),
             Err(Failure { cause: Cause::Missing, .. }) => Ok(Vec::new()),
             // Neither matters if it is a folder. A policy that allows only `week/*` refuses the key
             // `week`, and some stores give a blank answer about a folder.
@@ -96,72 +111,80 @@ impl Bucket {
             Err(failure) => return Err(failure.error),
         };
         let folder = format!("{key}/");
-        let objects = self.all_under(&folder)?;
+        let objects = self.all_under(&folder, search)?;
         if objects.is_empty() {
-            Ok((named?, BTreeSet::new()))
+            Ok(Listing { objects: named?, ..Listing::default() })
         } else {
             self.data_among(&folder, objects)
         }
     }
 
     /// Picks the data out of all the `objects` under `folder`.
-    fn data_among(
-        &self,
-        folder: &str,
-        objects: Vec<Found>,
-    ) -> Result<(Vec<Found>, BTreeSet<String>)> {
-        let tables = self.delta_tables_among(folder, &objects)?;
+    fn data_among(&self, folder: &str, objects: Vec<Found>) -> Result<Listing> {
+        let mut tables = self.tables_among(folder, &objects)?;
         if !objects.is_empty()
-            && !tables.contains(folder)
-            && let Some(table) = self.delta_table_above(folder)?
+            && !tables.contains_key(&format!("{}{folder}", self.address))
+            && let Some(table) = self.table_above(folder)?
         {
-            return Ok((Vec::new(), [table].into()));
+            tables = [table].into();
         }
-        let mut data = Vec::new();
+        let mut listing = Listing { tables, ..Listing::default() };
         for (key, object) in objects {
             // `.` and `..` are not hidden names, so they are refused and not left out.
             let mut names = key.strip_prefix(folder).unwrap_or(&key).split('/');
             let is_hidden = names.any(|name| is_bookkeeping(name) && !matches!(name, "." | ".."));
-            // Web consoles and Hadoop create an empty object for each folder.
-            if object.size > 0 && !is_hidden && !tables.iter().any(|table| key.starts_with(table)) {
+            let address = [&*self.address, &key].concat();
+            if listing.tables.keys().any(|table| address.starts_with(table)) {
+                listing.in_tables.insert(address, object);
+            } else if object.bytes > 0 && !is_hidden {
+                // Web consoles and Hadoop create an empty object for each folder.
                 path_of(&key)?;
-                data.push((key, object));
+                listing.objects.push((address, object));
             }
         }
-        Ok((data, tables))
+        Ok(listing)
     }
 
-    /// Finds the Delta tables that have logs among the `objects`. Fails if another kind has one.
-    fn delta_tables_among(&self, folder: &str, objects: &[Found]) -> Result<BTreeSet<String>> {
-        let logs = objects.iter().filter_map(|(key, _)| Lakehouse::with_file(key, folder));
-        let of_delta = logs.clone().filter(|(kind, _)| *kind == Lakehouse::Delta);
-        let tables = BTreeSet::from_iter(of_delta.map(|(_, table)| table.to_owned()));
-        for (kind, table) in logs.filter(|(_, table)| !tables.contains(*table)) {
-            kind.check_is_read(format_args!("{}{table}", self.address))?;
+    /// Finds the tables that have logs among the `objects`. Fails if one is of a kind that is not read.
+    fn tables_among(&self, folder: &str, objects: &[Found]) -> Result<BTreeMap<String, Lakehouse>> {
+        let mut tables = BTreeMap::new();
+        for (kind, table) in objects.iter().filter_map(|(key, _)| Lakehouse::with_file(key, folder))
+        {
+            let first = tables.entry(format!("{}{table}", self.address)).or_insert(kind);
+            *first = kind.min(*first);
         }
+        tables.iter().try_for_each(|(table, kind)| kind.check_is_read(table))?;
         Ok(tables)
     }
 
     /// Looks for a table's log in each folder above this one, as far as the credentials allow.
-    fn delta_table_above(&self, folder: &str) -> Result<Option<String>> {
+    fn table_above(&self, folder: &str) -> Result<Option<(String, Lakehouse)>> {
         let ends = folder.rmatch_indices('/').map(|(slash, _)| slash + 1).chain([0]);
         for above in ends.filter(|&end| end < folder.len()).map(|end| &folder[..end]) {
             let address = format!("{}{above}", self.address);
-            if Lakehouse::is_delta(&address, |kind| Ok(self.has_log(above, kind)? == Some(true)))? {
-                return Ok(Some(above.to_owned()));
+            let has_log = |kind| Ok(self.has_log(above, kind)? == Some(true));
+            if let Some(kind) = Lakehouse::of(&address, has_log)? {
+                return Ok(Some((address, kind)));
             }
         }
         Ok(None)
     }
 
     fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<Option<bool>, Failure> {
-        let log = format!("{folder}{}/", kind.log_folder());
-        let objects = match self.page(&log, None) {
-            Err(Failure { cause: Cause::Refused, .. }) => return self.has_mark(folder, kind),
-            page => page?.0,
-        };
-        let mut names = objects.iter().filter_map(|(key, _)| key.strip_prefix(&log));
-        Ok(Some(names.any(|name| kind.is_in_log(name))))
+        let (log, mut token) = (format!("{folder}{}/", kind.log_folder()), None);
+        // A page may be empty and still lead to another, as it does after many deletions.
+        loop {
+            let objects;
+            (objects, token) = match self.page(&log, token) {
+                Err(Failure { cause: Cause::Refused, .. }) => return self.has_mark(folder, kind),
+                page => page?,
+            };
+            let mut names = objects.iter().filter_map(|(key, _)| key.strip_prefix(&log));
+            let is_found = names.any(|name| kind.is_in_log(name));
+            if is_found || token.is_none() {
+                return Ok(Some(is_found));
+            }
+        }
     }
 
     /// Looks for a table's log without listing anything.
@@ -184,14 +207,19 @@ impl Bucket {
     }
 
     /// Lists a folder page by page, so that a faulty page can be asked for again.
-    fn all_under(&self, folder: &str) -> Result<Vec<Found>> {
-        let (mut objects, mut token) = self.page(folder, None)?;
-        while token.is_some() {
+    fn all_under(&self, folder: &str, search: &Search) -> Result<Vec<Found>, Failure> {
+        let (mut objects, mut token) = (Vec::new(), None);
+        loop {
             let more;
             (more, token) = self.page(folder, token)?;
+            more.iter()
+                .try_for_each(|(key, _)| search.hold_item(key.len()))
+                .map_err(not_of_the_store)?;
             objects.extend(more);
+            if token.is_none() {
+                return Ok(objects);
+            }
         }
-        Ok(objects)
     }
 
     /// Returns one page of the objects under `folder`, and the token of the next if there is one.
@@ -206,7 +234,9 @@ impl Bucket {
             let (client, prefix, options) = (self.client.clone(), prefix.clone(), options.clone());
             async move { client.list_paginated(prefix.as_deref(), options).await }
         })?;
-        let objects = page.result.objects.into_iter().map(|it| (listed_key(&it.location), it));
+        let objects = page.result.objects.into_iter().map(|it| {
+            (listed_key(&it.location), Listed { bytes: it.size, version: version_of(&it) })
+        });
         Ok((objects.collect(), page.page_token.filter(|token| !token.is_empty())))
     }
 }

@@ -12,7 +12,7 @@ mod tests;
 use rotamax_base::address::S3;
 
 pub use self::{
-    listing::{Listed, Listing, has_log, list},
+    listing::{Listed, Listing, has_log, keys_starting, list},
     object::Object,
 };
 

@@ -104,6 +104,10 @@ fn list_with_cut_answers(whole_one_in: usize) -> Result<Vec<String>> {
     Ok(list(&format!("s3://{name}/rows/"))?.objects.into_iter().map(|(name, _)| name).collect())
 }
 
+fn list(address: &str) -> rotamax_base::Result<super::Listing> {
+    super::list(address, &crate::Search::new(Default::default()))
+}
+
 #[test]
 fn a_page_of_a_listing_that_ends_early_is_asked_for_again() {
     assert_eq!(list_with_cut_answers(3).unwrap(), ["s3://cut-3/rows/a", "s3://cut-3/rows/b"]);

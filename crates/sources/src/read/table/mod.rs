@@ -147,6 +147,9 @@ impl Decoder for Table<'_> {
             let is_empty = record.fields().all(|field| field.iter().all(|&byte| byte == b' '));
             let is_whole = record.len() == self.layout.header.names().len();
             if !is_empty || (self.keeps_empty_rows && is_whole) {
+                self.records.note_read_fields(
+                    self.layout.roles.all().filter_map(ColumnIn::in_file).copied(),
+                );
                 return self.decode(row).map(|()| true).map_err(ReadError::BadRow);
             }
         }

@@ -49,6 +49,8 @@ pub(super) struct Reading {
     has_bare_quote: bool,
     has_doubled_quote: bool,
     has_escaping_backslash: bool,
+    /// Whether a backslash within quotes stands before something that it cannot escape.
+    has_lone_backslash: bool,
 }
 
 impl Reading {
@@ -62,6 +64,7 @@ impl Reading {
             has_bare_quote: false,
             has_doubled_quote: false,
             has_escaping_backslash: false,
+            has_lone_backslash: false,
         }
     }
 
@@ -119,7 +122,11 @@ impl Reading {
             }
             (Quoted, b'"') => (AfterQuote, Effect::Drop),
             (Quoted, _) if is_escape => (QuotedBackslash, Effect::Keep),
-            (Quoted | QuotedBackslash, _) => (Quoted, Effect::Keep),
+            (Quoted, _) => (Quoted, Effect::Keep),
+            (QuotedBackslash, _) => {
+                self.has_lone_backslash = true;
+                (Quoted, Effect::Keep)
+            }
             (FieldStart, b'"') => (Quoted, Effect::Drop),
             (AfterQuote, b'"') => {
                 self.has_doubled_quote = true;
@@ -246,6 +253,8 @@ impl Scan {
         let end = match (other, self.fault) {
             _ if is_usual_valid && !usual.is_open() => {
                 self.clues.add_if(other.is_some(), Clue::BackslashesMayEscape);
+                let has_lone = self.other.is_some_and(|it| it.has_lone_backslash);
+                self.clues.add_if(has_lone, Clue::LoneBackslash);
                 self.close(usual)
             }
             (Some(other), _) if !other.is_open() => {

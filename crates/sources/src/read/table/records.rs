@@ -239,7 +239,20 @@ impl<'a> Records<'a> {
         self.ask_for_fields(scan.fields())?;
         self.clues.add_all(scan.clues());
         self.record.split(escape);
+        if self.rules.width == Width::RawText {
+            self.note_read_fields(0..self.record.len());
+        }
         Ok(())
+    }
+
+    /// Notes which of the last record's fields are read. What the others mean does not matter.
+    pub fn note_read_fields(&mut self, fields: impl Iterator<Item = usize>) {
+        if self.clues.has(Clue::BackslashesMayEscape) {
+            let mut values =
+                fields.filter(|&it| it < self.record.len()).map(|it| self.record.field(it));
+            let has_pair = values.any(|value| memchr::memmem::find(value, br"\\").is_some());
+            self.clues.add_if(has_pair, Clue::DoubledBackslash);
+        }
     }
 
     fn split_plainly(&mut self) -> Result<(), ReadError> {

@@ -1,0 +1,110 @@
+//! What one listing of files looks for, and what it may use.
+
+use std::{cell::Cell, collections::BTreeMap};
+
+use rotamax_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{FileAccess, any_file};
+
+/// The memory of a listed file, beside [`TEXT_COPIES`] copies of its texts. It covers the lists
+/// through which the file passes, and the pieces into which it is then cut.
+const FILE_BYTES: u64 = 600;
+const TEXT_COPIES: u64 = 3;
+/// What a file takes in a list that is sent, beside its texts.
+const SENT_FILE_BYTES: u64 = 50;
+/// The memory of an item in a set or a map, beside its texts.
+const ITEM_BYTES: u64 = 200;
+
+/// Decides which files some paths name, and in what order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ListingRules {
+    /// Whether the paths keep their order, and each is a data set of its own, as for scoring.
+    /// Otherwise all the files are sorted together.
+    pub in_turn: bool,
+    /// Whether a path may have no files here, because another machine has them.
+    pub may_lack_paths: bool,
+    /// The version at which to read each table, by its address. Any other is read at its newest.
+    pub table_versions: BTreeMap<String, u64>,
+}
+
+/// One listing of files.
+pub struct Search<'a> {
+    pub(super) rules: ListingRules,
+    pub(super) access: FileAccess<'a>,
+    is_wanted: &'a dyn Fn(&str) -> bool,
+    reserve: &'a dyn Fn(u64) -> Result<()>,
+    most_sent_bytes: u64,
+    held_bytes: Cell<u64>,
+    /// The number of the files so far, and what they take in a list that is sent.
+    sent: Cell<(u64, u64)>,
+}
+
+impl<'a> Search<'a> {
+    /// A listing that may look at any file, and take any memory.
+    pub fn new(rules: ListingRules) -> Self {
+        Self {
+            rules,
+            access: &any_file,
+            is_wanted: &|_| true,
+            reserve: &|_| Ok(()),
+            most_sent_bytes: u64::MAX,
+            held_bytes: Cell::default(),
+            sent: Cell::default(),
+        }
+    }
+
+    /// Looks at no file or folder that `access` refuses.
+    #[must_use]
+    pub fn through(self, access: FileAccess<'a>) -> Self {
+        Self { access, ..self }
+    }
+
+    /// Leaves out each file whose name is not wanted.
+    #[must_use]
+    pub fn only(self, is_wanted: &'a dyn Fn(&str) -> bool) -> Self {
+        Self { is_wanted, ..self }
+    }
+
+    /// Calls `reserve` with all the memory that it needs, before it takes more. It is refused as
+    /// soon as its result could not be sent in `most_sent_bytes`.
+    #[must_use]
+    pub fn within(self, reserve: &'a dyn Fn(u64) -> Result<()>, most_sent_bytes: u64) -> Self {
+        Self { reserve, most_sent_bytes, ..self }
+    }
+
+    pub(super) fn wants(&self, name: &str) -> bool {
+        (self.is_wanted)(name)
+    }
+
+    /// Makes room for this many more files, and for this much more of their texts.
+    pub(super) fn hold_files(&self, files: u64, text_bytes: usize) -> Result<()> {
+        let ((earlier, sent_bytes), text_bytes) = (self.sent.get(), text_bytes as u64);
+        let sent_bytes = sent_bytes + files * SENT_FILE_BYTES + text_bytes;
+        if sent_bytes > self.most_sent_bytes {
+            return Err(Error::bad_input(format!(
+                "the list of the files is too long to send, as {} of them already take over {}. Join \
+                 them into fewer files, or give them shorter paths",
+                earlier + files,
+                rotamax_base::ByteSize(self.most_sent_bytes)
+            )));
+        }
+        self.sent.set((earlier + files, sent_bytes));
+        self.hold(files * FILE_BYTES + TEXT_COPIES * text_bytes)
+    }
+
+    /// Makes room for one item of a bucket's listing or of a table's log.
+    pub(super) fn hold_item(&self, text_bytes: usize) -> Result<()> {
+        self.hold(ITEM_BYTES + text_bytes as u64)
+    }
+
+    /// Undoes [`Self::hold_item`].
+    pub(super) fn release_item(&self, text_bytes: usize) {
+        self.held_bytes.update(|held| held - ITEM_BYTES - text_bytes as u64);
+    }
+
+    fn hold(&self, bytes: u64) -> Result<()> {
+        self.held_bytes.update(|held| held + bytes);
+        (self.reserve)(self.held_bytes.get())
+    }
+}

@@ -1,0 +1,104 @@
+//! One version of a table whose log says which of its folder's files are its rows.
+
+use std::{collections::BTreeMap, fmt::Display};
+
+use rotamax_base::{Error, Result};
+
+use super::{lakehouse::Lakehouse, partition::PartitionValues, search::Search};
+
+/// The files of one version of a table.
+pub(super) struct Snapshot {
+    kind: Lakehouse,
+    /// The table's folder, which ends in a slash.
+    table: String,
+    version: u64,
+    /// The columns that a file would have if it were written now, if the log says so. A struct is
+    /// followed by its fields, as `outer.inner`.
+    pub stored_columns: Vec<String>,
+    /// The files, by their paths within the table's folder.
+    files: BTreeMap<String, DataFile>,
+}
+
+/// What a log says of one file.
+#[derive(Default)]
+pub(super) struct DataFile {
+    pub written_at: Option<i64>,
+    pub partition_values: PartitionValues,
+    /// The feature, if there is one, for which this file cannot be read by itself.
+    pub needs: Option<&'static str>,
+}
+
+impl Snapshot {
+    /// A version that has no files yet.
+    pub fn new(kind: Lakehouse, table: &str, version: u64) -> Self {
+        let (stored_columns, files) = Default::default();
+        Self { kind, table: table.to_owned(), version, stored_columns, files }
+    }
+
+    pub fn add(&mut self, path: String, file: DataFile, search: &Search) -> Result<()> {
+        self.remove(&path, search);
+        search.hold_item(path.len() + file.partition_values.memory_bytes())?;
+        self.files.insert(path, file);
+        Ok(())
+    }
+
+    /// Returns whether it had the file.
+    pub fn remove(&mut self, path: &str, search: &Search) -> bool {
+        let release =
+            |file: DataFile| search.release_item(path.len() + file.partition_values.memory_bytes());
+        self.files.remove(path).map(release).is_some()
+    }
+
+    pub fn files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
+        self.files.values_mut()
+    }
+
+    /// The table's address, and this version's number.
+    pub fn identity(&self) -> (&str, u64) {
+        (&self.table, self.version)
+    }
+
+    /// The address of the present file that was written first.
+    pub fn oldest_file(&self) -> Option<String> {
+        let readable = self.files.iter().filter(|(_, file)| file.needs.is_none());
+        let (path, _) = readable.min_by_key(|(_, file)| file.written_at)?;
+        Some(format!("{}{path}", self.table))
+    }
+
+    /// Returns each file whose path starts with `folder`, with the rest of that path.
+    pub fn files_under(&self, folder: &str) -> impl Iterator<Item = Result<(&str, &DataFile)>> {
+        self.files.keys().filter_map(move |path| {
+            let rest = path.strip_prefix(folder)?;
+            Some(self.file(path).map(|file| (rest, file)))
+        })
+    }
+
+    /// Fails unless this version has the file, and all its rows.
+    pub fn file(&self, path: &str) -> Result<&DataFile> {
+        match self.files.get(path) {
+            Some(DataFile { needs: Some(it), .. }) => Err(self.unread(&format!("{it} for {path}"))),
+            Some(file) => Ok(file),
+            None => Err(self.problem(format_args!(
+                "{path} is not in its present version, {}; name the table's folder instead of its files",
+                self.version
+            ))),
+        }
+    }
+
+    /// The refusal of a feature that the table uses.
+    pub fn unread(&self, feature: &str) -> Error {
+        self.problem(format_args!(
+            "it uses {feature}, which rotamax does not read; export the table to plain Parquet in \
+             another folder"
+        ))
+    }
+
+    pub fn problem(&self, problem: impl Display) -> Error {
+        Error::bad_input(problem).at(self.kind.describe(&self.table))
+    }
+
+    /// Adds to an error that it is from the log's file `name`.
+    pub fn in_log(&self, name: &str, error: Error) -> Error {
+        error.at(format_args!("{name} in the log of {}", self.kind.describe(&self.table)))
+    }
+}

@@ -1,0 +1,88 @@
+//! Finds the committed files in a folder that Spark's structured streaming writes. A driver that dies
+//! leaves its batch's files behind, and the next one writes those rows again.
+//!
+//! The log has a file for each batch, which is named by its number. Now and then that file is
+//! `NUMBER.compact`, and lists the earlier batches' files too.
+
+use std::{
+    collections::BTreeSet,
+    io::{BufRead, BufReader, Read},
+};
+
+use percent_encoding::percent_decode_str;
+use rotamax_base::{Error, Result};
+use serde::Deserialize;
+
+use super::{
+    json_error,
+    lakehouse::Lakehouse,
+    read_error,
+    search::Search,
+    snapshot::{DataFile, Snapshot},
+};
+
+const COMPACT: &str = ".compact";
+
+#[derive(Deserialize)]
+struct LoggedFile {
+    /// The absolute URI at which it was written.
+    path: String,
+    action: Action,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Action {
+    Add,
+    Delete,
+}
+
+/// Reads the stream in the folder `table`. `log` has the names in its log, and `open` opens one of those.
+pub(super) fn read<R: Read>(
+    table: &str,
+    log: &BTreeSet<String>,
+    open: impl Fn(&str) -> Result<R>,
+    search: &Search,
+) -> Result<Snapshot> {
+    let batches = log.iter().filter_map(|name| name.trim_end_matches(COMPACT).parse().ok());
+    let last = search.rules.table_versions.get(table).copied().or(batches.max()).unwrap_or(0);
+    let compacted = log.iter().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
+    let compacted = compacted.filter(|&batch| batch <= last).max();
+    let mut snapshot = Snapshot::new(Lakehouse::SparkStream, table, last);
+    for batch in compacted.unwrap_or(0)..=last {
+        let name = format!("{batch}{}", if compacted == Some(batch) { COMPACT } else { "" });
+        if !log.contains(&name) {
+            return Err(snapshot.problem(format_args!("its _spark_metadata lacks batch {batch}")));
+        }
+        let applied = open(&name).and_then(|file| apply_batch(&mut snapshot, file, search));
+        applied.map_err(|error| snapshot.in_log(&name, error))?;
+    }
+    Ok(snapshot)
+}
+
+fn apply_batch(snapshot: &mut Snapshot, file: impl Read, search: &Search) -> Result<()> {
+    let (mut file, mut version) = (BufReader::new(file), Vec::new());
+    (&mut file).take(8).read_until(b'\n', &mut version).map_err(read_error)?;
+    if version.trim_ascii() != b"v1" {
+        return Err(Error::bad_input("it is not in version 1 of the format of _spark_metadata"));
+    }
+    for logged in serde_json::Deserializer::from_reader(file).into_iter() {
+        let LoggedFile { path, action } = logged.map_err(json_error)?;
+        let path = path_within(snapshot.identity().0, &path);
+        match action {
+            Action::Add => snapshot.add(path, DataFile::default(), search)?,
+            Action::Delete => _ = snapshot.remove(&path, search),
+        }
+    }
+    Ok(())
+}
+
+/// A file's path within the stream's folder, which may have been moved or be mounted elsewhere. Spark
+/// puts only partitions' folders between the two.
+fn path_within(table: &str, uri: &str) -> String {
+    let (path, own_name) = (percent_decode_str(uri).decode_utf8_lossy(), table.rsplit('/').nth(1));
+    let names = Vec::from_iter(path.split('/'));
+    let is_partition = |name: &&&str| name.contains('=') && Some(**name) != own_name;
+    let partitions = names.iter().rev().skip(1).take_while(is_partition).count();
+    names[names.len() - 1 - partitions..].join("/")
+}
