@@ -1,12 +1,17 @@
-"""Folders and files in the forms that Spark, Hadoop and Databricks leave give their writers' rows."""
+"""Folders and files in the forms that Spark and other warehouses leave give their writers' rows."""
 
 import json
+import lzma
 import shutil
 import subprocess
+import zlib
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import command
 
@@ -123,3 +128,37 @@ def test_a_bare_nan_in_json_is_missing(tmp_path: Path) -> None:
         return str(train(file, "--number-column", "price")["fingerprint"])
 
     assert fingerprint(float("nan")) == fingerprint(None)
+
+
+def test_a_compression_that_is_not_unpacked_is_named(tmp_path: Path) -> None:
+    for rows in range(1, 500, 50):
+        text = (ROWS + "".join(f"cup,{row**5}\n" for row in range(rows))).encode()
+        for codec, packed in ("xz", lzma.compress(text)), ("deflate", zlib.compress(text)):
+            (tmp_path / f"a.csv.{codec}").write_bytes(packed)
+            assert f"compressed with {codec}" in refusal(
+                "train", tmp_path / f"a.csv.{codec}", "--no-save"
+            )
+
+
+def test_decimals_of_any_width_mean_the_same(tmp_path: Path) -> None:
+    def fingerprint(kind: Any) -> str:
+        prices = pa.array([Decimal(row % 9 * 250 - 1000) / 200 for row in range(90)], kind)
+        pq.write_table(
+            pa.table({"label": [1, 2, 3] * 30, "price": prices, "size": prices}), tmp_path / "a"
+        )
+        return str(
+            train(tmp_path / "a", "--number-column", "price", "--category-column", "size")[
+                "fingerprint"
+            ]
+        )
+
+    assert fingerprint(pa.decimal256(76, 38)) == fingerprint(pa.decimal128(38, 9))
+
+
+def test_the_values_of_sparse_rows_are_not_read_as_dense_ones(tmp_path: Path) -> None:
+    file, columns = tmp_path / "a.parquet", {"label": [1, 2], "values": [[0.5], [0.5, 2.0]]}
+    pq.write_table(pa.table(columns | {"places": [[7], [3, 9]]}), file)
+    assert "`places`" in refusal("train", file, "--no-save")
+    assert train(file, "--indices-column", "places")["features"] == 3
+    pq.write_table(pa.table(columns | {"tags": [[7], [3]]}), file)
+    assert train(file)["features"] == 2

@@ -3,6 +3,7 @@
 import random
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -169,14 +170,44 @@ def test_an_admitted_job_keeps_its_input(machines):
     shutil.copy("node-0/own/0.csv", "node-1/own")
     # With every object gone, a new leader must read each job's files again.
     cluster.kill(*cluster.nodes)
-    objects = [it for it in cluster.folder.glob("**/objects/**/*") if it.is_file()]
+    objects = [it for it in cluster.folder.glob("nodes/*/objects/*") if len(it.name) >= 64]
     assert objects
     for file in objects:
         file.unlink()
     machines.start(*cluster.nodes)
     for job in jobs:
-        exported = cluster.run("export", job["job"], "--out", "model")
+        exported = cluster.ask("export", job["job"], "--out", "model")
         assert exported["fingerprint"] == job["fingerprint"]
+
+
+@pytest.mark.parametrize("is_true_copy", [True, False])
+def test_a_scoring_job_goes_on_with_a_true_copy_of_a_lost_machines_files(machines, is_true_copy):
+    cluster, out = machines.cluster, Path("out/answers").resolve()
+    leader = cluster.run("cluster", "status")["leader"]
+    lost, other = (node for node in cluster.nodes if node != leader)
+    labels = []
+    for part in range(20):
+        labels += write_rows(f"{[other, lost][part % 2]}/{part}.csv", rows=20)
+    # The lost machine is still reading this file when it goes.
+    labels += write_rows("rows.csv", rows=2000) * 1000
+    header, rows = Path("rows.csv").read_text().split("\n", 1)
+    Path(lost, "20.csv").write_text(f"{header}\n{rows * 1000}")
+    job = cluster.run("submit", "rows.csv", *JOB, "--replicas", 3, "--wait")["job"]
+    with ThreadPoolExecutor() as pool:
+        words = "predict", job, machines.data, "--local-parts", 21, "--top", 1, "--out", out
+        scoring = pool.submit(cluster.attempt, *words)
+        eventually("the job has begun", lambda: out.is_dir() and any(out.iterdir()))
+        cluster.kill(lost)
+        assert not (out / "_SUCCESS").exists()
+        if not is_true_copy:
+            changed = rows.replace("k1,", "k2,")
+            Path(lost, "20.csv").write_text(f"{header}\n{rows}{changed}{rows * 998}")
+        shutil.copytree(lost, other, dirs_exist_ok=True)
+        outcome = scoring.result()
+    if is_true_copy:
+        assert outcome.status == 0 and answers_in(out) == labels, outcome.error
+    else:
+        assert outcome.status == 2 and "have changed" in outcome.error
 
 
 def test_no_number_of_files_makes_a_small_node_pass_its_memory(local_cluster, folder):

@@ -3,7 +3,7 @@
 //! It is compared with that job's own record, so nothing is uploaded, and the job's parent need not
 //! exist any more.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
@@ -55,10 +55,7 @@ impl Client {
             }
             // Comparing takes time, and the job may have failed or been deleted meanwhile.
             if self.holder_of_key(&job.user, job.key).await?.is_some_and(|it| it.job == id) {
-                return Err(Error::bad_input(format!(
-                    "the key belongs to job {id}, and {difference}. Give another --key, or delete \
-                     job {id}. `rotamax wait {id}` follows that job as it is"
-                )));
+                return Err(taken_key(id, &difference));
             }
         }
     }
@@ -167,6 +164,27 @@ impl Client {
     }
 }
 
+fn taken_key(id: JobId, difference: &str) -> Error {
+    Error::bad_input(format!(
+        "the key belongs to job {id}, and {difference}. Give another --key, or delete job {id}. \
+         `rotamax wait {id}` follows that job as it is"
+    ))
+}
+
+/// The names of the options that do not have their defaults.
+pub(crate) fn given_options(options: &ReadOptions) -> Vec<String> {
+    other_keys(options, &ReadOptions::default()).into_iter().collect()
+}
+
+/// Fails if the repeat of a warm start whose parent is gone leaves out an option that the key's job was
+/// given. It would have taken the parent's value, which can no longer be compared.
+pub(crate) fn check_none_is_left_out(job: &NewJob, holder: &KeyedJob) -> Result<()> {
+    match holder.submission.given_options.iter().find(|it| !job.given_options.contains(it)) {
+        Some(option) => Err(taken_key(holder.job, &format!("that job was given `{option}`"))),
+        None => Ok(()),
+    }
+}
+
 /// The parts of a file's path that can affect its rows: its extension, and folders such as `year=2024`.
 fn meaning(path: &str) -> impl Iterator<Item = &str> {
     let extension = Path::new(path).extension().and_then(|it| it.to_str());
@@ -206,13 +224,21 @@ fn other_reading(now: &ReadOptions, then: &ReadOptions, recipe: u32) -> Option<S
 
 /// The first key, apart from those `ignored`, that has different values in the JSON of the two.
 fn other_key<T: Serialize>(ours: &T, theirs: &T, ignored: &[&str]) -> Option<String> {
+    let mut keys = other_keys(ours, theirs).into_iter();
+    keys.find(|key| !ignored.contains(&key.as_str())).map(|key| format!("`{key}`"))
+}
+
+fn other_keys<T: Serialize>(ours: &T, theirs: &T) -> BTreeSet<String> {
     let [Ok(Value::Object(ours)), Ok(Value::Object(theirs))] =
         [ours, theirs].map(serde_json::to_value)
     else {
         unreachable!("options and sources are JSON objects")
     };
-    let mut keys = ours.keys().chain(theirs.keys()).filter(|key| !ignored.contains(&key.as_str()));
-    keys.find(|&key| ours.get(key) != theirs.get(key)).map(|key| format!("`{key}`"))
+    ours.keys()
+        .chain(theirs.keys())
+        .filter(|&key| ours.get(key) != theirs.get(key))
+        .cloned()
+        .collect()
 }
 
 #[cfg(test)]

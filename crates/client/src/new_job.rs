@@ -45,6 +45,8 @@ pub struct NewJob {
     pub config: Config,
     /// How to read the data.
     pub options: ReadOptions,
+    /// See [`Submission::given_options`]. [`crate::Client::inherit_options`] sets it.
+    pub given_options: Vec<String>,
     /// The declared limits on the data's size. See [`Submission::bounds`].
     pub bounds: Bounds,
     /// How many nodes hold each slice in memory. If it is `None`, the planner chooses.
@@ -77,6 +79,7 @@ impl NewJob {
             priority: Priority::default(),
             config,
             options: ReadOptions::default(),
+            given_options: Vec::new(),
             bounds: Bounds::default(),
             replicas_per_slice: None,
             replicas: 2,
@@ -129,6 +132,7 @@ impl NewJob {
             parent_folder: _,
             validation: _,
             validation_format: _,
+            given_options,
         } = self.clone();
         Box::new(Submission {
             key,
@@ -150,6 +154,7 @@ impl NewJob {
             validation: Vec::new(),
             validation_needs: Default::default(),
             validation_format: self.held_out_format(),
+            given_options: given_options.clone(),
         })
     }
 }

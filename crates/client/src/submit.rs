@@ -4,7 +4,12 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_ingest::LeastSize;
 use rotamax_wire::{CheckSize, GetNextJob, JobId, JobView, Source, SubmitJob, Submitted};
 
-use crate::{Client, Data, Input, NewJob, keys::Standing, read_pin::ReadPin, upload::Upload};
+use crate::{
+    Client, Data, Input, NewJob,
+    keys::{Standing, check_none_is_left_out, given_options},
+    read_pin::ReadPin,
+    upload::Upload,
+};
 
 /// Data of at least this size is sampled first, to see whether the job is certain to be refused.
 /// Smaller data is uploaded so quickly that it is simply judged by its exact size.
@@ -24,13 +29,17 @@ impl Client {
     /// Fills in the reading options that a warm start leaves open, from its parent model. Call it
     /// before the job's files are listed, since the options decide how they are cut.
     pub async fn inherit_options(&self, job: &mut NewJob) -> Result<()> {
+        if job.parent.is_some() || job.parent_folder.is_some() {
+            job.given_options = given_options(&job.options);
+        }
         if let Some(parent) = job.parent {
             job.options = match self.stored_model(parent).await {
                 Ok(model) => job.options.inheriting(&model.header().options_for_training()),
                 // A repeat does not need the parent, whose options the key's job has inherited.
                 Err(error) if error.kind == ErrorKind::NotFound => {
-                    let holder = self.holder_of_key(&job.user, job.key).await?;
-                    job.options.inheriting(&holder.ok_or(error)?.submission.options)
+                    let holder = self.holder_of_key(&job.user, job.key).await?.ok_or(error)?;
+                    check_none_is_left_out(job, &holder)?;
+                    job.options.inheriting(&holder.submission.options)
                 }
                 Err(error) => return Err(error),
             };

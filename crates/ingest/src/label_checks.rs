@@ -79,7 +79,9 @@ impl Summary {
         let fewest_rows = others().map(|(_, total)| total.rows).min()?;
         let are_numbers = others().all(|(label, _)| is_number_label(label));
         let reason = |label: &str, it: &Suspect| match it.first_line {
-            _ if fewest_rows > it.rows => Some("every other label has more rows"),
+            line if line != Some(FirstLine::Sentence) && fewest_rows > it.rows => {
+                Some("every other label has more rows")
+            }
             _ if it.rows > 1 && it.content_hash.is_some() => Some("several files start with it"),
             _ if are_numbers && !is_number_label(label) => Some("the other labels are numbers"),
             Some(FirstLine::OfTable) => Some("its fields are those of a table"),

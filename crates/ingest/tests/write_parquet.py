@@ -60,6 +60,7 @@ write("beside-features", {"label": labels, "features": vectors[::-1], "tfidf": v
 write("vector-and-text", {"label": labels, "tfidf": vectors, "text": texts})
 write("weighted", {**sparse, "weight": weights, "text": texts})
 write("shipping", {**sparse, "weight": ["2 kg"] * ROWS})
+write("unindexed", {"label": labels, "values": values})
 write("misspelt", {"label": labels, "index": indices, "values": values})
 write("binary", {"label": labels, "indices": indices})
 write("text", {"label": labels, "text": [text or None for text in texts]}, row_group_size=700)

@@ -19,6 +19,7 @@ pub use options::{
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
+    access::{CheckedPath, FileAccess, any_file},
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
     column_names::find_column,
@@ -32,7 +33,7 @@ pub use read::{
     part::{
         Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with, share_format,
     },
-    partition::PartitionValues,
+    partition_values::PartitionValues,
     piece::{Piece, number_lines},
     place::{LineCounts, Place},
     read_log::ReadLog,
@@ -40,7 +41,7 @@ pub use read::{
     s3::{Object as S3Object, bucket, is_address as is_s3_address},
     search::{ListingRules, Search},
     sniff::detect_plain,
-    store::{CheckedPath, FileAccess, OpenFile, any_file, is_pipe},
+    store::{OpenFile, is_pipe},
     survey::Survey,
     text::split_line,
     version::FileVersion,

@@ -34,8 +34,6 @@ impl ListParts {
 pub struct SurveyFiles {
     /// The listing.
     pub listing: ListParts,
-    /// Whether to hash all their bytes.
-    pub reads_contents: bool,
 }
 
 /// The input with which a job was admitted. Every later reading looks for the same.

@@ -372,6 +372,7 @@ mod tests {
             validation: Vec::new(),
             validation_needs: Default::default(),
             validation_format: Default::default(),
+            given_options: Vec::new(),
         }
     }
 

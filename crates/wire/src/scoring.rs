@@ -69,6 +69,10 @@ pub struct ScoringPlan {
     /// Lets a new leader find those files as they were, on whichever nodes have them.
     #[serde(default)]
     pub input: Option<FixedInput>,
+    /// The pieces that begin a part only because they were on another machine than the piece before. They
+    /// still do after their files have moved. It is dropped with `names`.
+    #[serde(default)]
+    pub breaks: Vec<u32>,
 }
 
 /// The part of a job's status that only a scoring job has.

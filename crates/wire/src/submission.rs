@@ -130,6 +130,9 @@ pub struct Submission {
     pub uploaded_from: Vec<rotamax_sources::DataSource>,
     /// How to read the data.
     pub options: ReadOptions,
+    /// In a warm start, the names of the `options` that were given and not inherited.
+    #[serde(default)]
+    pub given_options: Vec<String>,
     /// The limits on the data's size that the user has declared. The job is refused if data of that
     /// size would not fit, and fails if its data exceeds them.
     #[serde(default)]

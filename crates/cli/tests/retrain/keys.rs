@@ -101,6 +101,18 @@ fn another_jobs_name_is_refused_even_if_the_first_input_has_been_deleted() {
 }
 
 #[test]
+fn an_option_that_a_repeat_leaves_out_is_noticed_without_the_parent() {
+    let cluster = Cluster::start(TINY, 2, "--memory 96MiB");
+    fs::write(cluster.path("rows.tsv"), "cup\tred cup\nmug\tblue mug\n".repeat(20)).unwrap();
+    cluster.submit("rows.tsv --epochs 1 --name parent --wait");
+    let line = "rows.tsv --epochs 1 --key week --warm-start parent --wait";
+    let job = cluster.submit(&format!("{line} --min-count 3"));
+    cluster.text("delete parent");
+    assert_eq!(cluster.submit(&format!("{line} --min-count 3")), job);
+    assert!(cluster.error(2, &format!("submit {line}")).contains("`min_count`"));
+}
+
+#[test]
 fn a_repeat_reads_its_pipe_and_compares_it() {
     let cluster = Cluster::start(TINY, 2, "--memory 128MiB");
     let submit = |changed| {

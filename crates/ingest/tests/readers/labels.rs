@@ -37,8 +37,12 @@ fn a_first_line_whose_label_stands_out_is_refused_as_a_header() {
         assert_eq!(loaded("a.tsv", &text, json!({"format": "tsv"})).catalogue().shape().rows, 10);
     }
     // Many classes of one row are ordinary, and so is a class that starts a file.
-    for (first, rows) in [("rare\tred lid", &sentences), ("rare\tlid", &words), ("c0\tlid", &even)]
-    {
+    for (first, rows) in [
+        ("rare\tred lid", &sentences),
+        ("rare\tlid", &words),
+        ("c0\tlid", &even),
+        ("rare\ta lid for a red cup", &even),
+    ] {
         let (folder, text) = (Folder::new(), format!("{first}\n{rows}"));
         let expected = loaded("a.tsv", &text, json!({"format": "tsv"}));
         check(&folder.write("a.tsv", text), &reading(json!({})), &expected);

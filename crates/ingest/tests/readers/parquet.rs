@@ -112,7 +112,7 @@ fn a_model_and_its_children_refuse_a_file_that_lacks_one_of_its_lists() {
     let model = model_of(&["sparse-none"]);
     let child = |name, keys| load_with(path(name), &options(keys).inheriting(model.options()));
     for (name, lacking, other) in [
-        ("misspelt", "column `indices`", json!({"values_column": "values"})),
+        ("unindexed", "column `indices`", json!({"values_column": "values"})),
         ("binary", "column `values`", json!({"indices_column": "indices"})),
     ] {
         assert!(folder.refusal(ask(&model, name)).contains(lacking));
@@ -120,6 +120,10 @@ fn a_model_and_its_children_refuse_a_file_that_lacks_one_of_its_lists() {
         assert!(child(name, other).is_ok());
         assert_eq!(ask(&model_of(&["sparse-none", name]), name), Ok(()));
     }
+    assert!(folder.refusal(ask(&model, "misspelt")).contains("column `indices`"));
+    assert!(
+        folder.refusal(child("misspelt", json!({"values_column": "values"}))).contains("`index`")
+    );
     for name in ["sparse-dense", "sparse-spark", "sparse-nulls"] {
         assert_eq!(ask(&model, name), Ok(()));
         assert!(child(name, json!({})).is_ok());

@@ -25,6 +25,14 @@ pub(super) enum Origin {
     Upload(Object),
 }
 
+/// The error of a job whose files do not give the rows with which it was admitted.
+pub(crate) fn changed_files() -> Error {
+    Error::bad_input(
+        "the files have changed since the job was admitted; submit the job again, and leave its \
+         files as they are until it is training",
+    )
+}
+
 /// The size of a chunk that the smallest node can parse and scatter while it trains another job.
 pub(super) fn small_chunk_bytes(cluster: &Cluster) -> u64 {
     let memory_bytes = cluster.members.up().map(|member| member.spec.memory_bytes).min();

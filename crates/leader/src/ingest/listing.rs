@@ -59,6 +59,8 @@ pub(super) struct Listing {
     pub input: Option<FixedInput>,
     /// See [`ListingRules::in_turn`].
     pub in_turn: bool,
+    /// See [`ListingRules::reads_contents`].
+    pub reads_contents: bool,
     /// It is set once shared files have been listed, unless they are all in S3.
     pub readers: Option<Box<Readers>>,
     /// Whether the nodes remember their own files for later leaders.
@@ -71,6 +73,12 @@ pub(super) struct Listing {
 pub(super) struct FoundFiles(BTreeMap<Arc<[NodeName]>, BTreeMap<String, Part>>);
 
 impl FoundFiles {
+    /// Whether some machine has a file with the name, the size and the samples of this piece's.
+    pub fn has_file_of(&self, piece: &Piece) -> bool {
+        let mut versions = self.0.values().filter_map(|files| files.get(&piece.name)?.version);
+        piece.version.is_some_and(|was| versions.any(|is| was.looks_like(&is)))
+    }
+
     /// The same pieces, on a machine whose files have their names, their sizes and their samples.
     pub fn same_input(&self, input: &Input) -> Option<Input> {
         let mut machines = self.0.iter().filter(|(_, files)| files.contains_key(&input.piece.name));
@@ -164,6 +172,7 @@ impl Listing {
             paths: source.paths().to_vec(),
             rules: ListingRules {
                 in_turn: self.in_turn && matches!(source, Source::Shared(_)),
+                reads_contents: self.reads_contents,
                 may_lack_paths: matches!(source, Source::Local { .. }),
                 table_versions: self
                     .input

@@ -64,7 +64,7 @@ use rotamax_wire::{
 
 pub(super) use self::{
     inherit::Inheriting,
-    pipeline::changed_files,
+    input::changed_files,
     preloading::Preloading,
     scheduling::Scheduling,
     scoring::{HeldBytes, Scoring, ScoringJob},

@@ -1,6 +1,6 @@
 //! Runs the steps that follow the listing of the files, from parsing to the stored data set.
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_features::{catalogue_digest, data_hash};
 use rotamax_ingest::ReadReport;
 use rotamax_planner::HARMLESS_ROW_SPREAD;
@@ -13,6 +13,7 @@ use super::{
     Context,
     counting::Counting,
     excess::ExcessFinder,
+    input::changed_files,
     parsing::Parsing,
     shuffle::{Shuffle, Shuffled},
 };
@@ -157,14 +158,6 @@ impl Pipeline {
 fn awaits_adoption(cluster: &Cluster) -> bool {
     let mut outputs = cluster.ingest_notes.receipts().iter().map(|receipt| &receipt.output);
     outputs.any(|output| matches!(output, StepOutput::NumberFeatures(_)))
-}
-
-/// The error of a job whose files do not give the rows with which it was admitted.
-pub(crate) fn changed_files() -> Error {
-    Error::bad_input(
-        "the files have changed since the job was admitted; submit the job again, and leave its \
-         files as they are until it is training",
-    )
 }
 
 fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {

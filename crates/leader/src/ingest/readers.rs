@@ -10,7 +10,7 @@ use rotamax_base::Result;
 use rotamax_sources::Survey;
 use rotamax_wire::{ListParts, NodeName};
 
-use super::{Context, agreement::TIMEOUTS_FOR_A_MOUNT, pipeline::changed_files, surveys::Surveys};
+use super::{Context, agreement::TIMEOUTS_FOR_A_MOUNT, input::changed_files, surveys::Surveys};
 
 /// A node that does not see the files is asked again after this many failure timeouts.
 const TIMEOUTS_BETWEEN_SURVEYS: u32 = 2;

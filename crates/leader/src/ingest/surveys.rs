@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Result};
-use rotamax_sources::Survey;
+use rotamax_sources::{ListingRules, Survey};
 use rotamax_wire::{ListParts, NodeName, SurveyFiles};
 
 use super::{Context, steps::Slot};
@@ -71,7 +71,10 @@ impl Surveys {
                     && being_read.insert(it.stamps)
             });
             if inquiry.answer.is_none() || reads_contents {
-                let step = || SurveyFiles { listing: listing.clone(), reads_contents };
+                let step = || {
+                    let rules = ListingRules { reads_contents, ..listing.rules.clone() };
+                    SurveyFiles { listing: ListParts { rules, ..listing.clone() } }
+                };
                 cx.steps.start_aside(
                     cx.cluster,
                     &mut inquiry.slot,

@@ -187,5 +187,6 @@ fn stand_in(id: JobId, json: &[u8], events: &[AuditEvent]) -> Submission {
         validation: Vec::new(),
         validation_needs: Default::default(),
         validation_format: Default::default(),
+        given_options: Vec::new(),
     }
 }

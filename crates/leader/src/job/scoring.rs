@@ -91,7 +91,7 @@ impl Job {
             Ok(None)
         };
         if let Some(plan) = progress.plan.as_mut().filter(|_| progress.is_settled) {
-            plan.names = None;
+            (plan.names, plan.breaks) = Default::default();
         }
         let has_changed = *progress != before;
         match advanced {

@@ -56,6 +56,20 @@ pub(super) fn compression(name: &str, head: &[u8]) -> Option<Compression> {
     }
 }
 
+/// The compression, if it is one that is not unpacked, of a file that starts with `head`. Hadoop's codecs
+/// have no magic numbers, so only a file's name shows them.
+pub(super) fn unread_compression<'a>(name: &'a str, head: &[u8]) -> Option<&'a str> {
+    match (head, name.rsplit_once('.').map(|(_, extension)| extension)) {
+        ([0xfd, b'7', b'z', b'X', b'Z', 0, ..], _) => Some("xz"),
+        ([b'P', b'K', 3, 4, ..], _) => Some("zip"),
+        (_, it @ Some("7z" | "br" | "deflate" | "lz4" | "lzma" | "lzo" | "snappy")) => {
+            let is_binary = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
+            it.filter(|_| head.iter().any(is_binary))
+        }
+        _ => None,
+    }
+}
+
 /// Returns the memory that decompressing the start of this stream takes.
 pub fn decompressor_bytes(stored: impl Read) -> u64 {
     let mut head = Vec::new();

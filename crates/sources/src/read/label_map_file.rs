@@ -5,7 +5,10 @@ use std::path::Path;
 use encoding_rs_io::DecodeReaderBytes;
 use rotamax_base::{Error, Result, address};
 
-use super::store::{OpenFile, any_file, name_of};
+use super::{
+    access::any_file,
+    store::{OpenFile, name_of},
+};
 use crate::LabelMap;
 
 /// Reads a CSV file whose rows have an old label and its new name. It may have the header `old,new`.

@@ -4,6 +4,7 @@
 //! has [`sniff`] unpack it and [`dialect`] decide how its lines are rows, and takes those from a
 //! [`Decoder`]. The rows leave [`evidence`] of whether any could have meant something else.
 
+pub(crate) mod access;
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
 pub(crate) mod column_names;
@@ -26,7 +27,8 @@ mod number;
 mod open;
 pub(crate) mod parquet;
 pub(crate) mod part;
-pub(crate) mod partition;
+mod partition;
+pub(crate) mod partition_values;
 pub(crate) mod piece;
 mod piece_bytes;
 pub(crate) mod place;

@@ -11,11 +11,12 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result, address::S3};
 
 use super::{
+    access::FileAccess,
     lakehouse::{Lakehouse, uuid_in},
     parquet, s3,
     search::Search,
     snapshot::Snapshot,
-    store::{self, Entry, FileAccess},
+    store::{self, Entry},
 };
 use crate::{
     OpenFile,

@@ -3,12 +3,13 @@
 use std::{
     borrow::BorrowMut,
     collections::{BTreeMap, btree_map},
+    io::Read,
     path::Path,
     sync::Arc,
 };
 
 use rayon::prelude::*;
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,6 +29,9 @@ use crate::{
 const MOST_FILES_UNPACKED: usize = 64;
 const MOST_UNPACKING_BYTES: u64 = 8 << 20;
 
+/// A file is hashed this much at a time.
+const HASHING_BYTES: usize = 256 << 10;
+
 /// One file of a data set, with all that was decided about it when it was listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
@@ -37,6 +41,9 @@ pub struct Part {
     pub bytes: u64,
     /// The version that every piece of the file must find. A pipe has none.
     pub version: Option<FileVersion>,
+    /// A hash of all its bytes, if the listing has read them. It reads none in S3, which every machine
+    /// sees alike.
+    pub contents: Option<Digest>,
     /// The format that the file's name and start suggest, whatever the options are. If they give no
     /// evidence, or have not been looked at, it is that of the data set's other files.
     pub format: Format,
@@ -216,6 +223,14 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
     let mut parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
     look_into_compressed(&mut parts, access)?;
     share_format(&mut parts);
+    if search.rules.reads_contents {
+        search.hold_item(HASHING_BYTES)?;
+        let mut buffer = vec![0; HASHING_BYTES];
+        for part in parts.iter_mut().filter(|part| !s3::is_address(&part.name)) {
+            part.contents = Some(hash_contents(part, &mut buffer, access)?);
+        }
+        search.release_item(HASHING_BYTES);
+    }
     Ok(parts)
 }
 
@@ -321,6 +336,7 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         name,
         bytes,
         version,
+        contents: None,
         format,
         is_format_sure: is_sure,
         cutting,
@@ -328,6 +344,16 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         added_columns: Vec::new(),
         partition_values: partition_values.unwrap_or_default(),
     })
+}
+
+fn hash_contents(part: &Part, buffer: &mut [u8], access: FileAccess) -> Result<Digest> {
+    let piece = Piece { version: part.version, ..Piece::whole(&part.name, part.bytes) };
+    let (file, at_file) = (piece.open_file_through(access)?, |error: Error| error.at(&part.name));
+    let (mut stream, mut hasher) = (file.stream_from(0), Hasher::default());
+    while let count @ 1.. = stream.read(buffer).map_err(read_error).map_err(at_file)? {
+        hasher.update(&buffer[..count]);
+    }
+    file.check_unchanged().map(|()| hasher.finish()).map_err(at_file)
 }
 
 /// Allows a decompressor [`MOST_UNPACKING_BYTES`].

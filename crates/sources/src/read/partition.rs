@@ -5,41 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use percent_encoding::percent_decode_str;
 use rotamax_base::Result;
-use serde::{Deserialize, Serialize};
 
 use super::column_names::find_column;
 use crate::{Cell, Piece, ReadOptions};
 
 /// What stands in a folder's name for a missing value.
 const MISSING: &str = "__HIVE_DEFAULT_PARTITION__";
-
-/// The columns that a table's log gives for all the rows of one file. `None` is a null.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartitionValues(Box<[(String, Option<String>)]>);
-
-impl FromIterator<(String, Option<String>)> for PartitionValues {
-    fn from_iter<I: IntoIterator<Item = (String, Option<String>)>>(values: I) -> Self {
-        Self(values.into_iter().collect())
-    }
-}
-
-impl PartitionValues {
-    /// About how much they take in a message or a record.
-    pub fn text_bytes(&self) -> usize {
-        self.0
-            .iter()
-            .map(|(name, value)| 8 + name.len() + value.as_ref().map_or(2, String::len))
-            .sum()
-    }
-
-    pub(super) fn memory_bytes(&self) -> usize {
-        self.text_bytes() + size_of_val(&*self.0)
-    }
-
-    pub(super) fn value_mut(&mut self, column: &str) -> Option<&mut String> {
-        self.0.iter_mut().find(|(name, _)| name == column)?.1.as_mut()
-    }
-}
 
 /// Where a column's values are. `T` says where in a file.
 pub(super) enum ColumnIn<T> {
@@ -74,7 +45,7 @@ impl Partition {
             (decoded(name), FolderValue((value != MISSING).then(|| decoded(value).into())))
         });
         let lacking = piece.added_columns.iter().map(|name| (name, None));
-        let logged = piece.partition_values.0.iter().map(|(name, value)| (name, value.as_ref()));
+        let logged = piece.partition_values.iter();
         let of_table = lacking.chain(logged).map(|(name, value)| {
             (name.as_bytes().into(), FolderValue(value.map(|it| it.as_bytes().into())))
         });

@@ -24,6 +24,8 @@ pub struct ListingRules {
     pub in_turn: bool,
     /// Whether a path may have no files here, because another machine has them.
     pub may_lack_paths: bool,
+    /// Whether each file is read, to fill in [`crate::Part::contents`].
+    pub reads_contents: bool,
     /// The version at which to read each table, by its address. Any other is read at its newest.
     pub table_versions: BTreeMap<String, u64>,
 }

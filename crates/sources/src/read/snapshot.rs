@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use rotamax_base::{Error, Result};
 
-use super::{lakehouse::Lakehouse, partition::PartitionValues, search::Search};
+use super::{lakehouse::Lakehouse, partition_values::PartitionValues, search::Search};
 
 /// The files of one version of a table.
 pub(super) struct Snapshot {

@@ -11,7 +11,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use rotamax_base::Result;
 
 use super::{
-    compression::{Compression, compression, decompress},
+    compression::{Compression, compression, decompress, unread_compression},
     fasttext::LABEL_PREFIX,
     json_lines::is_json,
     libsvm,
@@ -100,6 +100,7 @@ pub fn detect_in_pipe<'a>(
         }
     }
     let is_plain = compression(name, &head).is_none()
+        && unread_compression(name, &head).is_none()
         && !is_utf16(&head)
         && !has_return_endings(name, &head, false);
     let plain = is_plain.then(|| format(name, &head[..head.len().min(HEAD_BYTES)]));
@@ -125,6 +126,12 @@ fn detect_unpacked<'a>(
     let mut detected = format(name, &head);
     if matches!(detected.format, Format::Parquet | Format::Rows) {
         return Ok((Box::new(Cursor::new(head).chain(stream)), detected));
+    }
+    if let Some(codec) = unread_compression(name, &head) {
+        let problem = format!(
+            "the file is compressed with {codec}, and only gzip, zstd and bzip2 are unpacked"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
     }
     let mut is_whole = head.len() < HEAD_BYTES;
     let may_be_comments = detected.format == Format::Tsv && !detected.is_sure;

@@ -13,9 +13,10 @@ use rotamax_base::{Error, Result, address};
 
 use crate::{
     read::{
+        access::FileAccess,
         delta,
         lakehouse::Lakehouse,
-        partition::PartitionValues,
+        partition_values::PartitionValues,
         read_log::{LoggedFile, ReadLog},
         s3,
         search::Search,
@@ -31,18 +32,6 @@ pub type Stream<'a> = Box<dyn Read + Send + 'a>;
 const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
 const DEEPEST: usize = 32;
-
-/// A path that leads to a file or folder which has been checked, for as long as the value lives.
-pub type CheckedPath = Box<dyn AsRef<Path> + Send>;
-
-/// Decides whether a file, a folder or an S3 address may be read. What is then opened is the path
-/// that it returns and not the name, which may meanwhile have come to mean another file.
-pub type FileAccess<'a> = &'a (dyn Fn(&str) -> Result<CheckedPath> + Sync);
-
-/// The [`FileAccess`] of a program that reads for its own user, and so may read whatever it can.
-pub fn any_file(name: &str) -> Result<CheckedPath> {
-    Ok(Box::new(name.to_owned()))
-}
 
 /// A file that a listing has found.
 pub struct Entry {

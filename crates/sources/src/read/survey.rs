@@ -1,12 +1,9 @@
 //! A short account of the files that one machine sees, by which machines can tell whether they see the same.
 
-use std::io::Read;
-
-use rotamax_base::{Digest, Hasher, Result};
+use rotamax_base::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
 
-use super::read_error;
-use crate::{FileAccess, Part, cut_pieces};
+use crate::Part;
 
 /// Describes the files of one listing, in their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,13 +19,14 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// The memory that [`Self::with_contents`] takes.
-    pub const READING_BYTES: usize = 256 << 10;
-
-    /// Describes these files without reading them.
+    /// Describes these files.
     pub fn of<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Self {
         let (mut files, mut looks, mut stamps) = (0, Hasher::default(), Hasher::default());
+        let mut contents: Option<Hasher> = None;
         for part in parts {
+            if let Some(digest) = part.contents {
+                contents.get_or_insert_default().update(&digest.0);
+            }
             let [sample, times_and_inode @ ..] = part.version.unwrap_or_default().stamp();
             looks
                 .update(part.name.as_bytes())
@@ -40,7 +38,7 @@ impl Survey {
         }
         let looks = looks.finish();
         stamps.update(&looks.0);
-        Self { files, looks, stamps: stamps.finish(), contents: None }
+        Self { files, looks, stamps: stamps.finish(), contents: contents.map(|it| it.finish()) }
     }
 
     /// Whether the two have the same names and bytes. It is `None` until the contents of both are known,
@@ -50,21 +48,5 @@ impl Survey {
             true => Some(self.looks == other.looks),
             false => Some(self.contents? == other.contents?),
         }
-    }
-
-    /// Reads all the files, except for those in S3, which every machine sees alike.
-    pub fn with_contents(parts: &[Part], access: FileAccess) -> Result<Self> {
-        let (mut hasher, mut buffer) = (Hasher::default(), vec![0; Self::READING_BYTES]);
-        for part in parts.chunks(1).filter(|part| !crate::is_s3_address(&part[0].name)) {
-            let piece = cut_pieces(part, u64::MAX).remove(0);
-            let file = piece.open_file_through(access)?;
-            let mut stream = file.stream_from(0);
-            let at_file = |error: rotamax_base::Error| error.at(&piece.name);
-            while let count @ 1.. = stream.read(&mut buffer).map_err(read_error).map_err(at_file)? {
-                hasher.update(&buffer[..count]);
-            }
-            file.check_unchanged().map_err(at_file)?;
-        }
-        Ok(Self { contents: Some(hasher.finish()), ..Self::of(parts) })
     }
 }

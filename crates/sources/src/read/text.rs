@@ -24,6 +24,9 @@ const FEWEST_ROWS_IN_A_LINE: usize = 3;
 /// The same, if the user has stated the format.
 const FEWEST_ROWS_IN_A_STATED_LINE: usize = 32;
 
+/// A first line whose text has more words than this is a row, however rare its label is.
+const MOST_WORDS_IN_A_NAME: usize = 4;
+
 /// The decoder of raw text.
 pub(super) struct Text<'a> {
     records: Records<'a>,
@@ -162,6 +165,9 @@ fn first_line(label: &[u8], text: &[u8]) -> FirstLine {
     match names_a_column || text.contains(&b'\t') {
         true => FirstLine::OfTable,
         false if is_one_word(text) => FirstLine::OneWord,
+        false if text.split(|&byte| byte == b' ').nth(MOST_WORDS_IN_A_NAME).is_some() => {
+            FirstLine::Sentence
+        }
         false => FirstLine::Ordinary,
     }
 }

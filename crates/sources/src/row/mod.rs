@@ -65,7 +65,9 @@ pub struct RawRow {
 /// What the first line of raw text has in common with a header, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FirstLine {
-    /// It is a label and several words.
+    /// Its text is too long to be a column's name.
+    Sentence,
+    /// It is a label and a few words.
     Ordinary,
     /// Its text is one word.
     OneWord,

@@ -4,35 +4,38 @@ use std::sync::Arc;
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_runtime::{MAX_FRAME_BYTES, check_message_size};
-use rotamax_sources::{FileAccess, Part, Search, Survey, list_parts_with};
+use rotamax_sources::{Part, Search, Survey, list_parts_with};
 use rotamax_wire::{Failure, ListParts, SurveyFiles};
 
 use super::{StepContext, parse::unreadable};
 use crate::memory::Need;
 
+/// A listing only estimates its size. It is stopped at this much, and a shorter one is measured at its end.
+const HOPELESS_LIST_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
+
 /// Lists the files under the job's paths.
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
-    with_parts(cx, step, |parts, _| match check_message_size(&parts) {
+    with_parts(cx, step, |parts| match check_message_size(&parts) {
         Ok(()) => Ok(parts),
-        Err(error) => Err(error.at("the list of the files is too long to send")),
+        Err(error) => Err(Error::bad_input(format!(
+            "the list of the {} files is too long to send ({error}). Join them into fewer files, or \
+             give them shorter paths",
+            parts.len()
+        ))),
     })
     .await
 }
 
 /// Describes those files.
 pub(super) async fn survey(cx: &StepContext<'_>, step: &SurveyFiles) -> Result<Survey, Failure> {
-    let describe: fn(Vec<Part>, FileAccess) -> _ = match step.reads_contents {
-        true => |parts, access| Survey::with_contents(&parts, access),
-        false => |parts, _| Ok(Survey::of(&parts)),
-    };
-    with_parts(cx, &step.listing, describe).await
+    with_parts(cx, &step.listing, |parts| Ok(Survey::of(&parts))).await
 }
 
 /// Lists the files within the step's memory, and gives them to `finish` on the same thread.
 async fn with_parts<T: Send + 'static>(
     cx: &StepContext<'_>,
     step: &ListParts,
-    finish: fn(Vec<Part>, FileAccess) -> Result<T>,
+    finish: fn(Vec<Part>) -> Result<T>,
 ) -> Result<T, Failure> {
     let (machine, permit) = (cx.ingester.machine.clone(), Arc::clone(&cx.permit));
     let ListParts { paths, rules, only, most_memory_bytes } = step.clone();
@@ -41,10 +44,10 @@ async fn with_parts<T: Send + 'static>(
         let is_wanted = |name: &str| only.as_ref().is_none_or(|names| names.contains(name));
         let reserve = |bytes| match most_memory_bytes.filter(|&most| bytes > most) {
             Some(most) => Err(too_many_files(most)),
-            None => permit.set(Need::Fixed, bytes + Survey::READING_BYTES as u64),
+            None => permit.set(Need::Fixed, bytes),
         };
         let search = Search::new(rules).through(&access).only(&is_wanted);
-        finish(list_parts_with(&paths, &search.within(&reserve, MAX_FRAME_BYTES as u64))?, &access)
+        finish(list_parts_with(&paths, &search.within(&reserve, HOPELESS_LIST_BYTES))?)
     };
     cx.read(step.users_path(), work).await?.map_err(|error| {
         let shortage = cx.permit.take_shortage().filter(|_| error.kind != ErrorKind::BadInput);

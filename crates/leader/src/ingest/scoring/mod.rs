@@ -30,6 +30,7 @@ use self::{folder::Errands, parts::Parts};
 use super::{
     Context,
     listing::Listing,
+    replacements::Replacements,
     steps::{BlockedStep, StepScheduler},
 };
 use crate::{cluster::Cluster, repair::DesiredObjects};
@@ -56,6 +57,7 @@ impl ScoringJob<'_> {
 pub(crate) struct Scoring {
     steps: StepScheduler,
     listing: Listing,
+    replacements: Replacements,
     parts: Option<Parts>,
     tallies: Tallies,
     /// The steps on the folder of answers, of each of three kinds, once they are due.
@@ -72,6 +74,7 @@ impl Default for Scoring {
         Self {
             steps: StepScheduler::new(false),
             listing,
+            replacements: Replacements::default(),
             parts,
             tallies,
             preparing,
@@ -111,17 +114,11 @@ impl Scoring {
                 return Ok(None);
             }
         }
-        let Some(parts) = &mut self.parts else { return Ok(None) };
-        if let Some(readers) = &mut self.listing.readers {
-            let (submission, steps) = (job.submission, &mut self.steps);
-            readers.advance(&mut Context {
-                cluster,
-                submission,
-                steps,
-                waiting_for: None,
-                ended: Vec::new(),
-            })?;
+        if self.follow_files(cluster, job)? {
+            *self = Self::default();
+            return self.advance(cluster, job, progress);
         }
+        let Some(parts) = &mut self.parts else { return Ok(None) };
         let preparing = self.preparing.get_or_insert_with(|| {
             Errands::everywhere(
                 parts.sites(),
@@ -173,6 +170,19 @@ impl Scoring {
         Ok(Some(findings))
     }
 
+    /// Keeps track of which nodes have the files. Returns whether to start again as a new leader would,
+    /// because a machine's files have turned up elsewhere or that machine is gone for good.
+    fn follow_files(&mut self, cluster: &mut Cluster, job: ScoringJob) -> Result<bool> {
+        let Some(parts) = &self.parts else { return Ok(false) };
+        let lacking = parts.lacking_nodes(cluster, job.record.request.out.is_some());
+        let are_gone = !lacking.iter().any(|node| cluster.members.may_return(node));
+        let (submission, steps) = (job.submission, &mut self.steps);
+        let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        self.listing.readers.iter_mut().try_for_each(|readers| readers.advance(&mut cx))?;
+        let found = self.replacements.advance(&mut cx, !lacking.is_empty())?;
+        Ok(!lacking.is_empty() && (are_gone || found.is_some_and(|it| parts.are_among(&it))))
+    }
+
     /// Lists the files and cuts them into parts, as an earlier leader has if there was one.
     fn plan(
         &mut self,
@@ -187,6 +197,8 @@ impl Scoring {
         let (submission, steps) = (job.submission, &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
         self.listing.in_turn = true;
+        // Once a machine is lost, only these hashes can show that a copy of its files is a true one.
+        self.listing.reads_contents = matches!(submission.source, Source::Local { .. });
         if let Some(plan) = &progress.plan {
             self.listing.look_for(plan.input.as_ref(), plan.names.as_ref());
         }
@@ -197,7 +209,8 @@ impl Scoring {
             .plan
             .as_ref()
             .map_or_else(|| plan::part_bytes(cluster, &needs, &files), |it| it.part_bytes);
-        let (plan, parts) = plan::cut(files, part_bytes);
+        let breaks = progress.plan.as_ref().map_or(&[][..], |it| &it.breaks);
+        let (plan, parts) = plan::cut(files, part_bytes, breaks);
         let plan = ScoringPlan {
             names: self.listing.only.take(),
             input: self.listing.input.take(),

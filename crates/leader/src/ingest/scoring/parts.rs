@@ -19,7 +19,10 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    ingest::steps::{Slot, StepScheduler, is_spared},
+    ingest::{
+        listing::FoundFiles,
+        steps::{Slot, StepScheduler, is_spared},
+    },
     tasks::TaskHandle,
 };
 
@@ -90,6 +93,21 @@ impl Parts {
 
     pub fn sites(&self) -> Vec<Site> {
         self.sites.keys().cloned().collect()
+    }
+
+    /// The nodes of each machine that is down and has parts to score or, if `writes`, a folder to tend.
+    pub fn lacking_nodes(&self, cluster: &Cluster, writes: bool) -> Vec<&NodeName> {
+        let needed = self.sites.iter().filter(|(_, parts)| writes || !parts.waiting.is_empty());
+        let machines = needed.filter_map(|(site, _)| site.as_deref());
+        machines
+            .filter(|nodes| !nodes.iter().any(|it| cluster.members.is_up(it)))
+            .flatten()
+            .collect()
+    }
+
+    /// Whether the machines that are up have files that look like all of the job's.
+    pub fn are_among(&self, found: &FoundFiles) -> bool {
+        self.parts.iter().flat_map(|part| &part.pieces).all(|piece| found.has_file_of(piece))
     }
 
     /// Each site, with those of its parts that have a file of answers.

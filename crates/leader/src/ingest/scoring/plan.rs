@@ -12,6 +12,8 @@ use crate::{cluster::Cluster, ingest::input::Origin, membership::Member};
 /// Small files are joined, but leave at least this many parts, and a part has at most that many files.
 const FEWEST_JOINED_PARTS: usize = 8;
 const MOST_JOINED_FILES: usize = 1024;
+/// More [`ScoringPlan::breaks`] than this would make too large a record.
+const MOST_BREAKS: usize = 16_384;
 
 /// The nodes of the one machine that has some files, or `None` if every node can read them.
 pub(super) type Site = Option<Arc<[NodeName]>>;
@@ -63,20 +65,30 @@ pub(super) fn part_bytes(cluster: &Cluster, needs: &ScoringNeeds, files: &[File]
     )
 }
 
-/// Cuts and joins the files into parts of about `part_bytes`, in the order of their rows.
-pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>) {
+/// Cuts and joins the files into parts of about `part_bytes`, in the order of their rows. `earlier_breaks`
+/// are those of an earlier [`ScoringPlan`].
+pub(super) fn cut(
+    files: Vec<File>,
+    part_bytes: u64,
+    earlier_breaks: &[u32],
+) -> (ScoringPlan, Vec<Part>) {
     let most_files = files.len().div_ceil(FEWEST_JOINED_PARTS).min(MOST_JOINED_FILES);
     let (mut parts, mut hasher) = (Vec::<Part>::new(), Hasher::default());
+    let (mut breaks, mut piece_number) = (Vec::new(), 0);
     for (file, origin) in files {
         let site = if let Origin::Machine(nodes) = origin { Some(nodes) } else { None };
         // A file that is only a little larger is not cut once more.
         for piece in cut_pieces(&[file.read_by_any_model()], part_bytes + part_bytes / 8) {
             let has_room = |last: &Part| {
-                last.site == site
-                    && last.pieces.len() < most_files
-                    && last.bytes + piece.bytes <= part_bytes
+                last.pieces.len() < most_files && last.bytes + piece.bytes <= part_bytes
             };
-            if !parts.last().is_some_and(has_room) {
+            let open = parts.last().filter(|last| has_room(last));
+            let is_break = open.is_some_and(|it| {
+                it.site != site || earlier_breaks.binary_search(&piece_number).is_ok()
+            });
+            breaks.extend((is_break && breaks.len() < MOST_BREAKS).then_some(piece_number));
+            piece_number += 1;
+            if open.is_none() || is_break {
                 parts.push(Part { pieces: Vec::new(), bytes: 0, site: site.clone() });
             }
             hasher.update(piece.name.as_bytes()).update(&parts.len().to_le_bytes());
@@ -93,6 +105,7 @@ pub(super) fn cut(files: Vec<File>, part_bytes: u64) -> (ScoringPlan, Vec<Part>)
             parts: parts.len() as u32,
             names: None,
             input: None,
+            breaks,
         },
         parts,
     )

@@ -18,7 +18,7 @@ use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::Value;
 
 use crate::{
-    read::{json_error, partition::PartitionValues, search::Search},
+    read::{json_error, partition_values::PartitionValues, search::Search},
     support::panics::guarded,
 };
 

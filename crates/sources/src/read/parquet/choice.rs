@@ -2,6 +2,7 @@
 
 use parquet::{
     basic::{ConvertedType, LogicalType},
+    file::metadata::ParquetMetaData,
     schema::types::{ColumnDescriptor, SchemaDescriptor, Type},
 };
 use rotamax_base::{Error, Result};
@@ -253,6 +254,19 @@ impl Role {
         Kind::of(&column).is_some_and(|kind| self.kinds.contains(&kind))
             && column.max_rep_level() == i16::from(self.is_list)
     }
+}
+
+/// The name of a list of integers that is not read, and has exactly as many items as the `values` in
+/// every row group. It may hold their indices.
+pub(super) fn unread_indices(metadata: &ParquetMetaData, values: usize) -> Option<String> {
+    let schema = metadata.file_metadata().schema_descr();
+    let is_as_long = |other: usize| {
+        let mut groups = metadata.row_groups().iter();
+        groups.all(|it| it.column(other).num_values() == it.column(values).num_values())
+    };
+    let mut others = (0..schema.num_columns()).filter(|&other| other != values);
+    let found = others.find(|&other| INDICES.suits(schema, &[other]) && is_as_long(other))?;
+    schema.column(found).path().parts().first().cloned()
 }
 
 /// The name that the file has for the column `name`, which may differ in its case.

@@ -23,6 +23,7 @@ use super::{
     pages::CheckedPages,
     source::Source,
     unpacking::Unpacker,
+    wide_decimal,
 };
 use crate::{
     RowId,
@@ -38,8 +39,8 @@ const BATCH_ROWS: i64 = 256;
 const BATCH_VALUES: i64 = 16 << 10;
 const BATCH_STORED_BYTES: i64 = 256 << 10;
 
-/// An `i128` holds every decimal of this precision.
-const MOST_DECIMAL_DIGITS: i32 = 38;
+/// The precision of a decimal of 256 bits, as Arrow and BigQuery declare it.
+const MOST_DECIMAL_DIGITS: i32 = 77;
 
 /// How many rows are decoded at a time from this column of a row group that has `rows`.
 pub fn batch_rows(chunk: &ColumnChunkMetaData, rows: i64) -> usize {
@@ -342,6 +343,25 @@ impl Column {
                 if let Ok(uuid) = Uuid::from_slice(value.data()) {
                     *value = uuid.to_string().into_bytes().into();
                 }
+            }
+        }
+        if let Meaning::WideDecimal { places } = self.meaning {
+            let spelt = |digits: &[u8]| match digits.len() {
+                ..=wide_decimal::MOST_BYTES => Ok(wide_decimal::spell(digits, places.into())),
+                _ => Err(Error::bad_input("a decimal has over 256 bits").at(self.about.path())),
+            };
+            match &mut self.batch {
+                AnyBatch::Fixed(batch) => {
+                    for value in &mut batch.values {
+                        *value = spelt(value.data())?.into();
+                    }
+                }
+                AnyBatch::Text(batch) => {
+                    for value in &mut batch.values {
+                        *value = spelt(value.data())?.into();
+                    }
+                }
+                _ => {}
             }
         }
         if self.levels.is_empty() {

@@ -14,6 +14,9 @@ use crate::{
     row::cell::{Cell, Frequency, MICROSECONDS_IN_A_DAY},
 };
 
+/// An `i128` holds every decimal of this precision.
+const MOST_NARROW_DIGITS: i32 = 38;
+
 /// What is needed, in addition to the schema, to interpret the values of a file's columns.
 pub struct Meanings {
     /// For each column of durations, by name, the nanoseconds in its unit.
@@ -55,6 +58,10 @@ pub enum Meaning {
     Decimal {
         places: u8,
     },
+    /// The reader spells each value out as it decodes it.
+    WideDecimal {
+        places: u8,
+    },
     Date,
     /// A timestamp, with the number of nanoseconds in its unit.
     Timestamp(i64),
@@ -86,6 +93,9 @@ impl Meaning {
         };
         match (column.converted_type(), column.logical_type_ref()) {
             (ConvertedType::UINT_32 | ConvertedType::UINT_64, _) => Self::Unsigned,
+            (ConvertedType::DECIMAL, _) if column.type_precision() > MOST_NARROW_DIGITS => {
+                Self::WideDecimal { places: column.type_scale().clamp(0, 255) as u8 }
+            }
             (ConvertedType::DECIMAL, _) => {
                 Self::Decimal { places: column.type_scale().clamp(0, 40) as u8 }
             }
@@ -132,7 +142,9 @@ impl Meaning {
         match self {
             Self::Plain | Self::Float16 | Self::Uuid => Cell::Integer(signed.into()),
             Self::Unsigned => Cell::Integer(unsigned.into()),
-            Self::Decimal { places } => Cell::Decimal { digits: signed.into(), places },
+            Self::Decimal { places } | Self::WideDecimal { places } => {
+                Cell::Decimal { digits: signed.into(), places }
+            }
             Self::Date => Cell::Timestamp(signed.saturating_mul(MICROSECONDS_IN_A_DAY)),
             Self::Timestamp(unit) => Cell::Timestamp(microseconds(unit)),
             Self::Duration(unit) => Cell::Duration(microseconds(unit)),

@@ -6,6 +6,7 @@ mod choice;
 mod column;
 mod cursor;
 mod decoded;
+mod lz4;
 mod meaning;
 mod outline;
 mod pages;
@@ -14,6 +15,7 @@ mod thrift;
 mod tracker;
 mod unpacking;
 mod vector;
+mod wide_decimal;
 
 use std::{io, ops::Range};
 
@@ -27,7 +29,7 @@ use parquet::{
 use rotamax_base::{Error, Result};
 
 use self::{
-    choice::{Columns, Input, lacks_list},
+    choice::{Columns, Input, lacks_list, unread_indices},
     column::Column,
     meaning::Meanings,
 };
@@ -66,6 +68,8 @@ struct Parquet {
     least_dense_width: u64,
     /// See [`Lists::shortest_dense_row`].
     shortest_dense_row: Option<u64>,
+    /// If the values are read without indices, a list that may hold those.
+    unread_indices: Option<String>,
     /// The row groups from the next one that the piece needs, to the end of the file.
     groups: Range<usize>,
     columns: Option<Columns<Column>>,
@@ -126,7 +130,10 @@ pub(super) fn decoder(
                 meanings.check_input(&schema.column(*index), input)?;
             }
         }
+        let dense_values =
+            chosen.values.filter(|_| chosen.indices.is_none() && purpose == Purpose::Training);
         Ok(Box::new(Parquet {
+            unread_indices: dense_values.and_then(|values| unread_indices(metadata, values)),
             meanings,
             purpose,
             least_dense_width: if chosen.indices.is_none() { options.indexed_width } else { 0 },
@@ -279,6 +286,14 @@ impl Decoder for Parquet {
                     .into());
             }
             if columns.indices.is_none() && columns.values.is_some() && width > 0 {
+                if let Some(name) = &self.unread_indices
+                    && self.shortest_dense_row.is_some_and(|other| other != width)
+                {
+                    return Err(Error::bad_input(format!(
+                        "the lists of values differ in length, as those of `{name}` do, so they are not \
+                         dense rows; name their indices with --indices-column"
+                    )).into());
+                }
                 self.shortest_dense_row = self.shortest_dense_row.into_iter().chain([width]).min();
             }
             Ok(true)

@@ -24,16 +24,11 @@ use parquet::{
 };
 use rotamax_base::ByteSize;
 
-use super::{failure, source::Source, thrift};
+use super::{failure, lz4, source::Source, thrift};
 
 const LARGEST_PAGE_BYTES: u64 = 256 << 20;
 /// A header is looked for in this many bytes, in turn. It is long only if it quotes long strings.
 const HEADER_BYTES: [u64; 4] = [8 << 10, 128 << 10, 2 << 20, 32 << 20];
-/// Some old writers stored LZ4 as frames, which start like this. The crate unpacks those without a
-/// bound too, but they grow at most this many times.
-const LZ4_FRAME_MAGIC: &[u8] = b"\x04\x22\x4d\x18";
-const LZ4_GROWTH: u64 = 255;
-
 /// Brotli's decoder takes up to about this much besides its window, and reads this much at a time.
 const BROTLI_TABLE_BYTES: u64 = 4 << 20;
 const BROTLI_INPUT_BYTES: usize = 4 << 10;
@@ -63,7 +58,7 @@ fn brotli_window_bytes(packed: &[u8]) -> Option<u64> {
 
 /// Gives out the unpacked pages of one column in one row group.
 pub struct Unpacker {
-    /// The crate's reader. It leaves gzip and Brotli pages as they are stored.
+    /// The crate's reader. It leaves gzip, Brotli and LZ4 pages as they are stored.
     pub stored: SerializedPageReader<ColumnBytes>,
     bytes: Arc<ColumnBytes>,
     /// The compression that is left to this type, if any is.
@@ -72,15 +67,14 @@ pub struct Unpacker {
 
 impl Unpacker {
     pub fn open(source: &Source, chunk: &ColumnChunkMetaData, rows: i64) -> Result<Self> {
-        let compression = Some(chunk.compression())
-            .filter(|it| matches!(it, Compression::GZIP(_) | Compression::BROTLI(_)));
-        let is_lz4 = chunk.compression() == Compression::LZ4;
+        let compression = Some(chunk.compression()).filter(|it| {
+            matches!(it, Compression::GZIP(_) | Compression::BROTLI(_) | Compression::LZ4)
+        });
         let chunk = (chunk.clone().into_builder())
             .set_compression(compression.map_or(chunk.compression(), |_| Compression::UNCOMPRESSED))
             .set_dictionary_page_offset(dictionary_offset(chunk))
             .build()?;
-        let bytes =
-            Arc::new(ColumnBytes { source: source.clone(), is_lz4, page_bytes: Arc::default() });
+        let bytes = Arc::new(ColumnBytes { source: source.clone(), page_bytes: Arc::default() });
         let stored = SerializedPageReader::new(bytes.clone(), &chunk, rows.try_into()?, None)?;
         Ok(Self { stored, bytes, compression })
     }
@@ -117,7 +111,14 @@ impl Unpacker {
         let (plain, packed) = stored.split_at_checked(plain_bytes).ok_or_else(damaged)?;
         let mut page = Vec::with_capacity(size + 1);
         page.extend_from_slice(plain);
-        if let left @ 1.. = size.saturating_sub(plain_bytes) {
+        if self.compression == Some(Compression::LZ4) && size > plain_bytes {
+            self.bytes
+                .source
+                .tracker
+                .ask_for_more((stored.len() + size) as u64 + lz4::decoder_bytes(packed))?;
+            page.resize(size, 0);
+            lz4::unpack(packed, &mut page[plain_bytes..]).ok_or_else(damaged)?;
+        } else if let left @ 1.. = size.saturating_sub(plain_bytes) {
             let decoder: Box<dyn Read> = if matches!(self.compression, Some(Compression::GZIP(_))) {
                 Box::new(flate2::bufread::MultiGzDecoder::new(packed))
             } else {
@@ -143,7 +144,6 @@ pub fn damaged() -> ParquetError {
 #[derive(Clone)]
 pub struct ColumnBytes {
     source: Source,
-    is_lz4: bool,
     /// The unpacked size that the last header has stated.
     page_bytes: Arc<AtomicU64>,
 }
@@ -206,9 +206,7 @@ impl ChunkReader for ColumnBytes {
         // The page is held packed and unpacked at once, in addition to the page that it replaces.
         let (tracker, page_bytes) = (&self.source.tracker, self.page_bytes.load(Relaxed));
         let stored = self.source.get_bytes(start, length)?;
-        let is_frame = self.is_lz4 && memchr::memmem::find(&stored, LZ4_FRAME_MAGIC).is_some();
-        let frame_bytes = if is_frame { 2 * LZ4_GROWTH * length as u64 } else { 0 };
-        tracker.ask_for_more(length as u64 + page_bytes.max(frame_bytes))?;
+        tracker.ask_for_more(length as u64 + page_bytes)?;
         Ok(stored)
     }
 }
