@@ -253,12 +253,21 @@ impl Cluster {
 
     /// Starts a node, unless it is running.
     pub fn boot(&self, node: usize) {
+        self.boot_as(node, &self.plans[node]);
+    }
+
+    /// Kills a node, and starts it with another `--disk`, which lasts until it is next started.
+    pub fn restart_with_disk(&self, node: usize, disk_bytes: u64) {
+        self.crash(node);
+        self.boot_as(node, &NodePlan { disk_bytes, ..self.plans[node].clone() });
+    }
+
+    fn boot_as(&self, node: usize, plan: &NodePlan) {
         if self.process(node).is_some() {
             return;
         }
         trace::note(format_args!("node{node} starts"));
         disk::note_boot(node);
-        let plan = &self.plans[node];
         let process = Process::new(format!("node{node}"), plan.clock_rate, plan.longest_work);
         self.processes.borrow_mut()[node] = Some(process);
         let (spec, plan) = (plan.spec(node), plan.clone());

@@ -63,6 +63,16 @@ impl Cluster {
         Source::Shared(vec![path])
     }
 
+    /// Writes the job's files to a folder that only this machine can read, and returns its path.
+    pub fn put_only_on(&self, host: usize, job: &TinyJob) -> String {
+        let folder = TempDir::new().expect("there is a temporary folder");
+        let path = folder.path().join(format!("only-on-host-{host}"));
+        fs::create_dir(&path).expect("the folder has room");
+        Files::Unchanged.write(job, &path);
+        self.keep_folder(folder);
+        path.to_string_lossy().into_owned()
+    }
+
     /// Changes the files that the nodes read for a job which still needs them. The job cannot finish.
     pub fn change_files_before_they_are_stored(&self, job: JobId, files: Files) {
         let records = promises::records(job).expect("it has been submitted");

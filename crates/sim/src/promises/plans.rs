@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_wire::{Command, EarlierWork, FencingToken, LapPosition, Leg, News, Task};
+use rotamax_wire::{Command, EarlierWork, FencingToken, JobId, LapPosition, Leg, News, Task};
 
 use crate::trace::require;
 
@@ -16,6 +16,11 @@ pub(super) struct Plans {
     tasks: BTreeMap<FencingToken, (FencingToken, bool)>,
     /// For each plan, the tasks that carry on such work, each with the last plan of its accumulator.
     adopted: BTreeMap<FencingToken, BTreeMap<FencingToken, FencingToken>>,
+    /// The job and the epoch of each plan.
+    epochs: BTreeMap<FencingToken, (Option<JobId>, u32)>,
+    /// For each of those, the latest plan under which any leader has given orders. The nodes that
+    /// had them may all have died since.
+    latest: BTreeMap<(Option<JobId>, u32), FencingToken>,
     /// For each plan, the tiles that some leg has been given the right to count.
     rights: BTreeMap<FencingToken, BTreeSet<LapPosition>>,
 }
@@ -26,17 +31,21 @@ fn rights_of(leg: &Leg) -> impl Iterator<Item = LapPosition> {
 
 impl Plans {
     pub fn see_command(&mut self, command: &Command) {
-        if let Command::Start(token, _, task) = command
+        if let Command::Start(token, job, task) = command
             && let Task::Rotate(task) = &**task
         {
             let adopts = matches!(task.carries_on, Some(EarlierWork::OfLastLeader));
             self.tasks.insert(*token, (task.plan, adopts));
+            self.epochs.insert(task.plan, (*job, task.epoch));
         }
         let Command::Orders(token, orders) = command else { return };
         let Some(&(plan, _)) = self.tasks.get(token) else { return };
+        let latest = self.latest.entry(self.epochs[&plan]).or_insert(plan);
+        let before = Some(*latest).filter(|&latest| latest < plan);
+        *latest = plan.max(*latest);
         if let Some(adopted) = self.adopted.get(&plan).filter(|it| it.contains_key(token)) {
             require!(
-                adopted.get(token) == adopted.values().max(),
+                adopted.get(token) == adopted.values().chain(&before).max(),
                 "promise 3: task {token} has adopted an accumulator that had been fenced off"
             );
         }

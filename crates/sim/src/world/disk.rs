@@ -58,6 +58,7 @@ struct Drive {
     /// The inode of each punched hole that a power loss may undo.
     unsynced_holes: Vec<u64>,
     write_error: Option<ErrorKind>,
+    removals_fail: bool,
     /// What is wrong with every read, and since when.
     read_fault: Option<(ReadFault, Duration)>,
     /// The numbers of the copies whose reads fail, as they would on a bad sector.
@@ -323,6 +324,11 @@ pub fn fail_writes(node: usize, kind: Option<ErrorKind>) {
     with(node, |drive| drive.write_error = kind);
 }
 
+/// Makes every removal of a file from a node's disk fail, or work again.
+pub fn fail_removals(node: usize, fail: bool) {
+    with(node, |drive| drive.removals_fail = fail);
+}
+
 /// Makes every read of a node's disk go wrong in this way, or with `None` heals the disk.
 pub fn fail_reads(node: usize, fault: Option<ReadFault>) {
     with(node, |drive| drive.read_fault = fault.map(|fault| (fault, now())));
@@ -384,6 +390,10 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> Result<()> {
         check_reachable(self.0)?;
+        if with(self.0, |drive| drive.removals_fail) {
+            trace::count("small fault: failed removals");
+            return Err(Error::new(ErrorKind::Io, "the file cannot be removed"));
+        }
         let removed = with(self.0, |drive| drive.files.0.remove_entry(name));
         let (name, file) = removed.ok_or_else(|| not_found(name))?;
         match file.saved_digest() {

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use rotamax_base::{ErrorKind, Result};
 use rotamax_sim::{etcd, network};
-use rotamax_wire::{DrainState, RecoverOptions};
+use rotamax_wire::{DrainState, Durability, RecoverOptions, Source, Timeouts};
 
 use crate::*;
 
@@ -13,7 +13,7 @@ fn long_job() -> JobPlan {
     JobPlan { epochs: 40, data_seed: 7, ..JobPlan::default() }
 }
 
-fn take_away(cluster: &Cluster, node: usize) {
+pub fn take_away(cluster: &Cluster, node: usize) {
     cluster.lose_power(node);
     disk::replace(node, disk::Image::default());
 }
@@ -25,7 +25,7 @@ async fn give_notice(cluster: &Cluster, nodes: &[usize], time: Duration) -> Vec<
 }
 
 /// Each node's disk goes at the moment at which its process ends.
-async fn reclaim(cluster: &Cluster, nodes: &[usize]) {
+pub async fn reclaim(cluster: &Cluster, nodes: &[usize]) {
     let reclaim_one = async |&node: &usize| {
         assert_eq!(give_notice(cluster, &[node], NOTICE).await, [Ok(())]);
         take_away(cluster, node);
@@ -269,5 +269,111 @@ fn a_new_leader_does_not_wait_for_the_nodes_that_had_gone_before_its_election() 
         let elected_at = now();
         assert_eq!(query(&cluster, job).await, Ok(3));
         assert!(now() - elected_at < seconds(2), "it took {:?}", now() - elected_at);
+    });
+}
+
+/// The numbers of the fsynced copies on these nodes.
+fn saved_on(nodes: &[usize]) -> BTreeSet<u64> {
+    let copies = disk::all_copies().into_iter().filter(|(node, _)| nodes.contains(node));
+    copies.filter(|(_, it)| it.durability == Durability::Fsynced).map(|(_, it)| it.number).collect()
+}
+
+#[test]
+fn nodes_that_a_supervisor_starts_again_after_their_notice_take_no_copies() {
+    on_many_seeds(|| async {
+        let (cluster, first) = finished_job(6).await;
+        sleep(seconds(30)).await;
+        let block = records(first).unwrap().blocks(3).next().unwrap().object.digest;
+        let going = Vec::from_iter(disk::saved_copies(block).iter().map(|it| it.node));
+        assert_eq!(give_notice(&cluster, &going, NOTICE).await, [Ok(()), Ok(())]);
+        let before = saved_on(&going);
+        for _ in 0..2 {
+            going.iter().for_each(|&node| cluster.crash(node));
+            going.iter().for_each(|&node| cluster.boot(node));
+            sleep(seconds(30)).await;
+        }
+        let second = cluster.submit(&long_job().prepare()).await.unwrap();
+        assert_finishes(&cluster, second).await;
+        sleep(seconds(60)).await;
+        assert!(saved_on(&going).is_subset(&before));
+        assert_eq!([first, second].map(|job| fewest_copies_outside(job, &going)), [2, 2]);
+        going.iter().for_each(|&node| take_away(&cluster, node));
+        assert_survives(&cluster, first).await;
+        assert_survives(&cluster, second).await;
+    });
+}
+
+#[test]
+fn a_cluster_works_after_each_node_in_turn_has_been_given_notice_and_started_again() {
+    on_many_seeds(|| async {
+        let (cluster, _) = finished_job(4).await;
+        for node in cluster.nodes() {
+            assert_eq!(give_notice(&cluster, &[node], NOTICE).await, [Ok(())]);
+            cluster.boot(node);
+            sleep(seconds(5)).await;
+        }
+        let job = cluster.submit(&long_job().prepare()).await.unwrap();
+        assert_survives(&cluster, job).await;
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_machine_that_has_long_outlived_its_notice_takes_copies_again() {
+    on_many_seeds(|| async {
+        let timeouts = Timeouts { forget: seconds(60), ..Timeouts::default() };
+        let cluster = Cluster::start_with(NodePlan::large(3), timeouts).await;
+        assert_eq!(give_notice(&cluster, &[2], NOTICE).await, [Ok(())]);
+        cluster.boot(2);
+        sleep(seconds(70)).await;
+        for data_seed in 0..2 {
+            let before = saved_on(&[2]);
+            let plan = JobPlan { data_seed, replicas_per_slice: Some(3), ..JobPlan::default() };
+            assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;
+            assert!(!saved_on(&[2]).is_subset(&before));
+            cluster.crash(2);
+            cluster.boot(2);
+            sleep(seconds(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_node_that_was_drained_while_it_was_paused_wakes_as_drained() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(4)).await;
+        let drain_it = async {
+            sleep(seconds(5)).await;
+            cluster.drain(&[3]).await.unwrap();
+            cluster.crash(0);
+            cluster.boot(0);
+            sleep(seconds(10)).await;
+        };
+        cluster.pause(3, drain_it).await;
+        sleep(seconds(10)).await;
+        assert_eq!(drain_states(&cluster).await, [None, None, None, Some(DrainState::Drained)]);
+    });
+}
+
+#[test]
+fn a_node_that_is_down_is_not_drained_while_a_job_waits_for_its_local_parts() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(4)).await;
+        let plan = JobPlan::default().prepare();
+        let source = Source::Local { paths: vec![cluster.put_only_on(3, &plan)], parts: 2 };
+        let crash = async {
+            Trigger::ScratchWritten.wait().await;
+            cluster.crash(3);
+        };
+        let ((), job) = futures::join!(crash, cluster.submit_with(&plan, Some(source), None));
+        let refusal = cluster.drain(&[3]).await.unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::NoCapacity);
+        assert!(refusal.message.contains("has yet to read its local parts"), "{refusal}");
+
+        cluster.boot(3);
+        sleep(seconds(1)).await;
+        cluster.drain(&[3]).await.unwrap();
+        take_away(&cluster, 3);
+        assert_survives(&cluster, job.unwrap()).await;
     });
 }

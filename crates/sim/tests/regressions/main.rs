@@ -16,6 +16,8 @@ mod crowds;
 mod damaged_inputs;
 mod damaged_records;
 mod drains;
+mod drains_and_caches;
+mod fencing;
 mod full_disks;
 mod ingest;
 mod last_copies;
@@ -25,6 +27,7 @@ mod ownership;
 mod queue;
 mod read_errors;
 mod recovery;
+mod refused_writes;
 mod reports;
 mod requests;
 mod rotation;
@@ -132,6 +135,12 @@ async fn assert_finishes(cluster: &Cluster, job: JobId) {
 
 async fn query(cluster: &Cluster, job: JobId) -> rotamax_base::Result<u32> {
     cluster.query(ModelName { job, epoch: None }, Duration::ZERO).await
+}
+
+/// The disk that a node's copies take.
+fn stored_bytes(node: usize) -> u64 {
+    let copies = disk::all_copies().into_iter().filter(|(holder, _)| *holder == node);
+    copies.map(|(_, copy)| copy.object.file_bytes()).sum()
 }
 
 fn damage_every_copy(digest: Digest) {

@@ -147,3 +147,49 @@ fn all_that_a_node_brings_back_is_collected_although_most_of_it_is_deferred() {
     };
     simulate(0, regression_test).assert_clean();
 }
+
+#[test]
+fn a_full_disk_that_gives_wrong_bytes_for_minutes_keeps_its_copies() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(2).await;
+        cluster.restart_with_disk(1, stored_bytes(1));
+        sleep(seconds(10)).await;
+        disk::fail_reads(1, Some(ReadFault::WrongBytes));
+        sleep(seconds(180)).await;
+        assert!(cluster.client.cluster().await.unwrap().nodes[1].unreadable_copies > 0);
+        disk::flip_bit(0, catalogue_of(job));
+        disk::fail_reads(1, None);
+        cluster.settle().await;
+        assert_eq!(query(&cluster, job).await, Ok(3));
+    });
+}
+
+#[test]
+fn a_copy_that_could_not_be_removed_counts_when_the_others_are_lost() {
+    on_many_seeds(|| async {
+        let plan = JobPlan { epochs: 300, ..JobPlan::default() };
+        let (cluster, job) = start_job(NodePlan::large(3), plan).await;
+        first_commit(job).await;
+        let catalogue = catalogue_of(job);
+        let third = holders(catalogue)[0];
+        cluster.crash(third);
+        eventually("its copy is made again", async || holders(catalogue).len() == 3).await;
+        disk::fail_removals(third, true);
+        cluster.boot(third);
+        sleep(seconds(3)).await;
+        assert!(rotamax_sim::count_of("small fault: failed removals") > 0);
+        for node in cluster.others(&[third]) {
+            let (before, kept) = (disk::image(node), records(job).unwrap().kept());
+            cluster.crash(node);
+            disk::replace(node, disk::Image::default());
+            let others = kept.iter().filter(|it| it.digest != catalogue);
+            others.for_each(|it| disk::put_back(node, &before, it.digest));
+            cluster.boot(node);
+        }
+        assert!(holders(catalogue) == [third] && records(job).unwrap().is_active());
+        sleep(seconds(1)).await;
+        disk::fail_removals(third, false);
+        cluster.settle().await;
+        assert_eq!(query(&cluster, job).await, Ok(300));
+    });
+}
