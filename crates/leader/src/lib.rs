@@ -258,7 +258,7 @@ impl Leader {
         self.cluster.set_time(now);
         self.dirty |= match &event {
             Event::Reported(_, Report::Heartbeat(_) | Report::Clock(_)) => false,
-            Event::Confirmed => !self.cluster.log.unrecorded_jobs().is_empty(),
+            Event::Confirmed => self.cluster.log.holds_up_work(),
             Event::Requested(.., request) => {
                 matches!(
                     request,

@@ -44,7 +44,12 @@ enum Entry {
     Notice(String),
     /// Marks the point after which this job's submission is in etcd.
     Submitted(JobId),
+    Barrier(Barrier),
 }
+
+/// A point in the log, of which the caller can ask whether etcd has every write before it.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(crate) struct Barrier(u64);
 
 /// A queue of the writes that etcd has not confirmed, and of the actions that wait for them.
 ///
@@ -61,6 +66,8 @@ pub(crate) struct WriteLog {
     /// The pages of each long record, which are deleted when the record is replaced or deleted.
     pages: BTreeMap<Key, Pages>,
     transactions: u64,
+    last_barrier: Barrier,
+    passed_barrier: Barrier,
 }
 
 impl WriteLog {
@@ -134,6 +141,23 @@ impl WriteLog {
         &self.unrecorded_jobs
     }
 
+    /// Returns a barrier after the writes made so far.
+    pub fn barrier(&mut self) -> Barrier {
+        self.last_barrier.0 += 1;
+        self.queue.push_back(Entry::Barrier(self.last_barrier));
+        self.last_barrier
+    }
+
+    /// Whether etcd has every write before this barrier, and this leader still led after it.
+    pub fn has_passed(&self, barrier: Barrier) -> bool {
+        barrier <= self.passed_barrier
+    }
+
+    /// Whether some job's work is waiting for a transaction.
+    pub fn holds_up_work(&self) -> bool {
+        !self.unrecorded_jobs.is_empty() || !self.has_passed(self.last_barrier)
+    }
+
     /// The number of transactions that this leader has sent.
     pub fn transactions(&self) -> u64 {
         self.transactions
@@ -173,6 +197,7 @@ impl WriteLog {
                 Entry::Action(action) => actions.push(action),
                 Entry::Notice(notice) => tracing::info!("{notice}"),
                 Entry::Submitted(job) => _ = self.unrecorded_jobs.remove(&job),
+                Entry::Barrier(barrier) => self.passed_barrier = barrier,
                 Entry::Writes(_) => unreachable!("writes do not wait"),
             }
         }

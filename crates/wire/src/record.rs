@@ -8,7 +8,7 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeName, Object, Peer, ScoringRequest, SliceView, name_history::NameRecord};
+use crate::{FencingToken, JobId, NodeName, Object, Peer, ScoringRequest, SliceView, name_history::NameRecord};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;
@@ -258,6 +258,10 @@ pub struct Progress {
     /// The most that one copy of any committed epoch's class blocks takes.
     #[serde(default)]
     pub largest_epoch_bytes: u64,
+    /// The latest plan that may have left a replica's work out. A new leader adopts no work of an
+    /// earlier plan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_plan: Option<FencingToken>,
     /// The job's place in the queue, in which users take turns.
     pub turn: u64,
     /// The size of the job's data. It is set when the job is admitted.

@@ -426,8 +426,8 @@ impl Job {
 
     /// Gives its slice replicas all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster) {
-        if let Some((training, committed_epochs)) = self.training_mut()
-            && let Err(error) = training.dispatch(cluster, committed_epochs)
+        if let Some(Laps { training, .. }) = self.work.laps_mut()
+            && let Err(error) = training.dispatch(cluster, &self.committed_epochs, &mut self.progress)
         {
             self.fail(cluster, error);
         }

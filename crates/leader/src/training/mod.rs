@@ -36,7 +36,7 @@ pub(super) use self::choice::Offer;
 use self::{
     costs::LapCosts,
     cut_backoff::CutBackoff,
-    epoch::{EpochDriver, EpochResult},
+    epoch::{EpochDriver, EpochResult, Fence},
     placement::{SliceData, SlicePlacement},
     remakes::Remakes,
     stopwatch::Stopwatch,
@@ -83,6 +83,8 @@ pub(super) struct Training {
     /// Whether an epoch has just been committed, so that the placement can be changed without
     /// losing work.
     is_between_epochs: bool,
+    /// Whether it has committed an epoch, and the next has not had a driver yet.
+    is_unplanned: bool,
     /// Whether class blocks are saved on one more machine than a commit needs. An epoch stops if
     /// every copy of a block is cut off, and with two copies that is likely whenever a few nodes
     /// fail together.
@@ -125,6 +127,7 @@ impl Training {
             stopwatch: Stopwatch::default(),
             useful_nodes: None,
             is_between_epochs: false,
+            is_unplanned: false,
             has_spare_copies: false,
             to_adopt: BTreeSet::new(),
             is_backing_off: false,
@@ -463,6 +466,7 @@ impl Training {
         self.record(cluster, &committed, progress);
         committed_epochs.epochs.push(committed);
         self.retries.reset();
+        self.is_unplanned = true;
         (self.is_between_epochs, self.useful_nodes, self.last_fault) = (true, None, None);
         true
     }
@@ -489,6 +493,7 @@ impl Training {
         &mut self,
         cluster: &mut Cluster,
         committed_epochs: &CommittedEpochs,
+        progress: &mut Progress,
     ) -> Result<()> {
         self.placement.record(cluster);
         if cluster.now < self.backoff_until
@@ -526,13 +531,14 @@ impl Training {
                 &self.costs,
                 &self.placement,
                 to_adopt,
+                Fence::new(progress, std::mem::take(&mut self.is_unplanned) && is_forward),
             ));
         }
         if let Some(driver) = &mut pass.driver {
             let is_new = driver.epoch() > committed_epochs.last_epoch();
             let spare_copies = u8::from(self.has_spare_copies && is_new);
             let inputs = Inputs { spare_copies, ..committed_epochs.inputs_of(driver.epoch()) };
-            driver.dispatch(cluster, &self.placement, inputs)?;
+            driver.dispatch(cluster, &self.placement, inputs, progress)?;
             self.stopwatch.observe(
                 cluster.now,
                 driver.has_queued_laps(),

@@ -1,6 +1,6 @@
 //! Promise 3, as it can be seen in the leader's log of its decisions (see `docs/records.md`).
 //!
-//! Nothing is written to etcd within an epoch, and a node that has been fenced off may not have
+//! No result is written to etcd within an epoch, and a node that has been fenced off may not have
 //! been told yet. So only this log shows whether a result was accepted before or after its slice
 //! replica's fence.
 

@@ -7,12 +7,13 @@
 //! A calm epoch has one plan, with a leg for each lap. Whatever goes wrong is mended by a new plan. The leader
 //! first makes a **survey**: every replica stops after its present tile, and lists the mass, the class blocks
 //! and the results that it has. The new legs are what is missing. A new leader adopts an epoch in the same way,
-//! so nothing here is written to etcd.
+//! so only a plan's name is written to etcd.
 //!
 //! | Module | What it does |
 //! |---|---|
 //! | [`crew`] | Starts the replicas' tasks, and works out who may hand class blocks to whom |
 //! | [`survey`] | Turns the replicas' lists into what has to be run |
+//! | [`fence`] | Records which plan is the latest |
 //! | [`plan`], [`dealer`] | Put legs into batches, deal them out, and know which have not ended |
 //! | [`results`] | Accepts one saved result for each lap |
 //! | [`combines`], [`merges`] | Have the split laps combined, and the next normalizers made |
@@ -27,8 +28,8 @@
 //! ever have the same tile, and once all its legs have ended they have every tile.
 //!
 //! An accumulator that is left out of a plan is never used again, because its tiles are given to new legs. Its
-//! own leader has retired its token. A new leader keeps only the accumulators of the latest plan that any
-//! replica names. As a last check, each merge verifies that it has every tile exactly once.
+//! own leader has retired its token. A new leader keeps only the accumulators of the latest plan, which the
+//! job's record names. As a last check, each merge verifies that it has every tile exactly once.
 //!
 //! # Why there is no deadlock
 //!
@@ -44,6 +45,7 @@ mod combines;
 mod crew;
 mod dealer;
 mod decisions;
+mod fence;
 mod merges;
 mod plan;
 mod results;
@@ -59,9 +61,10 @@ use std::{
 use rotamax_algorithm::{Layout, LossSum};
 use rotamax_base::{Failpoint, Result};
 use rotamax_wire::{
-    EarlierWork, FencingToken, JobId, News, NodeName, NormalizerShard, Object, SavedBlock,
+    EarlierWork, FencingToken, JobId, News, NodeName, NormalizerShard, Object, SavedBlock, record::Progress,
 };
 
+pub(super) use self::fence::Fence;
 use self::{
     combines::Combines,
     crew::{Call, Member, ReplicaId},
@@ -111,6 +114,7 @@ pub(super) struct EpochDriver {
     /// The name of the present plan, and the end of the tokens of the tasks that were started with it.
     tokens: Range<FencingToken>,
     phase: Phase,
+    fence: Fence,
     members: BTreeMap<ReplicaId, Member>,
     /// The nodes that have this epoch from an earlier leader, and have not been asked for it yet.
     to_adopt: BTreeSet<NodeName>,
@@ -144,6 +148,7 @@ impl EpochDriver {
         costs: &LapCosts,
         placement: &SlicePlacement,
         to_adopt: BTreeSet<NodeName>,
+        fence: Fence,
     ) -> Self {
         let log =
             DecisionLog::start(job, goal.epoch, goal.class_blocks.len(), placement.cut().len());
@@ -153,6 +158,7 @@ impl EpochDriver {
             goal,
             tokens: plan..plan,
             phase: Phase::Surveying,
+            fence,
             members: BTreeMap::new(),
             to_adopt,
             adopts_until: cluster.now + 2 * cluster.timeouts.heartbeat(),
@@ -321,6 +327,7 @@ impl EpochDriver {
         let member = self.members.get_mut(&id).expect("it has just been asked");
         let node = &member.peer.name;
         faults.extend(news.faults.into_iter().map(|failure| Fault { node: node.clone(), failure }));
+        news.holdings.iter().for_each(|holdings| self.fence.note(holdings));
         member.holdings = member.holdings.take().or(news.holdings);
         member.wants_legs |= news.wants_legs;
         member.needs_orders |= !news.unsaved_bytes.is_empty();
@@ -391,6 +398,7 @@ impl EpochDriver {
         cluster: &mut Cluster,
         placement: &SlicePlacement,
         inputs: Inputs,
+        progress: &mut Progress,
     ) -> Result<()> {
         self.drop_removed_replicas(placement);
         if self.plan().is_some_and(|plan| plan.cut() != placement.cut()) {
@@ -410,7 +418,9 @@ impl EpochDriver {
         {
             self.reject_stale_accumulators(cluster);
             self.enrol_replicas(cluster, placement, inputs);
-            self.phase = Phase::Running(Box::new(self.make_plan(cluster, placement)?));
+            if self.fence.record(&mut cluster.log, (self.job, progress), self.tokens.start) {
+                self.phase = Phase::Running(Box::new(self.make_plan(cluster, placement)?));
+            }
         }
         if let Phase::Running(plan) = &mut self.phase {
             plan.give_orders(cluster, &mut self.members, placement, inputs);
@@ -484,11 +494,8 @@ impl EpochDriver {
 
     /// Drops the accumulators that an earlier leader had left out of its latest plan.
     fn reject_stale_accumulators(&mut self, cluster: &mut Cluster) {
-        let plan_of =
-            |member: &Member| member.holdings.as_ref()?.plan.filter(|_| self.is_adopting());
-        let latest = self.members.values().filter_map(plan_of).max();
-        let stale =
-            self.members.iter().filter(|(_, it)| plan_of(it).is_some_and(|it| Some(it) < latest));
+        let is_stale = |it: &Member| it.holdings.as_ref().is_some_and(|it| self.fence.excludes(it));
+        let stale = self.members.iter().filter(|(_, it)| self.is_adopting() && is_stale(it));
         for id in Vec::from_iter(stale.map(|(&id, _)| id)) {
             let member = self.members.remove(&id).expect("it has just been seen");
             cluster.tasks.reject(&member.peer.name, member.task.token);
