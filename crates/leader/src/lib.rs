@@ -594,6 +594,7 @@ impl Leader {
                     cluster.members.quarantine(&node);
                 }
             }
+            Report::RemovalFailed => cluster.members.note_failed_removal(&node),
             Report::Readable(copy) => cluster.replicas.put_back(&node, copy),
             Report::Stalled(token, bytes) => cluster.tasks.note_stall(session, token, Some(bytes)),
             Report::Resumed(token) => cluster.tasks.note_stall(session, token, None),

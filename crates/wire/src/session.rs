@@ -142,6 +142,8 @@ pub enum Report {
     News(FencingToken, Box<News>),
     /// What a node that is leaving remembers of this job's ingest. Another node should keep it.
     HandedOn(JobId, Remembered),
+    /// The node's disk has refused to remove a saved copy, which is about to be reported again.
+    RemovalFailed,
 }
 
 /// Why a copy has been set aside.

@@ -37,6 +37,8 @@ pub(crate) struct Member {
     pub(super) quarantined_until: Duration,
     /// The end of a quarantine that is only for being slow.
     pub(super) lags_until: Duration,
+    /// Until this time the node is asked to remove nothing, because its disk has refused to.
+    pub(super) keeps_copies_until: Duration,
     /// The totals in the node's latest heartbeat, and when it arrived.
     pub metrics: Option<(NodeMetrics, Duration)>,
     /// The node's recent throughput, derived from its heartbeats.
@@ -79,6 +81,7 @@ impl Member {
             cleared_at: None,
             quarantined_until: Duration::ZERO,
             lags_until: Duration::ZERO,
+            keeps_copies_until: Duration::ZERO,
             metrics: None,
             moving_average: MovingAverage::default(),
             has_slow_link: false,

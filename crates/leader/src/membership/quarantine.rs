@@ -60,6 +60,17 @@ impl Membership {
             self.now + QUARANTINE_TIMEOUTS * self.timeouts.failure_timeout;
     }
 
+    /// Pauses the removals on a node whose disk has refused one.
+    pub fn note_failed_removal(&mut self, node: &NodeName) {
+        self.get_mut(node).keeps_copies_until =
+            self.now + QUARANTINE_TIMEOUTS * self.timeouts.failure_timeout;
+    }
+
+    /// Whether the node can be expected to remove a copy now. A suspected one might obey only much later.
+    pub fn can_remove(&self, node: &NodeName) -> bool {
+        !self[node].is_suspected() && self.now >= self[node].keeps_copies_until
+    }
+
     /// Counts a failure of `node` to reach `peer`, and returns the end of the link to quarantine.
     ///
     /// A link's first failure quarantines neither end. It usually means that the peer has just died

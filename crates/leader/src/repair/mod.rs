@@ -185,6 +185,9 @@ impl Repair {
                 |(_, it)| matches!(it.pin, Pin::FencingToken(it) if it.term == cluster.term),
             );
         }
+        for copies in excess.iter_mut().map(|it| &mut it.surplus).chain([&mut garbage]) {
+            copies.retain(|(node, _)| cluster.members.can_remove(node));
+        }
         garbage
             .extend(excess.iter_mut().flat_map(|it| self.verifications.take_cleared(cluster, it)));
         excess.retain(|it| !it.surplus.is_empty());
@@ -295,7 +298,8 @@ fn is_pinned(cluster: &Cluster, copy: &StoredCopy) -> bool {
 }
 
 /// Returns the copies of an object that is short of copies which are damaged beyond hope, and take
-/// the space that a replacement needs. They go only if there is a good copy to replace them from.
+/// the space that a replacement needs. A disk can give wrong bytes for any length of time, so even
+/// such a copy goes only if two machines have good ones.
 fn copies_in_the_way(cluster: &Cluster, digest: Digest, copies: &[Replica]) -> Option<Excess> {
     let is_in_the_way = |bad: &&BadCopy| {
         let spare_bytes = cluster.members.spare_disk_bytes(&cluster.members[&bad.node]);
@@ -304,8 +308,11 @@ fn copies_in_the_way(cluster: &Cluster, digest: Digest, copies: &[Replica]) -> O
     };
     let bad = cluster.replicas.set_aside().of(&digest).iter().filter(is_in_the_way);
     let surplus = Vec::from_iter(bad.map(|it| (it.node.clone(), it.copy)));
-    let good = copies.iter().find(|it| it.is_fsynced()).filter(|_| !surplus.is_empty())?;
-    Some(Excess { digest, kept: vec![(good.node.clone(), good.copy)], surplus })
+    if surplus.is_empty() || !cluster.replicas.are_enough(copies, 2) {
+        return None;
+    }
+    let good = copies.iter().filter(|it| cluster.replicas.counts_as_saved(it));
+    Some(Excess { digest, kept: good.map(|it| (it.node.clone(), it.copy)).collect(), surplus })
 }
 
 /// Returns which copies of an object should stay and which should go, if any should go. The object

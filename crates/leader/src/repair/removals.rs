@@ -1,8 +1,8 @@
 //! Has copies removed, and takes a removal back if it has become a risk while it was held.
 //!
 //! A removal waits for etcd and for the replicas of the records, which can take any time. Meanwhile
-//! the same bytes may be saved and committed, or a copy that was to stay may be lost. So each copy is
-//! checked again just before the command is sent.
+//! the same bytes may be saved and committed, or a copy that was to stay may be lost, or its node may begin to
+//! leave. So each copy is checked again just before the command is sent.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +15,8 @@ use crate::{Action, SessionId, cluster::Cluster};
 struct Removal {
     number: u64,
     object: Object,
-    /// How many fsynced copies of the object were left when this was decided.
-    others: usize,
+    /// The object's [`saved_copies`] that were to stay when this was decided.
+    others: Box<[(SessionId, u64)]>,
     /// Whether the object was saved again between then and the last review.
     is_saved_again: bool,
 }
@@ -30,8 +30,11 @@ pub(super) struct Removals {
     saved: BTreeMap<u64, bool>,
 }
 
-fn fsynced_copies(cluster: &Cluster, object: &Object) -> usize {
-    cluster.replicas.of(&object.digest).iter().filter(|it| it.is_fsynced()).count()
+/// The session and the number of each copy of the object that counts as saved.
+fn saved_copies(cluster: &Cluster, object: Object) -> impl Iterator<Item = (SessionId, u64)> {
+    let Cluster { members, replicas, .. } = cluster;
+    let saved = replicas.of(&object.digest).iter().filter(|it| replicas.counts_as_saved(it));
+    saved.filter_map(|it| Some((members[&it.node].session?, it.copy.number)))
 }
 
 impl Removals {
@@ -48,7 +51,7 @@ impl Removals {
     }
 
     /// Queues the commands to remove these copies, until etcd has confirmed that this leader still
-    /// leads. A suspected node keeps its copies for now, because it might obey only much later.
+    /// leads.
     pub fn start(&mut self, cluster: &mut Cluster, garbage: Vec<NodeCopy>) {
         self.held.retain(|&(session, _), _| cluster.members.node_of(session).is_some());
         for removal in self.held.values_mut().flatten() {
@@ -56,7 +59,6 @@ impl Removals {
         }
         let mut by_node: BTreeMap<NodeName, Vec<StoredCopy>> = BTreeMap::new();
         garbage.into_iter().for_each(|(node, copy)| by_node.entry(node).or_default().push(copy));
-        by_node.retain(|node, _| !cluster.members[node].is_suspected());
         // The leader stops counting the copies now, however late the nodes remove them.
         by_node.iter().for_each(|(node, copies)| cluster.drop_copies(node, copies));
         for (node, copies) in by_node {
@@ -65,7 +67,7 @@ impl Removals {
             let removal = |&StoredCopy { number, object, .. }: &StoredCopy| Removal {
                 number,
                 object,
-                others: fsynced_copies(cluster, &object),
+                others: saved_copies(cluster, object).collect(),
                 is_saved_again: false,
             };
             self.held.insert((session, copies[0].number), copies.iter().map(removal).collect());
@@ -77,8 +79,8 @@ impl Removals {
     }
 
     /// Returns what to send in place of the held command to remove `numbers`. A copy is deferred if
-    /// its object has been saved again or has lost another, or if its node is suspected. A later
-    /// review then judges it anew.
+    /// its object has been saved again, if a copy that was to stay no longer counts, or if its node is
+    /// suspected. A later review then judges it anew.
     pub fn check(
         &mut self,
         cluster: &mut Cluster,
@@ -93,7 +95,8 @@ impl Removals {
         let is_suspected = cluster.members[&node].is_suspected();
         for Removal { number, object, others, is_saved_again } in removals {
             let is_saved_again = is_saved_again || self.saved[&object.digest.prefix()];
-            match is_suspected || is_saved_again || fsynced_copies(cluster, &object) < others {
+            let still_counts = |copy: &_| saved_copies(cluster, object).any(|it| it == *copy);
+            match is_suspected || is_saved_again || !others.iter().all(still_counts) {
                 true => spared.push((number, object)),
                 false => removed.push(number),
             }

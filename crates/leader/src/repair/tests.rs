@@ -260,15 +260,17 @@ fn a_copy_that_is_set_aside_is_kept_while_its_object_is_being_saved_again() {
 }
 
 #[test]
-fn on_a_full_disk_only_a_copy_that_stays_damaged_gives_way_and_only_to_a_verified_one() {
+fn on_a_full_disk_only_a_copy_that_stays_damaged_gives_way_and_only_to_two_verified_ones() {
     let (damaged, unreadable) = (Some(Defect::Damaged), Some(Defect::Unreadable));
     for (defects, removers) in [
-        ([None, damaged], vec![1]),
-        ([None, unreadable], vec![]),
-        ([damaged, damaged], vec![]),
-        ([unreadable, damaged], vec![]),
+        ([None, damaged, None], vec![1]),
+        ([None, unreadable, None], vec![]),
+        ([damaged, damaged, None], vec![]),
+        ([unreadable, damaged, None], vec![]),
+        ([damaged, damaged, damaged], vec![]),
     ] {
-        let mut bench = Bench::new((0..2).map(spec), &[0, 1]);
+        let three = Some(DesiredReplicas::saved(3));
+        let mut bench = Bench::new((0..3).map(spec), &[0, 1, 2]);
         for (session, defect) in (0..).zip(defects) {
             bench.cluster.members.add_stored_bytes(&node(session), spec(0).disk_bytes);
             if let Some(defect) = defect {
@@ -278,11 +280,34 @@ fn on_a_full_disk_only_a_copy_that_stays_damaged_gives_way_and_only_to_a_verifie
         for timeouts in [0, 9, 10] {
             bench.finish_tasks();
             bench.cluster.set_time(timeouts * bench.cluster.timeouts.failure_timeout);
-            assert_eq!(bench.review(TWO), NOTHING);
+            assert_eq!(bench.review(three), NOTHING);
         }
         bench.finish_tasks();
-        assert_eq!(bench.review(TWO)[1], removers);
+        assert_eq!(bench.review(three)[1], removers);
     }
+}
+
+#[test]
+fn a_held_removal_is_sent_only_if_the_very_copies_that_were_verified_still_count() {
+    fn swap_for(holder: u64, cluster: &mut Cluster) {
+        cluster.drop_copies(&node(0), &[copy(1)]);
+        cluster.add_copies(&node(holder), vec![copy(2)]);
+    }
+    let changes: [fn(&mut Cluster); 4] = [
+        |_| (),
+        |cluster| cluster.replicas.set_leaving(&node(0), true),
+        |cluster| swap_for(1, cluster),
+        |cluster| swap_for(3, cluster),
+    ];
+    let are_sent = changes.map(|change| {
+        let mut bench = Bench::new((0..4).map(spec), &[0, 1, 2]);
+        bench.review(TWO);
+        bench.finish_tasks();
+        assert_eq!(bench.review(TWO)[1], [2]);
+        change(&mut bench.cluster);
+        matches!(bench.repair.check_removal(&mut bench.cluster, 2, &[1])[..], [Command::Remove(_)])
+    });
+    assert_eq!(are_sent, [true, false, false, false]);
 }
 
 #[test]

@@ -295,7 +295,8 @@ impl Replicas {
         self.leaving.contains(&replica.node)
     }
 
-    fn counts_as_saved(&self, replica: &Replica) -> bool {
+    /// Whether this copy is fsynced, on a node that stays.
+    pub fn counts_as_saved(&self, replica: &Replica) -> bool {
         replica.is_fsynced() && !self.is_leaving(replica)
     }
 

@@ -19,7 +19,7 @@ pub(crate) struct BadCopy {
 }
 
 impl BadCopy {
-    /// Whether the copy has been damaged for so long that it will surely stay so. A disk can give
+    /// Whether the copy has been damaged for so long that it will probably stay so. A disk can give
     /// wrong bytes, or none, for a while.
     pub fn is_beyond_hope(&self, now: Duration, timeouts: Timeouts) -> bool {
         const FAILURE_TIMEOUTS: u32 = 10;

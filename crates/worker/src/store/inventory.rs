@@ -226,9 +226,19 @@ impl Inventory {
         })
     }
 
-    /// Makes a copy unreadable for good, and returns it unless that had been done already.
+    /// Makes a copy unreadable, and returns it unless that had been done already.
     pub fn withdraw(&mut self, number: u64) -> Option<CopyFile> {
         self.take_readable(number).or_else(|| Some(self.set_aside.remove(&number)?.file))
+    }
+
+    /// Takes back a withdrawn copy whose name could not be removed, and tells the leader. It is set aside
+    /// until it has been read.
+    pub fn take_back(&mut self, file: CopyFile, now: Duration) {
+        let defect = Defect::Unreadable;
+        self.set_aside.insert(file.copy.number, SetAside { file, defect, since: now, tried_at: now });
+        self.report(Report::RemovalFailed);
+        self.report(Report::Stored(vec![file.copy]));
+        self.report(Report::SetAside(file.copy, defect));
     }
 
     /// Withdraws a copy that the leader did not ask to remove, and tells it so.

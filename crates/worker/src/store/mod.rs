@@ -86,7 +86,7 @@ pub(crate) struct ObjectStore {
     /// The files that give the folder's version.
     version_marks: Mutex<Vec<String>>,
     damaged_copies: AtomicU64,
-    /// The withdrawn copies whose names could not be removed. The scrubber tries again.
+    /// The withdrawn scratch copies whose names could not be removed. The scrubber tries again.
     not_unlinked: Mutex<Vec<CopyFile>>,
     /// The numbers of the copies that are marked on the disk as set aside.
     marks: Mutex<BTreeSet<u64>>,
@@ -267,7 +267,7 @@ impl ObjectStore {
     }
 
     /// Removes a copy's name from the disk. If that fails, the copy goes on counting against the
-    /// budget.
+    /// budget. A saved one may be the last by the time that it can be removed, so the leader judges it anew.
     fn unlink(&self, file: &CopyFile) {
         if self.remove_from_memory(file) {
             return;
@@ -275,7 +275,10 @@ impl ObjectStore {
         match self.disk.remove(&file.name()) {
             Err(error) if !self.shows_file_is_gone(&error) => {
                 tracing::warn!("cannot remove a copy of {:?}: {error}", file.copy.object.digest);
-                self.not_unlinked.lock().unwrap().push(*file);
+                match file.copy.durability {
+                    Durability::Fsynced => self.inventory().take_back(*file, self.runtime.now()),
+                    Durability::Scratch => self.not_unlinked.lock().unwrap().push(*file),
+                }
             }
             _ => {
                 self.inventory().note_unlinked(file);

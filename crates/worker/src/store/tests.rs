@@ -265,14 +265,18 @@ fn a_copy_stays_set_aside_through_a_restart_and_leaves_nothing_behind() {
 }
 
 #[test]
-fn a_removal_that_fails_is_tried_again() {
+fn a_removal_that_fails_is_tried_again_only_when_the_leader_asks_again() {
     let bench = Bench::new();
     bench.write(&[1, 2, 3, 4]).unwrap();
+    let file = bench.file(2);
     bench.disk.names().removals_fail = true;
     bench.remove(&[2]);
     bench.disk.names().removals_fail = false;
-    assert_eq!(bench.write(&[5]), Err(ErrorKind::NoCapacity));
     bench.store.finish_removals();
+    assert_eq!(bench.write(&[5]), Err(ErrorKind::NoCapacity));
+    bench.store.retry(file);
+    assert_eq!(bench.ids(), [1, 2, 3, 4]);
+    bench.remove(&[2]);
     bench.write(&[5]).unwrap();
 }
 
