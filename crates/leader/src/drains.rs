@@ -11,12 +11,13 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_wire::{AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName, record::Key};
+use rotamax_wire::{AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName, record::{ClusterRecord, Key}};
 
 use crate::{
     Action,
     accounts::Accounts,
     cluster::Cluster,
+    job::Job,
     queue::JobQueue,
     repair::{Backlog, DesiredObjects, Repair},
 };
@@ -61,8 +62,14 @@ pub(crate) struct Drains {
     refusals: VecDeque<(u64, Error)>,
     /// When a drain last began or got further, and how many objects were then left to hand on.
     progress: (Duration, usize),
+    /// When the last review was at which local parts were being read, or no job needed any.
+    parts_read_at: Duration,
     is_time_to_resign: bool,
     lacks_notes: bool,
+}
+
+fn patience(cluster: &Cluster) -> Duration {
+    TIMEOUTS_WITHOUT_PROGRESS * cluster.timeouts.failure_timeout
 }
 
 fn command(cluster: &Cluster, node: &NodeName, command: Command) -> Action {
@@ -117,15 +124,16 @@ impl Drains {
     /// Answers an admin's request, or a repeat of it: whether all its nodes can be switched off.
     pub fn answer(
         &mut self,
-        cluster: &Cluster,
-        repair: &Repair,
+        cluster: &mut Cluster,
+        record: &mut ClusterRecord,
+        (jobs, repair): (&JobQueue, &Repair),
         user: &str,
         DrainNodes { nonce, nodes }: DrainNodes,
     ) -> Result<bool> {
         if let Some((_, refusal)) = self.refusals.iter().find(|(refused, _)| *refused == nonce) {
             return Err(refusal.clone());
         }
-        let (mut proposed, mut are_done) = (BTreeMap::new(), true);
+        let (mut proposed, mut down, mut are_done) = (BTreeMap::new(), Vec::new(), true);
         for (node, incarnation) in nodes {
             let member = cluster.members.get(&node);
             if member.is_some_and(|it| it.spec.incarnation != incarnation) {
@@ -135,7 +143,8 @@ impl Drains {
             }
             let Some(drain) = self.drains.get_mut(&node) else {
                 let has_session = member.is_some_and(|it| it.session.is_some());
-                are_done &= !has_session && can_do_without(cluster, repair, &node)?;
+                are_done &= !has_session && self.are_parts_read(cluster, jobs, &node)? && can_do_without(cluster, repair, &node)?;
+                down.extend((!has_session).then_some(incarnation));
                 proposed.extend(has_session.then_some((node, incarnation)));
                 continue;
             };
@@ -145,7 +154,25 @@ impl Drains {
         if !proposed.is_empty() {
             self.proposals.insert(nonce, Proposal { user: user.to_owned(), nodes: proposed });
         }
+        down.retain(|&incarnation| are_done && record.note_drained_while_down(incarnation));
+        if !down.is_empty() {
+            cluster.log.put(Key::Cluster, record);
+        }
         Ok(are_done)
+    }
+
+    /// Whether no job needs local parts, which a node that is down may have. It fails if their reading has
+    /// stopped.
+    fn are_parts_read(&self, cluster: &Cluster, jobs: &JobQueue, node: &NodeName) -> Result<bool> {
+        let Some(job) = jobs.iter().find(|job| job.needs_local_parts()) else { return Ok(true) };
+        if cluster.now < self.parts_read_at.max(cluster.members.elected_at()) + patience(cluster) {
+            return Ok(false);
+        }
+        Err(Error::no_capacity(format!(
+            "{node} is down, and job {} has yet to read its local parts, which may be on that machine. \
+             Keep its disks, start it, and drain it again, or cancel the job",
+            job.id()
+        )))
     }
 
     /// Begins the drains that admins have asked for, if the other nodes can hold their copies.
@@ -182,8 +209,8 @@ impl Drains {
     /// Fails a request, and sends its nodes back to work unless they are leaving for certain.
     fn refuse(&mut self, cluster: &mut Cluster, nonce: u64, why: &str) {
         let error = Error::no_capacity(format!(
-            "the drain cannot finish: {why}. No copy has been removed. Add nodes or disk, delete \
-             jobs, or drain fewer nodes"
+            "the drain cannot finish: {why}. Nothing but caches has been removed. Add nodes or disk, \
+             delete jobs, or drain fewer nodes"
         ));
         if self.refusals.len() == REFUSALS_REMEMBERED {
             self.refusals.pop_front();
@@ -234,31 +261,39 @@ impl Drains {
         if std::mem::take(&mut self.lacks_notes) {
             self.drains.keys().for_each(|it| set_leaving(cluster, it, cluster.members[it].leaving));
         }
+        // Only a machine's own nodes can read its parts, so they are needed until the data is stored.
+        let readers = Vec::from_iter(jobs.iter().filter(|job| job.needs_local_parts()));
+        let is_reading = !readers.is_empty() && {
+            let running = cluster.tasks.jobs_with_running_tasks();
+            readers.iter().any(|job| running.contains(&job.id()) && !job.is_seeking_files())
+        };
+        if is_reading || readers.is_empty() {
+            self.parts_read_at = cluster.now;
+        }
         if self.drains.is_empty() {
             return;
         }
         if cluster.members.staying().next().is_none() {
             return self.give_up_all(cluster, "no other node is up and staying");
         }
-        // Only a machine's own nodes can read its parts, so they are needed until the data is stored.
-        let readers = Vec::from_iter(jobs.iter().filter(|job| job.is_reading_local_parts()));
-        let running = cluster.tasks.jobs_with_running_tasks();
         let backlogs = || repair.backlogs().values();
         let left: usize = backlogs().map(|it| it.needed + it.moving).sum();
         let is_idle = self.drains.values().all(|it| it.outcome == Some(Outcome::Drained));
-        let is_reading =
-            readers.iter().any(|job| running.contains(&job.id()) && !job.is_seeking_files());
-        if left < self.progress.1 || is_reading || is_idle {
+        // The archiver limits how long this can last.
+        let is_making_room = repair.lack_of_room().bytes > 0 && jobs.iter().any(Job::is_dropping);
+        let is_any_moving = backlogs().any(|it| it.moving > 0);
+        if left < self.progress.1 || is_reading || is_making_room || is_idle {
             self.progress.0 = cluster.now;
         }
         self.progress.1 = left;
-        let patience = TIMEOUTS_WITHOUT_PROGRESS * cluster.timeouts.failure_timeout;
-        let has_stalled = cluster.now >= self.progress.0 + patience;
+        let has_stalled = cluster.now >= self.progress.0 + patience(cluster);
         for node in Vec::from_iter(self.drains.keys().cloned()) {
             let is_up = cluster.members.is_up(&node);
             let Some(drain) = self.drains.get_mut(&node).filter(|_| is_up) else { continue };
             let backlog = repair.backlogs().get(&node).copied().unwrap_or_default();
-            if backlog.moving > 0 && !has_stalled {
+            let awaits_turn = backlog.with_a_machine_left > 0
+                && (is_making_room || (backlog.cached > 0 && is_any_moving));
+            if (backlog.moving > 0 || awaits_turn) && !has_stalled {
                 (drain.moved_at, drain.outcome) = (cluster.now, None);
                 continue;
             }

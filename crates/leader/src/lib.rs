@@ -373,6 +373,7 @@ impl Leader {
         self.drains.judge_requests(&mut self.cluster, &mut self.accounts, &mut desired);
         self.request_handler().end_unfinished_uploads();
         let objects = self.repair.reconcile(&mut self.cluster, desired);
+        self.jobs.make_room_for_drains(&self.cluster, self.repair.lack_of_room());
         self.drains.review(&mut self.cluster, &self.jobs, &self.repair);
         let is_full = self.memory.is_full(&self.cluster, totals);
         self.copy_limit.review(&mut self.cluster, objects, self.repair.copies_to_remove(), is_full);
@@ -520,6 +521,8 @@ impl Leader {
         if cluster.members.get(&name).is_none_or(|known| known.spec != spec) {
             cluster.log.put(Key::Node(name.clone()), &spec);
         }
+        let is_drained = self.record.drained_while_down.contains(&spec.incarnation);
+        let leaving = if is_drained { Some(Leaving::ForCertain) } else { leaving };
         cluster.members.join(session, spec, slice);
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);

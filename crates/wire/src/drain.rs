@@ -1,7 +1,8 @@
 //! Draining, by which a node hands on its copies and its work before it is switched off.
 //!
 //! No record in etcd says that a node is leaving. Its process remembers that, and tells each new
-//! leader. So a drain outlasts a leader, and ends with the process.
+//! leader. So a drain outlasts a leader, and ends with the process. Only a process that was drained while
+//! it was out of reach is [recorded](crate::record::ClusterRecord::drained_while_down).
 
 use serde::{Deserialize, Serialize};
 

@@ -93,11 +93,16 @@ pub struct ClusterRecord {
     /// What the jobs' names need to keep their meanings.
     #[serde(default, skip_serializing_if = "NameRecord::is_empty")]
     pub names: NameRecord,
+    /// The incarnations of the nodes that were most recently drained while they were down, oldest first.
+    /// Such a process may only have been paused or cut off, and does not know that it is drained.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub drained_while_down: VecDeque<u64>,
 }
 
 impl ClusterRecord {
     /// The lists are bounded, because this record is written with every submission.
     const DELETIONS_REMEMBERED: usize = 256;
+    const DRAINS_REMEMBERED: usize = 256;
     const NODES_REMEMBERED: usize = 64;
 
     /// The record of a cluster that has had no job yet.
@@ -112,7 +117,18 @@ impl ClusterRecord {
             revision,
             forgotten_nodes,
             names: NameRecord::default(),
+            drained_while_down: VecDeque::new(),
         }
+    }
+
+    /// Remembers that a process which has no session has been drained. Returns whether that is news.
+    pub fn note_drained_while_down(&mut self, incarnation: u64) -> bool {
+        let is_news = !self.drained_while_down.contains(&incarnation);
+        self.drained_while_down.extend(is_news.then_some(incarnation));
+        if self.drained_while_down.len() > Self::DRAINS_REMEMBERED {
+            self.drained_while_down.pop_front();
+        }
+        is_news
     }
 
     /// Remembers that a node has been forgotten.

@@ -9,7 +9,9 @@
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
 //! `archiving` says where its model belongs in the archive, and whether it is there. `cache` then gives up
 //! the nodes' copies. `last_copies` decides whether those may go, on the proofs that `inquiries` collects.
-//! `parent` gives out the model that a warm start began from. `scoring` has all that is different about a job that scores rows.
+//! `parent` gives out the model that a warm start began from.
+//! `scoring` has all that is different about a job that scores rows.
+//! `worth` says what losing each of its objects would cost.
 
 mod archiving;
 mod cache;
@@ -33,6 +35,7 @@ mod recovery;
 mod rescue;
 mod scoring;
 mod view;
+mod worth;
 
 use std::{cell::OnceCell, sync::Arc, time::Duration};
 
@@ -394,6 +397,12 @@ impl Job {
         self.is_active()
             && self.data.is_none()
             && matches!(self.files(), Some(Source::Local { .. }))
+    }
+
+    /// Whether it is reading such files for the first time, or again because their rows were lost.
+    pub fn needs_local_parts(&self) -> bool {
+        self.is_reading_local_parts()
+            || (self.work.ingest().is_some() && matches!(self.files(), Some(Source::Local { .. })))
     }
 
     /// Whether the nodes are looking for the parts of a machine that is down. Those tasks are no progress.

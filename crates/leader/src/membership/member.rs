@@ -122,6 +122,12 @@ impl Member {
         i128::from(self.free_disk_bytes()) - i128::from(self.incoming_bytes)
     }
 
+    /// How many more bytes of caches it may take. They leave a quarter of a disk free, so this is negative
+    /// if some should go.
+    pub fn room_for_caches(&self) -> i128 {
+        self.expected_free_bytes() - i128::from(self.spec.disk_bytes.div_ceil(4))
+    }
+
     /// Whether the node's latest heartbeat is older than `limit`. A node that has sent none yet is
     /// not silent.
     pub(super) fn is_silent(&self, now: Duration, limit: Duration) -> bool {

@@ -196,6 +196,11 @@ impl Membership {
         self.up().filter(|member| member.leaving.is_none())
     }
 
+    /// How many machines have a member that is [staying](Self::staying).
+    pub fn staying_machines(&self) -> usize {
+        BTreeSet::from_iter(self.staying().map(|member| &member.spec.host)).len()
+    }
+
     pub fn set_leaving(&mut self, node: &NodeName, leaving: Option<Leaving>) {
         self.get_mut(node).leaving = leaving;
         self.leaving.retain(|other| other != node);

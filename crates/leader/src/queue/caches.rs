@@ -26,8 +26,6 @@ const MAX_CACHED_OBJECTS: usize = 50_000;
 const MAX_CACHES: usize = 250;
 /// The caches may have this share of the metadata that admission allows.
 const MAX_SHARE_OF_METADATA: f64 = 0.125;
-/// A disk is wanted back once less than one part in this many of it is free.
-const LEAST_FREE_DISK_PARTS: i128 = 4;
 
 impl JobQueue {
     /// Call it at each review, before the jobs list the objects that they want.
@@ -43,7 +41,7 @@ impl JobQueue {
         }
         let is_short = |it: &Member| {
             cluster.members.is_crowded(it)
-                || it.expected_free_bytes() * LEAST_FREE_DISK_PARTS < it.spec.disk_bytes.into()
+                || it.room_for_caches() < 0
         };
         let short = cluster.members.staying().filter(|it| is_short(it));
         let short = BTreeSet::from_iter(short.map(|it| it.name().clone()));

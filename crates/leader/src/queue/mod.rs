@@ -8,13 +8,14 @@
 //! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
 //! `shortage` says what to do about full disks, and `shares` divides the nodes. `loans` takes nodes
 //! away from slices, for steps that need their memory. `guests` puts short jobs beside others,
-//! and `caches` drops archived models from the nodes.
+//! and `caches` drops archived models from the nodes. `handover` drops more of them for a drain.
 
 mod admission;
 mod caches;
 mod capacity;
 mod dispatch;
 mod guests;
+mod handover;
 mod limits;
 mod loans;
 mod remedies;
@@ -47,7 +48,7 @@ use crate::{
     cluster::Cluster,
     ingest::Ingest,
     job::{DurableProgress, Job, JobRecords, Rebuilds},
-    repair::DesiredObjects,
+    repair::{DesiredObjects, Worth},
     training::Training,
 };
 
@@ -490,7 +491,11 @@ impl JobQueue {
         self.handle_shortage(cluster);
         let (mut desired, mut rebuilds) = (DesiredObjects::default(), Rebuilds::default());
         self.for_each(|job| job.promise_rebuilds(cluster, &mut rebuilds));
-        self.for_each(|job| job.review(cluster, &mut desired, &mut rebuilds));
+        self.for_each(|job| {
+            job.declare_worth(&mut desired);
+            job.review(cluster, &mut desired, &mut rebuilds);
+        });
+        desired.set_worth(Worth::Irreplaceable);
         self.for_each(|job| job.keep_objects_if_damaged(cluster, &mut desired));
         desired
     }

@@ -13,7 +13,7 @@ use std::{
 use rotamax_base::Digest;
 use rotamax_wire::{Durability, NodeName, Object};
 
-use super::DesiredReplicas;
+use super::{DesiredReplicas, Worth};
 use crate::{cluster::Cluster, destinations, membership::Member};
 
 /// A node receives at most this many copies at once.
@@ -23,10 +23,21 @@ const MAX_PLANNED_PER_NODE: usize = 8192;
 /// The receiver of a repair is chosen among this many nodes.
 const REPAIR_CANDIDATES: usize = 4;
 
-/// The copies that each node is to make next. Each has the number of machines that its object should
-/// be on afterwards.
+/// The copies of leaving nodes for which a machine is left, but no disk has room.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LackOfRoom {
+    pub bytes: u64,
+    /// Whether they are caches. Those are counted only once all else has been handed on.
+    pub is_for_caches: bool,
+}
+
+/// The copies that each node is to make next.
 #[derive(Default)]
-pub(super) struct CopyQueues(BTreeMap<NodeName, VecDeque<(Object, u8)>>);
+pub(super) struct CopyQueues {
+    /// Each copy has the number of machines that its object should be on afterwards.
+    by_node: BTreeMap<NodeName, VecDeque<(Object, u8)>>,
+    lack_of_room: LackOfRoom,
+}
 
 impl CopyQueues {
     /// Replaces the queues. `short` are the objects that lack copies, and `failed` those of which a
@@ -48,9 +59,13 @@ impl CopyQueues {
         in_one_zone
     }
 
+    pub fn lack_of_room(&self) -> LackOfRoom {
+        self.lack_of_room
+    }
+
     /// The objects that are in some queue.
     pub fn digests(&self) -> BTreeSet<Digest> {
-        self.0.values().flatten().map(|(object, _)| object.digest).collect()
+        self.by_node.values().flatten().map(|(object, _)| object.digest).collect()
     }
 
     /// Starts the next copies in place of those that have succeeded. One that has failed keeps its
@@ -66,12 +81,12 @@ impl CopyQueues {
         let stays = |node: &NodeName| {
             cluster.members.get(node).is_some_and(|it| it.up && it.leaving.is_none())
         };
-        self.0.retain(|node, queue| !queue.is_empty() && stays(node));
-        if self.0.is_empty() {
+        self.by_node.retain(|node, queue| !queue.is_empty() && stays(node));
+        if self.by_node.is_empty() {
             return;
         }
         let loads = cluster.replicas.transfers_by_receiver();
-        for (node, queue) in &mut self.0 {
+        for (node, queue) in &mut self.by_node {
             let mut running = loads.get(node).map_or(0, |&(count, _)| count);
             while running < MAX_TRANSFERS_PER_NODE
                 && let Some((object, machines)) = queue.pop_front()
@@ -108,15 +123,21 @@ impl Plan {
         member.spare_copies() > self.load(member).0 as u64
     }
 
+    /// Queues a copy, unless the node has enough to do until the next review.
     fn add(&mut self, receiver: &Member, object: Object, machines: u8) {
+        if self.load(receiver).0 >= MAX_PLANNED_PER_NODE {
+            return;
+        }
         let (count, bytes) = self.loads.entry(receiver.name().clone()).or_default();
         (*count, *bytes) = (*count + 1, *bytes + object.file_bytes());
-        self.queues.0.entry(receiver.name().clone()).or_default().push_back((object, machines));
+        self.queues.by_node.entry(receiver.name().clone()).or_default().push_back((object, machines));
         self.planned.insert(object.digest);
     }
 
     /// Plans one more copy of each object that has been short of copies for long enough, or has a
-    /// copy on a node that is leaving. Those that are saved on no staying node go first.
+    /// copy on a node that is leaving. Those that are saved on no staying node go first, and of those
+    /// the ones that cannot be replaced. No cache is copied while a leaving node has anything else to
+    /// hand on, because a cache is slow to give its room back.
     fn repair(
         &mut self,
         cluster: &mut Cluster,
@@ -126,9 +147,23 @@ impl Plan {
         cluster.replicas.set_short(short.iter().map(|(object, _)| object.digest));
         let repair_delay = cluster.timeouts.repair_delay();
         short.sort_by_cached_key(|(object, desired)| {
-            (cluster.replicas.is_saved(object, 1) || !is_leaving(cluster, object), !desired.urgent)
+            let is_safe = cluster.replicas.is_saved(object, 1) || !is_leaving(cluster, object);
+            let holds_up_a_commit = is_safe && desired.urgent;
+            (desired.worth == Worth::Cache, is_safe, !holds_up_a_commit, Reverse(desired.worth))
         });
+        let machines = cluster.members.staying_machines();
+        let mut caches_must_wait = false;
         for (object, desired) in short {
+            let is_cache = desired.worth == Worth::Cache;
+            if is_cache && caches_must_wait {
+                break;
+            }
+            let possible = machines.min(desired.replicas.into());
+            let to_hand_on = match is_leaving(cluster, &object) {
+                true => possible.saturating_sub(cluster.replicas.saved_on(&object).len()),
+                false => 0,
+            };
+            caches_must_wait |= !is_cache && to_hand_on > 0;
             let short_for = cluster.replicas.short_for(&object).expect("it has just been listed");
             // Even an urgent repair waits for one review, since a copy's report may be on its way.
             let is_due =
@@ -142,8 +177,18 @@ impl Plan {
             // If repair keeps failing, the usual receivers may be unable to reach the source. So the
             // others get a chance.
             let tries_any = failed.contains(&object.digest) && short_for > 2 * repair_delay;
-            if let Some(receiver) = self.choose_receiver(cluster, object, turn, tries_any) {
-                self.add(receiver, object, desired.replicas);
+            let mut receiver = self.choose_receiver(cluster, object, turn, tries_any);
+            if is_cache && to_hand_on > 0 {
+                receiver = self.receiver_of_cache(cluster, object, receiver);
+            }
+            match receiver {
+                Some(receiver) => self.add(receiver, object, desired.replicas),
+                None if to_hand_on > 0 => {
+                    let lack = &mut self.queues.lack_of_room;
+                    lack.bytes += to_hand_on as u64 * object.file_bytes();
+                    lack.is_for_caches = is_cache;
+                }
+                None => {}
             }
         }
     }
@@ -205,7 +250,20 @@ impl Plan {
             let is_in_same_zone = it.name() != source && it.spec.zone == members[source].spec.zone;
             (is_doubtful, is_full, is_in_same_zone, count / MAX_TRANSFERS_PER_NODE)
         };
-        candidates.into_iter().min_by_key(rank).filter(|it| self.load(it).0 < MAX_PLANNED_PER_NODE)
+        candidates.into_iter().min_by_key(rank)
+    }
+
+    /// Returns `preferred` if it has room for this cached object, and otherwise any node that has.
+    fn receiver_of_cache<'a>(
+        &self,
+        cluster: &'a Cluster,
+        object: Object,
+        preferred: Option<&'a Member>,
+    ) -> Option<&'a Member> {
+        preferred.into_iter().chain(cluster.members.staying()).find(|it| {
+            it.room_for_caches() >= (self.load(it).1 + object.file_bytes()).into()
+                && self.can_take(cluster, it, object)
+        })
     }
 
     /// Moves copies from crowded disks to the emptiest ones.

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use rotamax_base::{ByteSize, Digest};
 use rotamax_wire::{NodeName, Object};
 
-use super::{DesiredObjects, DesiredReplicas};
-use crate::cluster::Cluster;
+use super::{DesiredObjects, DesiredReplicas, Worth};
+use crate::{cluster::Cluster, membership::Member};
 
 /// The objects of one leaving node that have too few copies on the nodes that stay.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +22,8 @@ pub(crate) struct Backlog {
     pub with_a_machine_left: usize,
     /// How many of the needed ones are on no node that stays.
     pub last_copies: usize,
+    /// How many of the needed ones are caches, which move only after all other objects.
+    pub cached: usize,
 }
 
 /// The backlog of each leaving node that has one. `queued` are the objects that are to be copied.
@@ -31,7 +33,7 @@ pub(super) fn backlogs(
     queued: &BTreeSet<Digest>,
 ) -> BTreeMap<NodeName, Backlog> {
     let Cluster { members, replicas, .. } = cluster;
-    let hosts = BTreeSet::from_iter(members.staying().map(|it| &it.spec.host)).len();
+    let hosts = members.staying_machines();
     let mut backlogs: BTreeMap<NodeName, Backlog> = BTreeMap::new();
     for (object, desired) in objects {
         if replicas.is_saved(object, desired.replicas.max(1)) {
@@ -47,6 +49,7 @@ pub(super) fn backlogs(
             backlog.moving += usize::from(is_moving);
             if desired.replicas > 0 {
                 backlog.needed += 1;
+                backlog.cached += usize::from(desired.worth == Worth::Cache);
                 backlog.with_a_machine_left += usize::from(saved < hosts);
                 backlog.last_copies += usize::from(saved == 0);
             }
@@ -56,8 +59,20 @@ pub(super) fn backlogs(
 }
 
 impl DesiredObjects {
+    /// The disk that caches take on each node. The objects must have been merged.
+    fn cached_bytes<'a>(&self, cluster: &'a Cluster) -> BTreeMap<&'a NodeName, u64> {
+        let mut bytes = BTreeMap::new();
+        for (object, _) in self.objects.iter().filter(|(_, it)| it.worth == Worth::Cache) {
+            for node in cluster.replicas.storage_nodes(object) {
+                *bytes.entry(node).or_default() += object.file_bytes();
+            }
+        }
+        bytes
+    }
+
     /// Says why the other nodes could not hold the copies that these nodes have, if they could not.
-    /// It gives each missing copy to the emptiest disk that may take it, the largest object first.
+    /// It gives each missing copy to the emptiest disk that may take it, the largest object first. Caches
+    /// can be dropped, so they need no room, and theirs counts as free.
     pub fn lack_of_room_without(
         &mut self,
         cluster: &Cluster,
@@ -66,13 +81,14 @@ impl DesiredObjects {
         let Cluster { members, replicas, .. } = cluster;
         let goes = |node: &NodeName| nodes.contains(node) || members[node].leaving.is_some();
         let rest = members.staying().filter(|it| !goes(it.name()));
-        let mut disks =
-            BinaryHeap::from_iter(rest.map(|it| (it.free_disk_bytes(), it.spec.host.as_str())));
+        self.merge();
+        let cached_bytes = self.cached_bytes(cluster);
+        let room = |it: &Member| it.free_disk_bytes() + cached_bytes.get(it.name()).unwrap_or(&0);
+        let mut disks = BinaryHeap::from_iter(rest.map(|it| (room(it), it.spec.host.as_str())));
         if disks.is_empty() {
             return Some("no other node is up and staying".to_owned());
         }
         let machines = BTreeSet::from_iter(disks.iter().map(|&(_, host)| host)).len();
-        self.merge();
         let is_held = |it: &&(Object, _)| replicas.storage_nodes(&it.0).any(goes);
         let mut held = Vec::from_iter(self.objects.iter().filter(is_held));
         held.sort_by_key(|(object, _)| std::cmp::Reverse(object.bytes));
@@ -83,6 +99,8 @@ impl DesiredObjects {
                 return Some(format!(
                     "a job needs copies on {copies} machines, and only {machines} would be left"
                 ));
+            } else if desired.worth == Worth::Cache {
+                continue;
             }
             let staying = replicas.of(&object.digest).iter();
             let staying = staying.filter(|it| it.is_fsynced() && !goes(&it.node));

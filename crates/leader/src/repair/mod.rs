@@ -22,12 +22,23 @@ use rotamax_base::Digest;
 use rotamax_wire::{Command, NodeName, Object, Pin, StoredCopy};
 
 use self::{copying::CopyQueues, removals::Removals, verification::Verifications};
-pub(crate) use self::{copysets::Copyset, handover::Backlog, sweep::Sweep};
+pub(crate) use self::{copying::LackOfRoom, copysets::Copyset, handover::Backlog, sweep::Sweep};
 use crate::{
     SessionId,
     cluster::Cluster,
     replicas::{BadCopy, Replica},
 };
+
+/// What it would cost to lose an object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Worth {
+    /// Its job could do without it, because the model is in the archive.
+    Cache,
+    /// It could be computed again, or read again from its job's files.
+    #[default]
+    Rebuildable,
+    Irreplaceable,
+}
 
 /// Which copies of one object a job wants.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,12 +53,14 @@ pub(crate) struct DesiredReplicas {
     keep_spare: bool,
     /// Where the copies are to be moved, when nothing is more urgent.
     copyset: Option<Copyset>,
+    /// See [`DesiredObjects::set_worth`].
+    worth: Worth,
 }
 
 impl DesiredReplicas {
     /// Keeps whatever copies exist, and makes no new ones.
     pub const KEPT: Self =
-        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false, copyset: None };
+        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false, copyset: None, worth: Worth::Rebuildable };
     /// Allows one extra copy. Add it beside another entry for the same object.
     pub const SPARE: Self = Self { keep_scratch: false, keep_spare: true, ..Self::KEPT };
 
@@ -72,14 +85,21 @@ impl DesiredReplicas {
 pub(crate) struct DesiredObjects {
     objects: Vec<(Object, DesiredReplicas)>,
     spares_earlier_work: bool,
+    worth: Worth,
 }
 
 impl DesiredObjects {
+    /// Sets the worth of the objects that are added from now on.
+    pub fn set_worth(&mut self, worth: Worth) {
+        self.worth = worth;
+    }
+
     pub fn add<'a>(
         &mut self,
         objects: impl IntoIterator<Item = &'a Object>,
         desired: DesiredReplicas,
     ) {
+        let desired = DesiredReplicas { worth: self.worth, ..desired };
         self.objects.extend(objects.into_iter().map(|&object| (object, desired)));
     }
 
@@ -108,6 +128,7 @@ impl DesiredObjects {
                 sum.replicas = sum.replicas.max(desired.replicas);
                 sum.keep_scratch |= desired.keep_scratch;
                 sum.copyset = sum.copyset.max(desired.copyset);
+                sum.worth = sum.worth.max(desired.worth);
                 sum.urgent |= desired.urgent;
                 sum.keep_spare |= desired.keep_spare;
             }
@@ -141,6 +162,11 @@ impl Repair {
     /// What each leaving node had yet to hand on at the last review, if anything.
     pub fn backlogs(&self) -> &BTreeMap<NodeName, Backlog> {
         &self.backlogs
+    }
+
+    /// The room that the last review could not find for the copies of leaving nodes.
+    pub fn lack_of_room(&self) -> LackOfRoom {
+        self.queues.lack_of_room()
     }
 
     /// How many copies the leader holds in memory only because their removal is not complete.
