@@ -54,7 +54,7 @@ pub(crate) fn has_ample_space(member: &Member, bytes: u64) -> bool {
 ///
 /// It walks the hash ring from `near`. It prefers healthy nodes outside the zone of `near`, then
 /// healthy nodes in any zone, and then the emptiest ones. Those that lack the space come last, but are
-/// not left out, because the object may turn out smaller.
+/// not left out, because the object may turn out smaller. Nodes under notice come just before those.
 ///
 /// With `swaps_followers`, the first two nodes after `near` change places. Callers set it for half
 /// of their objects, so that one follower's link does not carry every second copy.
@@ -80,17 +80,30 @@ pub(crate) fn candidates<'a>(
         let is_in_home_zone = home_zone.is_some() && member.spec.zone.as_ref() == home_zone;
         is_healthy(member) && (member.name() == near || !is_in_home_zone)
     };
-    let mut chosen: Vec<&Member> = (ring.clone().filter(is_preferred))
-        .chain(ring.filter(is_healthy))
-        .chain(std::iter::once_with(|| by_free_space(members, bytes)).flatten())
+    let in_order = || {
+        (ring.clone().filter(is_preferred))
+            .chain(ring.clone().filter(is_healthy))
+            .chain(std::iter::once_with(|| by_free_space(members, bytes)).flatten())
+    };
+    let is_lasting = |it: &&Member| !members.is_under_notice(it) && !lacks_space(it, bytes);
+    let mut chosen: Vec<&Member> = (in_order().filter(is_lasting))
+        .chain(in_order())
         .filter(|member| taken_hosts.insert(&member.spec.host))
         .take(count)
         .collect();
     let first_follower = usize::from(chosen.first().is_some_and(|member| member.name() == near));
-    if swaps_followers && chosen.get(first_follower + 1).is_some_and(is_preferred) {
+    if swaps_followers
+        && let [first, second, ..] = &chosen[first_follower..]
+        && is_preferred(second)
+        && members.is_under_notice(first) == members.is_under_notice(second)
+    {
         chosen.swap(first_follower, first_follower + 1);
     }
     chosen
+}
+
+fn lacks_space(member: &Member, bytes: u64) -> bool {
+    member.free_disk_bytes() <= bytes || member.spare_copies() == 0
 }
 
 /// The nodes that are staying, emptiest first. But the quarantined ones come after the others, and those
@@ -98,8 +111,7 @@ pub(crate) fn candidates<'a>(
 fn by_free_space(members: &Membership, bytes: u64) -> Vec<&Member> {
     let mut nodes = Vec::from_iter(members.staying());
     nodes.sort_by_key(|it| {
-        let lacks_space = it.free_disk_bytes() <= bytes || it.spare_copies() == 0;
-        (lacks_space, members.is_quarantined(it), Reverse(it.expected_free_bytes()))
+        (lacks_space(it, bytes), members.is_quarantined(it), Reverse(it.expected_free_bytes()))
     });
     nodes
 }

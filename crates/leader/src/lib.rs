@@ -524,6 +524,7 @@ impl Leader {
         let is_drained = self.record.drained_while_down.contains(&spec.incarnation);
         let leaving = if is_drained { Some(Leaving::ForCertain) } else { leaving };
         cluster.members.join(session, spec, slice);
+        cluster.members.put_under_notice(&name, hello.under_notice_for);
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);
         }

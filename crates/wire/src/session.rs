@@ -42,6 +42,9 @@ pub struct Hello {
     pub crashed_by: Option<JobId>,
     /// How firmly the node is leaving, if it is.
     pub leaving: Option<Leaving>,
+    /// For how much longer its machine may be taken away, because an earlier process of the node was given
+    /// notice or was drained.
+    pub under_notice_for: Duration,
 }
 
 /// The leader's reply to a node that it has given a session.

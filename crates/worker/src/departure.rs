@@ -1,4 +1,8 @@
 //! Remembers whether this process is leaving the cluster, and waits for its drain to end.
+//!
+//! A supervisor may start a drained node again just before its machine goes, and nothing tells that from an
+//! operator's restart. So the node marks its folder, and its next processes are **under notice**: they work,
+//! but take only the copies that no other machine can. One that has run for `--forget-after` removes the mark.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -8,14 +12,17 @@ use std::{
 use rotamax_base::{Error, Result};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{Leaving, Report, Timeouts};
+use tokio::sync::Notify;
 
-use crate::reports::Reports;
+use crate::{reports::Reports, store::ObjectStore};
 
 /// This node's side of a drain. The follower tells it of sessions and of the leader's commands.
 pub(crate) struct Departure {
     runtime: Arc<dyn Runtime>,
     timeouts: Timeouts,
     state: Mutex<State>,
+    /// It is notified when the node begins to leave for certain.
+    certainty: Notify,
 }
 
 #[derive(Default)]
@@ -23,6 +30,10 @@ struct State {
     leaving: Option<Leaving>,
     /// Whether the process has been told to end.
     has_notice: bool,
+    /// When the notice of an earlier process lapses.
+    under_notice_until: Duration,
+    /// Whether the folder is marked, or its disk has refused that.
+    has_tried_marking: bool,
     session: Session,
     /// What the leader has said of the drain since the notice.
     outcome: Option<Result<()>>,
@@ -38,7 +49,7 @@ enum Session {
 
 impl Departure {
     pub fn new(runtime: Arc<dyn Runtime>, timeouts: Timeouts) -> Self {
-        Self { runtime, timeouts, state: Mutex::default() }
+        Self { runtime, timeouts, state: Mutex::default(), certainty: Notify::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -55,6 +66,44 @@ impl Departure {
         let mut state = self.state();
         if !state.has_notice {
             state.leaving = leaving;
+        }
+        if leaving == Some(Leaving::ForCertain) {
+            self.certainty.notify_one();
+        }
+    }
+
+    /// See [`rotamax_wire::Hello::under_notice_for`].
+    pub fn under_notice_for(&self) -> Duration {
+        self.state().under_notice_until.saturating_sub(self.runtime.now())
+    }
+
+    /// Takes over the notice of an earlier process, if the folder has its mark. Returns the task that keeps
+    /// the mark up to date.
+    pub fn keep_mark(self: Arc<Self>, store: Arc<ObjectStore>) -> impl Future<Output = ()> {
+        if store.had_notice() {
+            let mut state = self.state();
+            state.under_notice_until = self.runtime.now().saturating_add(self.timeouts.forget);
+            state.has_tried_marking = true;
+        }
+        async move {
+            if store.had_notice() {
+                self.runtime.sleep(self.timeouts.forget).await;
+                if self.leaving() == Some(Leaving::ForCertain) {
+                    return;
+                }
+                self.state().has_tried_marking = false;
+                self.mark(&store, false).await;
+            }
+            self.certainty.notified().await;
+            self.mark(&store, true).await;
+            self.state().has_tried_marking = true;
+        }
+    }
+
+    async fn mark(&self, store: &Arc<ObjectStore>, has_notice: bool) {
+        let store = store.clone();
+        if let Err(error) = self.runtime.blocking(move || store.mark_notice(has_notice)).await {
+            tracing::warn!("cannot note in the node's folder whether it has had notice: {error}");
         }
     }
 
@@ -90,8 +139,12 @@ impl Departure {
                 reports.send(Report::Leaving);
             }
         }
+        self.certainty.notify_one();
+        // A disk that hangs must not keep the process from ending.
+        let deadline = self.runtime.now() + self.timeouts.failure_timeout;
         loop {
-            if let Some(outcome) = self.outcome() {
+            let may_end = self.state().has_tried_marking || self.runtime.now() >= deadline;
+            if let Some(outcome) = self.outcome().filter(|_| may_end) {
                 return outcome;
             }
             self.runtime.sleep(self.timeouts.heartbeat() / 16).await;

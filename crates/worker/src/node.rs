@@ -85,8 +85,10 @@ impl Node {
         let leader = LeaderDriver::new(shared, &etcd, &records);
         let follower = Follower::new(shared, &store, &peers, &slices, tasks, &records, &leader);
 
+        let keep_mark = shared.departure.clone().keep_mark(store.clone());
+        let upkeep = futures::future::join(store.clone().keep_checking(), keep_mark);
         runtime.spawn_boxed(Box::pin(follower.clone().run()));
-        runtime.spawn_boxed(Box::pin(store.clone().keep_checking()));
+        runtime.spawn_boxed(Box::pin(async move { _ = upkeep.await }));
         let node = Self {
             name,
             timeouts,

@@ -24,6 +24,8 @@ pub(crate) struct Member {
     pub up: bool,
     /// How firmly the node is leaving, if it is in a session and is being drained.
     pub leaving: Option<Leaving>,
+    /// See [`Membership::is_under_notice`](super::Membership::is_under_notice).
+    pub(super) under_notice_until: Duration,
     /// When the node's last session ended. It is meaningful only while the node is not up.
     pub down_since: Duration,
     /// The time since 1970 at which the leader's `now` was zero, by the clock of this node.
@@ -75,6 +77,7 @@ impl Member {
             replaced: None,
             up: false,
             leaving: None,
+            under_notice_until: Duration::ZERO,
             down_since: now,
             clock_origin: None,
             suspected_since: None,

@@ -207,6 +207,19 @@ impl Membership {
         self.leaving.extend(leaving.map(|_| node.clone()));
     }
 
+    pub fn put_under_notice(&mut self, node: &NodeName, time: Duration) {
+        if !time.is_zero() {
+            tracing::info!("{node} is back after a drain, so for {time:.0?} copies avoid it");
+        }
+        self.get_mut(node).under_notice_until = self.now.saturating_add(time);
+    }
+
+    /// Whether the member has lately been started again after a drain, so that its machine may still be
+    /// taken away. It gets only the copies that no other machine can take.
+    pub fn is_under_notice(&self, member: &Member) -> bool {
+        member.under_notice_until > self.now
+    }
+
     pub fn up_count(&self) -> usize {
         self.hash_ring().len()
     }

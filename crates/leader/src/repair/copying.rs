@@ -239,8 +239,8 @@ impl Plan {
         if tries_any {
             return candidates.get((turn / 2).checked_rem(candidates.len())?).copied();
         }
-        // A busy receiver is waited for, if the others have failed to read a copy, are short of
-        // space or would leave the object in one zone.
+        // A busy receiver is waited for, if the others are under notice, have failed to read a copy, are
+        // short of space or would leave the object in one zone.
         let set_aside = replicas.set_aside().of(&object.digest);
         let rank = |it: &&Member| {
             let (count, bytes) = self.load(it);
@@ -248,7 +248,7 @@ impl Plan {
                 members.is_quarantined(it) || set_aside.iter().any(|bad| bad.node == *it.name());
             let is_full = members.spare_disk_bytes(it) <= bytes + object.file_bytes();
             let is_in_same_zone = it.name() != source && it.spec.zone == members[source].spec.zone;
-            (is_doubtful, is_full, is_in_same_zone, count / MAX_TRANSFERS_PER_NODE)
+            (members.is_under_notice(it), is_doubtful, is_full, is_in_same_zone, count / MAX_TRANSFERS_PER_NODE)
         };
         candidates.into_iter().min_by_key(rank)
     }
@@ -282,7 +282,7 @@ impl Plan {
             if replicas.storage_nodes(&object).any(|node| is_crowded(&members[node]))
                 && self.can_move(cluster, object, desired)
                 && let Some(receiver) = receivers.iter().find(|it| {
-                    self.load(it).0 < MAX_TRANSFERS_PER_NODE && self.can_take(cluster, it, object)
+                    self.load(it).0 < MAX_TRANSFERS_PER_NODE && self.can_take(cluster, it, object) && would_relieve(cluster, object, it)
                 })
             {
                 self.add(receiver, object, desired.replicas + 1);
@@ -311,7 +311,7 @@ impl Plan {
                 continue;
             };
             let is_suitable =
-                |it: &&Member| it.spec.zone != *zone && self.can_take(cluster, it, object);
+                |it: &&Member| it.spec.zone != *zone && self.can_take(cluster, it, object) && is_as_safe(cluster, object, it);
             let place = receivers.iter().position(is_suitable);
             let Some(place) = place.filter(|_| replicas.is_saved(&object, desired.replicas)) else {
                 continue;
@@ -349,6 +349,7 @@ impl Plan {
                 count < MAX_PLANNED_PER_NODE
                     && it.stored_bytes + bytes < it.spec.disk_bytes / 4
                     && !(members.is_quarantined(it) || it.has_slow_link)
+                    && is_as_safe(cluster, object, it)
                     && self.can_take(cluster, it, object)
             };
             if let Some(receiver) = nodes.iter().map(|node| &members[*node]).find(is_receiver)
@@ -379,6 +380,30 @@ impl Plan {
 /// Whether a node that is leaving has a copy of the object.
 fn is_leaving(Cluster { replicas, .. }: &Cluster, object: &Object) -> bool {
     replicas.of(&object.digest).iter().any(|it| replicas.is_leaving(it))
+}
+
+/// The members whose copies of the object count as saved.
+fn holders(cluster: &Cluster, object: Object) -> impl Iterator<Item = &Member> {
+    let Cluster { members, replicas, .. } = cluster;
+    let saved = replicas.of(&object.digest).iter().filter(|it| replicas.counts_as_saved(it));
+    saved.map(|it| &members[&it.node])
+}
+
+/// Whether `receiver` is no more likely to be taken away than any node that has the object.
+fn is_as_safe(cluster: &Cluster, object: Object, receiver: &Member) -> bool {
+    let may_go = |it: &Member| cluster.members.is_under_notice(it);
+    !may_go(receiver) || holders(cluster, object).all(may_go)
+}
+
+/// Whether a copy on `receiver` would let one on a crowded disk go. The last copy on a machine that is not
+/// under notice gives way only to another such.
+fn would_relieve(cluster: &Cluster, object: Object, receiver: &Member) -> bool {
+    let may_go = |it: &Member| cluster.members.is_under_notice(it);
+    let gives_way = |it: &Member| {
+        let mut others = holders(cluster, object).filter(|other| other.spec.host != it.spec.host);
+        cluster.members.is_crowded(it) && (may_go(it) || !others.all(may_go))
+    };
+    !may_go(receiver) || holders(cluster, object).any(gives_way)
 }
 
 /// The nodes that copies may be moved to, emptiest first.

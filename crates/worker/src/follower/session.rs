@@ -27,6 +27,7 @@ impl Follower {
             epoch: self.slices.last_epoch(),
             crashed_by: self.machine.crashed_by(),
             leaving: self.departure.leaving(),
+            under_notice_for: self.departure.under_notice_for(),
         };
         let mut connection = self.peers.dialer().connect(&leader.address).await?;
         let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;

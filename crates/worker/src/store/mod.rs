@@ -51,6 +51,8 @@ use self::{
 use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
+/// An empty file that says that the node has lately been given notice or been drained.
+const NOTICE_FILE: &str = "notice";
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
@@ -85,6 +87,7 @@ pub(crate) struct ObjectStore {
     cluster: Mutex<Option<u64>>,
     /// The files that give the folder's version.
     version_marks: Mutex<Vec<String>>,
+    had_notice: bool,
     damaged_copies: AtomicU64,
     /// The withdrawn scratch copies whose names could not be removed. The scrubber tries again.
     not_unlinked: Mutex<Vec<CopyFile>>,
@@ -108,6 +111,7 @@ impl ObjectStore {
         let is_mark = |name: &&String| format::is_mark(name);
         let version_marks = names.iter().map(|(name, _)| name).filter(is_mark).cloned().collect();
         let marked = names.iter().filter_map(|(name, _)| health::marked_by(name)).collect();
+        let had_notice = names.iter().any(|(name, _)| name == NOTICE_FILE);
         let mut cluster = None;
         // A scratch copy was never fsynced, so it may be torn. A damaged pack may have lost its end.
         let is_whole = |(file, bytes): &(CopyFile, u64)| {
@@ -136,6 +140,7 @@ impl ObjectStore {
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),
             version_marks: Mutex::new(version_marks),
+            had_notice,
             damaged_copies: AtomicU64::new(0),
             not_unlinked: Mutex::default(),
             marks: Mutex::default(),
@@ -196,6 +201,19 @@ impl ObjectStore {
         self.disk.create()?.finish(&format!("{CLUSTER_FILE_PREFIX}{cluster:x}"), true)?;
         *self.cluster.lock().unwrap() = Some(cluster);
         Ok(())
+    }
+
+    /// Returns whether an earlier process left the folder [marked](Self::mark_notice).
+    pub fn had_notice(&self) -> bool {
+        self.had_notice
+    }
+
+    /// Durably marks the folder as one whose machine may be taken away, or removes that mark.
+    pub fn mark_notice(&self, has_notice: bool) -> Result<()> {
+        match has_notice {
+            true => self.disk.create()?.finish(NOTICE_FILE, true),
+            false => self.disk.remove(NOTICE_FILE),
+        }
     }
 
     /// Returns how many copies this process has found to be damaged or unreadable.
