@@ -105,14 +105,15 @@ impl Needs {
     }
 
     /// Training needs space for a second epoch of weights and normalizers, and for the parts of its
-    /// split laps. A rebuild uses it for one copy of each of two old epochs.
+    /// split laps. A rebuild uses it for one copy of each of two old epochs. A part has one copy, but
+    /// all may be on a machine that must take every class block too.
     fn training_bytes(&self, weights_bytes: u64) -> u64 {
         let split = self.footprint.layout().blocks().iter().filter(|block| block.parts > 1);
         let parts: u64 = split.map(|block| u64::from(block.parts) * block.max_stored_bytes).sum();
         let has_every_epoch = self.keep_epochs && !self.warm_start;
         let second_epoch = if has_every_epoch { 0 } else { weights_bytes };
         self.on_disk(second_epoch.saturating_add(self.per_row_bytes::<Normalizer>()))
-            .saturating_add(one_copy(parts))
+            .saturating_add(self.on_disk(parts))
     }
 
     /// The most that ingest takes beyond `retained_bytes`. Its temporary files are the parsed rows

@@ -274,6 +274,12 @@ impl Ingest {
         self.replacements.is_searching()
     }
 
+    /// Whether the nodes keep refusing its writes for lack of disk, although its files have not grown.
+    pub fn is_refused_disk(&self) -> bool {
+        self.steps.faults.is_refused_disk()
+            && self.sizing.as_ref().is_none_or(|it| it.parsing().is_complete())
+    }
+
     /// Why it cannot go on, if it cannot.
     pub fn waiting_for(&self) -> Option<String> {
         self.waiting_for.clone()

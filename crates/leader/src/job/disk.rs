@@ -58,6 +58,19 @@ impl Job {
             || (self.is_active() && self.work.ingest().is_some())
     }
 
+    /// Whether it has been admitted, and the nodes keep refusing what it makes of its files for lack of disk.
+    /// Nothing bounds the size of such a file, so that can happen on disks which do not count as crowded.
+    pub fn is_refused_disk(&self) -> bool {
+        self.is_admitted() && self.work.ingest().is_some_and(Ingest::is_refused_disk)
+    }
+
+    /// Starts a second reading of its files again if that is refused disk, which frees its temporary files.
+    /// The job's laps go on. Returns whether it did.
+    pub fn restart_refused_reading(&mut self) -> bool {
+        let reading = self.work.rebuilding.data.as_mut().filter(|it| it.ingest.is_refused_disk());
+        reading.map(|it| it.ingest = Ingest::new()).is_some()
+    }
+
     /// Whether it has no work under way that it could save, however much disk it had.
     pub fn is_held_up(&self, cluster: &Cluster) -> bool {
         let hosts = BTreeSet::from_iter(cluster.members.up().map(|member| &member.spec.host));

@@ -15,8 +15,13 @@ use crate::{
 impl JobQueue {
     /// Starts, continues or ends a shortage of disk, and tells every job how that affects it.
     pub(super) fn handle_shortage(&mut self, cluster: &mut Cluster) {
+        for job in self.jobs.values_mut() {
+            if job.restart_refused_reading() {
+                announce_start_over(cluster, job.id());
+            }
+        }
         let jobs = &self.jobs;
-        let is_full_for = |job: &Job| capacity::is_full(cluster, job.submission().replicas);
+        let is_full_for = |job: &Job| job.is_refused_disk() || capacity::is_full(cluster, job.submission().replicas);
         let lasts = |shortage: &Shortage| {
             let job = jobs.get(&shortage.job());
             job.is_some_and(|job| job.is_writing() && !shortage.is_over(job.durable_progress()))
@@ -72,9 +77,7 @@ impl JobQueue {
         if let Some(ingest) = job.unadmitted_ingest() {
             return ingest.begin_sizing(cluster, false, Error::no_capacity("the disks stay full"));
         }
-        cluster
-            .log
-            .announce(format!("job {id}: starts its step again, to free its temporary files"));
+        announce_start_over(cluster, id);
         job.stop(cluster);
     }
 
@@ -97,4 +100,8 @@ impl JobQueue {
             job.fail(cluster, error);
         }
     }
+}
+
+fn announce_start_over(cluster: &mut Cluster, id: JobId) {
+    cluster.log.announce(format!("job {id}: starts its step again, to free its temporary files"));
 }

@@ -272,6 +272,7 @@ struct Excess {
 fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Difference {
     let Difference { mut short, mut garbage, mut excess } = Difference::default();
     let mut stored = cluster.replicas.by_object().peekable();
+    let mut repeated = Vec::new();
     let mut note_unwanted = |digest: Digest, replicas: &[Replica]| {
         let is_being_saved = is_being_saved(cluster, digest, replicas);
         let is_kept =
@@ -286,7 +287,7 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
         let found = stored.next_if(|(digest, _)| **digest == object.digest);
         let replicas = found.map_or(&[][..], |(_, replicas)| replicas);
         match desired.replicas {
-            0 => {}
+            0 => repeated.extend(repeated_scratch(cluster, replicas)),
             count if !cluster.replicas.are_enough(replicas, count) => {
                 short.push((object, desired));
                 excess.extend(copies_in_the_way(cluster, object.digest, replicas));
@@ -295,6 +296,7 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
         }
     }
     stored.for_each(|(digest, replicas)| note_unwanted(*digest, replicas));
+    garbage.append(&mut repeated);
     for bad in cluster.replicas.set_aside().iter() {
         let digest = bad.copy.object.digest;
         let is_wanted = is_pinned(cluster, &bad.copy)
@@ -305,6 +307,18 @@ fn compare(cluster: &Cluster, objects: &[(Object, DesiredReplicas)]) -> Differen
         }
     }
     Difference { short, garbage, excess }
+}
+
+/// Returns the scratch copies of an object whose nodes have a newer one. A step that is run again for one
+/// of its outputs writes all the others again too.
+fn repeated_scratch(cluster: &Cluster, copies: &[Replica]) -> Vec<NodeCopy> {
+    if copies.len() < 2 {
+        return Vec::new();
+    }
+    let mut nodes = BTreeSet::new();
+    let older = copies.iter().rev().filter(|it| !nodes.insert(&it.node));
+    let unused = older.filter(|it| !it.is_fsynced() && !is_pinned(cluster, &it.copy));
+    unused.map(|it| (it.node.clone(), it.copy)).collect()
 }
 
 /// Whether a task or an upload that is under way has saved a copy of the object. It may then be

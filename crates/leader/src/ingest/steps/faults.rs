@@ -46,6 +46,8 @@ pub(crate) struct Faults {
     first_own_fault_at: Duration,
     /// The last error, once full disks have made many steps in a row fail.
     lack_of_disk: Option<Error>,
+    /// Whether that has happened since a step last succeeded.
+    is_refused_disk: bool,
     retries: RetryLimit,
     /// No step is started before this time.
     backoff_until: Duration,
@@ -63,6 +65,7 @@ impl Faults {
             own_faults: 0,
             first_own_fault_at: Duration::ZERO,
             lack_of_disk: None,
+            is_refused_disk: false,
             retries: RetryLimit::default(),
             backoff_until: Duration::ZERO,
             last_fault: None,
@@ -100,6 +103,11 @@ impl Faults {
         self.lack_of_disk.take()
     }
 
+    /// Whether the nodes keep refusing the steps' writes for lack of disk.
+    pub fn is_refused_disk(&self) -> bool {
+        self.is_refused_disk
+    }
+
     /// Whether parsed rows are saved. They are not while the disks are full and the job may yet be
     /// refused.
     pub fn keeps_rows(&self) -> bool {
@@ -124,7 +132,7 @@ impl Faults {
 
     /// Ends a series of failures.
     pub fn note_success(&mut self) {
-        (self.own_faults, self.last_fault) = (0, None);
+        (self.own_faults, self.last_fault, self.is_refused_disk) = (0, None, false);
         self.retries.reset();
     }
 
@@ -163,6 +171,7 @@ impl Faults {
                     && self.have_faults_lasted(cluster));
             if is_enough && error.kind == ErrorKind::NoCapacity {
                 (self.own_faults, self.lack_of_disk) = (0, Some(error.clone().at(&fault.node)));
+                self.is_refused_disk = true;
             } else if self.own_faults > MAX_OWN_FAULTS
                 && !self.is_admitted
                 && !self.may_pass(cluster, error)
