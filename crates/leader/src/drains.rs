@@ -11,7 +11,10 @@ use std::{
 };
 
 use rotamax_base::{Error, Result};
-use rotamax_wire::{AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName, record::{ClusterRecord, Key}};
+use rotamax_wire::{
+    AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName,
+    record::{ClusterRecord, Key},
+};
 
 use crate::{
     Action,
@@ -143,7 +146,9 @@ impl Drains {
             }
             let Some(drain) = self.drains.get_mut(&node) else {
                 let has_session = member.is_some_and(|it| it.session.is_some());
-                are_done &= !has_session && self.are_parts_read(cluster, jobs, &node)? && can_do_without(cluster, repair, &node)?;
+                are_done &= !has_session
+                    && self.are_parts_read(cluster, jobs, &node)?
+                    && can_do_without(cluster, repair, &node)?;
                 down.extend((!has_session).then_some(incarnation));
                 proposed.extend(has_session.then_some((node, incarnation)));
                 continue;

@@ -114,6 +114,8 @@ impl Homes {
             self.nodes.iter().position(|it| it == node).map(|it| (it + 1) % self.nodes.len());
         let next = next.and_then(|it| members.get(&self.nodes[it]));
         let (Some(next), [first, second, ..]) = (next, &to.candidates[..]) else { return to };
+        let is_as_lasting =
+            !members.is_under_notice(next) || members.is_under_notice(&members[&second.name]);
         let [first, second] = [first, second].map(|peer| &members[&peer.name].spec);
         let is_sound = next.up
             && !members.is_quarantined(next)
@@ -122,7 +124,7 @@ impl Homes {
             && next.spare_copies() > 0;
         let is_as_safe = next.spec.host != first.host
             && (next.spec.zone != first.zone || second.zone == first.zone);
-        if is_sound && is_as_safe {
+        if is_sound && is_as_safe && is_as_lasting {
             to.candidates.retain(|peer| members[&peer.name].spec.host != next.spec.host);
             to.candidates.insert(1, next.spec.peer.clone());
         }

@@ -427,7 +427,8 @@ impl Job {
     /// Gives its slice replicas all the work that they should have now.
     pub fn dispatch(&mut self, cluster: &mut Cluster) {
         if let Some(Laps { training, .. }) = self.work.laps_mut()
-            && let Err(error) = training.dispatch(cluster, &self.committed_epochs, &mut self.progress)
+            && let Err(error) =
+                training.dispatch(cluster, &self.committed_epochs, &mut self.progress)
         {
             self.fail(cluster, error);
         }

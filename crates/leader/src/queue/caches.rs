@@ -39,10 +39,7 @@ impl JobQueue {
         if !self.reservations_fit(cluster) {
             self.drop_a_cache();
         }
-        let is_short = |it: &Member| {
-            cluster.members.is_crowded(it)
-                || it.room_for_caches() < 0
-        };
+        let is_short = |it: &Member| cluster.members.is_crowded(it) || it.room_for_caches() < 0;
         let short = cluster.members.staying().filter(|it| is_short(it));
         let short = BTreeSet::from_iter(short.map(|it| it.name().clone()));
         if !short.is_empty() && !self.iter().any(Job::is_dropping) {

@@ -21,7 +21,9 @@ impl JobQueue {
             }
         }
         let jobs = &self.jobs;
-        let is_full_for = |job: &Job| job.is_refused_disk() || capacity::is_full(cluster, job.submission().replicas);
+        let is_full_for = |job: &Job| {
+            job.is_refused_disk() || capacity::is_full(cluster, job.submission().replicas)
+        };
         let lasts = |shortage: &Shortage| {
             let job = jobs.get(&shortage.job());
             job.is_some_and(|job| job.is_writing() && !shortage.is_over(job.durable_progress()))

@@ -130,7 +130,11 @@ impl Plan {
         }
         let (count, bytes) = self.loads.entry(receiver.name().clone()).or_default();
         (*count, *bytes) = (*count + 1, *bytes + object.file_bytes());
-        self.queues.by_node.entry(receiver.name().clone()).or_default().push_back((object, machines));
+        self.queues
+            .by_node
+            .entry(receiver.name().clone())
+            .or_default()
+            .push_back((object, machines));
         self.planned.insert(object.digest);
     }
 
@@ -248,7 +252,13 @@ impl Plan {
                 members.is_quarantined(it) || set_aside.iter().any(|bad| bad.node == *it.name());
             let is_full = members.spare_disk_bytes(it) <= bytes + object.file_bytes();
             let is_in_same_zone = it.name() != source && it.spec.zone == members[source].spec.zone;
-            (members.is_under_notice(it), is_doubtful, is_full, is_in_same_zone, count / MAX_TRANSFERS_PER_NODE)
+            (
+                members.is_under_notice(it),
+                is_doubtful,
+                is_full,
+                is_in_same_zone,
+                count / MAX_TRANSFERS_PER_NODE,
+            )
         };
         candidates.into_iter().min_by_key(rank)
     }
@@ -282,7 +292,9 @@ impl Plan {
             if replicas.storage_nodes(&object).any(|node| is_crowded(&members[node]))
                 && self.can_move(cluster, object, desired)
                 && let Some(receiver) = receivers.iter().find(|it| {
-                    self.load(it).0 < MAX_TRANSFERS_PER_NODE && self.can_take(cluster, it, object) && would_relieve(cluster, object, it)
+                    self.load(it).0 < MAX_TRANSFERS_PER_NODE
+                        && self.can_take(cluster, it, object)
+                        && would_relieve(cluster, object, it)
                 })
             {
                 self.add(receiver, object, desired.replicas + 1);
@@ -310,8 +322,11 @@ impl Plan {
             let Some(zone) = zones.next().filter(|first| zones.all(|zone| zone == *first)) else {
                 continue;
             };
-            let is_suitable =
-                |it: &&Member| it.spec.zone != *zone && self.can_take(cluster, it, object) && is_as_safe(cluster, object, it);
+            let is_suitable = |it: &&Member| {
+                it.spec.zone != *zone
+                    && self.can_take(cluster, it, object)
+                    && is_as_safe(cluster, object, it)
+            };
             let place = receivers.iter().position(is_suitable);
             let Some(place) = place.filter(|_| replicas.is_saved(&object, desired.replicas)) else {
                 continue;

@@ -59,8 +59,14 @@ pub(crate) struct DesiredReplicas {
 
 impl DesiredReplicas {
     /// Keeps whatever copies exist, and makes no new ones.
-    pub const KEPT: Self =
-        Self { replicas: 0, keep_scratch: true, urgent: false, keep_spare: false, copyset: None, worth: Worth::Rebuildable };
+    pub const KEPT: Self = Self {
+        replicas: 0,
+        keep_scratch: true,
+        urgent: false,
+        keep_spare: false,
+        copyset: None,
+        worth: Worth::Rebuildable,
+    };
     /// Allows one extra copy. Add it beside another entry for the same object.
     pub const SPARE: Self = Self { keep_scratch: false, keep_spare: true, ..Self::KEPT };
 
@@ -386,10 +392,13 @@ fn excess_of(
     let zone = |it: &Replica| &cluster.members[&it.node].spec.zone;
     let is_crowded = |it: &Replica| cluster.members.is_crowded(&cluster.members[&it.node]);
     let may_go = |it: &Replica| cluster.members.is_under_notice(&cluster.members[&it.node]);
-    ranked.sort_by_key(|it| (!it.is_fsynced(), is_replaced(it), may_go(it), is_crowded(it), is_astray(it)));
+    ranked.sort_by_key(|it| {
+        (!it.is_fsynced(), is_replaced(it), may_go(it), is_crowded(it), is_astray(it))
+    });
     let first_zone = zone(ranked[0]);
-    ranked[1..]
-        .sort_by_key(|it| (is_replaced(it), is_crowded(it), may_go(it), is_astray(it), zone(it) == first_zone));
+    ranked[1..].sort_by_key(|it| {
+        (is_replaced(it), is_crowded(it), may_go(it), is_astray(it), zone(it) == first_zone)
+    });
     let (mut hosts, mut kept) = (BTreeSet::new(), Vec::new());
     let mut surplus = Vec::from_iter(set_aside.iter().map(|it| (it.node.clone(), it.copy)));
     for it in ranked {

@@ -343,3 +343,14 @@ fn an_object_in_one_zone_gets_a_copy_in_another_if_that_has_room() {
         assert_eq!(bench.repair.objects_to_repair(), Some(0));
     }
 }
+
+#[test]
+fn a_node_keeps_only_its_newest_copy_of_a_temporary_file() {
+    let mut bench = Bench::new((0..2).map(spec), &[]);
+    let durability = rotamax_wire::Durability::Scratch;
+    for (holder, number) in [(0, 1), (1, 2), (0, 3), (0, 4)] {
+        bench.cluster.add_copies(&node(holder), vec![StoredCopy { durability, ..copy(number) }]);
+    }
+    bench.review(Some(DesiredReplicas::KEPT));
+    assert_eq!(Vec::from_iter(bench.cluster.replicas.copies().map(|it| it.number)), [2, 4]);
+}

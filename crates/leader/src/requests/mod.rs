@@ -173,9 +173,9 @@ impl RequestHandler<'_> {
                 Ok(ClusterView { waiting_for: self.memory.awaited(self.cluster), ..view })
             }),
             R::ForgetNode(it) => it.answer(|it| self.forget_for_good(user, it)),
-            R::DrainNodes(it) => {
-                it.answer(|it| self.drains.answer(self.cluster, self.record, (self.jobs, self.repair), user, it))
-            }
+            R::DrainNodes(it) => it.answer(|it| {
+                self.drains.answer(self.cluster, self.record, (self.jobs, self.repair), user, it)
+            }),
             R::AdminChange(it) => it.answer(|change| {
                 self.accounts.change(self.cluster, caller, change).map(|()| self.list_users(caller))
             }),

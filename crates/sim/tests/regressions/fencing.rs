@@ -13,7 +13,10 @@ fn plan() -> JobPlan {
 /// Pauses a replica in the second epoch until a plan has left it out, and restarts the leader. With
 /// `restarts_witness` it also restarts the third node, which is the last to know that plan. Returns
 /// the node that was paused, and that third one.
-async fn fence_off_a_replica(plan: JobPlan, restarts_witness: bool) -> (Cluster, JobId, [usize; 2]) {
+async fn fence_off_a_replica(
+    plan: JobPlan,
+    restarts_witness: bool,
+) -> (Cluster, JobId, [usize; 2]) {
     let slowed = |node: NodePlan| NodePlan { longest_work: node.longest_work * 40, ..node };
     let nodes = nodes_for_slices(3, &plan, 1).into_iter().map(slowed).collect();
     let (cluster, job) = start_job(nodes, plan).await;

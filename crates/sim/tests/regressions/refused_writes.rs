@@ -35,14 +35,27 @@ async fn split_laps_finish(plan: JobPlan) {
 fn the_parts_of_split_laps_leave_room_for_class_blocks_on_each_of_two_machines() {
     on_many_seeds(|| {
         let (values, rows, classes) = (Values::Signed, 120, 60);
-        split_laps_finish(JobPlan { values, rows, classes, block_width: 1, keep_epochs: true, ..JobPlan::default() })
+        split_laps_finish(JobPlan {
+            values,
+            rows,
+            classes,
+            block_width: 1,
+            keep_epochs: true,
+            ..JobPlan::default()
+        })
     });
 }
 
 #[test]
 fn the_parts_of_split_laps_leave_room_for_class_blocks_on_each_of_three_machines() {
     on_many_seeds(|| {
-        split_laps_finish(JobPlan { rows: 104, classes: 52, block_width: 4, replicas: 3, ..JobPlan::default() })
+        split_laps_finish(JobPlan {
+            rows: 104,
+            classes: 52,
+            block_width: 4,
+            replicas: 3,
+            ..JobPlan::default()
+        })
     });
 }
 

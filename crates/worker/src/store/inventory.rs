@@ -235,7 +235,8 @@ impl Inventory {
     /// until it has been read.
     pub fn take_back(&mut self, file: CopyFile, now: Duration) {
         let defect = Defect::Unreadable;
-        self.set_aside.insert(file.copy.number, SetAside { file, defect, since: now, tried_at: now });
+        self.set_aside
+            .insert(file.copy.number, SetAside { file, defect, since: now, tried_at: now });
         self.report(Report::RemovalFailed);
         self.report(Report::Stored(vec![file.copy]));
         self.report(Report::SetAside(file.copy, defect));

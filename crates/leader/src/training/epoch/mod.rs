@@ -61,7 +61,8 @@ use std::{
 use rotamax_algorithm::{Layout, LossSum};
 use rotamax_base::{Failpoint, Result};
 use rotamax_wire::{
-    EarlierWork, FencingToken, JobId, News, NodeName, NormalizerShard, Object, SavedBlock, record::Progress,
+    EarlierWork, FencingToken, JobId, News, NodeName, NormalizerShard, Object, SavedBlock,
+    record::Progress,
 };
 
 pub(super) use self::fence::Fence;
