@@ -8,7 +8,10 @@ use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::{FencingToken, JobId, NodeName, Object, Peer, ScoringRequest, SliceView, name_history::NameRecord};
+use crate::{
+    FencingToken, JobId, NodeName, Object, Peer, ScoringRequest, SliceView,
+    name_history::NameRecord,
+};
 
 /// A model's class blocks are listed in records of this many, each of which is one etcd value.
 pub const BLOCKS_PER_PAGE: usize = 1024;

@@ -197,9 +197,7 @@ fn a_small_cluster_makes_a_silent_nodes_objects_again_before_that_is_down() {
     });
 }
 
-/// This bug is open, so the test is expected to fail.
 #[test]
-#[should_panic = "so it looks like a header"]
 fn text_is_accepted_although_the_only_row_of_a_class_is_the_first_line_of_a_file() {
     on_many_seeds(|| async {
         // Only row 8 has the last class, and it begins the fourth file.
