@@ -210,3 +210,17 @@ def test_a_whole_float_is_the_same_number_as_an_id(folder: Path, tmp_path: Path,
     out = tmp_path / "answers.csv"
     command("predict", folder, tmp_path / "rows.parquet", "--id-column", "id", "--out", out)
     assert pd.read_csv(out, dtype=str)["id"].tolist() == list(map(str, ids))
+
+
+@pytest.mark.parametrize("ids", [[None, 5, None], [5, None, "a"], [5, 2**63, None], [None] * 3])
+def test_the_nodes_give_ids_the_type_that_one_machine_does(
+    folder: Path, cluster: Path, tmp_path: Path, ids: list[int | str | None]
+) -> None:
+    row, files = draw_row(random.Random(2), 2), [tmp_path / f"{it}.jsonl" for it in range(3)]
+    for file, sku in zip(files, ids, strict=True):
+        file.write_text((json.dumps(row | {"sku": sku, "unused": "x" * 1000}) + "\n") * 3000)
+    predict = "predict", folder, *files, "--id-column", "sku", "--out"
+    command(*predict, tmp_path / "local.parquet")
+    command(*predict, tmp_path / "answers", "--shared", "--cluster", cluster)
+    parts = [pq.read_table(it) for it in sorted((tmp_path / "answers").glob("part-*"))]
+    assert len(parts) > 2 and pa.concat_tables(parts) == pq.read_table(tmp_path / "local.parquet")

@@ -34,7 +34,9 @@ mod threads;
 mod validation;
 
 pub use answering::{Answer, Answers};
-pub use answers::{AnswerColumns, AnswerFolder, AnswerTable, Draft, IdType, WriteAccess};
+pub use answers::{
+    AnswerColumns, AnswerFolder, AnswerTable, Draft, IdType, WriteAccess, WrittenIds,
+};
 pub use block_weights::{BlockSpool, BlockWeights, Blocks, Weight};
 pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};
 pub use coverage::Coverage;

@@ -88,6 +88,8 @@ pub struct ScorePart {
     pub working_bytes: u64,
     /// Where predictions go.
     pub answers: Option<AnswerPlace>,
+    /// The types of the ids, if the part was first written with others than the job's.
+    pub id_types: Option<Vec<rotamax_model::IdType>>,
     /// Where a tally goes.
     pub to: Destination,
 }

@@ -72,7 +72,7 @@ impl Parts {
         let tally = self.tallies.merge(cluster, steps, outputs.is_some(), 1);
         let Some((outputs, tally)) = outputs.zip(tally) else { return Ok(None) };
         let mut summary = Box::<PartSummary>::default();
-        outputs.into_iter().try_for_each(|it| summary.merge(PartSummary::clone(&it.summary)))?;
+        outputs.into_iter().for_each(|it| summary.merge(PartSummary::clone(&it.summary)));
         Ok(Some((summary, tally)))
     }
 }

@@ -73,6 +73,10 @@ impl Staging {
 }
 
 impl AnswerFolder {
+    /// A part that is written again with other types of ids is staged under its number plus this, so that a
+    /// late first writer cannot replace it.
+    pub const RETYPED: u32 = 1 << 31;
+
     /// Opens the folder of the job that has this tag. It must have been [prepared](Self::prepare).
     pub fn open(name: &str, tag: u64, access: WriteAccess) -> Result<Self> {
         let (held, is_local) = (access(name)?, in_s3(name.as_ref()).is_none());
@@ -209,7 +213,7 @@ impl AnswerFolder {
         for part in parts {
             self.reveal(
                 &part.to_string(),
-                &format!("part-{part:05}{}", Self::part_suffix(self.tag)),
+                &format!("part-{:05}{}", part % Self::RETYPED, Self::part_suffix(self.tag)),
             )?;
         }
         self.sync()?;

@@ -6,5 +6,5 @@ mod table;
 
 pub use self::{
     folder::{AnswerFolder, Draft, WriteAccess},
-    table::{AnswerColumns, AnswerTable, IdType},
+    table::{AnswerColumns, AnswerTable, IdType, WrittenIds},
 };

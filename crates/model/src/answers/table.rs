@@ -61,8 +61,8 @@ impl AnswerColumns {
     }
 }
 
-/// The type of an id column in Parquet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The type of an id column in Parquet. Parts whose ids have different ones all take the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IdType {
     /// Integers of 64 bits.
     Signed,
@@ -70,6 +70,15 @@ pub enum IdType {
     Unsigned,
     /// UTF-8 text.
     Text,
+}
+
+/// What has become of one id column in a table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WrittenIds {
+    /// The type that the file has.
+    pub written: IdType,
+    /// The type that its first ids have, unless all are null.
+    pub found: Option<IdType>,
 }
 
 impl IdType {
@@ -148,6 +157,8 @@ impl AnswerTable {
                 ],
                 writer: None,
                 text_bytes: 0,
+                given_types: None,
+                found_types: vec![None; columns.ids.len()],
                 ids: vec![Vec::new(); columns.ids.len()],
                 pairs: columns.pairs().map(|_| Pairs::default()).collect(),
             })),
@@ -158,6 +169,13 @@ impl AnswerTable {
             }
         };
         Ok(Self { columns, format })
+    }
+
+    /// Has Parquet give the ids these types, and not those of the first rows.
+    pub fn set_id_types(&mut self, types: Option<Vec<IdType>>) {
+        if let Writer::Parquet(parquet) = &mut self.format {
+            parquet.given_types = types;
+        }
     }
 
     /// Adds the rows of a batch.
@@ -189,12 +207,14 @@ impl AnswerTable {
     }
 
     /// Ends the table, and returns the types that Parquet has given the ids.
-    pub fn finish(self) -> Result<Vec<IdType>> {
+    pub fn finish(self) -> Result<Vec<WrittenIds>> {
         match self.format {
             Writer::Csv(mut csv) => Ok(csv.flush().map(|()| Vec::new())?),
             Writer::Parquet(mut parquet) => {
                 parquet.write_group(&self.columns)?;
                 let (writer, types) = parquet.writer.expect("a group has been written");
+                let types = types.into_iter().zip(parquet.found_types);
+                let types = types.map(|(written, found)| WrittenIds { written, found }).collect();
                 writer.finish().map(|()| types)
             }
         }
@@ -206,6 +226,8 @@ struct Parquet {
     notes: Vec<KeyValue>,
     /// The writer takes the file with the first row group, whose ids decide their columns' types.
     writer: Option<(ParquetFile, Vec<IdType>)>,
+    given_types: Option<Vec<IdType>>,
+    found_types: Vec<Option<IdType>>,
     /// The columns of the next row group.
     ids: Vec<Vec<RowId>>,
     pairs: Vec<Pairs>,
@@ -265,8 +287,14 @@ impl Parquet {
     }
 
     fn write_group(&mut self, columns: &AnswerColumns) -> Result<()> {
+        for (found, ids) in self.found_types.iter_mut().zip(&self.ids) {
+            if found.is_none() && ids.iter().any(|id| *id != RowId::Missing) {
+                *found = Some(IdType::of(ids));
+            }
+        }
         if let Some(file) = self.file.take() {
-            let types = Vec::from_iter(self.ids.iter().map(|ids| IdType::of(ids)));
+            let found = self.found_types.iter().map(|it| it.unwrap_or(IdType::Text));
+            let types = self.given_types.take().unwrap_or_else(|| found.collect());
             let schema = Self::schema(columns, &types).map_err(parquet_failure)?;
             let notes = std::mem::take(&mut self.notes);
             self.writer = Some((ParquetFile::new(file, schema, notes)?, types));

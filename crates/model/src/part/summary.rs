@@ -5,7 +5,7 @@ use rotamax_features::{Catalogue, Findings, UnseenValues};
 use rotamax_sources::ValueCounts;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdType, Prediction, Predictions, Provenance, compare::Counts, evaluate::Measures};
+use crate::{Prediction, Predictions, Provenance, WrittenIds, compare::Counts, evaluate::Measures};
 
 /// How many rows were scored, and with what kinds of answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -83,14 +83,14 @@ pub struct PartSummary {
     pub counts: ScoredRows,
     /// For each model, what its reader has found in the files.
     pub findings: Vec<Findings>,
-    /// The types of the id columns that were written, unless there were no rows.
-    pub id_types: Option<Vec<IdType>>,
+    /// The id columns of one part, if it has a file.
+    pub id_types: Option<Vec<WrittenIds>>,
 }
 
 impl PartSummary {
-    /// Adds the summary of other parts. It fails if they would not make one table.
-    pub fn merge(&mut self, other: Self) -> Result<()> {
-        let (counts, Self { counts: more, findings, id_types }) = (&mut self.counts, other);
+    /// Adds the summary of other parts.
+    pub fn merge(&mut self, other: Self) {
+        let (counts, Self { counts: more, findings, .. }) = (&mut self.counts, other);
         counts.rows += more.rows;
         counts.bad_rows += more.bad_rows;
         counts.rows_with_ancestor += more.rows_with_ancestor;
@@ -99,16 +99,6 @@ impl PartSummary {
         counts.values.iter_mut().zip(&more.values).for_each(|(it, more)| it.add(more));
         self.findings.resize(findings.len(), Default::default());
         self.findings.iter_mut().zip(findings).for_each(|(it, more)| it.merge(more));
-        match (self.id_types.as_ref(), id_types) {
-            (Some(own), Some(other)) if *own != other => Err(Error::bad_input(format!(
-                "the ids are {own:?} in some of the rows and {other:?} in others, so the answers would \
-                 not be one table; give each --id-column one type in all the files"
-            ))),
-            (_, other) => {
-                self.id_types = self.id_types.take().or(other);
-                Ok(())
-            }
-        }
     }
 }
 

@@ -130,7 +130,7 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Scored, F
         let scoring =
             PartScoring::new(&work, vec![(reader, catalogue.clone(), None)], None, memory)?;
         let (found, tally) = run(cx, scoring, &model, None).await?;
-        summary.merge(found)?;
+        summary.merge(found);
         match (&mut total, tally) {
             (Some(total), Some(tally)) => total.merge(tally)?,
             (total, tally) => *total = tally,

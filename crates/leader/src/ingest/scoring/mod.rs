@@ -11,6 +11,7 @@
 //! runs twice, or late, does no harm.
 
 mod folder;
+mod id_types;
 mod parts;
 mod plan;
 mod tallies;
@@ -150,8 +151,9 @@ impl Scoring {
                     let runs = parts.written().flat_map(|(site, parts)| {
                         parts.chunks(PARTS_PUBLISHED_AT_ONCE).map(move |it| (site, it))
                     });
-                    runs.map(|(site, parts)| {
-                        (site.clone(), FolderAction::Publish(parts.to_vec(), success.clone()))
+                    runs.map(|(site, run)| {
+                        let staged = run.iter().map(|&part| parts.id_types().staged_as(part));
+                        (site.clone(), FolderAction::Publish(staged.collect(), success.clone()))
                     })
                     .chain(parts.written().filter(|it| it.1.is_empty()).map(|it| {
                         (it.0.clone(), FolderAction::Publish(Vec::new(), success.clone()))

@@ -14,6 +14,7 @@ use rotamax_wire::{
 
 use super::{
     ScoringJob,
+    id_types::IdTypes,
     plan::{Part, Site, members_of},
     tallies::Tallies,
 };
@@ -68,6 +69,7 @@ pub(super) struct Parts {
     /// The parts that have been done at least once, and the sum of their summaries.
     summarised: BTreeSet<u32>,
     summary: PartSummary,
+    id_types: IdTypes,
 }
 
 impl Parts {
@@ -88,6 +90,7 @@ impl Parts {
             failed: BTreeMap::new(),
             summarised,
             summary,
+            id_types: IdTypes::default(),
         }
     }
 
@@ -117,6 +120,10 @@ impl Parts {
 
     pub fn summary(&self) -> &PartSummary {
         &self.summary
+    }
+
+    pub fn id_types(&self) -> &IdTypes {
+        &self.id_types
     }
 
     pub fn running(&self) -> usize {
@@ -204,8 +211,12 @@ impl Parts {
             scored.tally.inspect(|&tally| tallies.add(part, tally));
             if self.summarised.insert(part) {
                 self.site_of(part).written.extend((scored.summary.counts.rows > 0).then_some(part));
-                self.summary.merge(*scored.summary)?;
+                scored.summary.id_types.iter().for_each(|it| self.id_types.add(part, it));
+                self.summary.merge(*scored.summary);
             }
+        }
+        if self.summarised.len() == self.parts.len() {
+            self.id_types.take_misfits().into_iter().for_each(|part| self.repeat(part));
         }
         cluster.release_retired();
         Ok(())
@@ -370,6 +381,7 @@ impl Parts {
             },
             working_bytes,
             answers: job.place(),
+            id_types: self.id_types.given_to(part),
             to: steps.scratch(cluster, node),
         };
         waiting.remove(&part);

@@ -79,7 +79,8 @@ async fn write_answers(
     step: &ScorePart,
     place: &AnswerPlace,
 ) -> Result<(PartSummary, Option<Tally>), Failure> {
-    let (part, model) = (step.part, step.request.models[0]);
+    let part = step.part + step.id_types.as_ref().map_or(0, |_| AnswerFolder::RETYPED);
+    let model = step.request.models[0];
     let note = in_folder(cx, place, move |folder| folder.note_of(part)).await?;
     if let Some(summary) = note.and_then(|note| postcard::from_bytes(&note).ok()) {
         return Ok((summary, None));
@@ -88,12 +89,13 @@ async fn write_answers(
     let ScoringWork::Predict { columns, .. } = &step.request.work else {
         unreachable!("it has answers")
     };
-    let table = AnswerTable::new(
+    let mut table = AnswerTable::new(
         "part.parquet".as_ref(),
         draft.file()?,
         columns.clone(),
         (model.fingerprint, model.epoch),
     )?;
+    table.set_id_types(step.id_types.clone());
     let (summary, _) = score_rows(cx, step, Some(table)).await?;
     let (note, draft) = (
         postcard::to_stdvec(&summary).map_err(Error::internal)?,

@@ -1,0 +1,45 @@
+//! Makes one table of a job's parts, each of which has chosen its ids' types from its own rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rotamax_model::{AnswerFolder, IdType, WrittenIds};
+
+/// The types that the parts have, and those that they must all get.
+#[derive(Default)]
+pub(super) struct IdTypes {
+    /// The parts that have not been checked yet, by the types of their files.
+    unchecked: BTreeMap<Vec<IdType>, Vec<u32>>,
+    /// For each column, the greatest type that any part has found.
+    found: Vec<Option<IdType>>,
+    retyped: BTreeSet<u32>,
+}
+
+impl IdTypes {
+    pub fn add(&mut self, part: u32, columns: &[WrittenIds]) {
+        self.found.resize(columns.len(), None);
+        self.found.iter_mut().zip(columns).for_each(|(all, it)| *all = it.found.max(*all));
+        self.unchecked.entry(columns.iter().map(|it| it.written).collect()).or_default().push(part);
+    }
+
+    /// Returns the parts that must be written again. Call it once all have been added.
+    pub fn take_misfits(&mut self) -> Vec<u32> {
+        self.unchecked.remove(&self.common());
+        let misfits = Vec::from_iter(std::mem::take(&mut self.unchecked).into_values().flatten());
+        self.retyped.extend(&misfits);
+        misfits
+    }
+
+    /// Returns the types that a part is given, unless it chooses its own.
+    pub fn given_to(&self, part: u32) -> Option<Vec<IdType>> {
+        self.retyped.contains(&part).then(|| self.common())
+    }
+
+    /// Returns the number under which a part's last file is staged.
+    pub fn staged_as(&self, part: u32) -> u32 {
+        part + if self.retyped.contains(&part) { AnswerFolder::RETYPED } else { 0 }
+    }
+
+    fn common(&self) -> Vec<IdType> {
+        self.found.iter().map(|it| it.unwrap_or(IdType::Text)).collect()
+    }
+}
