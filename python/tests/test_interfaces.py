@@ -224,3 +224,14 @@ def test_the_nodes_give_ids_the_type_that_one_machine_does(
     command(*predict, tmp_path / "answers", "--shared", "--cluster", cluster)
     parts = [pq.read_table(it) for it in sorted((tmp_path / "answers").glob("part-*"))]
     assert len(parts) > 2 and pa.concat_tables(parts) == pq.read_table(tmp_path / "local.parquet")
+
+
+def test_a_compact_file_keeps_weights_that_must_cancel(tmp_path: Path) -> None:
+    draw = np.random.default_rng(3)
+    labels, strong = draw.integers(40, size=6000), draw.normal(size=(3, 24))
+    vectors = draw.normal(size=(40, 24))[labels] + draw.normal(size=(6000, 24))
+    rows = {"spectrum": vectors + 100 * draw.normal(size=(6000, 3)) @ strong}
+    model = rotamax.train(rows, labels, vector_column="spectrum", threads=2)
+    model.compact(tmp_path / "model.rmx")
+    whole, compact = (it.predict(rows, top=1) for it in (model, Model.load(tmp_path / "model.rmx")))
+    assert np.mean(whole.labels == compact.labels) > 0.995

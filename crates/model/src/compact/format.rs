@@ -16,9 +16,9 @@ use zstd::bulk::Compressor;
 use crate::Provenance;
 
 pub(super) const MAGIC: [u8; 8] = *b"ROTAMAXC";
-/// The version that this build writes. It also reads the earlier ones. Versions 2 to 4 differ only in
-/// the version of their catalogue.
-pub(super) const VERSION: u32 = 5;
+/// The version that this build writes. It also reads the earlier ones. Versions 2 to 5 differ only in
+/// the version of their catalogue, and in having no wide lists.
+pub(super) const VERSION: u32 = 6;
 
 /// An entry of a sparse list is a `u16`. Its low bits are a signed weight, and the others are the
 /// step from the previous position. If the weight is zero, the step is in units of [`LONG_STEP`].
@@ -86,7 +86,7 @@ pub(super) struct Sections {
     pub lengths: Range<usize>,
     /// Each feature's list of weights, in turn. A list that has a byte for every class is *dense*,
     /// and simply gives the weight at each position. A shorter one is *sparse*, and consists of
-    /// entries. The file ends with this section.
+    /// entries. One with an `i16` for every class is *wide*. The file ends with this section.
     pub lists: Range<usize>,
 }
 

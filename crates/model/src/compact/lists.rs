@@ -51,8 +51,8 @@ impl List {
 }
 
 /// Rounds a weight to the nearest multiple of `unit`, which is zero for a list with no weights.
-fn in_units(weight: f32, unit: f32) -> i8 {
-    if unit > 0.0 { (weight / unit + ROUNDER - ROUNDER) as i8 } else { 0 }
+fn in_units(weight: f32, unit: f32) -> i16 {
+    if unit > 0.0 { (weight / unit + ROUNDER - ROUNDER) as i16 } else { 0 }
 }
 
 /// How ingest found a feature to be out of scale, if it did.
@@ -208,7 +208,7 @@ impl<'a> Lists<'a> {
             note_block,
             |(squares, (own_squares, largest)), it| {
                 largest[it.place] = largest[it.place].max(it.weight.abs());
-                // The lists of a vector column are always dense, so pruning has no say in them.
+                // The lists of a vector column are always wide, so pruning has no say in them.
                 if it.feature < sparse_features {
                     squares.add(scales[it.feature].size(it.weight));
                 }
@@ -240,7 +240,7 @@ impl<'a> Lists<'a> {
     /// Fills the lists, corrects the intercepts, and returns how many weights were kept.
     pub fn fill(&mut self, mut bytes: &mut [u8]) -> Result<u64> {
         let Self { blocks, pruning, centred, classes, units, lengths, .. } = &*self;
-        let is_dense = |feature: usize| lengths[feature] as usize == classes.len();
+        let is_dense = |feature: usize| lengths[feature] as usize >= classes.len();
         // A dense list has room for every weight, so it loses none to pruning.
         let stored = |it: Placed| match is_dense(it.feature) || pruning.keeps(it) {
             true => in_units(it.weight, units[it.feature]),
@@ -273,10 +273,14 @@ impl<'a> Lists<'a> {
         }));
         pass((blocks, units.len()), &mut states, correct, |(bytes, lists, kept), it| {
             let ((start, list), stored) = (&mut lists[it.place], stored(it));
-            if is_dense(it.feature) {
-                bytes[*start + it.position as usize] = stored as u8;
+            let narrow = stored.clamp(i8::MIN.into(), i8::MAX.into()) as i8;
+            if lengths[it.feature] as usize > classes.len() {
+                bytes[*start + 2 * it.position as usize..][..2]
+                    .copy_from_slice(&stored.to_le_bytes());
+            } else if is_dense(it.feature) {
+                bytes[*start + it.position as usize] = narrow as u8;
             } else if stored != 0 {
-                list.push(it.position, stored, |at, entry| {
+                list.push(it.position, narrow, |at, entry| {
                     bytes[*start + at..][..ENTRY_BYTES].copy_from_slice(&entry);
                 });
             }
@@ -319,7 +323,12 @@ fn size_lists(
     )?;
     let length = |feature: usize| {
         let entries = u64::from(lists[feature].bytes) / ENTRY_BYTES as u64;
-        if entries * DENSE_FROM_ONE_IN < classes.into() && feature < sparse_features {
+        // A vector's numbers may rise and fall together, and their weights must then cancel closely.
+        if feature >= sparse_features {
+            units[feature] = largest[feature] / f32::from(i16::MAX);
+            return 2 * classes;
+        }
+        if entries * DENSE_FROM_ONE_IN < classes.into() {
             return lists[feature].bytes;
         }
         units[feature] = largest[feature] / f32::from(i8::MAX);

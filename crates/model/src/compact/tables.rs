@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use rotamax_algorithm::LANES;
+use rotamax_algorithm::{FeatureWeights, LANES};
 use rotamax_base::Result;
 
 use super::{
@@ -64,8 +64,11 @@ impl Layout {
                     let mut lists = file.read(piece.bytes.clone(), room)?;
                     for feature in piece.features.clone() {
                         let list = lists.split_off(..self.numbers.length(feature));
-                        if is_wanted(feature) {
-                            self.read_groups(list.expect("it is in the piece"), groups);
+                        let list = list.expect("it is in the piece");
+                        if is_wanted(feature) && self.is_wide(feature, list) {
+                            self.add_wide_list(feature, list, builders);
+                        } else if is_wanted(feature) {
+                            self.read_groups(list, groups);
                             self.add_groups(feature, groups, builders);
                         }
                     }
@@ -114,6 +117,21 @@ impl Layout {
 
     fn table_classes(&self) -> usize {
         if self.estimates { ESTIMATED_TABLE_CLASSES } else { MAX_TABLE_BLOCKS * LANES }
+    }
+
+    fn is_wide(&self, feature: usize, list: &[u8]) -> bool {
+        feature >= self.first_vector_feature as usize && list.len() == 2 * self.classes.len()
+    }
+
+    /// Gives each table's builder its part of a vector's feature.
+    fn add_wide_list(&self, feature: usize, list: &[u8], builders: &mut [SortedBuilder]) {
+        let (unit, feature, width) =
+            (self.numbers.unit(feature), feature as u32, self.table_classes());
+        for (first, block) in (0..).step_by(LANES).zip(list.as_chunks().0.chunks(LANES)) {
+            let weight = |lane| block.get(lane).map_or(0, |&it| i16::from_le_bytes(it));
+            let row = FeatureWeights { feature, multiples: &std::array::from_fn(weight), unit };
+            builders[first / width].add_row(first % width, row, true);
+        }
     }
 
     /// Gives each table's builder its part of one feature's groups.
