@@ -134,6 +134,9 @@ def options_json(options: Mapping[str, Any]) -> str:
     options = {key: value for key, value in options.items() if value is not None}
     if "label_map" in options:
         options["label_map"] = label_pairs(options["label_map"])
+    if (earlier := options.get("earlier_label_map")) is not None:
+        maps = earlier if isinstance(earlier, list | tuple) else [earlier]
+        options["earlier_label_map"] = list(map(label_pairs, maps))
     if isinstance(weights := options.get("label_weights"), Mapping):
         options["label_weights"] = {label_of(label): w for label, w in weights.items()}
     # The labels' weights are further factors on those of the classes.

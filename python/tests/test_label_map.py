@@ -130,6 +130,8 @@ def test_earlier_maps_are_inherited_as_a_parents_is(files: None) -> None:
     found = command("train", "train.csv", *earlier, "--label-map", "own", "--no-save")
     whole = {"k0": "Mugs, tall", "k3": "dishes", "k4": "dishes"}
     assert found["fingerprint"] == rotamax.train(TRAIN, label_map=whole).fingerprint
+    in_python = rotamax.train(TRAIN, earlier_label_map=["gone", MAP, "undo"], label_map="own")
+    assert in_python.fingerprint == found["fingerprint"]
 
 
 def test_a_warm_start_takes_no_map_from_stored_data_unasked(files: None, cluster: Path) -> None:

@@ -7,7 +7,7 @@ use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_ingest::Bounds;
 use rotamax_local::{Event, Machine, Options};
-use rotamax_sources::ReadOptions;
+use rotamax_sources::{LabelMap, ReadOptions};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -16,6 +16,9 @@ use crate::{data::TrainingData, from_json, task::Task, to_json};
 const BOUNDS: [&str; 3] = ["rows", "features", "classes"];
 /// Reading options that the package works out for itself, and that no error offers to the user.
 const SET_BY_PACKAGE: [&str; 3] = ["had_numbered_columns", "matrix_width", "numbered_table"];
+
+/// The keyword that lists earlier label maps. It is no reading option, but adds to one.
+const EARLIER_MAPS: &str = "earlier_label_map";
 
 /// Returns the keys of a job file, as JSON. They are checked later, with the keywords that override
 /// them.
@@ -29,7 +32,9 @@ pub fn read_job_file(path: PathBuf) -> PyResult<String> {
 /// Splits Python's one set of keywords into the job's options, the reading options and the declared
 /// bounds.
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
-    let (read, config): (Map<_, _>, Map<_, _>) = from_json::<Map<String, Value>>(json)?
+    let mut keys: Map<String, Value> = from_json(json)?;
+    let maps: Option<Vec<LabelMap>> = from_json(&to_json(&keys.remove(EARLIER_MAPS)))?;
+    let (read, config): (Map<_, _>, Map<_, _>) = keys
         .into_iter()
         .partition(|(key, _)| ReadOptions::KEYS.iter().chain(&SET_BY_PACKAGE).any(|it| it == key));
     let (bounds, config): (Map<_, _>, Map<_, _>) =
@@ -37,11 +42,15 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let config = from_json(&to_json(&config)).map_err(|error| match &error.message {
         unknown if unknown.starts_with("unknown field") => Error::bad_input(format!(
             "{unknown}, `{}`",
-            [&ReadOptions::KEYS[..], &BOUNDS].concat().join("`, `")
+            [&ReadOptions::KEYS[..], &BOUNDS, &[EARLIER_MAPS]].concat().join("`, `")
         )),
         _ => error,
     })?;
-    Ok((config, from_json(&to_json(&read))?, from_json(&to_json(&bounds))?))
+    let mut read: ReadOptions = from_json(&to_json(&read))?;
+    read.inherit_label_map(
+        &maps.iter().flatten().fold(LabelMap::default(), |all, it| it.after(&all)),
+    );
+    Ok((config, read, from_json(&to_json(&bounds))?))
 }
 
 /// The options of local training that do not come from the job's keywords.
