@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,14 @@ def cluster(tmp_path_factory):
         yield folder
     finally:
         command("cluster", "down", "--cluster", folder)
+
+
+@pytest.fixture
+def tidy_cluster(cluster: Path) -> Iterator[Path]:
+    """The same cluster, from which the test's jobs are deleted afterwards."""
+    yield cluster
+    for job in command("jobs", "--cluster", cluster)["jobs"]:
+        command("delete", job["job"], "--cluster", cluster)
 
 
 @pytest.fixture(scope="session")

@@ -97,7 +97,7 @@ def of_objects(
 
 @pytest.fixture
 def of_tables(
-    folder: Path, server: Server, cluster: Path, tmp_path_factory: pytest.TempPathFactory
+    folder: Path, server: Server, tidy_cluster: Path, tmp_path_factory: pytest.TempPathFactory
 ) -> dict[str, Callable[[Rows], Answers]]:
     """The interfaces in which all rows have the same columns."""
     model = Model.load(folder)
@@ -134,7 +134,9 @@ def of_tables(
     return {
         "Parquet": lambda rows: of_file(rows, "rows.parquet"),
         "JSON Lines": lambda rows: of_file(rows, "rows.jsonl"),
-        "the nodes": lambda rows: of_file(rows, "rows.parquet", "--shared", "--cluster", cluster),
+        "the nodes": lambda rows: of_file(
+            rows, "rows.parquet", "--shared", "--cluster", tidy_cluster
+        ),
         "Arrow": lambda rows: of_frame(model.predict_frame(table(rows))),
         "pandas": lambda rows: of_frame(model.predict_frame(table(rows).to_pandas())),
         "Polars": lambda rows: of_frame(model.predict_frame(pl.from_arrow(table(rows)))),
@@ -214,14 +216,14 @@ def test_a_whole_float_is_the_same_number_as_an_id(folder: Path, tmp_path: Path,
 
 @pytest.mark.parametrize("ids", [[None, 5, None], [5, None, "a"], [5, 2**63, None], [None] * 3])
 def test_the_nodes_give_ids_the_type_that_one_machine_does(
-    folder: Path, cluster: Path, tmp_path: Path, ids: list[int | str | None]
+    folder: Path, tidy_cluster: Path, tmp_path: Path, ids: list[int | str | None]
 ) -> None:
     row, files = draw_row(random.Random(2), 2), [tmp_path / f"{it}.jsonl" for it in range(3)]
     for file, sku in zip(files, ids, strict=True):
         file.write_text((json.dumps(row | {"sku": sku, "unused": "x" * 1000}) + "\n") * 3000)
     predict = "predict", folder, *files, "--id-column", "sku", "--out"
     command(*predict, tmp_path / "local.parquet")
-    command(*predict, tmp_path / "answers", "--shared", "--cluster", cluster)
+    command(*predict, tmp_path / "answers", "--shared", "--cluster", tidy_cluster)
     parts = [pq.read_table(it) for it in sorted((tmp_path / "answers").glob("part-*"))]
     assert len(parts) > 2 and pa.concat_tables(parts) == pq.read_table(tmp_path / "local.parquet")
 

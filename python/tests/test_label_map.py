@@ -134,8 +134,10 @@ def test_earlier_maps_are_inherited_as_a_parents_is(files: None) -> None:
     assert in_python.fingerprint == found["fingerprint"]
 
 
-def test_a_warm_start_takes_no_map_from_stored_data_unasked(files: None, cluster: Path) -> None:
-    client = rotamax.Client(cluster)
+def test_a_warm_start_takes_no_map_from_stored_data_unasked(
+    files: None, tidy_cluster: Path
+) -> None:
+    client = rotamax.Client(tidy_cluster)
     parent = client.submit("train.csv", wait=True)
     stored = client.submit("test.csv", warm_start=parent, label_map=MAP, wait=True)
     with pytest.raises(BadInputError, match="label.map"):
@@ -143,7 +145,7 @@ def test_a_warm_start_takes_no_map_from_stored_data_unasked(files: None, cluster
     client.submit(data_of=stored, warm_start=parent, label_map=MAP, wait=True)
 
 
-def test_a_warm_start_inherits_renamed_classes(files: None, cluster: Path) -> None:
+def test_a_warm_start_inherits_renamed_classes(files: None, tidy_cluster: Path) -> None:
     # The step is too small to learn anything, so all that the child knows is inherited.
     job = ["train.csv", "--warm-start", "./old", "--epochs", 1, "--step", 1e-6]
     job += ["--label-map", "map.csv"]
@@ -151,7 +153,9 @@ def test_a_warm_start_inherits_renamed_classes(files: None, cluster: Path) -> No
     classes = command("evaluate", "new", "test.csv", "--per-class")["classes"]
     recalls = {it["label"]: it["recall"] for it in classes}
     assert recalls["Mugs, tall"] > 0.8 and recalls["tableware"] > 0.4
-    assert command("submit", *job, "--wait", "--cluster", cluster)["fingerprint"] == fingerprint
+    assert (
+        command("submit", *job, "--wait", "--cluster", tidy_cluster)["fingerprint"] == fingerprint
+    )
     assert command("audit", "new", "train.csv", "--warm-start", "old")["passed"]
 
 
