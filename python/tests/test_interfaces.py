@@ -142,6 +142,7 @@ def of_tables(
         "Polars": lambda rows: of_frame(model.predict_frame(pl.from_arrow(table(rows)))),
         "a frame's rows": lambda rows: one_by_one(it for _, it in pd.DataFrame(rows).iterrows()),
         "binary tensors": lambda rows: inferred(rows, binary=True),
+        "JSON tensors": lambda rows: inferred(rows, binary=False),
     }
 
 

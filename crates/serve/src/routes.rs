@@ -168,6 +168,9 @@ impl App {
                     "send the request uncompressed",
                 ));
             }
+            let is_short = body.len() <= SMALL_BODY_BYTES;
+            let mend = || protocol.with_nulls_for_nans(body, &mut memory);
+            let (protocol, body) = if is_short { mend() } else { block_in_place(mend) }?;
             let pool = self.pool_for(protocol, &body)?;
             let (app, model) = (self.clone(), model()?);
             pool.run(move || {
@@ -184,6 +187,31 @@ impl App {
 }
 
 impl Protocol {
+    /// Rewrites each bare `NaN` in a body's JSON, which is how Python and Triton's client write a missing
+    /// number.
+    fn with_nulls_for_nans(
+        self,
+        body: Vec<u8>,
+        memory: &mut Reservation,
+    ) -> Result<(Self, Vec<u8>), Refusal> {
+        let json_bytes = match self {
+            Self::Inference { json_bytes: Some(bytes) } => bytes,
+            _ => body.len(),
+        };
+        let has_nan = |(json, _): &(&[u8], _)| memchr::memmem::find(json, b"NaN").is_some();
+        let Some((json, binary)) = body.split_at_checked(json_bytes).filter(has_nan) else {
+            return Ok((self, body));
+        };
+        memory.add(2 * body.len())?;
+        let mut strict = rotamax_sources::with_nulls_for_nans(json).into_owned();
+        let protocol = match self {
+            Self::Inference { .. } => Self::Inference { json_bytes: Some(strict.len()) },
+            Self::Predict => self,
+        };
+        strict.extend(binary);
+        Ok((protocol, strict))
+    }
+
     fn answer(
         self,
         name: &str,

@@ -27,6 +27,7 @@ pub use read::{
     data_source::{DataSource, IN_MEMORY_FOLDER},
     evidence::{Clue, Evidence},
     fasttext::{before_separator, joined_label},
+    json_lines::with_nulls_for_nans,
     label_map_file::read_label_map,
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,

@@ -93,7 +93,7 @@ fn find<'a>(
 }
 
 /// Rewrites each bare `NaN`, which is how Python writes a missing number, as a null.
-fn with_nulls_for_nans(line: &[u8]) -> Cow<'_, [u8]> {
+pub fn with_nulls_for_nans(line: &[u8]) -> Cow<'_, [u8]> {
     if memchr::memmem::find(line, b"NaN").is_none() {
         return line.into();
     }

@@ -16,7 +16,7 @@ mod delta;
 mod dialect;
 pub(crate) mod evidence;
 pub(crate) mod fasttext;
-mod json_lines;
+pub(crate) mod json_lines;
 pub(crate) mod label_map_file;
 mod lakehouse;
 pub(crate) mod libsvm;
