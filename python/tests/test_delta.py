@@ -145,6 +145,23 @@ def test_a_field_that_a_struct_has_gained_is_missing_in_older_files(tmp_path: Pa
     assert len({command("train", data, *job)["fingerprint"] for data in (table, export)}) == 1
 
 
+def test_any_file_may_lack_a_column_of_its_table(tmp_path: Path, store: Any) -> None:
+    table = tmp_path / "table"
+    for first in range(0, 300, 100):
+        earlier = set(table.glob("*.parquet"))
+        write_deltalake(table, rows(first), mode="append")
+        if first == 100:
+            (newest,) = set(table.glob("*.parquet")) - earlier
+            pq.write_table(rows(first).drop_columns("shop"), newest)
+        files = [pq.read_table(file) for file in table.glob("*.parquet")]
+        pq.write_table(pa.concat_tables(files, promote_options="default"), tmp_path / "all.parquet")
+        assert fingerprint(table) == fingerprint(tmp_path / "all.parquet")
+        if first == 100:
+            for file in filter(Path.is_file, table.rglob("*")):
+                store.put(f"lacking/{file.relative_to(table)}", file.read_bytes())
+            assert fingerprint("s3://shop/lacking/") == fingerprint(table)
+
+
 def test_a_key_is_compared_with_a_table_in_a_bucket(tmp_path: Path, store: Any) -> None:
     table, cluster = tmp_path / "table", tmp_path / "cluster"
 

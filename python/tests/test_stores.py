@@ -229,6 +229,15 @@ def test_what_may_be_a_delta_tables_file_is_refused_while_its_log_is_hidden(stor
 UUID = "f4496267-1239-44b5-93e3-4bf4d7e0729d"
 
 
+def test_a_folder_of_sparks_parts_needs_only_its_own_listing(store: Store) -> None:
+    file = io.BytesIO()
+    pq.write_table(pa.table(dict.fromkeys(["label", "text"], ("cup", "mug") * 10)), file)
+    store.objects = {f"t/day=1/part-0-{UUID}.parquet": file.getvalue()}
+    allowed = {"t/", *store.objects}
+    store.refuse = lambda verb, key: None if key in allowed else (403, "AccessDenied")
+    assert rows_of(store.train("s3://shop/t/")) == 20
+
+
 def test_an_empty_page_hides_no_log(store: Store) -> None:
     store.objects, store.starts_with_empty_pages = delta_table(), True
     for address in "t/day=a%20b/", "t/day=a%20b/old.svm":

@@ -40,6 +40,8 @@ const FEWEST_JOINED_PIECES: usize = 8;
 /// It takes time to open a file, so this many are worth a piece of their own if a thread is free.
 const USUAL_JOINED_FILES: usize = 128;
 const MOST_JOINED_FILES: usize = 4096;
+/// A listing may take this much however small or many the nodes are, since a table's footer needs most of it.
+const LEAST_LISTING_BYTES: u64 = 5 << 20;
 
 /// Finds a job's files.
 #[derive(Default)]
@@ -168,6 +170,9 @@ impl Listing {
     fn step(&self, cx: &Context, is_admitted: bool) -> ListParts {
         let source = &cx.submission.source;
         let budgets = cx.cluster.members.up().map(|it| slice_budget_bytes(it.spec.memory_bytes));
+        // It holds a list of local parts from each node.
+        let lists =
+            if matches!(source, Source::Local { .. }) { cx.cluster.members.up_count() } else { 1 };
         ListParts {
             paths: source.paths().to_vec(),
             rules: ListingRules {
@@ -181,7 +186,10 @@ impl Listing {
                     .collect(),
             },
             only: self.only.clone(),
-            most_memory_bytes: budgets.min().filter(|_| !is_admitted).map(|it| it.max(1 << 20)),
+            most_memory_bytes: budgets
+                .min()
+                .filter(|_| !is_admitted)
+                .map(|it| (it / lists as u64).max(LEAST_LISTING_BYTES)),
         }
     }
 

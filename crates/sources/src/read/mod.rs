@@ -18,6 +18,7 @@ pub(crate) mod evidence;
 pub(crate) mod fasttext;
 pub(crate) mod json_lines;
 pub(crate) mod label_map_file;
+mod lacking_columns;
 mod lakehouse;
 pub(crate) mod libsvm;
 pub(crate) mod line_sizes;

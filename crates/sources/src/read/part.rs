@@ -1,12 +1,6 @@
 //! Lists the files of a data set in order, and cuts them into pieces.
 
-use std::{
-    borrow::BorrowMut,
-    collections::{BTreeMap, btree_map},
-    io::Read,
-    path::Path,
-    sync::Arc,
-};
+use std::{borrow::BorrowMut, io::Read, path::Path, sync::Arc};
 
 use rayon::prelude::*;
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
@@ -17,6 +11,7 @@ use crate::{
     Piece, ReadLog, ReadOptions, Search, compare_names,
     read::{
         commit_marks::CommitMarks,
+        lacking_columns::LackingColumns,
         named_files, parquet, read_error, s3,
         snapshot::Snapshot,
         sniff::{self, Detected},
@@ -172,21 +167,6 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
     Ok(lists)
 }
 
-/// Returns the columns that a Delta table has gained since its oldest file was written.
-fn added_columns(table: &Snapshot, access: FileAccess) -> Result<Vec<String>> {
-    let mut columns = table.stored_columns.clone();
-    let Some(oldest) = table.oldest_file().filter(|_| !columns.is_empty()) else {
-        return Ok(Vec::new());
-    };
-    match OpenFile::open(&oldest, access).and_then(|file| parquet::column_names(&file)) {
-        Ok(first) => columns.retain(|name| !first.iter().any(|it| it.eq_ignore_ascii_case(name))),
-        // If that file is needed, its parser will report this.
-        Err(error) if error.kind == ErrorKind::BadInput => columns.clear(),
-        Err(error) => return Err(error.at(oldest)),
-    }
-    Ok(columns)
-}
-
 fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result<Vec<Part>> {
     let access = search.access;
     let mut entries = Vec::from_iter(entries.map(|entry| (absolute(&entry.name), entry)));
@@ -201,24 +181,20 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
     if let Some(twins) = entries.windows(2).find(are_twins) {
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
-    let mut added = BTreeMap::new();
-    for (table, _) in entries.iter().filter_map(|(_, entry)| entry.table.as_ref()) {
-        let columns = match added.entry(identity_of(table)) {
-            btree_map::Entry::Occupied(known) => known.into_mut(),
-            btree_map::Entry::Vacant(place) => place.insert(added_columns(table, access)?),
-        };
-        search.hold_files(0, columns.iter().map(|name| name.len() + 8).sum())?;
-    }
-    let describe = |(_, entry)| {
-        let part = describe(entry, access)?;
-        let added_columns = part.table.as_ref().map(|it| added[it].clone()).unwrap_or_default();
-        Ok(Part { added_columns, ..part })
+    let mut lacking = LackingColumns::default();
+    let lacking_in = |(_, entry): &(String, Entry)| {
+        let Some((table, _)) = &entry.table else { return Ok(Vec::new()) };
+        let columns = lacking.of(&entry.name, table, search)?;
+        search.hold_files(0, columns.iter().map(|name| name.len() + 8).sum()).map(|()| columns)
     };
+    let lacking = entries.iter().map(lacking_in).collect::<Result<Vec<_>>>()?;
+    let describe =
+        |((_, entry), added_columns)| Ok(Part { added_columns, ..describe(entry, access)? });
     // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
     // stacks of one.
     let parts: Vec<_> = match rayon::current_thread_index() {
-        Some(_) => entries.into_par_iter().map(describe).collect(),
-        None => entries.into_iter().map(describe).collect(),
+        Some(_) => entries.into_par_iter().zip(lacking).map(describe).collect(),
+        None => entries.into_iter().zip(lacking).map(describe).collect(),
     };
     let mut parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
     look_into_compressed(&mut parts, access)?;

@@ -27,7 +27,7 @@ pub struct Piece {
     /// The number of the file's lines that come before the piece, if they have been counted. See
     /// [`number_lines`].
     pub lines_before: Option<u64>,
-    /// The columns that the file's Delta table has gained. If the file lacks one, its values are missing.
+    /// Columns of the file's Delta table that it may lack. Their values are then missing.
     #[serde(default)]
     pub added_columns: Vec<String>,
     /// The columns that the log of the file's table gives for all its rows.

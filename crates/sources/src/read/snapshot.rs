@@ -1,6 +1,9 @@
 //! One version of a table whose log says which of its folder's files are its rows.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 
 use rotamax_base::{Error, Result};
 
@@ -58,11 +61,12 @@ impl Snapshot {
         (&self.table, self.version)
     }
 
-    /// The address of the present file that was written first.
-    pub fn oldest_file(&self) -> Option<String> {
+    /// The addresses of the present files that were written first and last.
+    pub fn oldest_and_newest_files(&self) -> BTreeSet<String> {
         let readable = self.files.iter().filter(|(_, file)| file.needs.is_none());
-        let (path, _) = readable.min_by_key(|(_, file)| file.written_at)?;
-        Some(format!("{}{path}", self.table))
+        let by_age = readable.map(|(path, file)| (file.written_at, path));
+        let ends = [by_age.clone().min(), by_age.max()].into_iter().flatten();
+        ends.map(|(_, path)| format!("{}{path}", self.table)).collect()
     }
 
     /// Returns each file whose path starts with `folder`, with the rest of that path.

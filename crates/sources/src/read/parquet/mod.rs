@@ -17,7 +17,7 @@ mod unpacking;
 mod vector;
 mod wide_decimal;
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use parquet::{
     errors::ParquetError,
@@ -40,7 +40,8 @@ use super::{
 };
 use crate::{CellSink, FeatureColumns, NewSink, RowId, support::panics::guarded};
 use crate::{
-    Format, Holding, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream, row::cell::Cell,
+    Format, Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream,
+    row::cell::Cell,
 };
 pub use source::Source;
 
@@ -166,8 +167,11 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
 }
 
 /// Returns the names of a file's columns, and those of the fields within them as `outer.inner`.
-pub(super) fn column_names(file: &OpenFile) -> Result<Vec<String>> {
-    let source = Source::open(file, None)?;
+pub(super) fn column_names(
+    file: &OpenFile,
+    limit: Option<Arc<dyn MemoryLimit>>,
+) -> Result<Vec<String>> {
+    let source = Source::open(file, limit)?;
     guarded(|| {
         let file = read_footer(&source)?;
         let leaves = file.metadata().file_metadata().schema_descr().columns().iter();
