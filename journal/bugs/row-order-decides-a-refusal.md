@@ -1,14 +1,16 @@
 # Raw text was refused if a class's only row came first
 
-**How it showed.** The same rows trained in one order, and were refused for a header in another.
+**How it showed.** The same rows trained in one order, and were refused for a header in another. The simulator's seed
+10712189, with `--data text`, showed the same.
 
-**Cause.** A label that was only on first lines, and rarer than all others, was a header whatever its text.
+**Cause.** A label that was only on first lines, and rarer than all others, was a header whatever the line had.
 
-**Fix.** A text of more than four words is not taken for a column's name. A shorter one still has two meanings, since
-`aisle<TAB>product title` may be either, and is refused with the `--format` that chooses.
+**Fix.** The line must also be able to name two columns. A text of more than four words cannot, nor can a number beside
+several words. Any other line still has two meanings, since `aisle<TAB>product title` may be either, and is refused with the
+`--format` that chooses.
 
 **Tests.** `a_first_line_whose_label_stands_out_is_refused_as_a_header` in `crates/ingest/tests/readers/labels.rs`.
 
-**Cost.** A header whose second name has five words or more is trained on, with the warning about a rare first label.
+**Cost.** A header whose second name has five words or more is now trained on, as a class of one row.
 
 **Found by:** a tester.

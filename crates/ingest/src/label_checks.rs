@@ -79,7 +79,7 @@ impl Summary {
         let fewest_rows = others().map(|(_, total)| total.rows).min()?;
         let are_numbers = others().all(|(label, _)| is_number_label(label));
         let reason = |label: &str, it: &Suspect| match it.first_line {
-            line if line != Some(FirstLine::Sentence) && fewest_rows > it.rows => {
+            Some(line) if may_be_names(label, line) && fewest_rows > it.rows => {
                 Some("every other label has more rows")
             }
             _ if it.rows > 1 && it.content_hash.is_some() => Some("several files start with it"),
@@ -98,5 +98,15 @@ impl Summary {
              --format tsv"
         );
         Some((Error::bad_input(problem), place))
+    }
+}
+
+/// Whether a first line may have the names of two columns. A number is a name only beside another single
+/// word, as in the header `0<TAB>1` that pandas writes.
+fn may_be_names(label: &str, line: FirstLine) -> bool {
+    match line {
+        FirstLine::Sentence => false,
+        FirstLine::Ordinary => !is_number_label(label),
+        FirstLine::OneWord | FirstLine::OfTable => true,
     }
 }

@@ -42,6 +42,7 @@ fn a_first_line_whose_label_stands_out_is_refused_as_a_header() {
         ("rare\tlid", &words),
         ("c0\tlid", &even),
         ("rare\ta lid for a red cup", &even),
+        ("17\tred lid", &even),
     ] {
         let (folder, text) = (Folder::new(), format!("{first}\n{rows}"));
         let expected = loaded("a.tsv", &text, json!({"format": "tsv"}));

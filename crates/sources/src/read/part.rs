@@ -12,7 +12,7 @@ use crate::{
     read::{
         commit_marks::CommitMarks,
         lacking_columns::LackingColumns,
-        named_files, parquet, read_error, s3,
+        named_files, read_error, s3,
         snapshot::Snapshot,
         sniff::{self, Detected},
         store::{self, Entry, Kind},
