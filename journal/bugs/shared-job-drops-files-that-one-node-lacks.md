@@ -16,5 +16,7 @@ the lists would train on a file that had been removed from all machines but one.
 **Tests.** `test_copies_of_shared_files_must_have_the_same_names_and_bytes` in `tests/known_issues/test_fixed_input.py`.
 
 **Cost.** A new step. Each node lists the files once, where one node did, unless they are all in S3.
+On three nodes, listing 10,000 files took 1.9 s against 0.9 s, and twelve took 18 ms against 10. These are medians of five on a
+busy machine, of a debug build against release 0.6.0.
 
 **Found by:** a tester.

@@ -16,5 +16,6 @@ back.
 
 **Cost.** Each machine with a copy of its own reads all of it, where it read only its share. So does each machine of a shared
 file system that gives it other inode numbers, as some FUSE mounts do.
+Listing three copies of 131 MiB in the page cache took 66 ms against 9, as the median of five on a busy machine.
 
 **Found by:** a tester.
