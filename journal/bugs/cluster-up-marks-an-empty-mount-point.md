@@ -11,7 +11,8 @@ each writer compares. An earlier release's empty mark is never changed, so that 
 
 **Test.** `test_only_the_first_choice_of_a_folder_marks_it` in `python/tests/test_archive.py`.
 
-**Cost.** To begin an empty archive at the same path takes `policy --archive none` first. The policy and a job's progress each
-have one more field.
+**Cost.** To begin an empty archive at the same path, the admin makes the mark by hand. We first advised `policy --archive none`
+and a new choice, but the jobs that were waiting for the archive would have expired in between. The policy and a job's progress
+each have one more field.
 
 **Found by:** a tester.

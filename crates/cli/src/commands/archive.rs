@@ -25,8 +25,8 @@ use crate::output;
 
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
-const IF_UNMARKED: &str = "mount the archive on every node or, to begin a new one, run `rotamax \
-                           policy --archive none` and then name it again";
+const IF_UNMARKED: &str = "mount the archive on every node or, to begin a new one there, create that \
+                           file and run `rotamax policy --archive` again";
 
 /// The value of `--archive`: an address, or none.
 #[derive(Clone)]

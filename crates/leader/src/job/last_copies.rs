@@ -8,7 +8,6 @@ use rotamax_wire::Object;
 use super::{
     Job,
     inquiries::{Finding, Purpose},
-    loss::Loss,
 };
 use crate::cluster::Cluster;
 
@@ -53,7 +52,6 @@ impl Job {
             Removal::Expiry if self.is_held() || cluster.now < self.awaited_until => {
                 return Verdict::Stays(model());
             }
-            Removal::Deletion if matches!(self.loss, Loss::Gone(_)) => return Verdict::MayGo,
             // Either the nodes have no finished model, or nobody has asked for it to outlast its job.
             Removal::Expiry | Removal::Deletion if !self.belongs_in_archive() => {
                 return Verdict::MayGo;

@@ -308,8 +308,7 @@ impl Step {
         let (id, JobRecords { job, progress, .. }) = (self.id, records);
         require!(is_forced.is_some() || !progress.kept, "job {id} is kept, and has expired");
         let has_model = progress.committed_epoch == job.epochs() && progress.dropped.is_none();
-        if has_model && archive::is_chosen() && is_forced != Some(true) && !records.has_lost_input()
-        {
+        if has_model && archive::is_chosen() && is_forced != Some(true) {
             let archived = progress.archive_address.as_deref().and_then(archive::model_at);
             require!(
                 archived == job.oracle(job.epochs()).map(|it| it.fingerprint),

@@ -36,9 +36,7 @@ pub async fn remove_jobs_while_the_archive_fails(cluster: &Cluster) {
         let _ = cluster.client.keep(job, true).await;
     }
     require!(cluster.expire_jobs().await.is_ok(), "the policy could not be set");
-    let is_sound = async |job| cluster.status(job).await.is_ok_and(|it| it.error.is_none());
-    let delete =
-        async |&job| is_sound(job).await && cluster.delete_unless_needed(job).await.is_ok();
+    let delete = async |&job| cluster.delete_unless_needed(job).await;
     let deletions = join_all(jobs.iter().filter(|_| chance(0.4)).map(delete));
     let faults = async {
         let node = pick(&cluster.nodes());
