@@ -23,6 +23,22 @@ not, or two private folders would pass for a shared one.
 So a proof serves only those who asked before it came, and only while they keep asking. A client repeats its request while the leader
 answers `NotYet`, so no request is held in the leader and an election needs no care.
 
+## The cost
+
+Each check starts two processes, which read the whole model one after the other. These are medians of five, for a model of 3 MB in a
+folder, on three nodes of a debug build on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| `submit --wait` | 691 ms | 708 ms |
+| `wait` for an archived job | 31 ms | 126 ms |
+| `delete` | 57 ms | 93 ms |
+
+## In the simulator
+
+A seed that has an archive now ends by damaging archived models, and by keeping, deleting and expiring jobs while the archive fails or is on one
+machine. The checker tests every deletion. With the recorded address believed again, 17 of the first 200 seeds failed. As it is, none of 5,000 did.
+
 ## What it does not cover
 
 - A model that only the archive has goes with the archive. Nothing on the nodes could save it.

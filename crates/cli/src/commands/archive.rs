@@ -11,7 +11,7 @@ use std::{
 
 use rotamax_base::{Digest, Error, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
-use rotamax_model::{Folder, Parts, SavedBlocks};
+use rotamax_model::{Folder, Parts, SavedBlocks, UnloadedFolder};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{
     AdminChange, Policy,
@@ -187,10 +187,10 @@ fn open_or_write(
         || provide(&top.join(PARENTS).join(parent.to_string()), parent, true)?)
 }
 
-/// Fails unless the model with this fingerprint is at `path`, with all its files whole.
+/// Fails unless the model with this fingerprint opens at `path`, and all its files are whole.
 fn open(path: &Path, fingerprint: Digest) -> Result<()> {
     match Folder::fingerprint_at(path)? == fingerprint {
-        true => SavedBlocks::open(path)?.verify(),
+        true => UnloadedFolder::open(path).and_then(|_| SavedBlocks::open(path)?.verify()),
         false => Err(Error::damaged("it is another model").at(path.display())),
     }
 }
