@@ -50,10 +50,26 @@ def test_a_model_passes_on_what_it_knows_as_a_parent(name: str, suffix: str) -> 
 
 
 @pytest.mark.parametrize("models", ["0.5.0", "0.6.0"], indirect=True)
-def test_a_model_with_a_vector_does_all_of_that() -> None:
+def test_a_model_with_a_vector_answers_and_is_a_parent() -> None:
     test_a_model_and_its_compact_file_answer_as_they_did("vector", "parquet")
-    test_a_model_is_compacted_as_it_was("vector", "parquet")
     test_a_model_passes_on_what_it_knows_as_a_parent("vector", "parquet")
+
+
+@pytest.mark.parametrize("models", ["0.5.0", "0.6.0"], indirect=True)
+def test_a_model_with_a_vector_is_compacted_closer_to_its_folder_than_it_was() -> None:
+    """Those releases kept a byte of each of a vector's weights, and this one keeps two."""
+
+    def probabilities(model: str) -> list[float]:
+        rows = run("predict", model, "data/test.parquet", "--top", 1000)["predictions"]
+        return [it["probability"] for row in rows for it in sorted(row, key=lambda it: it["label"])]
+
+    run("compact", "models/vector", "--out", "again.rmx")
+    exact = probabilities("models/vector")
+    now, then = (
+        [abs(a - b) for a, b in zip(probabilities(model), exact, strict=True)]
+        for model in ["again.rmx", "models/vector.rmx"]
+    )
+    assert sum(now) < sum(then)
 
 
 @pytest.mark.parametrize("models", ["0.6.0"], indirect=True)
