@@ -4,6 +4,7 @@ import http.client
 import shutil
 import socket
 import struct
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -11,7 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from conftest import Catalogue, command, eventually
+from conftest import COMMAND, Catalogue, command, eventually
 from object_store import ObjectStore
 
 
@@ -46,9 +47,10 @@ class Relay(BaseHTTPRequestHandler):
         answer = store.getresponse()
         contents = answer.read()
         store.close()
-        if not is_spoiled:
+        if is_spoiled:
+            proxy.meanwhile()
+        if not is_spoiled or proxy.fault == "none":
             return self.reply(answer.status, answer.getheaders(), contents)
-        proxy.meanwhile()
         return self.reply(504, [], b"") if proxy.fault == "timeout" else self.reset()
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
@@ -141,3 +143,16 @@ def test_a_job_that_is_deleted_while_it_is_archived_leaves_no_part_of_a_model(
         eventually(lambda: any(it.endswith("current.json") for it in store.keys(f"{archive}/")))
     finally:
         command("cluster", "down", *cluster)
+
+
+def test_an_upload_that_the_store_has_spoilt_replaces_no_model(
+    proxy: Proxy, store: ObjectStore, catalogue: Catalogue
+) -> None:
+    out = "s3://shop/spoilt"
+    first = train(catalogue, out, 1)
+    proxy.is_target = lambda request: request.startswith("PUT") and "catalogue.bin" in request
+    proxy.fault = "none"
+    proxy.meanwhile = lambda: store.put(proxy.spoiled[0].removeprefix("PUT /shop/"), b"spoilt")
+    words = [COMMAND, "train", catalogue.test, "--epochs", "1", "--out", out]
+    assert "is not saved" in subprocess.run(words, capture_output=True, text=True).stderr
+    assert command("predict", out, catalogue.test)["fingerprint"] == first

@@ -187,10 +187,25 @@ fn open_or_write(
         || provide(&top.join(PARENTS).join(parent.to_string()), parent, true)?)
 }
 
-/// Fails unless the model with this fingerprint opens at `path`, and all its files are whole.
+/// Fails unless the model with this fingerprint opens at `path`, and its files are whole and synced.
 fn open(path: &Path, fingerprint: Digest) -> Result<()> {
     match Folder::fingerprint_at(path)? == fingerprint {
-        true => UnloadedFolder::open(path).and_then(|_| SavedBlocks::open(path)?.verify()),
+        true => {
+            UnloadedFolder::open(path)?;
+            SavedBlocks::open(path)?.verify().and_then(|()| sync_name(path))
+        }
         false => Err(Error::damaged("it is another model").at(path.display())),
     }
+}
+
+/// Syncs the folders that lead to a model from the archive's top. Its writer may have died just after
+/// its rename, and what is read then comes from the page cache.
+fn sync_name(model: &Path) -> Result<()> {
+    if address::in_s3(model).is_none() {
+        for folder in model.ancestors().skip(1).take(2) {
+            let synced = File::open(folder).and_then(|it| it.sync_all());
+            synced.map_err(|error| Error::from(error).at(folder.display()))?;
+        }
+    }
+    Ok(())
 }

@@ -14,11 +14,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Error, FormatVersion, Result};
+use rotamax_base::{Digest, Error, FormatVersion, Result};
 use rotamax_sources::bucket::{Key, SmallObject, names_under};
 use serde::{Deserialize, Serialize};
 
-use super::{CHECKSUMS, WEIGHTS, at, checksums::Checksums, is_model_file, json};
+use super::{
+    CHECKSUMS, WEIGHTS, at,
+    checksums::{Checksums, hash},
+    is_model_file, json,
+};
 use crate::output_guard::POINTER;
 
 const POINTER_VERSION: u32 = 1;
@@ -161,7 +165,7 @@ impl InBucket {
     }
 
     /// Makes these files of the local `folder` the current model.
-    pub fn publish(&self, folder: &Path, files: &[&str]) -> Result<()> {
+    pub fn publish(&self, folder: &Path, files: &Checksums) -> Result<()> {
         for _ in 0..MOST_ATTEMPTS {
             if self.try_to_publish(folder, files)? {
                 return Ok(());
@@ -171,20 +175,27 @@ impl InBucket {
     }
 
     /// Returns false, and leaves nothing behind, if another writer has published first.
-    fn try_to_publish(&self, folder: &Path, files: &[&str]) -> Result<bool> {
+    fn try_to_publish(&self, folder: &Path, files: &Checksums) -> Result<bool> {
         let (old_names, replaces) = self.own_names()?;
         let old = self.pointer()?;
         let number = old.as_ref().and_then(|it| number_of(&it.0.folder)).map_or(1, |it| it + 1);
         let random = RandomState::new().hash_one(std::process::id());
         let generation = format!("model-{number}-{random:016x}");
-        let new_names = Vec::from_iter(files.iter().map(|file| format!("{generation}/{file}")));
-        let uploaded = files.iter().zip(&new_names).try_for_each(|(file, name)| {
+        let new_names = Vec::from_iter(files.0.keys().map(|file| format!("{generation}/{file}")));
+        let uploaded = files.0.keys().zip(&new_names).try_for_each(|(file, name)| {
             let path = folder.join(file);
             self.key(name)?.upload(&File::open(&path).map_err(at(&path))?)
         });
         uploaded.inspect_err(|_| self.remove(&new_names))?;
 
         let current = || Ok::<_, Error>(self.pointer()?.map(|it| it.0.folder));
+        let mut digests = files.0.values().zip(&new_names);
+        if let Err(error) = digests.try_for_each(|(&digest, name)| self.read_back(name, digest)) {
+            self.remove(&new_names);
+            // Later writers remove the files of one that they have overtaken.
+            let is_overtaken = current()?.and_then(|it| number_of(&it)) > Some(number);
+            return if is_overtaken { Ok(false) } else { Err(error) };
+        }
         let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
         // The first test is for stores that ignore the condition. After an error the pointer may
         // have been written, so the files must stay.
@@ -205,6 +216,16 @@ impl InBucket {
         replaced.sort_by_key(|name| name == CHECKSUMS);
         self.remove(&replaced);
         Ok(true)
+    }
+
+    /// Fails unless the store gives back the bytes that were uploaded.
+    fn read_back(&self, name: &str, digest: Digest) -> Result<()> {
+        let file = self.key(name)?.download()?;
+        let found = file.map(|mut it| hash(&mut it, name.as_ref(), |_| Ok(()))).transpose()?;
+        let problem =
+            "the model is not saved, as the store does not give this file back as it was sent";
+        let differs = || Error::unavailable(problem).at(format_args!("{}{name}", self.0));
+        (found == Some(digest)).then_some(()).ok_or_else(differs)
     }
 
     /// Stops at the first failure, and leaves the rest to a later writer.

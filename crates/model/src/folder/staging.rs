@@ -163,8 +163,7 @@ impl Staging {
             Place::WorkFolder => {}
             Place::Bucket(bucket) => {
                 let checksums = self.checksums.lock().expect("no writer panicked");
-                let files = Vec::from_iter(checksums.0.keys().map(String::as_str));
-                return bucket.publish(&self.work.path().join(NEW), &files);
+                return bucket.publish(&self.work.path().join(NEW), &checksums);
             }
         }
         self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))
