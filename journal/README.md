@@ -67,6 +67,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [reclaimed-machines.md](reclaimed-machines.md) | What reclaimed machines cost, how local parts outlast them, and why `wait` holds for a model that is out of reach. |
 | [archive.md](archive.md) | Who writes finished models to the archive, and its layout. |
 | [fresh-proof.md](fresh-proof.md) | A last copy goes only when two machines have just opened the model in the archive. |
+| [costs-of-fixes.md](costs-of-fixes.md) | What the fixes of release 0.7.0 cost together. |
 | [copysets.md](copysets.md) | A finished model is gathered on a few machines, so that few sets of lost disks can harm it. |
 | [small-jobs.md](small-jobs.md) | Small jobs train beside large ones, and go first in ingest. |
 | [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |
