@@ -18,7 +18,8 @@ from mlflow.exceptions import MlflowException
 from mlflow.models import ModelSignature
 from mlflow.models.model import ModelInfo
 from mlflow.protos.databricks_pb2 import BAD_REQUEST
-from mlflow.types import ParamSchema, ParamSpec
+from mlflow.types import DataType, ParamSchema, ParamSpec, Schema
+from mlflow.types.schema import AnyType
 
 from ._addresses import local_path
 from ._data import StrPath
@@ -96,7 +97,7 @@ class _Pyfunc:
         return self._model
 
     def predict(self, data: Any, params: Mapping[str, Any] | None = None) -> pd.DataFrame:
-        """Returns what `Model.predict_frame` does."""
+        """Returns what `Model.predict_frame` does, with `None` for each missing value."""
         params = params or {}
         attached, is_table = getattr(data, "attrs", {}), bool(self._model._reading.columns)
         if text := attached.get(_CSV_TEXT):
@@ -110,6 +111,9 @@ class _Pyfunc:
             min_probability=least or None,
             label_separator=separator or None,
         )
+        # The server would write pandas's missing value as NaN, which is not JSON.
+        for name in frame.columns[frame.isna().any()]:
+            frame[name] = frame[name].astype(object).where(frame[name].notna(), None)
         if not isinstance(data, pd.DataFrame | pd.Series):
             return frame
         # pandas matches rows by index when the result is assigned to the caller's frame.
@@ -123,17 +127,36 @@ def _check_widths(text: str) -> None:
         raise MlflowException("the rows have more fields than the header", BAD_REQUEST)
 
 
+def _read_again(text: str, parsed: pd.DataFrame, **options: Any) -> pd.DataFrame:
+    # In a table of one column, a blank line is a row.
+    return pd.read_csv(io.StringIO(text), skip_blank_lines=parsed.shape[1] > 1, **options)
+
+
+def _text_columns(frame: pd.DataFrame, schema: Schema) -> list[Any]:
+    """Names the frame's columns that a signature declares as text, or leaves without a type."""
+    names = schema.input_names() if schema.has_input_names() else frame.columns
+    return [
+        name
+        for name, spec in zip(names, schema.inputs, strict=False)
+        if name in frame and _is_text(spec.type)
+    ]
+
+
+def _is_text(declared: Any) -> bool:
+    if isinstance(declared, np.dtype):
+        return declared.kind in "OU"
+    return declared is DataType.string or isinstance(declared, AnyType)
+
+
 def _as_written(text: str, parsed: pd.DataFrame, options: Mapping[str, Any]) -> pd.DataFrame:
     """Reads a CSV request again, and keeps what pandas made of it only in number columns."""
-    # In a table of one column, a blank line is a row.
-    rows = {"skip_blank_lines": parsed.shape[1] > 1}
-    cells = pd.read_csv(io.StringIO(text), dtype=str, keep_default_na=False, **rows)
+    cells = _read_again(text, parsed, dtype=str, keep_default_na=False)
     numbers = set(options["number_column"]) - {*options["text_column"], *options["category_column"]}
     spelt = matched_names(
         list(cells.columns), [name for key in FEATURE_KEYS for name in options[key]]
     )
     if numbers := {key for key in cells.columns if spelt.get(key, key) in numbers}:
-        cells[list(numbers)] = pd.read_csv(io.StringIO(text), **rows)[list(numbers)]
+        cells[list(numbers)] = _read_again(text, parsed)[list(numbers)]
     return cells
 
 
@@ -165,6 +188,16 @@ def _instances(request: Any) -> list[Any] | None:
     return rows if isinstance(rows, list) and all(isinstance(row, dict) for row in rows) else None
 
 
+def _check_keys(rows: Any, schema: Schema) -> None:
+    """Refuses an object whose key may be misspelt. MLflow would drop it, and leave a gap."""
+    names = set(schema.input_names())
+    for row in rows if isinstance(rows, list) else ():
+        if isinstance(row, dict) and names - row.keys() and row.keys() - names:
+            lacked, unknown = min(names - row.keys()), min(row.keys() - names)
+            message = f"a row has no {lacked!r}, but has the unknown key {unknown!r}"
+            raise MlflowException(message, BAD_REQUEST)
+
+
 def _named_rows(request: Any) -> list[Any] | None:
     """Returns the rows of a JSON request for a frame, if it has some and names their columns."""
     rows, split = request.get("dataframe_records"), request.get("dataframe_split")
@@ -181,6 +214,9 @@ def _keep_requests() -> None:
     The server lets pandas guess each column's type, so that `007` becomes 7 and `NA` is missing.
     An input schema would not stop the second, and MLflow would enforce it on all other requests.
     And one null turns a column of integers into floats, which rounds the long ones.
+
+    Under the user's own input schema, MLflow makes a new frame, without what is attached. Columns
+    then have their declared types, and the cells of text columns are put back as they were sent.
     """
     server: Any = sys.modules.get("mlflow.pyfunc.scoring_server")
     parse = getattr(server, "parse_csv_input", None)
@@ -192,16 +228,37 @@ def _keep_requests() -> None:
 
     def parse_and_keep(csv_input: Any, schema: Any = None) -> Any:
         frame = parse(csv_input, schema)
-        if schema is None and isinstance(csv_input, io.StringIO):
-            frame.attrs[_CSV_TEXT] = csv_input.getvalue()
+        if not isinstance(csv_input, io.StringIO):
+            return frame
+        text = csv_input.getvalue()
+        if schema is None:
+            frame.attrs[_CSV_TEXT] = text
+            return frame
+        _check_widths(text)
+        cells = _read_again(text, frame, dtype=str, keep_default_na=False)
+        if len(cells) != len(frame):
+            # Written again, a blank row is in quotes, and MLflow does not skip it.
+            frame = parse(io.StringIO(cells.to_csv(index=False)), schema)
+        for name in _text_columns(frame, schema):
+            frame[name] = cells[name].astype(object)
         return frame
 
     def parse_json_and_keep(request: Any, schema: Any = None) -> Any:
-        if schema is None and (rows := _instances(request)):
-            return rows
+        if schema is not None and schema.has_input_names():
+            for sent in request.values():
+                _check_keys(sent, schema)
+        if rows := _instances(request):
+            if schema is None:
+                return rows
+            if not schema.is_tensor_spec():
+                request = {"dataframe_records": rows}
         parsed = parse_json(request, schema)
-        if schema is None and isinstance(parsed, pd.DataFrame) and (rows := _named_rows(request)):
-            parsed.attrs[_EXACT_ROWS] = lambda: rows
+        if isinstance(parsed, pd.DataFrame) and (rows := _named_rows(request)):
+            if schema is None:
+                parsed.attrs[_EXACT_ROWS] = lambda: rows
+            else:
+                for name in _text_columns(parsed, schema):
+                    parsed[name] = pd.Series([row.get(name) for row in rows], parsed.index, object)
         return parsed
 
     def parse_parquet_and_keep(parquet_input: Any) -> Any:

@@ -7,6 +7,9 @@ import signal
 import socket
 import subprocess
 import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import mlflow
 import pandas as pd
@@ -15,6 +18,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import COMMAND, command, eventually
 from mlflow.exceptions import MlflowException
+from mlflow.models import infer_signature
 from mlflow.pyfunc import scoring_server
 
 import rotamax.mlflow
@@ -137,3 +141,54 @@ def test_a_parquet_request_may_have_bare_texts(tmp_path):
     body, kind = pd.DataFrame(["soup", "dog"]).to_parquet(), scoring_server.CONTENT_TYPE_PARQUET
     answers = json.loads(scoring_server.invocations(body, kind, loaded, None).response)
     assert [it["label"] for it in answers["predictions"]] == ["food", "pet"]
+
+
+def answers_of(model: Model, folder: Path, **more: Any) -> Callable[[Any], Any]:
+    """Returns a function that gives MLflow's answers to JSON or CSV, which must be strict JSON."""
+    rotamax.mlflow.save_model(model, folder, compact=False, **more)
+    loaded = mlflow.pyfunc.load_model(str(folder))
+
+    def answers(request: Any) -> Any:
+        is_csv = isinstance(request, str)
+        body, kind = (request, "text/csv") if is_csv else (json.dumps(request), "application/json")
+        reply = scoring_server.invocations(body, kind, loaded, loaded.metadata.get_input_schema())
+        return json.loads(reply.response, parse_constant=pytest.fail)["predictions"]
+
+    return answers
+
+
+def test_a_signature_changes_no_cell(tmp_path: Path) -> None:
+    codes = ["NA", "null", "None", "007", "7", str(2**60 + 1), None]
+    rows = pd.DataFrame({"code": codes, "price": [None, *[2.5] * 6]})
+    table = pd.concat([rows.assign(label=list("abcdefg"))] * 40)
+    model = rotamax.train(table, category_column="code", number_column="price")
+    answers = answers_of(model, tmp_path / "saved", signature=infer_signature(rows))
+    expected = model.predict_frame(rows).to_dict("records")
+    assert answers(rows.to_csv(index=False)) == expected
+    assert answers("price,code\n#N/A,NA\n") == expected[:1]
+    numbers = [{"code": code, "price": 2.5} for code in (7, 2**60 + 1, None)]
+    assert answers({"dataframe_records": numbers}) == expected[4:]
+    assert answers({"instances": [{"price": 2.5}, {"code": "NA"}]}) == [expected[6], expected[0]]
+    with pytest.raises(MlflowException, match="more fields than the header"):
+        answers("code,price\n7,2.5,\n")
+    for form in "instances", "inputs", "dataframe_records":
+        with pytest.raises(MlflowException, match="unknown key 'cod'"):
+            answers({form: [{"code": "NA", "price": 2.5}, {"cod": "NA", "price": 2.5}]})
+
+
+@pytest.mark.parametrize("example", [pd.DataFrame({"text": ["dog"]}), ["dog"], None])
+def test_each_line_of_one_column_is_a_text(tmp_path: Path, example: Any) -> None:
+    texts = ["null", "", "007", "dog"]
+    model = rotamax.train(texts * 20, list("abcd") * 20)
+    signature = None if example is None else infer_signature(example)
+    answers = answers_of(model, tmp_path / "saved", signature=signature)
+    assert answers("\n".join(["text", *texts])) == model.predict_frame(texts).to_dict("records")
+
+
+@pytest.mark.parametrize("labels", [["a/pet", "a/food", "b/tool"], [1, 2, 2**60 + 1]])
+def test_an_unsure_row_beside_sure_ones_has_a_null_label(tmp_path: Path, labels: list[Any]) -> None:
+    model = rotamax.train(["dog", "soup", "saw"] * 40, labels * 40)
+    answers = answers_of(model, tmp_path / "saved")
+    for more in {"top": 1}, {"top": 3}:
+        request = {"inputs": ["unheard", "saw"], "params": {"min_probability": 0.8, **more}}
+        assert [answer["label"] for answer in answers(request)] == [None, str(labels[2])]
