@@ -35,5 +35,6 @@ systemd, Slurm and Ray.
   actor's Python does not count against it. It is tied to the actor by `PR_SET_PDEATHSIG`.
 - Members are pinned by the resource `node:ADDRESS`, not by Ray's node id. The id changes when a
   raylet restarts, and a member's address is its identity.
-- Nodes have only a soft affinity, so a replacement machine with a new address gets one. A node is
-  named after its machine: its old self may be cut off, and not dead.
+- Nodes had only a soft affinity, so a replacement machine with a new address got one. A node is
+  named after its machine: its old self may be cut off, and not dead. The soft affinity was a mistake: it
+  [abandoned saved files](bugs/ray-restart-abandons-saved-files.md), and a supervisor now places the nodes.

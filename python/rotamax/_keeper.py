@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +26,7 @@ _PORTS = range(20_000, 32_000)
 _MEMBER_PORTS = 3
 _RESTART_SECONDS = 0.5, 10.0
 _CHECK_SECONDS, _CHECKS_BEFORE_A_SWEEP = 1.0, 5
+_STOP_SECONDS = 20
 _LOCK_FILE = "keeper.lock"
 
 
@@ -42,12 +44,15 @@ class Process:
     def is_member(self) -> bool:
         return self.arguments[0] == "etcd"
 
+    def name_at(self, address: str) -> str:
+        # On another machine it gets another name, since the old process may return.
+        return f"{self.name}@{address}"
+
     def command_at(self, address: str) -> list[str]:
         here = endpoint(address, self.port)
         if self.is_member:
             return [*self.arguments, "--advertise", here]
-        # On another machine it gets another name, since the old process may only be cut off.
-        name = f"{self.name}@{address}"
+        name = self.name_at(address)
         host = name if self.simulated_host else address
         return [*self.arguments, "--listen", here, "--name", name, "--host", host]
 
@@ -96,8 +101,8 @@ class Sweeper:
         os._exit(0)
 
 
-def _has_keeper(parent: Path, run: Run) -> bool:
-    for path in parent.glob(f"{run.name}-*/{_LOCK_FILE}"):
+def _has_keeper(parent: Path, run: Run, address: str = "*") -> bool:
+    for path in parent.glob(f"{run.name}-*-{address}/{_LOCK_FILE}"):
         try:
             with path.open() as file:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -116,27 +121,38 @@ def _has_ended(run: Run) -> bool:
 
 
 class Keeper:
-    """Runs one process, and starts it again whenever it ends. Ray does the same for the keeper.
+    """Runs one process, and starts it again whenever it ends.
 
     If Ray gives notice that it will take the machine, a node is drained and stays down.
     """
 
     def __init__(
-        self, process: Process, root: str | None, run: Run, credentials: dict[str, bytes]
+        self,
+        root: str | None,
+        run: Run,
+        credentials: dict[str, bytes],
+        process: Process | None = None,
     ) -> None:
-        address, parent = ray.util.get_node_ip_address(), Path(root or tempfile.gettempdir())
-        self._sweeper = Sweeper.on_this_machine(parent.absolute(), run)
-        self._folder = parent / f"{run.name}-{process.name}-{address}"
+        self._root, self._run, self._credentials = root, run, credentials
+        if process:
+            self.start(process)
+
+    def free_place(self, taken: Collection[int]) -> tuple[str, int]:
+        """Returns this machine's address, and a free port that is not one of `taken`."""
+        return ray.util.get_node_ip_address(), free_ports(1, taken)[0]
+
+    def start(self, process: Process) -> None:
+        """Starts the process, with the files that it has on this machine."""
+        address, parent = ray.util.get_node_ip_address(), Path(self._root or tempfile.gettempdir())
+        self._sweeper = Sweeper.on_this_machine(parent.absolute(), self._run)
+        self._folder = parent / f"{self._run.name}-{process.name}-{address}"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._in_use = (self._folder / _LOCK_FILE).open("w")
         fcntl.flock(self._in_use, fcntl.LOCK_SH)
-        for name, content in credentials.items():
+        for name, content in self._credentials.items():
             (self._folder / name).write_bytes(content)
-        self._command = [
-            *(sys.executable, "-m", "rotamax._tether", str(os.getpid()), str(process.memory_bytes)),
-            *process.command_at(address),
-            *("--dir", str(self._folder / "state"), "--credentials", str(self._folder)),
-        ]
+        folders = "--dir", str(self._folder / "state"), "--credentials", str(self._folder)
+        self._command = tethered([*process.command_at(address), *folders], process.memory_bytes)
         self._lock, self._stopping = threading.Lock(), threading.Event()
         self._child: subprocess.Popen[bytes] | None = None
         self._failure: str | None = None
@@ -190,18 +206,42 @@ class Keeper:
         """Returns why the process last ended by itself, if it ever has."""
         return self._failure
 
-    def stop(self) -> None:
-        """Ends the process and deletes its folder."""
+    def halt(self) -> None:
+        """Ends the process, and keeps its folder."""
         self._end(signal.SIGKILL)
         self._thread.join()
+
+    def stop(self) -> None:
+        """Ends the process and deletes its folder."""
+        self.halt()
         shutil.rmtree(self._folder, ignore_errors=True)
-        ray.kill(self._sweeper)
+        if not _has_keeper(self._folder.parent, self._run, ray.util.get_node_ip_address()):
+            ray.kill(self._sweeper)
 
 
-def free_ports(count: int) -> list[int]:
+def stop_all(actors: list[Any]) -> None:
+    """Calls each actor's `stop`, and then ends it."""
+    if stopped := [actor.stop.remote() for actor in actors]:
+        ray.wait(stopped, num_returns=len(stopped), timeout=_STOP_SECONDS)
+    for actor in actors:
+        ray.kill(actor)
+
+
+def pinned_to(address: str) -> dict[str, Any]:
+    """Returns options that pin a task to a machine's address, which survives a restart."""
+    return {"num_cpus": 0, "resources": {f"node:{address}": 0.001}}
+
+
+def tethered(arguments: list[str], memory_bytes: int = 0) -> list[str]:
+    """Returns a command that runs rotamax until the calling thread ends, at the latest."""
+    tether = sys.executable, "-m", "rotamax._tether", str(os.getpid()), str(memory_bytes)
+    return [*tether, *arguments]
+
+
+def free_ports(count: int, taken: Collection[int] = ()) -> list[int]:
     """Finds free ports on this machine, each followed by the two that an etcd member also uses."""
     address, found = ray.util.get_node_ip_address(), []
-    candidates = _PORTS[::_MEMBER_PORTS]
+    candidates = list(set(_PORTS[::_MEMBER_PORTS]).difference(taken))
     for port in random.SystemRandom().sample(candidates, len(candidates)):
         if all(_is_free(address, port + offset) for offset in range(_MEMBER_PORTS)):
             found.append(port)

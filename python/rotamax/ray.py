@@ -23,13 +23,14 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from . import _native, errors
 from .__main__ import PROGRAM
 from ._client import Client
-from ._keeper import Keeper, Process, Run, endpoint, free_ports
+from ._keeper import Keeper, Process, Run, endpoint, free_ports, pinned_to, stop_all
+from ._supervisor import Node, Supervisor
 
 __all__ = ["RayClient", "start"]
 
 _MEMBERS = 3
-_NODES_FOR_CLIENTS = 64
-_STOP_SECONDS = 20
+# A client asks four addresses at a time, so one of those is always the relay's.
+_NODES_FOR_CLIENTS, _RELAY_PORTS = 3, 3
 _NODE_CREDENTIALS = "ca.pem", "client-ca.pem", "node.pem", "node.key"
 _MEMBER_CREDENTIALS = *_NODE_CREDENTIALS, "etcd.pem", "etcd.key"
 
@@ -38,10 +39,6 @@ class _Machine(NamedTuple):
     id: str
     address: str
     cpus: int
-
-    def pinned(self) -> dict[str, Any]:
-        """Returns options that pin a task to this machine's address, which survives a restart."""
-        return {"num_cpus": 0, "resources": {f"node:{self.address}": 0.001}}
 
 
 class RayClient(Client):
@@ -64,13 +61,15 @@ class RayClient(Client):
     def __exit__(self, *_: object) -> None:
         self.stop()
 
-    def _wait_for_nodes(self, count: int, timeout_seconds: float) -> None:
+    def _wait_for_nodes(self, supervisor: Any, count: int, timeout_seconds: float) -> None:
         deadline, up = time.monotonic() + timeout_seconds, 0
         while True:
+            counted = supervisor.unplaced.remote()
             asked = [keeper.failure.remote() for keeper in self._keepers]
-            placed, unplaced = ray.wait(asked, num_returns=len(asked), timeout=1)
+            placed, silent = ray.wait(asked, num_returns=len(asked), timeout=1)
             if failure := next(filter(None, ray.get(placed)), None):
                 raise errors.UnavailableError(f"a process cannot start; {failure}")
+            unplaced = len(silent) or ray.get(counted)
             if not unplaced:
                 with suppress(errors.UnavailableError):
                     up = sum(node["up"] for node in self.nodes())
@@ -78,7 +77,7 @@ class RayClient(Client):
                 return
             if time.monotonic() > deadline:
                 raise errors.UnavailableError(
-                    f"Ray has found no room for {len(unplaced)} processes; see `ray status`"
+                    f"Ray has found no room for {unplaced} processes; see `ray status`"
                     if unplaced
                     else f"only {up} of {count} nodes joined in {timeout_seconds} seconds"
                 )
@@ -130,7 +129,9 @@ def start(
             "to try things on one, pass nodes=2 and simulated_hosts=True"
         )
     member_homes = list(islice(cycle({m.address: m for m in machines}.values()), _MEMBERS))
-    ports = _ports(member_homes + node_homes)
+    [caller] = (it for it in machines if it.id == ray.get_runtime_context().get_node_id())
+    ports = _ports(member_homes + node_homes + [caller] * _RELAY_PORTS)
+    relay = [(caller, next(ports[caller.address])) for _ in range(_RELAY_PORTS)]
     members = [(home, next(ports[home.address])) for home in member_homes]
     node_places = [(home, next(ports[home.address])) for home in node_homes]
 
@@ -139,36 +140,41 @@ def start(
     arguments += [f"--data-root={root}" for root in data_roots]
     arguments += [f"--{key.replace('_', '-')}={v}" for key, v in (node_options or {}).items()]
     run = Run(f"rotamax-{secrets.token_hex(6)}", ray.put(None))
-    here = _credentials(run, *etcd, "--nodes", _endpoints(node_places[:_NODES_FOR_CLIENTS]))
+    here = _credentials(run, *etcd, "--nodes", _endpoints(node_places[:_NODES_FOR_CLIENTS] + relay))
     client = RayClient(here, keepers := [])
 
-    def keep(process: Process, files: Sequence[str], **placement: Any) -> None:
-        credentials = {name: (here / name).read_bytes() for name in files}
-        keeper: Any = ray.remote(Keeper).options(max_restarts=-1, **placement)
-        keepers.append(keeper.remote(process, folder, run, credentials))
+    def read(files: Sequence[str]) -> dict[str, bytes]:
+        return {name: (here / name).read_bytes() for name in files}
+
+    def launch(kind: type, *given: Any, **placement: Any) -> Any:
+        actor: Any = ray.remote(kind).options(max_restarts=-1, **placement)
+        keepers.append(actor.remote(*given))
+        return keepers[-1]
 
     try:
         for number, (home, port) in enumerate(members):
-            keep(
-                Process(f"etcd-{number}", port, ["etcd", *etcd]),
-                _MEMBER_CREDENTIALS,
-                **home.pinned(),
-            )
-        sharing = Counter(node_homes)
+            member = Process(f"etcd-{number}", port, ["etcd", *etcd])
+            keys = read(_MEMBER_CREDENTIALS)
+            launch(Keeper, folder, run, keys, member, **pinned_to(home.address))
+        sharing, wanted = Counter(node_homes), []
         for number, (home, port) in enumerate(node_places):
             cpus = threads or max(home.cpus // sharing[home], 1)
             own = [*arguments, f"--threads={cpus}"]
             node = Process(f"node-{number}", port, own, memory_bytes, simulated_hosts)
-            # If its machine dies, a node goes wherever there is room, which may be a new machine.
-            near = NodeAffinitySchedulingStrategy(home.id, soft=True)
-            keep(
-                node,
-                _NODE_CREDENTIALS,
-                num_cpus=cpus,
-                memory=memory_bytes,
-                scheduling_strategy=near,
-            )
-        client._wait_for_nodes(len(node_places), timeout_seconds)
+            wanted.append(Node(node, cpus, home.address, home.id))
+        supervisor = launch(
+            Supervisor,
+            wanted,
+            folder,
+            run,
+            read(_NODE_CREDENTIALS),
+            here,
+            [port for _, port in relay],
+            [port for _, port in members],
+            num_cpus=0,
+            scheduling_strategy=NodeAffinitySchedulingStrategy(caller.id, soft=False),
+        )
+        client._wait_for_nodes(supervisor, len(wanted), timeout_seconds)
     except BaseException:
         client.stop()
         raise
@@ -190,8 +196,7 @@ def _machines() -> list[_Machine]:
 def _ports(homes: list[_Machine]) -> dict[str, Iterator[int]]:
     """Finds, for each machine's address, a free port for each process that will be there."""
     counts, find = Counter(home.address for home in homes), ray.remote(free_ports)
-    machines = {home.address: home for home in homes}.values()
-    asked = {m.address: find.options(**m.pinned()).remote(counts[m.address]) for m in machines}
+    asked = {at: find.options(**pinned_to(at)).remote(count) for at, count in counts.items()}
     return {address: iter(ray.get(ports)) for address, ports in asked.items()}
 
 
@@ -215,9 +220,8 @@ def _stop(folder: Path, keepers: list[Any], owner: int) -> None:
     if os.getpid() != owner:
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(keepers))
         return
-    shutil.rmtree(folder, ignore_errors=True)
-    if keepers and ray.is_initialized():
-        stopped = [keeper.stop.remote() for keeper in keepers]
-        ray.wait(stopped, num_returns=len(stopped), timeout=_STOP_SECONDS)
-        for keeper in keepers:
-            ray.kill(keeper)
+    try:
+        if ray.is_initialized():
+            stop_all(keepers)
+    finally:
+        shutil.rmtree(folder, ignore_errors=True)

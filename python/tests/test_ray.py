@@ -6,7 +6,10 @@ import signal
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 import ray
@@ -28,6 +31,12 @@ def raylets():
     with pytest.MonkeyPatch.context() as patch, temporary as folder:
         patch.setenv("RAY_USAGE_STATS_ENABLED", "0")
         patch.setenv("RAY_TMPDIR", folder)
+        # Without these, Ray looks for a route to an outside address, and asks the clouds' metadata
+        # addresses which provider it runs on. This process has read the variable already.
+        patch.setenv("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0")
+        patch.setattr("ray._private.ray_constants.ENABLE_RAY_CLUSTER", False)
+        patch.setenv("HOME", folder)
+        Path(folder, "ray_bootstrap_config.yaml").write_text("provider: {type: local}\n")
         cluster = Cluster()
         try:
             dashboard = {"include_dashboard": True, "dashboard_port": 0}
@@ -120,6 +129,94 @@ def test_a_node_is_drained_when_ray_gives_its_machine_notice(raylets, catalogue,
     finally:
         raylets.remove_node(spot, allow_graceful=False)
         eventually(lambda: all(it.id != spot.node_id for it in rotamax.ray._machines()))
+
+
+class Machines:
+    """Further raylets, which get no etcd member. Only they have room for a node of two threads."""
+
+    def __init__(self, raylets: Cluster) -> None:
+        self._raylets = raylets
+        self.alive: dict[int, Any] = {}
+
+    def boot(self, *numbers: int, cpus: int = 2) -> None:
+        for number in numbers:
+            machine = {"node_ip_address": f"127.0.0.{number}", "num_cpus": cpus}
+            self.alive[number] = self._raylets.add_node(**machine, **SMALL)
+
+    def crash(self, *numbers: int) -> None:
+        victims = [self.alive.pop(number) for number in numbers]
+        ids = {victim.node_id for victim in victims}
+        for victim in victims:
+            victim.kill_raylet()
+        for victim in victims:
+            self._raylets.remove_node(victim, allow_graceful=False)
+        eventually(lambda: ids.isdisjoint(it.id for it in rotamax.ray._machines()))
+
+
+@pytest.fixture
+def machines(raylets: Cluster) -> Iterator[Machines]:
+    made = Machines(raylets)
+    yield made
+    made.crash(*made.alive)
+
+
+def wait_for_nodes_on(client: rotamax.Client, *numbers: int) -> None:
+    def are_there() -> bool:
+        with suppress(errors.UnavailableError):
+            hosts = sorted(node["host"] for node in client.nodes() if node["up"])
+            return hosts == [f"127.0.0.{number}" for number in numbers]
+        return False
+
+    eventually(are_there)
+
+
+def test_clients_and_a_model_outlast_the_move_of_every_node(
+    machines: Machines, catalogue: Any, tmp_path: Path
+) -> None:
+    machines.boot(61, 62)
+    with rotamax.ray.start(memory="256MiB", threads=2, folder=str(tmp_path / "disks")) as client:
+        other = rotamax.Client(shutil.copy(client.path, tmp_path))
+        job = client.submit(catalogue.train, epochs=2, wait=True)
+        machines.crash(61, 62)
+        machines.boot(63, 64)
+        wait_for_nodes_on(client, 63, 64)
+        wait_for_nodes_on(other, 63, 64)
+        later = other.submit(catalogue.test, epochs=1, wait=True)
+
+        # A new supervisor must know of the stand-ins' folders too.
+        stand_ins = set(nodes_up(client).values())
+        ray.kill(client._keepers[-1], no_restart=False)
+        eventually(lambda: stand_ins.isdisjoint(processes_under(tmp_path)))
+        machines.boot(61, 62)
+        eventually(lambda: not any(tmp_path.glob("disks/*-127.0.0.6[34]")), seconds=300)
+        wait_for_nodes_on(client, 61, 62)
+        assert client.export(job, tmp_path / "model").fingerprint == job.fingerprint
+        assert client.export(later, tmp_path / "later").fingerprint == later.fingerprint
+    eventually(lambda: not processes_under(tmp_path) and not any((tmp_path / "disks").iterdir()))
+
+
+def test_the_nodes_never_all_move_to_one_machine(
+    machines: Machines, catalogue: Any, tmp_path: Path
+) -> None:
+    machines.boot(71, 72, cpus=4)
+    with rotamax.ray.start(memory="256MiB", threads=2, folder=str(tmp_path)) as client:
+        # First the same machine returns, and then one with another address takes its place.
+        for replacement in 72, 73:
+            machines.crash(72)
+            wait_for_nodes_on(client, 71)
+            machines.boot(replacement)
+            wait_for_nodes_on(client, 71, replacement)
+        assert len(list(tmp_path.glob("*-127.0.0.71"))) == 1
+        job = client.submit(catalogue.train, **catalogue.OPTIONS, wait=True)
+        assert job.fingerprint == catalogue.fingerprint
+
+
+def test_a_node_returns_after_its_actor_is_killed(raylets: Cluster, tmp_path: Path) -> None:
+    with rotamax.ray.start(memory="256MiB", folder=str(tmp_path)) as client:
+        pid = eventually(lambda: nodes_up(client).get(WORKERS[0]))
+        keeper = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1]
+        os.kill(int(keeper), signal.SIGKILL)
+        eventually(lambda: nodes_up(client).get(WORKERS[0], pid) != pid)
 
 
 def test_a_node_that_cannot_start_says_why(raylets, tmp_path):
