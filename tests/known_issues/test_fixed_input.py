@@ -213,16 +213,19 @@ def test_a_scoring_job_goes_on_with_a_true_copy_of_a_lost_machines_files(machine
 def test_no_number_of_files_makes_a_small_node_pass_its_memory(local_cluster, folder):
     cluster = local_cluster(nodes=3, memory="64MiB", options=PATIENT)
     write_rows("row.csv", rows=2)
-    for day in range(100):
+    statuses = []
+    for day in range(48):
         partition = folder / f"table/{'long name ' * 20}/day={day}"
         partition.mkdir(parents=True)
         first = shutil.copy("row.csv", partition)
         for part in range(2500):
             (partition / f"part-{part:05}-{'0' * 100}.csv").hardlink_to(first)
-        outcome = cluster.attempt("submit", folder / "table", "--shared", *JOB, "--wait")
-        nodes = cluster.run("cluster", "status")["nodes"]
-        assert all(it["state"] == "up" and it["peak_memory_bytes"] <= 64 * MIB for it in nodes)
-        if outcome.status != 0:
-            break
-    assert day > 1 and outcome.status == 2 and "into fewer files" in " ".join(outcome.error.split())
+        # Every size up to the first refusal is tried, and then one far past it.
+        if not any(statuses) or day == 47:
+            outcome = cluster.attempt("submit", folder / "table", "--shared", *JOB, "--wait")
+            assert outcome.status == 0 or "into fewer files" in " ".join(outcome.error.split())
+            nodes = cluster.run("cluster", "status")["nodes"]
+            assert all(it["state"] == "up" and it["peak_memory_bytes"] <= 64 * MIB for it in nodes)
+            statuses.append(outcome.status)
+    assert statuses[:2] == [0, 0] and statuses[-2:] == [2, 2]
     assert not any("out of memory" in log.read_text() for log in cluster.folder.glob("logs/node*"))
