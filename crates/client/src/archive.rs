@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -168,6 +169,9 @@ impl Archive {
             } else {
                 let append = || {
                     let mut file = File::options().append(true).create(true).open(&path)?;
+                    // Whoever may write to the archive may add a cluster. Only the owner can set this.
+                    let mode = fs::metadata(&self.0)?.permissions().mode() & 0o666;
+                    _ = file.set_permissions(fs::Permissions::from_mode(mode));
                     file.write_all(line.as_bytes())?;
                     file.sync_all().and_then(|()| File::open(&self.0)?.sync_all())
                 };

@@ -30,7 +30,7 @@ const MARKS: [(&str, &str, &str); 5] = [
     ("archive", ARCHIVE_MARK, ""),
     ("archive", ARCHIVE_CLUSTERS, ""),
     ("model", CHECKSUMS, "catalogue.bin"),
-    ("model", POINTER, "\"model-"),
+    ("model", POINTER, "\"version\": 1,\n  \"folder\": \"model-"),
     ("folder of answers", SUCCESS, "\"part-*-"),
 ];
 /// Those texts are within this many bytes of their files' starts.
@@ -48,9 +48,9 @@ pub(crate) fn check_place(output: &Path) -> Result<()> {
         Some(_) => output.to_owned(),
         None => real_path(output)?,
     };
-    if output.iter().any(|name| name.to_string_lossy().starts_with(STAGING)) {
+    if output.iter().any(|name| is_staging(&name.to_string_lossy())) {
         return Err(Error::bad_input(format!(
-            "names that begin with {STAGING} are those of unfinished answers; name another output"
+            "names such as {STAGING}0123456789abcdef are those of unfinished answers; name another output"
         )));
     }
     let is_in_bucket = in_s3(&output).is_some();
@@ -83,6 +83,11 @@ fn real_path(path: &Path) -> Result<PathBuf> {
     Ok(real)
 }
 
+fn is_staging(name: &str) -> bool {
+    name.strip_prefix(STAGING)
+        .is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
 fn has_text(start: &[u8], text: &str) -> bool {
     String::from_utf8_lossy(start).contains(text)
 }
@@ -106,7 +111,7 @@ fn kind_on_disk(folder: &Path) -> Option<&'static str> {
     // A running job's folder has nothing else, so a long listing ends at its first name.
     let names = fs::read_dir(folder).ok()?.map_while(|it| it.ok()?.file_name().into_string().ok());
     let first = names.into_iter().find(|name| !name.starts_with("part-"))?;
-    first.starts_with(STAGING).then_some("folder of answers")
+    is_staging(&first).then_some("folder of answers")
 }
 
 /// A folder that the credentials may not look into counts as an ordinary one.

@@ -6,7 +6,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, fmt, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::PathBuf,
+};
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
@@ -115,7 +119,7 @@ impl NameHistory {
         match own.iter().filter(|it| it.rivals(chosen)).max_by_key(|it| it.claim()) {
             None => Ok(chosen),
             Some(rival) => Err(Error::bad_input(format!(
-                "two clusters that ran side by side have each archived a `{}`; give the address of \
+                "two other clusters have each archived a `{}`; give the address of \
                  {rival} or of {chosen}",
                 self.name
             ))),
@@ -145,8 +149,8 @@ impl NameHistory {
                 claims.retain(|it| is_preferred(it));
             }
         };
-        prefer(&|it| !matches!(it.origin, Origin::Beside(_)));
         prefer(&|it| it.user == caller);
+        prefer(&|it| !matches!(it.origin, Origin::Beside(_)));
         if claims.iter().any(|it| it.fate == Fate::Done) {
             claims.retain(|it| it.fate != Fate::Deleted);
         }
@@ -175,13 +179,20 @@ impl NameHistory {
 impl Entry {
     fn claim(&self) -> impl Ord {
         let is_beside = matches!(self.origin, Origin::Beside(_));
-        (self.fate != Fate::Unfinished, !is_beside, self.fate, &self.origin, self.job)
+        // Its job may have been deleted too, so a model without a note outranks no later one.
+        let fate =
+            if matches!(self.origin, Origin::Unknown(_)) { Fate::Deleted } else { self.fate };
+        (fate != Fate::Unfinished, !is_beside, fate, &self.origin, self.job)
     }
 
     /// Whether this one's cluster went on archiving the name after that of `chosen` had come. Then
-    /// neither has taken over from the other.
+    /// neither has taken over from the other. Nor can a cluster that has only found a model tell
+    /// whether a later cluster's is the next week's or a trial.
     fn rivals(&self, chosen: &Self) -> bool {
-        use Origin::{Before, Beside};
+        use Origin::{Before, Beside, Unknown};
+        if let (Beside(_), Before(_) | Unknown(_)) = (&self.origin, &chosen.origin) {
+            return self.fate >= chosen.fate;
+        }
         let ((Before(own), Before(theirs)) | (Beside(own), Beside(theirs))) =
             (&self.origin, &chosen.origin)
         else {
@@ -234,7 +245,10 @@ fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
         }
     };
     let mut entries = Vec::new();
-    for (model, path) in &archive.models {
+    let present = archive.models.iter().map(|(model, path)| (model, Remains::Model(path.clone())));
+    let has_folder = BTreeSet::from_iter(archive.models.iter().map(|it| &it.0));
+    let missing = noted.keys().filter(|it| !has_folder.contains(*it));
+    for (model, remains) in missing.map(|&it| (it, Remains::Nothing)).chain(present) {
         let deletion = view.record.unnoted_deletions.iter().find(|it| it.model == *model);
         let origins = match (deletion, noted.get(model)) {
             (Some(deletion), _) => vec![(Origin::Here(deletion.era.number), true)],
@@ -246,8 +260,9 @@ fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
             origin,
             fate: if is_deleted { Fate::Deleted } else { Fate::Done },
             job: model.job,
-            remains: Remains::Model(path.clone()),
+            remains: remains.clone(),
         }));
     }
+    entries.retain(|it| it.fate != Fate::Deleted || it.remains != Remains::Nothing);
     entries
 }

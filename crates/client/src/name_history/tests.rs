@@ -132,7 +132,7 @@ fn a_model_that_is_lost_does_not_pass_its_name_to_an_older_job() {
 }
 
 #[test]
-fn a_new_cluster_takes_over_what_it_finds_and_ignores_what_comes_later() {
+fn a_new_cluster_takes_over_what_it_finds_and_never_a_later_clusters_model() {
     let mut world = World::default();
     let first = world.new_cluster();
     world.finish_and_expire(first, 9);
@@ -143,8 +143,8 @@ fn a_new_cluster_takes_over_what_it_finds_and_ignores_what_comes_later() {
     world.finish_and_expire(trial, 1);
     world.finish(trial, 2, "bob");
     let meanings = [first, second, third, trial].map(|at| world.meaning(at, "ann"));
-    assert_eq!(meanings, ["0/9", "1/1", "1/1", "3/1"]);
-    assert_eq!(world.meaning(third, "bob"), "1/1");
+    assert_eq!(meanings, ["0/9", "1/1", "ambiguous", "3/1"]);
+    assert_eq!(world.meaning(third, "bob"), "3/2");
 
     world.finish_and_expire(third, 1);
     let fifth = world.new_cluster();
@@ -161,8 +161,13 @@ fn models_without_notes_come_first_in_the_order_of_their_times() {
     (1..=2).for_each(|job| world.finish_and_expire(own, job));
     world.archive.notes.clear();
     assert_eq!(world.meaning(own, "ann"), "0/1");
-    world.finish_and_expire(own, 3);
+    world.finish(own, 3, "ann");
+    world.delete(own, 3, true);
     assert_eq!(world.meaning(own, "ann"), "0/3");
+    world.finish_and_expire(own, 4);
+    assert_eq!(world.meaning(own, "ann"), "0/4");
+    world.archive.models.pop();
+    assert_eq!(world.meaning(own, "ann"), "gone");
 }
 
 #[test]
