@@ -19,7 +19,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [long-rows.md](long-rows.md) | Why `--exact` overshot on rows of uneven size, and the step that long rows get. |
 | [many-numbers.md](many-numbers.md) | A table's number columns are weighed together, so that many which agree do not outweigh the text. |
 | [column-spreads.md](column-spreads.md) | What a model records of its columns, for warm starts. |
-| [calibration.md](calibration.md) | Dividing the scores by a temperature leaves sure answers too sure, so the best class's odds are compressed too. |
+| [calibration.md](calibration.md) | Dividing the scores by a temperature leaves sure answers too sure, so the best class's odds are compressed too. Both are found by a search. |
 | [columns.md](columns.md) | A column that is much larger than the others is rescaled during training, and the model is converted back. |
 | [tile-speed.md](tile-speed.md) | To make training faster with many classes, rows are scored in batches, and early epochs score fewer of them. |
 | [row-weights.md](row-weights.md) | A heavy row is learnt as its copies would be, uneven class weights get a smaller step, and the default `C` does not depend on the weights' unit. |

@@ -145,3 +145,27 @@ On `wordnet`, `places`, `catalogue`, `gaussian`, `overfit`, `long-rows` and `dig
 - The gap is within one point on 8 of the 14, as it was, although its mean size fell from 1.7 to 1.3. The misses have hundreds of classes, many of only a few rows.
 - With 2,000 rows in about 1,000 classes the gap got worse: −15 and −10, from −8 and −3. Only classes of three rows or more can spare one, and we think that
   the sure mistakes are mostly on the other classes' rows.
+
+## A search in place of a formula
+
+`(L / H)^0.6` was right only near the temperatures that it had been tuned on. Noise needs 8 or more, and well separated vectors 0.25. Since recipe 9, one epoch
+scores the held-out rows in every class block at nine scales, as blends already did at five. With each row's best wrong score, that gives its loss under six
+compressions too. The model gets the least loss between those 54 points. A job of one part is now just a blend with one direction, and held-out rows have ordinary normalizers.
+
+The search alone was not enough, because it measures the model of the middle of the job.
+
+- **Text went on growing sure,** and ended about 5 points too sure. Dense tables shrank instead, and lost up to 3.3% of log-loss. So the last epoch divides by how much the learnt rows'
+  log-odds have grown since. We tried the square of that, which suited few classes, but cost `no-spaces` 5.6%.
+- **The step's noise made large tables look worse than they end.** The measuring epoch's step now falls further if a weight has over 8 rows. On 1.6 million rows of
+  five categories, the log-loss was 1.8% over release 0.6.0's without that, and is 0.1% over with it.
+- **A hundredth of rows with huge values decided the fit,** so a row's loss is capped.
+
+On the 35 forms of the benchmarks' sets that we ran, against release 0.6.0, top-1 rose by 0.02 on average and the log-loss fell by 0.1%. The mean probability is 1.9 points from the
+top-1, where it was 2.5. The worst log-loss is 1.7% higher. Top-1 fell by over 0.2 on three: `long-rows` as text (0.42), `unicode-names` (0.32) and `wordnet-words` (0.23).
+Other rows are held out now. Over three seeds, the last two lost 0.35 and 0.14.
+
+Of 120 drawn sets in `tests/known_issues/test_probabilities.py`, 119 were within that test's bounds of scikit-learn. The other had a log-loss of 2.18 against 1.67, because
+the trial that [decides on scaling vectors](bugs/vectors-of-uneven-length.md) went by its probabilities alone. It now counts its mistakes too.
+
+**The cost.** On a busy machine, in debug builds, `train` took 2% more processor time on `wordnet`, 8% more on `places` and 10% more on `catalogue`, in two runs each. A job holds
+12 more sums in memory for each measured row, and a blend twice as many as before. Blank ones are no longer stored.

@@ -42,3 +42,22 @@ A model of repeated rows also expected no unknown words, and so warned of change
 
 Ingest still counts every copy. So `--min-count` keeps terms that only one distinct row has, which may be the point that `wordnet-words` still loses. And 30 copies of `german` pass for large data, which gets no runs of
 characters: its top-1 is then about 66. Rows that differ in an unused word are not copies, and over 126 copies of every row are not noticed.
+
+## Groups in place of counts
+
+The counts missed every uneven way of repeating rows. Since recipe 9, each example block asks instead whether its equal rows agree on their labels. If they do, they are held out
+together. So are rows that share their rarer features or their vectors. Cells have the log-loss on new rows, and the mean probability less the top-1, from one run on 15,000 rows of WordNet.
+
+| Copies | Release 0.6.0 | With groups and the search |
+|---|---|---|
+| None | 2.109, +6.8 | −0.6%, +4.0 |
+| One to six | 2.640, +26.7 | −18.1%, +6.8 |
+| Three of 80% of the rows | 2.515, +24.7 | −14.8%, +5.1 |
+| Small classes oversampled | 2.524, +23.2 | −13.4%, −6.6 |
+| Four sizes of each | 3.076, +33.3 | −29.4%, +6.8 |
+
+At first each copy counted in the fit. The oversampled classes then decided it, and the last figure was −12.1.
+
+**Two kinds of data need opposite rules here.** A log of queries has copies because some queries are popular, and new rows will be copies too. A join with the same
+counts gives the very same file. We drew 40,000 rows of WordNet by popularity, and tested on further draws. The log-loss rose from 0.905 by 5%, and from 0.246 by 34% with a
+steeper popularity. Top-1 stayed, and the mean probability fell 9 points under it. We chose the rule that errs towards doubt.

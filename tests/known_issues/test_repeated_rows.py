@@ -1,13 +1,15 @@
-"""Cases in which repeating the rows spoils a model."""
+"""Cases in which repeating the rows spoilt a model."""
 
+import json
 from pathlib import Path
 
-from known_issues import known_issue, symptom
+import numpy as np
+import pytest
 
 from .clusters import run, synth
+from .drawn import quality, repeated, split, texts, train, vectors
 
 
-@known_issue("hundreds-of-copies")
 def test_hundreds_of_copies() -> None:
     rows = synth("data", rows=1000, features=5000, classes=30)
     text = "".join(part.read_text() for part in sorted(rows.iterdir()))
@@ -18,4 +20,36 @@ def test_hundreds_of_copies() -> None:
         return float(run("evaluate", "model", "data/test.svm")["log_loss"])
 
     once, repeated = log_loss(1), log_loss(200)
-    symptom(repeated > 1.1 * once, f"the log-loss is {repeated}, and {once} without the copies")
+    assert repeated <= 1.1 * once
+
+
+@pytest.mark.parametrize("counts", [[1, 2, 3, 4, 5], [1, 3, 3, 3], [1, 2, 4, 40]])
+def test_uneven_copies_are_held_out_together(counts: list[int]) -> None:
+    known, new = split(texts(9000, 20, 0.2), 4000)
+    assert abs(quality(train(repeated(known, np.resize(counts, 4000))), new).excess) < 0.08
+
+
+def test_variants_of_a_row_are_held_out_together() -> None:
+    table = repeated(texts(7000, 20, 0.2), 3)
+    known, new = split(table | {"size": np.resize(["S", "M", "L"], 21_000)}, 12_000)
+    assert abs(quality(train(known), new).excess) < 0.08
+
+
+def test_copies_of_vectors_do_no_harm() -> None:
+    labels = np.arange(4500) % 10
+    known, new = split({"label": labels, "vector": vectors(labels, 300, 0.15)}, 500)
+    once, often = (quality(train(repeated(known, copies)), new) for copies in (1, 12))
+    assert often.top1 > once.top1 - 0.03
+    assert often.log_loss < 1.1 * once.log_loss
+
+
+def test_copies_of_every_row_do_not_change_the_features() -> None:
+    table = texts(1000, 5, 0.3)
+    text = "".join(f"{it}\t{text}\n" for it, text in zip(*table.values(), strict=True))
+
+    def terms(copies: int) -> list[str]:
+        Path("rows.tsv").write_text(text * copies)
+        run("train", "rows.tsv", "--epochs", 1, "--threads", 2, "--out", "model")
+        return sorted(json.loads(Path("model/words.json").read_text()))
+
+    assert terms(3) == terms(1001)

@@ -4,10 +4,12 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from known_issues import known_issue, symptom
 
 from .clusters import run
+from .drawn import quality, split, texts, train, vectors
 
 VECTOR = ["--vector-column", "photo"]
 
@@ -53,8 +55,7 @@ def test_a_warm_start_learns_a_new_embedding() -> None:
     assert warm >= cold - 0.02
 
 
-@known_issue("vectors-of-uneven-length")
-def test_vectors_of_uneven_length_are_learnt_badly() -> None:
+def test_vectors_of_uneven_length_are_learnt_as_well() -> None:
     write_rows("train", 4000, 200, apart=0.6)
     write_rows("test", 2000, 200, apart=0.6)
     even, random = top1(*VECTOR), np.random.default_rng(0)
@@ -64,7 +65,28 @@ def test_vectors_of_uneven_length_are_learnt_badly() -> None:
             row["photo"] = (random.lognormal() * np.array(row["photo"])).tolist()
         path.write_text("".join(json.dumps(row) + "\n" for row in rows))
     uneven = top1(*VECTOR)
-    symptom(uneven < even - 0.05, f"top-1 is {uneven}, and {even} if all lengths are alike")
+    assert uneven >= even - 0.02
+
+
+@pytest.mark.parametrize(("classes", "signal"), [(2, 0.3), (5, 0.4), (20, 0.25)])
+def test_uneven_lengths_do_no_harm_in_few_classes(classes: int, signal: float) -> None:
+    labels = np.arange(7000) % classes
+    even = vectors(labels, 64, signal)
+
+    def log_loss(numbers: np.ndarray) -> float:
+        known, new = split({"label": labels, "vector": numbers}, 4000)
+        return quality(train(known), new).log_loss
+
+    uneven = even * np.random.default_rng(1).lognormal(size=(7000, 1))
+    assert log_loss(uneven) < 1.15 * log_loss(even)
+
+
+def test_lengths_that_tell_the_label_are_kept() -> None:
+    draw = np.random.default_rng(0)
+    numbers = draw.normal(size=(7000, 20)) * draw.lognormal(size=(7000, 1))
+    grades = np.searchsorted([-4, -1, 1, 4], numbers.sum(axis=1))
+    known, new = split({"label": grades, "vector": numbers}, 4000)
+    assert quality(train(known), new).top1 > 0.9
 
 
 def test_finely_split_laps_do_not_spoil_a_vector() -> None:
@@ -86,6 +108,31 @@ def test_separable_vectors_are_fitted() -> None:
         Path(f"{name}.jsonl").write_text("".join(lines))
     found = top1(*VECTOR)
     assert found >= 0.85, "each vector's sum gives its class"
+
+
+@known_issue("separable-vectors-among-many-classes")
+def test_separable_vectors_among_many_classes() -> None:
+    def top1_of_large_classes(small_classes: int) -> float:
+        draw = np.random.default_rng(0)
+        large, small = draw.integers(12, size=60_000), draw.integers(small_classes, size=60_000)
+        levels = np.exp(0.35 * large[:, None] + draw.normal(0, 0.2, (60_000, 32)))
+        numbers = np.r_[3 * vectors(small, 32, 4), levels]
+        known, new = split({"label": np.r_[12 + small, large], "vector": numbers}, 115_000)
+        return quality(train(known), new).top1
+
+    fewer, more = top1_of_large_classes(2000), top1_of_large_classes(2100)
+    symptom(more < fewer - 0.05, f"top-1 is {more}, and {fewer} with 100 fewer classes")
+
+
+@known_issue("rows-without-vector-are-too-unsure")
+def test_rows_without_vector_are_too_unsure() -> None:
+    table = texts(12_000, 20, 0.25)
+    topics = [[int(word[1:]) // 100 for word in text.split()] for text in table["text"]]
+    counts = np.array([np.bincount(row, minlength=40)[:20] for row in topics]) + 0.1
+    known, new = split(table | {"vector": counts}, 8000)
+    known["vector"][::50] = new["vector"][:] = np.nan
+    excess = quality(train(known), new).excess
+    symptom(excess < -0.15, f"the mean probability is {-excess} under the top-1")
 
 
 def test_large_screened_classes_have_settled_by_the_epoch_that_measures_the_blend() -> None:

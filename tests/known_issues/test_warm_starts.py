@@ -1,12 +1,15 @@
 """Cases in which a warm start learns less than a cold start."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from known_issues import known_issue, symptom
 
 from .clusters import run
+from .drawn import Table, quality, split, take, texts, train, vectors
 
 
 def top1_on_corrected_rows(old_rows: int, corrected: range) -> tuple[float, float]:
@@ -45,3 +48,61 @@ def test_corrections_do_not_hide_among_new_rows() -> None:
 def test_rare_corrections_hide_in_large_data() -> None:
     warm, cold = top1_on_corrected_rows(300_000, range(2))
     symptom(warm < cold - 0.1, f"top-1 on the corrected rows is {warm}, and {cold} if cold")
+
+
+def assert_warm_is_as_good_as_cold(known: Table, new: Table, *options: object) -> None:
+    cold = quality(train(known, *options), new)
+    warm = quality(train(known, *options, "--warm-start", "parent"), new)
+    assert warm.top1 >= cold.top1 - 0.01
+    assert warm.log_loss <= 1.05 * cold.log_loss
+
+
+@pytest.mark.parametrize("moved", [1.0, 0.8])
+def test_rows_that_join_a_large_class_are_learnt(moved: float) -> None:
+    table = texts(16_000, 40, 0.3)
+    table["label"] = np.maximum(table["label"], 12)
+    known, new = split(table, 8000)
+    train(known, out="parent")
+    known["label"][(known["label"] == 13) & (np.arange(8000) < 8000 * moved)] = 12
+    new = take(new, new["label"] == 13)
+    assert_warm_is_as_good_as_cold(known, new | {"label": new["label"] - 1})
+
+
+def test_a_class_that_had_no_weight_is_learnt() -> None:
+    known, new = split(texts(16_000, 40, 0.3), 8000)
+    train(known, "--label-weight=3=0", out="parent")
+    assert_warm_is_as_good_as_cold(known, take(new, new["label"] == 3))
+
+
+def test_terms_that_the_parent_left_out_are_learnt() -> None:
+    known, new = split(texts(14_000, 60, 0.3), 8000)
+    train(known, "--min-count", 6, out="parent")
+    assert_warm_is_as_good_as_cold(known, new, "--min-count", 1)
+
+
+def test_another_encoder_is_noticed_in_new_rows() -> None:
+    labels = np.random.default_rng(0).integers(600, size=14_000)
+    train({"label": labels[:9000], "vector": vectors(labels[:9000], 64, 0.5)}, out="parent")
+    table = {"label": labels[::-1], "vector": vectors(labels[::-1], 64, 0.5, seed=1)}
+    assert_warm_is_as_good_as_cold(*split(table, 9000))
+
+
+def test_a_stratified_half_keeps_the_parent_of_the_other() -> None:
+    labels = (400 * np.random.default_rng(0).random(14_000) ** 1.5).astype(int)
+    known, new = split({"label": labels, "vector": vectors(labels, 64, 0.5)}, 10_000)
+    order = np.argsort(known["label"])
+    train(take(known, order[::2]), out="parent")
+    half = take(known, order[1::2])
+    cold = quality(train(half), new)
+    assert quality(train(half, "--warm-start", "parent"), new).top1 > cold.top1 + 0.03
+
+
+def test_a_chain_of_short_warm_starts_does_not_fall_behind() -> None:
+    known, new = split(texts(40_000, 400, 0.5), 20_000)
+    sizes = [int(20_000 / 1.03**weeks) for weeks in range(10, 0, -1)]
+    train(take(known, slice(sizes[0])), out="parent")
+    for rows in sizes[1:]:
+        train(take(known, slice(rows)), "--warm-start", "parent", out="child")
+        shutil.rmtree("parent")
+        Path("child").rename("parent")
+    assert_warm_is_as_good_as_cold(known, new)

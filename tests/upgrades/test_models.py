@@ -49,6 +49,14 @@ def test_a_model_passes_on_what_it_knows_as_a_parent(name: str, suffix: str) -> 
     assert found["top5"] >= parents["top5"] - 0.1 and found["top1"] >= parents["top1"] - 0.1
 
 
+def test_a_parent_of_an_earlier_release_is_dropped_for_more_rows() -> None:
+    def log_loss(*options: str) -> float:
+        run("train", "data/train.svm", "data/later.svm", *options, "--out", "new")
+        return float(run("evaluate", "new", "data/test.svm")["log_loss"])
+
+    assert log_loss("--warm-start", "models/libsvm") == log_loss()
+
+
 @pytest.mark.parametrize("models", ["0.5.0", "0.6.0"], indirect=True)
 def test_a_model_with_a_vector_answers_and_is_a_parent() -> None:
     test_a_model_and_its_compact_file_answer_as_they_did("vector", "parquet")

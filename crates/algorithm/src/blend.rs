@@ -5,12 +5,13 @@
 //! s = Σ w[p] · scores[p] − (Σw − max w) / 2 · ln prior
 //! ```
 //!
-//! A [`rotamax_kernel::BlendTile`] measures the loss in some *directions* of `w`, at several scales.
-//! Each part alone is one of them. The model gets the mean of the directions, weighted by how likely
+//! A [`rotamax_kernel::BlendTile`] measures the loss in some *directions* of `w`, and each gets its best
+//! calibration. Each part alone is one of them, and a model of one part has no other.
+//! The model gets the mean of the directions, weighted by how likely
 //! each is to be the best. The loss is convex in `w`, so that mean is no worse than its members are on
 //! average. `journal/vector-blend.md` has the measurements.
 
-use rotamax_kernel::{Blend, Calibration, exp, ln};
+use rotamax_kernel::{Blend, Calibration, CandidateLosses, exp, ln};
 use serde::{Deserialize, Serialize};
 
 /// The directions' shares are multiples of one over this, or coarser if that would make more directions
@@ -21,10 +22,8 @@ const MOST_IN_THE_LATTICE: usize = 36;
 /// With more parts than this the lattice is coarse, so there are also directions near the first blend.
 const FEW_PARTS: usize = 4;
 
-/// The candidates' scales start at the first of these, and rise by the second as a factor.
-const LEAST_SCALE: f64 = 0.32;
-const SCALE_RATIO: f64 = 1.65;
-const SCALES: usize = 5;
+/// Parts that have only begun to learn cannot show a temperature beyond these.
+const EARLY_TEMPERATURES: std::ops::RangeInclusive<f64> = 0.42..=3.2;
 
 /// No weight is under this share of the largest, because training goes on from the model's weights.
 const LEAST_SHARE: f64 = 0.002;
@@ -68,10 +67,10 @@ pub(crate) fn is_left_out(weight: f32, largest: f32) -> bool {
     weight < NEGLIGIBLE_SHARE * largest
 }
 
-/// How many candidates a job with this many parts measures.
-pub(crate) fn candidate_count(parts: usize) -> usize {
+/// How many directions a job with this many parts measures.
+pub(crate) fn direction_count(parts: usize) -> usize {
     let near_the_first = if parts > FEW_PARTS { 2 * parts } else { 0 };
-    SCALES * (lattice_size(parts, lattice_steps(parts)) + 1 + near_the_first)
+    lattice_size(parts, lattice_steps(parts)) + usize::from(parts > 1) + near_the_first
 }
 
 fn lattice_steps(parts: usize) -> usize {
@@ -99,7 +98,7 @@ fn length(weights: &[f64]) -> f64 {
     weights.iter().map(|it| it * it).sum::<f64>().sqrt()
 }
 
-/// How and when a job fits its blend.
+/// How and when a job fits its calibration and its blend.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BlendFit {
     /// The epoch that measures the candidates. The model has the result from the end of the next.
@@ -129,7 +128,7 @@ impl BlendFit {
     fn directions(&self) -> Vec<Vec<f64>> {
         let first = Vec::from_iter(self.parts.iter().map(|it| f64::from(it.first_weight)));
         let (parts, mut all) = (first.len(), vec![first.clone()]);
-        all.extend(lattice(parts, lattice_steps(parts)));
+        all.extend(lattice(parts, lattice_steps(parts)).into_iter().filter(|_| parts > 1));
         for part in (0..parts).filter(|_| parts > FEW_PARTS) {
             for weight in [0.0, first[part] + length(&first)] {
                 all.push([&first[..part], &[weight], &first[part + 1..]].concat());
@@ -138,34 +137,41 @@ impl BlendFit {
         all.iter().map(|it| it.iter().map(|weight| weight / length(it)).collect()).collect()
     }
 
-    /// The blends to measure: each direction at each scale.
-    pub fn candidates(&self, has_sparse: bool) -> Vec<Blend> {
-        let at_each_scale = |direction: Vec<f64>| {
-            (0..SCALES).map(move |steps| {
-                let weights = direction.iter().map(|it| (it * scale_at(steps as f64)) as f32);
-                with_weights(&Vec::from_iter(weights), has_sparse)
-            })
+    /// The blends to measure, one for each direction.
+    pub fn blends(&self, has_sparse: bool) -> Vec<Blend> {
+        let blend = |direction: Vec<f64>| {
+            with_weights(&Vec::from_iter(direction.iter().map(|&it| it as f32)), has_sparse)
         };
-        self.directions().into_iter().flat_map(at_each_scale).collect()
+        self.directions().into_iter().map(blend).collect()
     }
 
-    /// Returns each part's weight and the odds compression, given the candidates' `losses` and the
-    /// calibration that each part would have `alone`.
+    /// Returns each part's weight and the odds compression, given what was `measured` in each direction.
+    /// `presence` is the share of the rows that have each part, and a part is judged by their loss alone.
     ///
-    /// The losses are those of a plain softmax, of parts that were still learning. So they give only the
-    /// ratio of the blend's scale to that of its parts. A part that counts alone keeps its own calibration.
-    pub fn fit(&self, losses: &[f64], alone: &[Calibration]) -> (Vec<f32>, f32) {
-        let directions = self.directions();
-        let (scales, losses): (Vec<f64>, Vec<f64>) =
-            losses.as_chunks().0.iter().map(best_scale).unzip();
+    /// Without held-out rows, the losses are those of parts that had only begun to learn. So they give only
+    /// the ratio of the blend's scale to that of its parts, each of which alone would have its usual calibration.
+    pub fn fit(&self, measured: &[CandidateLosses], presence: &[f64]) -> (Vec<f32>, f32) {
+        let (directions, usual) = (self.directions(), self.parts[0].usual);
+        let (best, losses): (Vec<Calibration>, Vec<f64>) = (measured.iter())
+            .map(|it| {
+                if self.on_held_out_rows {
+                    it.fit(usual)
+                } else {
+                    it.fit_temperature(EARLY_TEMPERATURES)
+                }
+            })
+            .unzip();
         let vertex = |part: usize| {
-            let vertex = directions[1..].iter().position(|it| it[part] == 1.0);
-            1 + vertex.expect("the lattice has each part alone")
+            let vertex = directions.iter().rposition(|it| it[part] == 1.0);
+            vertex.expect("the lattice has each part alone")
         };
-        let corrections = Vec::from_iter(
-            (0..alone.len()).map(|it| 1.0 / f64::from(alone[it].temperature) / scales[vertex(it)]),
-        );
-        let least_alone = (0..alone.len()).map(|it| losses[vertex(it)]).fold(f64::MAX, f64::min);
+        let correction = |(number, part): (usize, &Part)| match self.on_held_out_rows {
+            true => 1.0,
+            false => f64::from(best[vertex(number)].temperature / part.usual.temperature),
+        };
+        let corrections = Vec::from_iter(self.parts.iter().enumerate().map(correction));
+        let least_alone =
+            (0..self.parts.len()).map(|it| losses[vertex(it)]).fold(f64::MAX, f64::min);
         // Rows that a part has learnt flatter it, so they cannot earn it a larger share.
         let is_flattered = |part: usize| {
             let is_minor = directions[0][part] < MINOR_SHARE
@@ -182,10 +188,14 @@ impl BlendFit {
         }));
 
         let parts_in = |it: usize| directions[it].iter().filter(|&&weight| weight > 0.0).count();
-        let charged = |it: usize| losses[it] * (1.0 + LEAST_GAIN * parts_in(it) as f64);
+        let charged = |it: usize| {
+            let used = presence.iter().zip(&directions[it]).filter(|&(_, &weight)| weight > 0.0);
+            losses[it] * (1.0 + LEAST_GAIN * used.map(|(share, _)| share).sum::<f64>())
+        };
         let least = allowed.iter().fold(f64::MAX, |least, &it| least.min(charged(it)));
-        let evidence = 1.0 / (1.0 / least + 1.0 / MOST_EVIDENCE);
-        let (mut weights, mut total) = (vec![0.0; alone.len()], 0.0);
+        let rarest = presence.iter().copied().fold(1.0, f64::min);
+        let evidence = 1.0 / (1.0 / least + rarest / MOST_EVIDENCE);
+        let (mut weights, mut compression, mut total) = (vec![0.0; self.parts.len()], 0.0, 0.0);
         for it in allowed {
             // Beforehand, each part alone is as likely as all blends together.
             let prior = if parts_in(it) == 1 { directions.len() as f64 } else { 1.0 };
@@ -193,34 +203,20 @@ impl BlendFit {
             let prior = used.fold(prior, |prior, (part, _)| prior * f64::from(part.trust));
             let likelihood = prior * exp(evidence * ln(least / charged(it)));
             let sums = weights.iter_mut().zip(&directions[it]);
-            sums.for_each(|(sum, weight)| *sum += likelihood * scales[it] * weight);
+            let scale = 1.0 / f64::from(best[it].temperature);
+            sums.for_each(|(sum, weight)| *sum += likelihood * scale * weight);
+            compression += likelihood * f64::from(best[it].odds_compression);
             total += likelihood;
         }
 
         let shares = Vec::from_iter(weights.iter().map(|it| it / length(&weights)));
-        let mean = |of_part: &dyn Fn(usize) -> f64| {
-            exp(shares.iter().enumerate().map(|(part, it)| it * it * ln(of_part(part))).sum())
-        };
-        let scale = length(&weights) / total * mean(&|part| corrections[part]);
-        let compression = mean(&|part| f64::from(alone[part].odds_compression) + 0.125) - 0.125;
+        let log_corrections =
+            shares.iter().zip(corrections).map(|(share, it)| share * share * ln(it));
+        let scale = length(&weights) / total * exp(log_corrections.sum());
         let weights = shares.iter().map(|share| (scale * share.max(LEAST_SHARE)) as f32);
-        (weights.collect(), compression.max(0.0) as f32)
+        let fitted = (compression / total) as f32;
+        (weights.collect(), if self.on_held_out_rows { fitted } else { usual.odds_compression })
     }
-}
-
-/// The scale that is this many steps up from the least.
-fn scale_at(steps: f64) -> f64 {
-    LEAST_SCALE * exp(steps * ln(SCALE_RATIO))
-}
-
-/// One direction's best scale and the loss there, from a parabola through its lowest `losses`. The
-/// loss counts as 2 more, so that rows which are all predicted well are no strong evidence.
-fn best_scale(losses: &[f64; SCALES]) -> (f64, f64) {
-    let lowest = (1..SCALES - 1).min_by(|&a, &b| losses[a].total_cmp(&losses[b])).unwrap_or(1);
-    let [before, middle, after] = [lowest - 1, lowest, lowest + 1].map(|it| ln(losses[it] + 2.0));
-    let (slope, curvature) = ((after - before) / 2.0, after + before - 2.0 * middle);
-    let step = (-slope / curvature.max(1e-9)).clamp(-1.0, 1.0);
-    (scale_at(lowest as f64 + step), exp(middle + step * (slope + step * curvature / 2.0)))
 }
 
 #[cfg(test)]
@@ -239,17 +235,19 @@ mod tests {
 
     /// Fits a loss that is lowest at `best`. Each part alone is calibrated as that loss says.
     fn fit(plan: &BlendFit, best: &[f64]) -> Vec<f32> {
-        let loss = |blend: Blend| {
-            let weights = [blend.sparse].into_iter().chain(blend.columns.iter().map(|it| it[0]));
-            let errors = weights.zip(best).map(|(weight, best)| f64::from(weight) - best);
-            2000.0 * (1.0 + errors.map(|it| it * it).sum::<f64>())
+        let mut plan = plan.clone();
+        for (part, best) in plan.parts.iter_mut().zip(best) {
+            part.usual.temperature = 1.0 / best.clamp(0.32, 1.0) as f32;
+        }
+        let losses = |direction: Vec<f64>| {
+            CandidateLosses::new(std::array::from_fn(|candidate| {
+                let scale = 1.75_f64.powi(candidate as i32 / 6 - 4);
+                let errors = direction.iter().zip(best).map(|(weight, best)| scale * weight - best);
+                2000.0 * (1.0 + errors.map(|it| it * it).sum::<f64>())
+            }))
         };
-        let alone = |&it: &f64| Calibration {
-            temperature: 1.0 / it.clamp(LEAST_SCALE, 1.0) as f32,
-            ..Calibration::NONE
-        };
-        let losses = Vec::from_iter(plan.candidates(true).into_iter().map(loss));
-        plan.fit(&losses, &Vec::from_iter(best.iter().map(alone))).0
+        plan.fit(&Vec::from_iter(plan.directions().into_iter().map(losses)), &vec![1.0; best.len()])
+            .0
     }
 
     #[test]
@@ -264,7 +262,7 @@ mod tests {
     #[test]
     fn any_number_of_useless_parts_are_left_out() {
         for parts in 2..=33 {
-            assert_eq!(plan(parts).candidates(false).len(), candidate_count(parts));
+            assert_eq!(plan(parts).blends(false).len(), direction_count(parts));
             let found = fit(&plan(parts), &[vec![0.8], vec![0.0; parts - 1]].concat());
             assert!(found[1..].iter().all(|&it| it < 0.01 * found[0]), "{found:?}");
         }

@@ -35,10 +35,4 @@ impl Brevity {
     pub fn share(self) -> f32 {
         self.0 as f32
     }
-
-    /// Corrects a `fitted` temperature. The held-out rows were scored under the noise of a larger
-    /// step, which the last epoch has since removed.
-    pub fn final_temperature(self, fitted: f32) -> f32 {
-        fitted * exp(-0.2 * self.0 * ln(fitted.max(1.0).into())) as f32
-    }
 }

@@ -9,13 +9,12 @@
 //! `vector_section`). Any other is of version 3.
 //!
 //! A block that was closed with tiles left to run has a snapshot of its weights in place of the
-//! rows (see [`rotamax_kernel::save_snapshot`]). Only a [`crate::LapRunner`] can read that.
+//! rows (see [`rotamax_kernel::save_snapshot`]). Only a [`crate::LapRunner`] can read that. A block that
+//! is not finished may end with the sums of `lap_losses`.
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
-use rotamax_kernel::{
-    Calibration, HeldOutSums, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits,
-};
+use rotamax_kernel::{Calibration, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits};
 
 use crate::{encoding::RowReader, vector_section::VectorSection};
 
@@ -61,9 +60,9 @@ pub(crate) struct Header {
     pub screen: ScreenState,
     /// The [`Calibration::odds_compression`], which is set when a lap is finished.
     pub odds_compression: f32,
-    /// The statistics of the held-out rows in the example blocks that the lap has met so far. They
-    /// are reset when it is finished.
-    pub held_out: HeldOutSums,
+    /// How many [`crate::lap_losses`] the block ends with. A finished block has none.
+    losses: u32,
+    unused: [u32; 4],
 }
 
 impl Header {
@@ -73,6 +72,10 @@ impl Header {
 
     pub fn is_finished(&self) -> bool {
         self.part == FINISHED
+    }
+
+    fn loss_bytes(&self) -> usize {
+        self.losses as usize * size_of::<u64>()
     }
 
     pub fn calibration(&self) -> Calibration {
@@ -138,14 +141,15 @@ impl ClassBlock {
         mut header: Header,
         vectors: &[u8],
         columns: &[ScaledColumn],
-        rows: &[u8],
+        (rows, losses): (&[u8], &[u64]),
     ) -> Self {
-        header.columns = columns.len() as u32;
+        (header.columns, header.losses) = (columns.len() as u32, losses.len() as u32);
         header.magic = if vectors.is_empty() { MAGIC } else { MAGIC_WITH_VECTORS };
         let columns_start = HEADER_BYTES + vectors.len();
-        let mut bytes = Buffer::zeroed(columns_start + size_of_val(columns) + rows.len());
+        let sections = [bytes_of(&header), vectors, cast_slice(columns), rows, cast_slice(losses)];
+        let mut bytes = Buffer::zeroed(sections.iter().map(|section| section.len()).sum());
         let mut start = 0;
-        for section in [bytes_of(&header), vectors, cast_slice(columns), rows] {
+        for section in sections {
             bytes[start..][..section.len()].copy_from_slice(section);
             start += section.len();
         }
@@ -186,7 +190,8 @@ impl ClassBlock {
             && header.unit.is_normal()
             && header.temperature.is_normal()
             && (0.0..f32::INFINITY).contains(&header.odds_compression)
-            && front_bytes as u64 <= block_bytes;
+            && (header.losses == 0 || !header.is_finished())
+            && (front_bytes + header.loss_bytes()) as u64 <= block_bytes;
         if is_sound { Ok(front_bytes) } else { Err(damaged()) }
     }
 
@@ -302,7 +307,13 @@ impl ClassBlock {
 
     /// The rows of weights, or their snapshot.
     pub(crate) fn body(&self) -> &[u8] {
-        &self.bytes[self.columns_start + size_of_val(self.columns())..]
+        let end = self.bytes.len() - self.header().loss_bytes();
+        &self.bytes[self.columns_start + size_of_val(self.columns())..end]
+    }
+
+    /// The bytes of the [`crate::lap_losses`].
+    pub(crate) fn lap_losses(&self) -> &[u8] {
+        &self.bytes[self.bytes.len() - self.header().loss_bytes()..]
     }
 
     fn columns(&self) -> &[ScaledColumn] {

@@ -12,7 +12,7 @@
 use std::f64::consts::SQRT_2;
 
 use rotamax_kernel::{WeightTable, exp, mix};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A column of the data, which is to say a feature, that example blocks hold centred and rescaled.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ impl Column {
 ///
 /// Such a column has large weights, so one value of an ordinary size would give a sure answer, whatever
 /// else the row says. Example blocks hold the values unclamped, because the exact recipe has no limits.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limit {
     /// The feature's number.
     pub feature: u32,
@@ -58,6 +58,31 @@ pub struct Limit {
     pub low: f32,
     /// The greatest value that counts.
     pub high: f32,
+    /// A value that stands for a missing one, and counts as the middle of the range. In the user's units
+    /// it can only be zero.
+    pub missing: Option<f32>,
+}
+
+/// Saved models' fingerprints cover the binary form, which had no `missing`. So the complement of its
+/// bits is the upper half of the feature's varint.
+impl Serialize for Limit {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let missing = self.missing.map_or(0, |value| !value.to_bits());
+        (u64::from(missing) << 32 | u64::from(self.feature), self.low, self.high).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Limit {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (first, low, high) = <(u64, _, _)>::deserialize(from)?;
+        let missing = Some((first >> 32) as u32).filter(|&bits| bits != 0);
+        Ok(Self {
+            feature: first as u32,
+            low,
+            high,
+            missing: missing.map(|it| f32::from_bits(!it)),
+        })
+    }
 }
 
 impl Limit {
@@ -65,9 +90,9 @@ impl Limit {
     /// that, so a model has at most this many such limits.
     pub const MOST_WITHOUT_ZERO: usize = 16;
 
-    /// Whether zero is beyond the limit.
+    /// Whether zero is beyond the limit, or stands for a missing value.
     pub fn excludes_zero(&self) -> bool {
-        self.low > 0.0 || self.high < 0.0
+        self.low > 0.0 || self.high < 0.0 || self.missing.is_some()
     }
 
     /// Adds `new` limits to `limits`, in the place of any that their features have.
@@ -88,7 +113,9 @@ impl Limit {
         }
         for (feature, value) in features.iter().zip(values) {
             if let Ok(place) = limits.binary_search_by_key(feature, |limit| limit.feature) {
-                *value = value.max(limits[place].low).min(limits[place].high);
+                let Self { low, high, missing, .. } = limits[place];
+                let is_missing = missing == Some(*value);
+                *value = if is_missing { low.midpoint(high) } else { value.max(low).min(high) };
             }
         }
     }
@@ -97,7 +124,12 @@ impl Limit {
     pub fn rescaled(self, columns: &[Column]) -> Self {
         let place = columns.binary_search_by_key(&self.feature, |column| column.feature);
         let rescale = |value| place.map_or(value, |place| columns[place].rescale(value));
-        Self { low: rescale(self.low), high: rescale(self.high), ..self }
+        Self {
+            low: rescale(self.low),
+            high: rescale(self.high),
+            missing: self.missing.map(rescale),
+            ..self
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 use std::iter::{repeat, repeat_n};
 
 use rotamax_kernel::{
-    Blend, Examples, LANES, NonzeroFormat, Scratch, VectorRowsBuilder, VectorScratch,
+    Blend, BlendRow, Examples, LANES, NonzeroFormat, Scratch, VectorRowsBuilder, VectorScratch,
     VectorWeights, WeightTable, Whitener, max_snapshot_bytes, mix,
 };
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ use crate::{
     ClassOrder, Config, Shape, blend, changes,
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
+    hold_out::HoldOut,
+    lap_losses::LapLosses,
     matrix::{has_matrix_shape, most_dense_columns, most_dense_features},
     vector_section::VectorSection,
 };
@@ -45,7 +47,7 @@ const ROWS_IN_A_PART: std::ops::RangeInclusive<u64> = 25_000..=500_000;
 const LEAST_ROWS_IN_A_SPARSE_PART: u64 = 80_000;
 const MAX_PARTS: u64 = 64;
 
-/// The [`Blend`] is fitted on at most one row in [`ROWS_PER_BLEND_ROW`], within these limits.
+/// A [`Blend`] of several parts is fitted on at most one row in [`ROWS_PER_BLEND_ROW`], within these limits.
 const BLEND_ROWS: std::ops::RangeInclusive<u64> = 512..=3072;
 const ROWS_PER_BLEND_ROW: u64 = 6;
 
@@ -147,6 +149,7 @@ impl Layout {
                 max_stored_bytes: HEADER_BYTES as u64
                     + vector_bytes(parts == 1)
                     + column_bytes
+                    + if parts > 1 { LapLosses::most_bytes(shape) } else { 0 }
                     + weight_bytes,
             }
         };
@@ -248,34 +251,44 @@ impl Layout {
     /// How many normalizers, and how many partial sums, an example block of this many rows has. See
     /// [`Examples::rows`].
     pub fn normalizers(&self, rows: u64) -> u64 {
-        self.normalizers_with(rows, self.blend_rows(rows))
+        self.normalizers_with(rows, self.blend_rows(rows), 1)
     }
 
     /// An upper bound on the [`Self::normalizers`] of all example blocks together.
     pub fn all_normalizers(&self) -> u64 {
         let (rows, blocks) = (self.shape.rows, u64::from(self.shape.example_blocks));
-        self.normalizers_with(rows, rows.min(blocks * self.blend_rows(rows)))
+        self.normalizers_with(rows, rows.min(blocks * self.blend_rows(rows)), blocks)
     }
 
-    fn normalizers_with(&self, rows: u64, blend_rows: u64) -> u64 {
+    /// An upper bound on how many of those take room when they are [stored](crate::pack_normalizers).
+    pub fn stored_normalizers(&self) -> u64 {
+        let (rows, blocks) = (self.shape.rows, u64::from(self.shape.example_blocks));
+        let of_a_block = self.blend_rows(rows).min(1) * (LapLosses::count(self.shape) as u64 + 1);
+        self.normalizers_with(rows, 0, 0).saturating_add(blocks * of_a_block)
+    }
+
+    fn normalizers_with(&self, rows: u64, blend_rows: u64, example_blocks: u64) -> u64 {
         let parts = if self.blends() { self.shape.model_parts() as u64 } else { 1 };
-        rows.saturating_mul(parts).saturating_add(blend_rows * self.sums_of_a_blend_row())
+        // The losses take the place of the rows' sums, and need room even if those are few.
+        let losses = example_blocks.min(blend_rows) * LapLosses::count(self.shape) as u64;
+        rows.saturating_mul(parts).saturating_add(blend_rows * self.sums_of_a_blend_row() + losses)
     }
 
     fn sums_of_a_blend_row(&self) -> u64 {
-        let candidates = blend::candidate_count(self.shape.model_parts());
-        Blend::sums_of_a_row(candidates, self.shape.vector_columns() as usize) as u64
+        let blends = blend::direction_count(self.shape.model_parts());
+        Blend::sums_of_a_row(blends, most_dense_columns(self.shape) as usize) as u64
     }
 
-    /// The most rows of an example block of this size on which the blend is fitted.
+    /// The most rows of an example block of this size on which the calibration and the blend are fitted.
     pub(crate) fn blend_rows(&self, rows: u64) -> u64 {
-        let all =
-            (self.shape.rows / ROWS_PER_BLEND_ROW).clamp(*BLEND_ROWS.start(), *BLEND_ROWS.end());
-        if self.blends() {
-            all.div_ceil(self.shape.example_blocks.max(1).into()).min(rows)
-        } else {
+        let all = if self.blends() {
+            (self.shape.rows / ROWS_PER_BLEND_ROW).clamp(*BLEND_ROWS.start(), *BLEND_ROWS.end())
+        } else if self.exact {
             0
-        }
+        } else {
+            HoldOut::most_rows(self.shape.rows)
+        };
+        all.div_ceil(self.shape.example_blocks.max(1).into()).min(rows)
     }
 
     /// How many class blocks there are.
@@ -327,7 +340,9 @@ impl Layout {
         let block = self.block(class_block);
         let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
         let vectors = vector_bytes(self.most_dense_features(), self.shape)(false);
-        block.max_stored_bytes.max(HEADER_BYTES as u64 + vectors + rows)
+        block
+            .max_stored_bytes
+            .max(HEADER_BYTES as u64 + vectors + rows + LapLosses::most_bytes(self.shape))
     }
 
     /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and
@@ -381,6 +396,7 @@ impl Layout {
             features => bytes(0) + VectorRowsBuilder::max_bytes((features, 1), counts.1, rows),
         };
         as_a_matrix.max(bytes(nonzeros) + vectors)
+            + self.blend_rows(rows) * size_of::<BlendRow>() as u64
     }
 
     /// Hints use at most this many features, the commonest. So an example block's index has a size

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::DataStats;
+use crate::{DataStats, ParentBlock, vector_facts::VectorFacts};
 
 /// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
 /// and that for 100 classes of 6%.
@@ -19,8 +19,8 @@ pub(crate) const FULL_EFFORT_NOVELTY: f64 = 1.0 / 6.0;
 /// small classes that have gained a row or two.
 pub(crate) const CHANGED_CLASS: Range<f32> = 0.1..0.4;
 
-/// A chain of warm starts takes larger steps once it has fallen this far behind its data.
-const ALLOWED_LEFT_OVER: f64 = 0.05;
+/// A chain of warm starts is trained in full once it would fall this far behind its data.
+pub(crate) const ALLOWED_LEFT_OVER: f64 = 0.04;
 
 /// A parent is worth keeping for rows that the data lacks only if they are over this share of its own.
 const FEW_ABSENT_ROWS: f64 = 0.1;
@@ -74,21 +74,43 @@ pub struct Novelty {
     /// The first share for each of the child's classes. It is empty if all is new.
     pub(crate) by_class: Vec<f32>,
     /// Whether the parent has learnt something that no longer holds, and little that the data cannot
-    /// teach again. A job that has a cold start's epochs then does better without it.
-    pub(crate) is_parent_outdated: bool,
+    /// teach again. A job that has a cold start's epochs then does better without it. It is `None` if
+    /// the parent kept no record of its rows.
+    pub(crate) is_parent_outdated: Option<bool>,
+    /// The facts of the parent's vector columns, and the share of the classes that both data sets have.
+    pub(crate) parent_vectors: (Vec<VectorFacts>, f64),
 }
 
 impl Novelty {
     /// The novelty of a cold start, and of a warm start about whose parent too little is known.
-    pub const ALL: Self =
-        Self { of_all_rows: 1.0, left_over: 0.0, by_class: Vec::new(), is_parent_outdated: false };
+    pub const ALL: Self = Self {
+        of_all_rows: 1.0,
+        left_over: 0.0,
+        by_class: Vec::new(),
+        is_parent_outdated: Some(false),
+        parent_vectors: (Vec::new(), 0.0),
+    };
 
     /// The share of a cold start's step and epochs that the job needs. For a few percent of new rows it is
     /// their share, and from about a tenth it rises faster.
     pub(crate) fn effort(&self) -> f64 {
-        let novelty = self.of_all_rows + (self.left_over - ALLOWED_LEFT_OVER).max(0.0);
-        let share = (novelty / FULL_EFFORT_NOVELTY).min(1.0);
+        let share = (self.of_all_rows / FULL_EFFORT_NOVELTY).min(1.0);
         share * share.max(1.0 / 3.0)
+    }
+
+    /// A `block` of the parent, without the weights of the columns that the data's `facts` contradict.
+    pub(crate) fn without_other_encoders(
+        &self,
+        block: &ParentBlock,
+        facts: &[VectorFacts],
+    ) -> ParentBlock {
+        let (mut block, (of_parent, shared)) = (block.clone(), &self.parent_vectors);
+        for (weight, facts) in block.vector_weights.iter_mut().zip(facts) {
+            if !of_parent.is_empty() && of_parent.iter().all(|it| facts.contradict(it, *shared)) {
+                *weight = None;
+            }
+        }
+        block
     }
 }
 
@@ -125,6 +147,12 @@ impl RowChanges {
         }
         let (old, new) = sizes.clone().fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         let growth = (new / old).max(1.0);
+        // Rows that were dealt class by class leave many sizes different, but only by their rounding.
+        let changed = sizes.clone().filter(|(old, new)| old != new).count();
+        let are_rounded = sizes.clone().all(|(old, new)| (new / growth - old).abs().round() <= 1.0);
+        if are_rounded && 4 * changed >= self.classes.len() {
+            return 1.0;
+        }
         // No class counts for more than two standard deviations, because it may have been split or merged.
         let of_class = |(old, new): (f64, f64)| {
             let change = new / growth - old;

@@ -16,12 +16,36 @@ const FULL_BYTES: usize = size_of::<Normalizer>();
 /// Partial sums are sent in groups of this many, which have 64 words of 16 bits.
 const SUMS_IN_A_GROUP: usize = 16;
 
-/// Returns the stored form of one example block's normalizers. It has at most 8 bytes for each row.
+/// Returns the stored form of one example block's normalizers. It has at most 8 bytes for each.
 ///
+/// Those that only make room for the blend's sums are blank. They are left out, and the form then ends with
+/// their number and a zero, which gives it an odd length.
+pub fn pack_normalizers(normalizers: &[Normalizer]) -> Vec<u8> {
+    let blanks = normalizers.iter().rev().take_while(|&&it| it == Normalizer::holding(0.0)).count();
+    let mut bytes = pack_without_blanks(&normalizers[..normalizers.len() - blanks]);
+    if blanks > 0 {
+        bytes.extend((blanks as u32).to_le_bytes().into_iter().chain([0]));
+    }
+    bytes
+}
+
+/// Reads what [`pack_normalizers`] wrote for an example block that has this `count` of normalizers.
+pub fn unpack_normalizers(bytes: &[u8], count: usize) -> Result<Vec<Normalizer>> {
+    let (bytes, blanks) = match bytes.split_last_chunk() {
+        Some((rest, &[a, b, c, d, 0])) if bytes.len() % 2 == 1 => {
+            (rest, u32::from_le_bytes([a, b, c, d]))
+        }
+        _ => (bytes, 0),
+    };
+    let mut normalizers = unpack_without_blanks(bytes, count.saturating_sub(blanks as usize))?;
+    normalizers.resize(count, Normalizer::holding(0.0));
+    Ok(normalizers)
+}
+
 /// The usual form is each row's [`Normalizer::code`] or `u16::MAX`, followed by the escaped
 /// normalizers in full. If that would save nothing, all are written in full. The length tells
 /// which.
-pub fn pack_normalizers(normalizers: &[Normalizer]) -> Vec<u8> {
+fn pack_without_blanks(normalizers: &[Normalizer]) -> Vec<u8> {
     let codes = Vec::from_iter(normalizers.iter().map(|it| it.code().unwrap_or(ESCAPE)));
     let escaped = normalizers.iter().zip(&codes).filter(|&(_, &code)| code == ESCAPE);
     let escaped = Vec::from_iter(escaped.map(|(&normalizer, _)| normalizer));
@@ -31,8 +55,7 @@ pub fn pack_normalizers(normalizers: &[Normalizer]) -> Vec<u8> {
     [cast_slice(&codes), cast_slice::<_, u8>(&escaped)].concat()
 }
 
-/// Reads what [`pack_normalizers`] wrote for an example block of `rows` rows.
-pub fn unpack_normalizers(bytes: &[u8], rows: usize) -> Result<Vec<Normalizer>> {
+fn unpack_without_blanks(bytes: &[u8], rows: usize) -> Result<Vec<Normalizer>> {
     if bytes.len() == rows * FULL_BYTES {
         return Ok(bytes.chunks_exact(FULL_BYTES).map(pod_read_unaligned).collect());
     }
@@ -103,14 +126,13 @@ pub fn add_packed_partial_sums(
 
 #[cfg(test)]
 mod tests {
-    use rotamax_kernel::{Target, mix};
+    use rotamax_kernel::mix;
 
     use super::*;
 
     #[test]
     fn rounded_normalizers_take_two_bytes_and_any_others_come_back_too() {
-        let target = Target::new(0, 1.0, false);
-        let fine = |row: u16| Normalizer::new(f32::from(row) * 0.0613 - 15.0, 0.3, target);
+        let fine = |row: u16| Normalizer::new(f32::from(row) * 0.0613 - 15.0, 0.3);
         for (unrounded, bytes) in [(0, 2000), (10, 2080), (749, 7992), (750, 8000), (1000, 8000)] {
             let round = |row| if row < unrounded { fine(row) } else { fine(row).rounded() };
             let normalizers = Vec::from_iter((0..1000).map(round));
@@ -122,7 +144,10 @@ mod tests {
                 assert!((normalizer.log_total() - fine(row).log_total()).abs() < 0.063);
             }
         }
-        let huge = Normalizer::new(300.01, 0.3, target);
+        let blanks = [vec![fine(1)], vec![Normalizer::holding(0.0); 999]].concat();
+        assert_eq!(pack_normalizers(&blanks).len(), 13);
+        assert_eq!(unpack_normalizers(&pack_normalizers(&blanks), 1000).unwrap(), blanks);
+        let huge = Normalizer::new(300.01, 0.3);
         assert_eq!((huge.rounded(), huge.code()), (huge, None));
     }
 

@@ -72,6 +72,11 @@ impl RowSample {
         self.rows.truncate(Self::MOST_ROWS);
     }
 
+    /// About how many distinct rows have been offered. The more there are, the lower the sample's hashes.
+    pub fn distinct_rows(&self) -> f64 {
+        self.rows.len() as f64 * (u64::MAX as f64 / self.reach() as f64)
+    }
+
     /// The sample has every row up to this one.
     #[inline]
     fn reach(&self) -> u64 {

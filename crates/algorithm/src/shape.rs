@@ -5,7 +5,7 @@ use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Column, ColumnSummary, Limit, MutedColumns, RowVector, SeenSpread, VectorBasis,
+    Column, ColumnSummary, Copies, Limit, MutedColumns, RowVector, SeenSpread, VectorBasis,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -200,11 +200,8 @@ pub struct DataStats {
     /// The basis of each vector column, in the order of their names. No other field but `shape`
     /// covers those columns.
     pub vectors: Vec<VectorBasis>,
-    /// Nearly every row has at least this many copies, because rows were repeated, as by a join. It is zero
-    /// if rows are equal only as often as chance explains, and in a stored catalogue.
-    pub repeats: u8,
-    /// Every row has at least this many copies. It is zero if `repeats` is.
-    pub fewest_repeats: u8,
+    /// How often rows are repeated.
+    pub copies: Copies,
 }
 
 impl DataStats {
@@ -213,10 +210,29 @@ impl DataStats {
         postcard::to_stdvec(self).expect("the statistics are plain data")
     }
 
-    /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack up to five of the last
+    /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack some of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 4]].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 14]].concat()).map_err(Error::damaged)
+    }
+
+    /// How many rows there are without their copies.
+    pub fn distinct_rows(&self) -> u64 {
+        match self.copies.distinct_rows {
+            0 => self.shape.rows.div_ceil(self.copies.repeats.max(1).into()),
+            rows => rows,
+        }
+    }
+
+    /// About how many different vectors there are in this vector column, or in a matrix.
+    pub(crate) fn distinct_vectors(&self, column: usize) -> u64 {
+        self.copies.vectors.get(column).map_or(self.distinct_rows(), |&[_, distinct]| distinct)
+    }
+
+    /// The share of the rows that have a vector in this column.
+    pub(crate) fn share_with_vector(&self, column: usize) -> f64 {
+        let share = |&[rows, _]: &[u64; 2]| rows.max(1) as f64 / self.shape.rows as f64;
+        self.copies.vectors.get(column).map_or(1.0, share)
     }
 
     /// The `shape` with its vector columns counted, which those of release 0.5.0 are not.

@@ -8,9 +8,11 @@
 //! value[d] = (raw[d] − centre[d]) · factor[d]
 //! ```
 //!
+//! If the vectors' Euclidean lengths only get in the way, each is first scaled to a common one.
+//!
 //! Only exactly rounded arithmetic is used, in a fixed order. See journal/vector-columns.md.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// When a dimension is measured, this share of its values at each end count only as much as the next.
 const OUTLYING_SHARE: f64 = 0.01;
@@ -23,24 +25,52 @@ const LEAST_SPREAD: f64 = 1.0 / 128.0;
 /// is changed, which would otherwise overflow the sums of training.
 const LARGEST_VALUE: f32 = 64.0;
 
-/// See [`VectorBasis::is_missing`].
-const SHORTEST_EMBEDDING: usize = 16;
-
 /// The centre and the factor of each dimension of one vector column.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VectorBasis {
     centres: Vec<f32>,
     factors: Vec<f32>,
+    /// The Euclidean length to which every vector is first scaled, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    norm: Option<f32>,
+}
+
+/// The binary form cannot leave a field out, and saved models' fingerprints cover it. So there the
+/// `norm` is one factor more than there are centres.
+impl Serialize for VectorBasis {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        (&self.centres, [&self.factors[..], self.norm.as_slice()].concat()).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for VectorBasis {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (centres, mut factors) = <(Vec<f32>, Vec<f32>)>::deserialize(from)?;
+        let norm = if factors.len() > centres.len() { factors.pop() } else { None };
+        Ok(Self { centres, factors, norm })
+    }
 }
 
 impl VectorBasis {
+    /// A vector of fewer numbers than this is taken for measurements, and not for an embedding.
+    pub const SHORTEST_EMBEDDING: usize = 16;
+
     pub(crate) fn new(centres: Vec<f32>, factors: Vec<f32>) -> Self {
-        Self { centres, factors }
+        Self { centres, factors, norm: None }
     }
 
     /// Fits the basis to sampled vectors of `length` finite numbers each, of which there must be at
-    /// least one. All dimensions get the same spread, and a typical vector gets length 1.
-    pub fn fit(length: usize, rows: &[f32]) -> Self {
+    /// least one. All dimensions get the same spread, and a typical vector gets length 1. With a `norm`,
+    /// every vector is first scaled to that.
+    pub fn fit(length: usize, mut rows: Vec<f32>, norm: Option<f32>) -> Self {
+        rows.chunks_mut(length).for_each(|row| scale_to(norm, row));
         let measure = |dimension: usize| {
             let values = rows.iter().skip(dimension).step_by(length);
             let mut values = Vec::from_iter(values.map(|&value| f64::from(value)));
@@ -67,6 +97,7 @@ impl VectorBasis {
         Self {
             centres: means.iter().map(|&mean| mean as f32).collect(),
             factors: spreads.iter().map(factor).collect(),
+            norm,
         }
     }
 
@@ -85,13 +116,14 @@ impl VectorBasis {
     /// lie far from all real ones. A short vector may truly be zero.
     #[inline]
     pub fn is_missing(vector: &[f32]) -> bool {
-        !(1..SHORTEST_EMBEDDING).contains(&vector.len()) && vector.iter().all(|&it| it == 0.0)
+        !(1..Self::SHORTEST_EMBEDDING).contains(&vector.len()) && vector.iter().all(|&it| it == 0.0)
     }
 
     /// Turns one vector of finite numbers into the values of its features.
     #[inline]
     pub fn apply(&self, vector: &mut [f32]) {
         assert_eq!(vector.len(), self.length());
+        scale_to(self.norm, vector);
         for ((value, centre), factor) in vector.iter_mut().zip(&self.centres).zip(&self.factors) {
             *value = ((*value - centre) * factor).clamp(-LARGEST_VALUE, LARGEST_VALUE);
         }
@@ -121,10 +153,12 @@ impl VectorBasis {
     /// zero as a typical one. Most are, once they have been normalised or scaled in another way.
     pub fn is_unusual(&self, vector: &[f32]) -> bool {
         let (mut from_centre, mut from_zero, mut typical_from_zero) = (0.0, 0.0, 1.0);
-        for ((number, centre), factor) in vector.iter().zip(&self.centres).zip(&self.factors) {
+        let scale = factor_for(self.norm, vector);
+        for ((&number, centre), factor) in vector.iter().zip(&self.centres).zip(&self.factors) {
+            let number = (f64::from(number) * scale) as f32;
             let square = |raw: f32| (raw * factor) * (raw * factor);
             from_centre += square(number - centre);
-            from_zero += square(*number);
+            from_zero += square(number);
             typical_from_zero += square(*centre);
         }
         !Self::is_missing(vector)
@@ -136,8 +170,24 @@ impl VectorBasis {
     /// Whether a basis that was read from bytes gives finite values.
     pub fn is_sound(&self) -> bool {
         self.centres.len() == self.factors.len()
+            && self.norm.is_none_or(|norm| norm.is_finite() && norm > 0.0)
             && self.centres.iter().all(|centre| centre.is_finite())
             && self.factors.iter().all(|&factor| factor.is_finite() && factor > 0.0)
+    }
+}
+
+/// The factor that gives a vector this Euclidean `norm`. It is 1 without one, or if the vector is zero.
+fn factor_for(norm: Option<f32>, vector: &[f32]) -> f64 {
+    let Some(norm) = norm else { return 1.0 };
+    let squares: f64 = vector.iter().map(|&it| f64::from(it) * f64::from(it)).sum();
+    if squares > 0.0 { f64::from(norm) / squares.sqrt() } else { 1.0 }
+}
+
+#[inline]
+fn scale_to(norm: Option<f32>, vector: &mut [f32]) {
+    if norm.is_some() {
+        let factor = factor_for(norm, vector);
+        vector.iter_mut().for_each(|number| *number = (f64::from(*number) * factor) as f32);
     }
 }
 
@@ -161,7 +211,7 @@ mod tests {
     fn a_dead_dimension_is_not_magnified() {
         let rows = (0..4000).map(|i| (mix(i) % 100) as f32 * if i % 8 == 0 { 1e-30 } else { 0.01 });
         let mut rounded = [1e-4; 8];
-        VectorBasis::fit(8, &Vec::from_iter(rows)).apply(&mut rounded);
+        VectorBasis::fit(8, Vec::from_iter(rows), None).apply(&mut rounded);
         assert!(rounded[0] < 0.02, "{rounded:?}");
     }
 
@@ -171,7 +221,7 @@ mod tests {
         let row = |i: u64| [1e4 + noise(4 * i), 0.01 * noise(4 * i + 1), noise(4 * i + 2), 7.0];
         let mut rows = Vec::from_iter((0..1000).map(row));
         rows[0][2] = 1e30;
-        let basis = VectorBasis::fit(4, rows.as_flattened());
+        let basis = VectorBasis::fit(4, rows.concat(), None);
         rows.iter_mut().for_each(|row| basis.apply(row));
         assert!(basis.is_sound() && rows.as_flattened().iter().all(|it| it.abs() <= LARGEST_VALUE));
         for dimension in 0..3 {

@@ -1,9 +1,9 @@
-//! The part of a lap that trains the weights of the vector columns, and measures their blends.
+//! The part of a lap that trains the weights of the vector columns.
 
 use rotamax_base::Result;
 use rotamax_kernel::{
-    Blend, BlendTile, BlockClasses, ClassFactors, LANES, Lanes, UNUSED_LANE, VectorScratch,
-    VectorScreen, VectorTile, WeightTable, ln,
+    BlockClasses, ClassFactors, LANES, Lanes, UNUSED_LANE, VectorScratch, VectorScreen, VectorTile,
+    VectorWeights,
 };
 
 use crate::{
@@ -17,7 +17,6 @@ use crate::{
 pub(crate) struct VectorRunner {
     pub state: VectorState,
     scratch: VectorScratch,
-    candidates: Vec<Blend>,
     /// The scores of a row without a vector.
     base: Lanes,
     columns: Vec<ColumnOfBlock>,
@@ -35,8 +34,7 @@ struct ColumnOfBlock {
 impl VectorRunner {
     /// Returns `None` if the job trains no vectors apart.
     pub fn new(schedule: &Schedule) -> Option<Self> {
-        let (state, has_sparse) =
-            (VectorState::new(schedule)?, schedule.layout().blends_sparse_part());
+        let state = VectorState::new(schedule)?;
         let column = ColumnOfBlock {
             classes: schedule.block_classes(0),
             factors: ClassFactors::default(),
@@ -46,11 +44,6 @@ impl VectorRunner {
         Some(Self {
             state,
             scratch: VectorScratch::default(),
-            candidates: schedule
-                .blend_fit
-                .iter()
-                .flat_map(|it| it.candidates(has_sparse))
-                .collect(),
             base: Lanes::default(),
             columns: vec![column; schedule.vectors.len()],
         })
@@ -79,34 +72,9 @@ impl VectorRunner {
         self.state.read(schedule, block)
     }
 
-    /// Does an example block's part of fitting the blend, for the block with this `header` and these
-    /// `sparse` weights. Call it before any tile learns from the example block.
-    pub fn measure_blends(
-        &mut self,
-        (schedule, kernel): (&Schedule, Kernel),
-        (header, sparse): (&Header, &WeightTable),
-        (rows, normalizers): (&Examples, &Normalizers),
-        key: u64,
-        mass: &mut Vec<Mass>,
-    ) {
-        let (layout, Some(fit)) = (schedule.layout(), &schedule.blend_fit) else { return };
-        if header.epoch == fit.epoch {
-            let tile = BlendTile {
-                rows,
-                normalizers,
-                candidates: &self.candidates,
-                class_block: header.index,
-                sparse: layout.blends_sparse_part().then_some((sparse, &header.intercepts)),
-                columns: &mut self.state.columns,
-                log_priors: &self.base,
-                log_classes: ln(layout.shape.classes.into()) as f32,
-                key,
-                mass,
-            };
-            tile.run_on(kernel);
-        } else if header.epoch == fit.epoch + 1 {
-            self.state.add_measurements(rows, normalizers);
-        }
+    /// Each column's weights, and the scores of a row without a vector.
+    pub fn columns_and_base(&mut self) -> (&mut [VectorWeights], Lanes) {
+        (&mut self.state.columns, self.base)
     }
 
     /// Runs each column's next tile, for the block with this `header`. `key` and `first_draw` are those
@@ -142,7 +110,7 @@ impl VectorRunner {
                     [header.tiles_done as usize, tiles],
                 )),
                 factors: &of_block.factors,
-                held_out_rows: schedule.recipe.hold_out.in_epoch(header.epoch),
+                trains_held_out_rows: header.epoch > schedule.recipe.hold_out.epochs,
                 summing: schedule.summing(header.epoch),
                 key: !key,
                 mass,

@@ -12,7 +12,7 @@ use crate::{
     blend::{self, BlendFit, Part},
     matrix,
     order::VectorSummary,
-    recipe::Recipe,
+    recipe::{Recipe, RowWeights, copies_in_a_part},
     varint,
 };
 
@@ -96,11 +96,11 @@ struct BlockScreen {
 
 impl VectorRecipe {
     /// Works out each vector column's recipe. For each class, `positions` has its place in the
-    /// class blocks, and `priors` its share of the `total_weight` of all rows.
+    /// class blocks, and `priors` its share of the weight of all rows.
     pub fn of_columns(
         (config, stats, layout): (&Config, &DataStats, &Layout),
         order: &ClassOrder,
-        (positions, priors, total_weight): (&[u32], &[f32], f64),
+        (positions, priors, weights): (&[u32], &[f32], RowWeights),
     ) -> Result<Vec<Self>> {
         let matrix = matrix::basis(stats).filter(|_| matrix::is_allowed(config));
         // A matrix that release 0.4.0 has stored has no summary.
@@ -110,39 +110,56 @@ impl VectorRecipe {
             (summaries, _) => summaries?,
         };
         let (shape, epochs) = (stats.shape, f64::from(config.epochs_for(stats.shape)));
-        let rows_per_class = shape.rows as f64 / f64::from(shape.classes);
+        let copies = f64::from(stats.copies.fewest_repeats.max(1));
         let norm = if stats.typical_norm > 0.0 { stats.typical_norm } else { 1.0 };
-        let unit_of_c = SHARE_OF_GIVEN_C * norm * total_weight / shape.rows as f64;
-        let c = config.c.map_or(DEFAULT_C, |c| (c * unit_of_c).clamp(1e-30, 1e30));
-        let further = FURTHER_TOTAL_STEP * exp(-STEP_EXPONENT * ln(rows_per_class / 32.0));
-        let usual_step = ((LEAST_TOTAL_STEP + further) / epochs).min(LARGEST_STEP);
-        // No lap may shrink the weights by more than e to the 8th.
-        let step = config.step.unwrap_or(usual_step).min(8.0 * c);
         let scored = (SCORED_IN_A_JOB / epochs).clamp(FEWEST_SCORED, MOST_SCORED);
-        let scored = (scored * (LARGE_CLASS_ROWS / rows_per_class).sqrt())
-            .clamp(SCORED_FOR_LARGE_CLASSES, scored) as usize;
         let competition = (ln(shape.classes.into()) / ln(300.0)).min(1.0);
-        let size = MARGIN * competition;
-        let margin =
-            |rows: u64| (size * exp(-MARGIN_EXPONENT * ln((rows as f64 + 8.0) / 40.0))) as f32;
-        let of_column = |summary: &VectorSummary| Self {
-            matrix: matrix.clone(),
-            first_weight: 1.0,
-            inherits: false,
-            whitener: summary.whitener.clone(),
-            first_rule: VectorRule {
-                step: step as f32,
-                step_cap: (2.0 * step) as f32,
-                decay: (-step / c / f64::from(shape.example_blocks)) as f32,
-                intercept_share: INTERCEPT_SHARE as f32,
-                sample_below: SAMPLE_BELOW as f32,
-                neighbour_share: NEIGHBOUR_SHARE as f32,
-                most_movement: MOST_MOVEMENT as f32,
-            },
-            margins: stats.classes.iter().map(|class| margin(class.rows)).collect(),
-            screens: screens((layout.class_blocks() as usize, scored), summary, positions, priors),
+        let of_column = |(column, summary): (usize, &VectorSummary)| {
+            // Only the rows that have the vector count, and their copies count once.
+            let worth = stats.share_with_vector(column) / copies;
+            let rows_per_class = shape.rows as f64 * worth / f64::from(shape.classes);
+            let unit = weights.unit_for(rows_per_class, summary.whitener.length() as u32);
+            let unit = unit.max(weights.unit);
+            let unit_of_c = SHARE_OF_GIVEN_C * norm * unit;
+            let c = config.c.map_or(DEFAULT_C, |c| (c * unit_of_c).clamp(1e-30, 1e30));
+            let further = FURTHER_TOTAL_STEP * exp(-STEP_EXPONENT * ln(rows_per_class / 32.0));
+            let usual_step = ((LEAST_TOTAL_STEP + further) / epochs).min(LARGEST_STEP)
+                / copies_in_a_part(stats, layout);
+            // No lap may shrink the weights by more than e to the 8th.
+            let step = config.step.unwrap_or(usual_step).min(8.0 * c);
+            let decay = -step / c / f64::from(shape.example_blocks);
+            // The rows' weights are in the job's unit, and not in the column's.
+            let step = step * (weights.unit / unit);
+            let scored = (scored * (LARGE_CLASS_ROWS / rows_per_class).sqrt())
+                .clamp(SCORED_FOR_LARGE_CLASSES, scored) as usize;
+            let margin = |rows: u64| {
+                let by_size = exp(-MARGIN_EXPONENT * ln((rows as f64 * worth + 8.0) / 40.0));
+                (MARGIN * competition * by_size) as f32
+            };
+            Self {
+                matrix: matrix.clone(),
+                first_weight: 1.0,
+                inherits: false,
+                whitener: summary.whitener.clone(),
+                first_rule: VectorRule {
+                    step: step as f32,
+                    step_cap: (2.0 * step) as f32,
+                    decay: decay as f32,
+                    intercept_share: INTERCEPT_SHARE as f32,
+                    sample_below: SAMPLE_BELOW as f32,
+                    neighbour_share: NEIGHBOUR_SHARE as f32,
+                    most_movement: MOST_MOVEMENT as f32,
+                },
+                margins: stats.classes.iter().map(|class| margin(class.rows)).collect(),
+                screens: screens(
+                    (layout.class_blocks() as usize, scored),
+                    summary,
+                    positions,
+                    priors,
+                ),
+            }
         };
-        Ok(summaries.iter().map(of_column).collect())
+        Ok(summaries.iter().enumerate().map(of_column).collect())
     }
 
     /// The rule of a tile whose step is this share of the first.
@@ -176,8 +193,8 @@ impl VectorRecipe {
 }
 
 /// Sets the weights with which the vector `columns` start, which may change the temperature of the
-/// sparse `recipe`. Returns how the blend is fitted, unless the job has only one part or keeps its
-/// parent's blend. For a warm start, `parent` is any block of the parent model. `rows_to_spare` are
+/// sparse `recipe`. Returns how the calibration and the blend are fitted, if the job fits
+/// either. For a warm start, `parent` is any block of the parent model. `rows_to_spare` are
 /// those that may be held out.
 pub(crate) fn plan_blend(
     columns: &mut [VectorRecipe],
@@ -185,7 +202,8 @@ pub(crate) fn plan_blend(
     parent: Option<&ParentBlock>,
     (recipe, rows_to_spare): (&mut Recipe, f32),
 ) -> Option<BlendFit> {
-    let (has_sparse, alone) = (layout.blends_sparse_part(), 1.0 / recipe.calibration.temperature);
+    let has_sparse = columns.is_empty() || layout.blends_sparse_part();
+    let alone = 1.0 / recipe.calibration.temperature;
     let inherited = parent.map_or(&[][..], |parent| &parent.vector_weights);
     let largest = inherited.iter().flatten().fold(alone, |most, it| it.max(most));
     let largest = match parent.is_some_and(|it| it.has_other_parts) && !layout.exact {
@@ -240,7 +258,11 @@ pub(crate) fn plan_blend(
     let on_held_out_rows = recipe.hold_out.share * f64::from(rows_to_spare) >= FEWEST_HELD_OUT_ROWS;
     let epoch =
         if on_held_out_rows { recipe.hold_out.epochs } else { 1 + u32::from(parent.is_some()) };
-    (layout.blends() && !is_settled).then_some(BlendFit { epoch, on_held_out_rows, parts })
+    (on_held_out_rows || (layout.blends() && !is_settled)).then_some(BlendFit {
+        epoch,
+        on_held_out_rows,
+        parts,
+    })
 }
 
 /// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`.

@@ -1,24 +1,24 @@
 //! Turns the vectors of a stored example block into the form that a job's tiles read.
 
-use rotamax_kernel::{VectorRowsBuilder, hash_words};
+use rotamax_kernel::{BlendRow, VectorRowsBuilder};
 
 use crate::{ExampleBlock, Layout, Row, RowVector, vector_recipe::VectorRecipe};
 
 /// A matrix's rows are made dense this many numbers at a time.
 const NUMBERS_AT_A_TIME: usize = 1 << 19;
 
-/// Whitens the vectors of all the rows of a `block`. For a matrix, `read` gives a row's non-zeros as a
+/// Whitens the vectors of all the rows of a `block`, if the job has any. For a matrix, `read` gives a row's non-zeros as a
 /// sparse tile would see them.
 pub(crate) fn whiten(
     recipes: &[VectorRecipe],
     layout: &Layout,
-    (block, blend_rows): (&ExampleBlock, Vec<u16>),
+    (block, blend_rows): (&ExampleBlock, Vec<BlendRow>),
     read: impl Fn(Row, &mut Vec<u32>, &mut Vec<f32>),
 ) -> VectorRowsBuilder {
     let lengths = Vec::from_iter(recipes.iter().map(|recipe| recipe.whitener.length()));
     let normalizers = layout.normalizers(block.rows() as u64) as usize;
     let mut out = VectorRowsBuilder::new(&lengths, block.rows(), normalizers, blend_rows);
-    let (recipe, length) = (&recipes[0], lengths[0]);
+    let Some((recipe, &length)) = recipes.first().zip(lengths.first()) else { return out };
     let Some(basis) = &recipe.matrix else {
         let mut start = 0;
         for (column, (recipe, length)) in recipes.iter().zip(lengths).enumerate() {
@@ -48,13 +48,6 @@ pub(crate) fn whiten(
         recipe.whitener.whiten_into(vectors.map(|(unit, steps)| (true, unit, steps)), &mut out);
     }
     out
-}
-
-/// A hash that copies of a row share. It covers only enough of the row to tell most others apart.
-pub(crate) fn hash_of_row(seed: u64, (class, features, vector): (u32, &[u32], RowVector)) -> u64 {
-    let steps = vector.steps.iter().take(8).fold(0, |all, &it| all << 8 | u64::from(it as u8));
-    let features = features.iter().copied().map(u64::from).sum();
-    hash_words(&[seed, class.into(), features, steps, vector.unit.to_bits().into()])
 }
 
 /// Whether a stored `vector` is one of vector columns that have these `lengths`.

@@ -10,9 +10,9 @@
 use std::iter::repeat;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, pod_read_unaligned};
-use rotamax_kernel::{HeldOutSums, LANES, Lanes, ROUNDER};
+use rotamax_kernel::{LANES, Lanes, ROUNDER};
 
-use crate::{RowVector, blend};
+use crate::RowVector;
 
 const HEADER_BYTES: usize = size_of::<SectionHeader>();
 const FINISHED_FEATURE_BYTES: usize = size_of::<f32>() + size_of::<[i16; LANES]>();
@@ -50,12 +50,7 @@ impl<'a> VectorSection<'a> {
     pub fn bytes(features: u32, columns_in_lap: Option<u32>) -> u64 {
         let (fixed, of_a_feature) = match columns_in_lap.map(|it| it as usize) {
             None => (0, FINISHED_FEATURE_BYTES),
-            Some(columns) => {
-                let candidates =
-                    blend::candidate_count(columns).max(blend::candidate_count(columns + 1));
-                let of_a_column = size_of::<HeldOutSums>() + size_of::<f32>();
-                (candidates * size_of::<u64>() + columns * of_a_column, size_of::<Lanes>())
-            }
+            Some(columns) => (columns * size_of::<f32>(), size_of::<Lanes>()),
         };
         ((HEADER_BYTES + fixed) as u64 + u64::from(features) * of_a_feature as u64)
             .next_multiple_of(8)

@@ -6,10 +6,10 @@
 
 use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{HeldOutSums, LANES, Lanes, VectorWeights, ln};
+use rotamax_kernel::{LANES, Lanes, VectorWeights, ln};
 
 use crate::{
-    Calibration, ClassBlock, Examples, Normalizers, Schedule, VectorBasis, blend,
+    Calibration, ClassBlock, Schedule, VectorBasis, blend,
     class_block::{Header, ScaledColumn, StoredVectors},
     matrix,
     vector_section::{FinishedColumn, VectorSection},
@@ -29,29 +29,20 @@ const STEPS_THAT_SETTLE_A_CLASS: f32 = 8.0;
 /// each class counts as having at least this share of the largest one's rows.
 const SHARE_OF_ROWS_FELT: f32 = 0.3;
 
-/// The fixed-point representation of a loss of 1 under a candidate blend.
-const LOSS_ONE: f64 = 4096.0;
-
-/// One class block's weights for the vector columns, and all else that its lap carries for them.
+/// One class block's weights for the vector columns.
 pub(crate) struct VectorState {
     pub columns: Vec<VectorWeights>,
     /// The model's scores for each column are training's times this.
     weights: Vec<f32>,
-    /// What the last epoch measured on the rows that the lap has met so far: each column's held-out
-    /// rows, and the loss under each candidate blend.
-    held_out: Vec<HeldOutSums>,
-    losses: Vec<u64>,
 }
 
 impl VectorState {
     /// Weights of zero, or `None` if the job trains no vectors apart.
     pub fn new(schedule: &Schedule) -> Option<Self> {
-        let (recipes, parts) = (&schedule.vectors, schedule.layout().shape.model_parts());
+        let recipes = &schedule.vectors;
         (!recipes.is_empty()).then(|| Self {
             columns: recipes.iter().map(|it| VectorWeights::new(it.whitener.length())).collect(),
             weights: recipes.iter().map(|it| it.first_weight).collect(),
-            held_out: vec![HeldOutSums::default(); recipes.len()],
-            losses: vec![0; blend::candidate_count(parts)],
         })
     }
 
@@ -83,8 +74,6 @@ impl VectorState {
     /// Overwrites the state with a block's. A block of epoch 0 may have none, and starts from zero.
     pub fn read(&mut self, schedule: &Schedule, block: &ClassBlock) -> Result<()> {
         let foreign = || Error::damaged("a class block's vector columns are not those of its job");
-        self.held_out.fill(HeldOutSums::default());
-        self.losses.fill(0);
         let is_blank = schedule.starts_afresh() && schedule.working_epoch(block.epoch()) == 0;
         let Some(section) = block.vector_section().filter(|_| !is_blank) else {
             self.columns.iter_mut().for_each(VectorWeights::clear);
@@ -100,11 +89,7 @@ impl VectorState {
             self.set_from_model(schedule, block.header(), section.weights());
             return Ok(());
         }
-        let mut parts: Vec<&mut [u8]> = vec![
-            cast_slice_mut(&mut self.losses),
-            cast_slice_mut(&mut self.held_out),
-            cast_slice_mut(&mut self.weights),
-        ];
+        let mut parts: Vec<&mut [u8]> = vec![cast_slice_mut(&mut self.weights)];
         for (column, recipe) in self.columns.iter_mut().zip(&schedule.vectors) {
             parts.push(cast_slice_mut(&mut column.numbers[..recipe.whitener.length()]));
             parts.extend(recipe.matrix.is_none().then_some(bytes_of_mut(&mut column.intercepts)));
@@ -116,15 +101,16 @@ impl VectorState {
         Ok(())
     }
 
-    /// What a block with this `header` stores. If that is finished, its calibration may change, and the
+    /// What a block with this `header` stores. If that is finished, the
     /// state is unusable until the next [`Self::read`].
     pub fn write(&mut self, schedule: &Schedule, header: &mut Header) -> StoredVectors {
         if header.is_finished() {
-            self.calibrate(schedule, header);
+            if !schedule.layout().blends() && header.epoch > 0 {
+                self.weights[0] = 1.0 / header.temperature;
+            }
             return self.write_finished(schedule, header);
         }
-        let mut parts: Vec<&[u8]> =
-            vec![cast_slice(&self.losses), cast_slice(&self.held_out), cast_slice(&self.weights)];
+        let mut parts: Vec<&[u8]> = vec![cast_slice(&self.weights)];
         for (column, recipe) in self.columns.iter().zip(&schedule.vectors) {
             parts.push(cast_slice(&column.numbers[..recipe.whitener.length()]));
             parts.extend(recipe.matrix.is_none().then_some(bytes_of(&column.intercepts)));
@@ -213,43 +199,9 @@ impl VectorState {
         priors
     }
 
-    /// Notes what the epoch that measured the blend has left in an example block's `normalizers`.
-    pub fn add_measurements(&mut self, rows: &Examples, normalizers: &Normalizers) {
-        for (column, sums) in self.held_out.iter_mut().enumerate() {
-            sums.add(&normalizers.held_out_of_vectors(rows, column));
-        }
-        if !rows.blend_rows().is_empty() {
-            let losses = &normalizers.values()[rows.first_blend_normalizer()..];
-            for (sum, loss) in self.losses.iter_mut().zip(losses) {
-                *sum = sum.saturating_add((f64::from(loss.log_total()) * LOSS_ONE + 0.5) as u64);
-            }
-        }
-    }
-
-    /// Sets the columns' weights at the end of a lap, once the `header` has been finished. If the last
-    /// epoch has measured the blend, that also changes the header's calibration.
-    fn calibrate(&mut self, schedule: &Schedule, header: &mut Header) {
-        let (layout, has_sparse) = (schedule.layout(), schedule.layout().blends_sparse_part());
-        if !layout.blends() && header.epoch > 0 {
-            self.weights[0] = 1.0 / header.temperature;
-        }
-        let Some(fit) = schedule.blend_fit.as_ref().filter(|it| it.epoch + 1 == header.epoch)
-        else {
-            return;
-        };
-        let mut alone = Vec::from_iter(fit.parts.iter().map(|part| part.usual));
-        if fit.on_held_out_rows {
-            let (of_sparse, of_columns) = alone.split_at_mut(has_sparse.into());
-            of_sparse.fill(header.calibration());
-            for (calibration, sums) in of_columns.iter_mut().zip(&self.held_out) {
-                *calibration = sums.fit(*calibration, layout.shape.classes);
-            }
-        }
-        let losses = Vec::from_iter(self.losses.iter().map(|&sum| sum as f64 / LOSS_ONE));
-        let (weights, odds_compression) = fit.fit(&losses, &alone);
-        let temperature = 1.0 / blend::with_weights(&weights, has_sparse).sparse;
-        header.set_calibration(Calibration { temperature, odds_compression });
-        self.weights = weights[usize::from(has_sparse)..].to_vec();
+    /// Sets the weights that the columns have in the model.
+    pub fn set_weights(&mut self, weights: &[f32]) {
+        self.weights.copy_from_slice(weights);
     }
 
     /// Adds a share of the change from `start` to `part`, which is the result of one part of a split
@@ -258,11 +210,6 @@ impl VectorState {
     /// A class with few rows hardly moves in one part, so the parts' changes add up. A class with
     /// many settles within each part, so they are averaged.
     pub fn add_part(&mut self, schedule: &Schedule, header: &Header, [start, part]: [&Self; 2]) {
-        self.held_out.iter_mut().zip(&part.held_out).for_each(|(sums, it)| sums.add(it));
-        self.losses
-            .iter_mut()
-            .zip(&part.losses)
-            .for_each(|(sum, it)| *sum = sum.saturating_add(*it));
         let parts = schedule.layout().block(header.index).parts as f32;
         let class_rows =
             schedule.classes_of(header.index).iter().map(|&it| schedule.class_rows(it));

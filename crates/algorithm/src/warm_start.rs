@@ -5,7 +5,7 @@ use rotamax_kernel::{Calibration, LANES, WeightRow};
 
 use crate::{
     ClassBlock, ClassWeight, Column, Config, DataStats, Novelty, RECIPE, RowChanges, Schedule,
-    novelty::{CHANGED_CLASS, FULL_EFFORT_NOVELTY},
+    novelty::{ALLOWED_LEFT_OVER, FULL_EFFORT_NOVELTY},
     recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
     vector_state::VectorState,
@@ -29,57 +29,87 @@ impl Schedule {
     /// Works out how much a warm start has to learn. Its parent is the model of `parent_epoch` of the job
     /// with the stored `parent_schedule`, and `changes` says how the rows differ, if that is known.
     ///
-    /// A row also counts as new as far as its class's weight has changed. All do if `C` has, if a class has
-    /// lost rows but would not get a cold start's step, or if the parent was trained by another recipe,
-    /// or for fewer epochs than the default.
+    /// A short job can only add to what its parent knows. So the job is trained in full if any row has
+    /// left its class, or if the options or the features have changed much. So it is if the parent was
+    /// trained by another recipe, or for fewer epochs than the default.
     pub fn novelty(
         (config, stats): (&Config, &DataStats),
         changes: Option<&RowChanges>,
         (parent_schedule, parent_epoch): (&[u8], u32),
     ) -> Result<Novelty> {
-        let has_this_recipe = matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _)));
-        let has_default_step = !config.exact && config.step.is_none();
-        let Some(changes) = changes.filter(|_| has_this_recipe && has_default_step) else {
+        // The exact recipe reaches its optimum from any start.
+        if config.exact {
             return Ok(Novelty::ALL);
+        }
+        let Some(changes) = changes else {
+            return Ok(Novelty { is_parent_outdated: None, ..Novelty::ALL });
         };
+        let old_rows: u64 = changes.classes.iter().map(|class| class.parent_rows).sum();
+        let is_outdated = |has_much_to_unlearn: bool| {
+            let has_far_more_rows = stats.shape.rows / FAR_MORE_ROWS >= old_rows;
+            Some(has_far_more_rows || (has_much_to_unlearn && !changes.parent_knows_more(stats)))
+        };
+        if !matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _))) {
+            return Ok(Novelty { is_parent_outdated: is_outdated(true), ..Novelty::ALL });
+        }
         let parent = Self::from_bytes(parent_schedule)?;
-        let (old_shape, shape) = (parent.layout().shape, stats.shape);
+        let (mut novelty, of_options) = parent.compare((config, stats), changes)?;
+        let has_fallen_behind = novelty.left_over > 0.0
+            && novelty.left_over + novelty.of_all_rows * (1.0 - novelty.effort())
+                > ALLOWED_LEFT_OVER;
+        let has_much_to_unlearn = changes.classes.iter().any(|class| class.has_lost_rows)
+            || of_options >= FULL_EFFORT_NOVELTY
+            || has_fallen_behind;
+        let is_parent_whole = parent.warm_steps.learns_all && parent_epoch >= parent.epochs();
+        if has_much_to_unlearn || !is_parent_whole || config.step.is_some() {
+            novelty = Novelty::ALL;
+        }
+        novelty.is_parent_outdated = is_outdated(has_much_to_unlearn);
+        let shared = changes.classes.iter().filter(|class| class.child_class.is_some()).count();
+        let classes = (changes.classes.len() as f64 * f64::from(stats.shape.classes)).sqrt();
+        Ok(Novelty { parent_vectors: (parent.vector_facts, shared as f64 / classes), ..novelty })
+    }
+
+    /// Compares a child's rows with this job's. Returns their novelty, and that of the child's options
+    /// and features. A row also counts as new as far as its class's weight has changed.
+    fn compare(
+        &self,
+        (config, stats): (&Config, &DataStats),
+        changes: &RowChanges,
+    ) -> Result<(Novelty, f64)> {
+        let (old_shape, shape) = (self.layout().shape, stats.shape);
         let (factors, totals) = class_weights(config, stats)?;
-        let weights = RowWeights::new(stats, &totals);
+        let weights = RowWeights::new(config, stats, (&factors, &totals));
         let of_option =
             |old: f64, new: f64| (difference(old, new) - LEAST_CHANGE_OF_OPTIONS).max(0.0);
         let mut by_class = vec![1.0; stats.classes.len()];
-        let (mut shared_rows, mut reweighted_rows, mut has_scattered_losses) = (0.0, 0.0, false);
-        for (old, &old_weight) in changes.classes.iter().zip(&parent.class_weights) {
+        let (mut shared_rows, mut of_weights) = (0.0, 0.0);
+        for (old, &old_weight) in changes.classes.iter().zip(&self.class_weights) {
             let Some(class) = old.child_class.map(|it| it as usize) else { continue };
             let (old_rows, new_rows) = (old.parent_rows as f64, stats.classes[class].rows as f64);
-            let of_weight = of_option(old_weight.into(), factors[class] / weights.mean);
+            let of_weight = of_option(old_weight.into(), factors[class] / weights.unit);
             let novelty = (old.differing_rows / (old_rows + new_rows).max(1.0))
                 .clamp(difference(old_rows, new_rows), 1.0)
                 .max(of_weight);
             by_class[class] = novelty as f32;
-            // A small step cannot undo what a class has learnt from a row with a wrong label.
-            has_scattered_losses |= old.has_lost_rows && by_class[class] < CHANGED_CLASS.end;
             shared_rows += (1.0 - novelty) * (old_rows + new_rows);
-            reweighted_rows += of_weight * new_rows;
+            of_weights = of_weight.max(of_weights);
         }
         let is_rebalanced =
-            parent.balancing.is_empty() != (config.class_weight == ClassWeight::Uniform);
-        let of_options = of_option(parent.c(), c_of(config, typical_norm(config, stats), weights))
-            .max(reweighted_rows / shape.rows as f64)
+            self.balancing.is_empty() != (config.class_weight == ClassWeight::Uniform);
+        // New rows bring new features, in proportion. Any more are features that the old rows have gained.
+        let explained =
+            f64::from(old_shape.features) * (shape.rows as f64 / old_shape.rows as f64).max(1.0);
+        let has_new_features = of_option(explained, explained.max(shape.features.into())) > 0.0;
+        let of_options = of_option(self.c(), c_of(config, typical_norm(config, stats), weights))
+            .max(has_new_features.into())
+            .max(of_weights)
             .max(is_rebalanced.into());
         let of_all_rows = (1.0 - shared_rows / (old_shape.rows + shape.rows) as f64)
             .max(difference(old_shape.nonzeros as f64, shape.nonzeros as f64))
             .max(of_options);
-        let has_much_to_unlearn = has_scattered_losses
-            || of_options.max(changes.gone + changes.relabelled) >= FULL_EFFORT_NOVELTY;
-        let is_parent_outdated = (has_much_to_unlearn && !changes.parent_knows_more(stats))
-            || shape.rows / FAR_MORE_ROWS >= old_shape.rows;
-        if has_much_to_unlearn || !parent.warm_steps.learns_all || parent_epoch < parent.epochs() {
-            return Ok(Novelty { is_parent_outdated, ..Novelty::ALL });
-        }
-        let left_over = parent.warm_steps.left_over;
-        Ok(Novelty { of_all_rows, left_over, by_class, is_parent_outdated })
+        let left_over = self.warm_steps.left_over;
+        Ok((Novelty { of_all_rows, left_over, by_class, ..Novelty::ALL }, of_options))
     }
 
     /// The parent's class block that had this block's classes. A block of new classes has none, and
@@ -153,7 +183,7 @@ impl Schedule {
         header.unit = header.unit.max(f64::from(largest) * temperature / LARGEST_INHERITED_WEIGHT);
         let factor = temperature / header.unit;
         let least = self.least_kept_weight(header.unit);
-        let block = self.finish_block((header, &vectors), least, &mut Vec::new(), |out| {
+        let block = self.finish_block((header, &vectors, &[]), least, &mut Vec::new(), |out| {
             for (feature, weights) in &rows {
                 let mut row = WeightRow::default();
                 for (multiple, &weight) in row.0.iter_mut().zip(&weights[..classes]) {

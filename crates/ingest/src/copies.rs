@@ -8,6 +8,8 @@
 //! Copies are counted in the exchange that counts terms. A chunk lists its rows' hashes, and the
 //! shard for each hash replies with how many copies the earlier chunks have. See journal/row-order.md.
 
+use std::collections::BTreeMap;
+
 use bytemuck::{Pod, Zeroable};
 use rotamax_algorithm::shuffle_key;
 use rotamax_kernel::scale_hash;
@@ -91,50 +93,84 @@ pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
     (entries, rows.drain(..).map(|(hash, _, position)| HashedRow { hash, position }).collect())
 }
 
-/// Entry `k` is how many distinct rows have more than `k` copies. It ends at [`Self::MOST_COPIES`].
+/// How many distinct rows have each number of copies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CopyCounts(Vec<u64>);
+pub(crate) struct CopyCounts {
+    /// The rows that occur once. They are most, so they are counted apart.
+    single: u64,
+    several: BTreeMap<u32, u64>,
+}
 
 impl CopyCounts {
-    const MOST_COPIES: usize = 128;
-
     /// Counts `more` copies of a row that has had `earlier` ones.
     #[inline]
     pub fn add(&mut self, earlier: u32, more: u8) {
-        let end = Self::MOST_COPIES.min(earlier as usize + usize::from(more));
-        if self.0.len() < end {
-            self.0.resize(end, 0);
+        match earlier {
+            0 => {}
+            1 => self.single -= 1,
+            _ => {
+                let left = self.several.remove(&earlier).filter(|&rows| rows > 1);
+                self.several.extend(left.map(|rows| (earlier, rows - 1)));
+            }
         }
-        self.0[end.min(earlier as usize)..end].iter_mut().for_each(|count| *count += 1);
+        match earlier.wrapping_add(more.into()) {
+            0 => {}
+            1 => self.single += 1,
+            copies => *self.several.entry(copies).or_default() += 1,
+        }
     }
 
-    /// Works out [`rotamax_algorithm::DataStats::repeats`] and `fewest_repeats` from the counts of all shards.
+    /// The counts of all `shards` together.
+    pub fn sum<'a>(shards: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Self::default();
+        for shard in shards {
+            all.single = all.single.saturating_add(shard.single);
+            for (&copies, &rows) in &shard.several {
+                let sum = all.several.entry(copies).or_default();
+                *sum = sum.saturating_add(rows);
+            }
+        }
+        all
+    }
+
+    pub fn distinct_rows(&self) -> u64 {
+        self.several.values().copied().fold(self.single, u64::saturating_add)
+    }
+
+    /// Works out [`rotamax_algorithm::Copies::repeats`] and `fewest_repeats`.
     ///
     /// Let `n(k)` distinct rows have exactly `k` copies. If rows are drawn independently, from whatever
     /// distribution, then `k·n(k)² ≤ (k + 1)·n(k − 1)·n(k + 1)` in expectation. New rows will then be
     /// copies as often as these are. The rows count as repeated if nine in ten have copies, and the counts
     /// clearly break that rule. The counts must also have only one peak. With several, as at 2, 4 and 6,
     /// many rows were equal even before they were repeated.
-    pub fn repeats<'a>(shards: impl Iterator<Item = &'a Self>) -> [u8; 2] {
+    pub fn repeats(&self) -> [u32; 2] {
         /// Three standard deviations of the square root of a count.
         const NOISE: f64 = 1.5;
-        let mut all = [0_u64; Self::MOST_COPIES];
-        for shard in shards {
-            all.iter_mut().zip(&shard.0).for_each(|(sum, &it)| *sum = sum.saturating_add(it));
-        }
-        let exactly = |k: usize| all[k - 1].saturating_sub(all[k]);
-        let root = |k: usize| (exactly(k) as f64).sqrt();
-        let breaks_rule = |k: usize| {
-            let (least, factor) = ((root(k) - NOISE).max(0.0), (1.0 + 1.0 / k as f64).sqrt());
-            least * least > factor * (root(k - 1) + NOISE) * (root(k + 1) + NOISE)
+        let mut exactly = self.several.clone();
+        exactly.extend((self.single > 0).then_some((1, self.single)));
+        let root = |k: u32| exactly.get(&k).map_or(0.0, |&rows| (rows as f64).sqrt());
+        let breaks_rule = |&k: &u32| {
+            let (least, factor) = ((root(k) - NOISE).max(0.0), (1.0 + 1.0 / f64::from(k)).sqrt());
+            let [below, above] = [k.wrapping_sub(1), k.wrapping_add(1)].map(root);
+            least * least > factor * (below + NOISE) * (above + NOISE)
         };
-        let counts = Vec::from_iter((1..Self::MOST_COPIES).map(exactly));
-        let quarter = counts.iter().max().map_or(0, |most| most / 4);
-        let peaks = counts.split(|&count| count <= quarter).filter(|it| !it.is_empty()).count();
-        let least = all.iter().take_while(|&&rows| rows >= all[0] - all[0] / 10).count();
-        let is_repeated = least > 1 && peaks == 1 && (2..Self::MOST_COPIES - 1).any(breaks_rule);
-        let fewest = all.iter().take_while(|&&rows| rows == all[0]).count();
-        if is_repeated { [least as u8, fewest as u8] } else { [0; 2] }
+        let quarter = exactly.values().max().map_or(0, |most| most / 4);
+        let common = Vec::from_iter(exactly.iter().filter(|it| *it.1 > quarter).map(|it| *it.0));
+        let has_one_peak = common.windows(2).all(|pair| pair[0] + 1 == pair[1]);
+        let (tenth, mut rows_so_far) = (self.distinct_rows() / 10, 0_u64);
+        let least = exactly.iter().find_map(|(&copies, &rows)| {
+            rows_so_far = rows_so_far.saturating_add(rows);
+            (rows_so_far > tenth).then_some(copies)
+        });
+        match least.zip(exactly.keys().next()) {
+            Some((least @ 2.., &fewest))
+                if has_one_peak && self.several.keys().any(breaks_rule) =>
+            {
+                [least, fewest]
+            }
+            _ => [0; 2],
+        }
     }
 }
 
@@ -145,7 +181,7 @@ mod tests {
     use super::*;
 
     /// The repeats of rows that are given by their numbers.
-    fn repeats(rows: impl Iterator<Item = u64>) -> u8 {
+    fn repeats(rows: impl Iterator<Item = u64>) -> u32 {
         let (mut shards, mut seen) =
             (<[CopyCounts; 3]>::default(), std::collections::HashMap::new());
         for row in rows {
@@ -153,7 +189,7 @@ mod tests {
             shards[row as usize % 3].add(*earlier, 1);
             *earlier += 1;
         }
-        CopyCounts::repeats(shards.iter())[0]
+        CopyCounts::sum(shards.iter()).repeats()[0]
     }
 
     #[test]
@@ -173,7 +209,7 @@ mod tests {
         };
         assert_eq!(with(|_| 2), 2);
         assert_eq!(with(|_| 100), 100);
-        assert_eq!(with(|_| 400), 0);
+        assert_eq!(with(|_| 400), 400);
         assert_eq!(with(|it| 2 + it % 4), 2);
         assert_eq!(with(|it| 1 + it % 2), 0);
         assert_eq!(with(|it| if it % 4 == 0 { 20 } else { 1 }), 0);

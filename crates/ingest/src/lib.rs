@@ -52,8 +52,10 @@ mod summary;
 mod summary_builder;
 mod suspects;
 mod table;
+mod vector_norms;
 mod vectors;
 mod warnings;
+mod weights;
 
 pub use assemble::{assemble, assemble_page, check_row_count};
 pub use bounds::{Bounds, ExcessSearch};

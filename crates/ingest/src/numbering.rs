@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_algorithm::{ClassStats, DataStats, Limit, Shape, VectorBasis};
+use rotamax_algorithm::{ClassStats, Copies, DataStats, Limit, Shape, VectorBasis};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -220,6 +220,10 @@ impl Counts {
         self.summary.text_rows > 0
     }
 
+    fn copies(&self) -> CopyCounts {
+        CopyCounts::sum(self.shards.iter().map(|shard| &shard.copies))
+    }
+
     /// Chooses the features and numbers them. It fails if nothing could be learnt from the data.
     pub fn number_features(self) -> Result<NumberedFeatures> {
         self.summary.check_bad_rows(&self.options)?;
@@ -339,7 +343,7 @@ impl Counts {
             let Some((_, unseen)) = counts.occurrences.get_mut(&run.group) else { continue };
             if groups.is_some_and(|groups| groups.bins(run.group) > 0) {
                 *unseen = 0;
-            } else if run.rows >= least_rows.saturating_add(stats.repeats.max(1).into()) {
+            } else if run.rows >= least_rows.saturating_add(stats.copies.repeats.max(1).into()) {
                 *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
             }
         }
@@ -518,8 +522,17 @@ impl NumberedFeatures {
         let vectors = vectors
             .filter(|bases| bases.iter().all(VectorBasis::is_sound))
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
-        let [repeats, fewest_repeats] =
-            CopyCounts::repeats(counts.shards.iter().map(|shard| &shard.copies));
+        let copy_counts = counts.copies();
+        let [repeats, fewest_repeats] = copy_counts.repeats();
+        let [light_weight, usual_weight] = summary.weights.light_and_usual(summary.rows());
+        let copies = Copies {
+            repeats,
+            fewest_repeats,
+            distinct_rows: copy_counts.distinct_rows(),
+            vectors: summary.vectors.iter().map(|it| [it.rows(), it.distinct()]).collect(),
+            light_weight,
+            usual_weight,
+        };
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32)
                 .with_vectors(summary.vector_features(), summary.vectors.len() as u32),
@@ -537,8 +550,7 @@ impl NumberedFeatures {
             summaries,
             seen_spreads,
             vectors,
-            repeats,
-            fewest_repeats,
+            copies,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -12,6 +12,7 @@ use crate::{
     sample::Sample,
     suspects::{Mark, Suspect},
     vectors::VectorSummary,
+    weights::WeightCounts,
 };
 use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
 use rotamax_sources::{
@@ -54,6 +55,7 @@ pub struct Summary {
     pub(crate) lists: Option<Lists>,
     pub(crate) labels: Labels,
     pub(crate) row_sample: RowSample,
+    pub(crate) weights: WeightCounts,
     /// The sum of the squares of the rows' lengths. See [`crate::Numbered::row_spread`].
     pub(crate) squared_lengths: u64,
     /// The highest index of a numbered feature.
@@ -121,6 +123,7 @@ impl Summary {
         self.lists = Lists::common(self.lists, other.lists);
         self.labels.merge(&other.labels);
         self.row_sample.merge(&other.row_sample);
+        self.weights.merge(other.weights);
         for (bucket, rows) in other.norms {
             let total = self.norms.entry(bucket).or_default();
             *total = total.saturating_add(rows);
@@ -167,7 +170,9 @@ impl Summary {
             return FeatureChoice::ReadAgain(ReadOptions { vector_lengths, ..options.clone() });
         }
         let is_text = self.text_rows > 0 && self.numeric_rows == 0;
-        let chosen = self.text_sizes.choose(options, self.rows(), self.labels.len() as u64);
+        let copies = (self.rows() as f64 / self.row_sample.distinct_rows().max(1.0)).round() as u64;
+        let chosen =
+            self.text_sizes.choose(options, (self.rows(), copies.max(1)), self.labels.len() as u64);
         match chosen.filter(|_| is_text) {
             None => FeatureChoice::AsRead(options.clone()),
             Some(chosen) if Featuriser::new(&chosen).is_same_as(&Featuriser::new(options)) => {
@@ -238,6 +243,7 @@ impl Summary {
     pub fn memory_bytes(&self) -> usize {
         self.labels.memory_bytes()
             + self.row_sample.memory_bytes()
+            + self.weights.memory_bytes()
             + self.norms.len() * 24
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()

@@ -122,6 +122,7 @@ impl SummaryBuilder {
     pub fn add(&mut self, row: &RawRow, hash: RowHash, place: impl Fn() -> Place) -> u64 {
         let key = self.add_label(row, hash, &place);
         self.summary.row_sample.offer(hash.unlabelled, key);
+        self.summary.weights.add(row.weight);
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
@@ -133,7 +134,7 @@ impl SummaryBuilder {
             for (column, (vector, hash)) in self.summary.vectors.iter_mut().zip(row.vectors.iter())
             {
                 if !vector.is_empty() {
-                    column.add(vector, hash, &place);
+                    column.add((vector, hash), key as u32, &place);
                 }
             }
         } else {

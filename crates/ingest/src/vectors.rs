@@ -12,6 +12,8 @@ use rotamax_base::Result;
 use rotamax_sources::{Place, Vectors, record};
 use serde::{Deserialize, Serialize};
 
+use crate::vector_norms::best_basis;
+
 /// A column's sample has this many vectors, unless they would have more than [`SAMPLE_NUMBERS`].
 const SAMPLE_VECTORS: usize = 1024;
 const SAMPLE_NUMBERS: usize = 1 << 18;
@@ -23,19 +25,25 @@ const ENTRY_BYTES: usize = 96;
 pub(crate) struct VectorSummary {
     /// For each length, how many rows have a vector of it, and where the first of those is.
     lengths: BTreeMap<u32, (u64, Place)>,
-    /// The bits of the distinct vectors that have the lowest hashes, by hash.
-    sample: BTreeMap<u64, Vec<[u8; 4]>>,
+    /// The bits of the distinct vectors that have the lowest hashes, by hash. Each has 32 bits of its
+    /// label's key, or the lowest of those if it has several labels.
+    sample: BTreeMap<u64, (Vec<[u8; 4]>, u32)>,
     sampled_numbers: usize,
 }
 
 impl VectorSummary {
     /// Adds one row's vector, which is not missing.
     #[inline]
-    pub fn add(&mut self, vector: &[f32], hash: u64, place: impl FnOnce() -> Place) {
+    pub fn add(
+        &mut self,
+        (vector, hash): (&[f32], u64),
+        label: u32,
+        place: impl FnOnce() -> Place,
+    ) {
         self.lengths.entry(vector.len() as u32).or_insert_with(|| (0, place())).0 += 1;
         let is_full = is_enough(self.sample.len(), self.sampled_numbers);
         if !is_full || self.sample.last_key_value().is_some_and(|(&last, _)| hash < last) {
-            self.offer(hash, cast_slice(vector).to_vec());
+            self.offer(hash, (cast_slice(vector).to_vec(), label));
         }
     }
 
@@ -49,12 +57,13 @@ impl VectorSummary {
         other.sample.into_iter().for_each(|(hash, vector)| self.offer(hash, vector));
     }
 
-    fn offer(&mut self, hash: u64, vector: Vec<[u8; 4]>) {
-        self.sample.entry(hash).or_insert_with(|| {
+    fn offer(&mut self, hash: u64, (vector, label): (Vec<[u8; 4]>, u32)) {
+        let (_, kept) = self.sample.entry(hash).or_insert_with(|| {
             self.sampled_numbers += vector.len();
-            vector
+            (vector, label)
         });
-        while let Some((_, last)) = self.sample.last_key_value()
+        *kept = label.min(*kept);
+        while let Some((_, (last, _))) = self.sample.last_key_value()
             && is_enough(self.sample.len() - 1, self.sampled_numbers.saturating_sub(last.len()))
         {
             self.sampled_numbers = self.sampled_numbers.saturating_sub(last.len());
@@ -73,6 +82,17 @@ impl VectorSummary {
         self.lengths.get(&self.length()).map_or(0, |&(rows, _)| rows)
     }
 
+    /// About how many of those vectors are different. The more there are, the lower are the sample's hashes.
+    pub fn distinct(&self) -> u64 {
+        let (sampled, last) = (self.sample.len() as u64, self.sample.keys().next_back());
+        match last.filter(|_| is_enough(self.sample.len(), self.sampled_numbers)) {
+            Some(&last) => {
+                self.rows().min((sampled as f64 * (u64::MAX as f64 / last as f64)) as u64)
+            }
+            None => sampled,
+        }
+    }
+
     /// The place and the length of the first vector that does not have the column's length.
     pub fn first_of_other_length(&self) -> Option<(&Place, u32)> {
         let usual = self.length();
@@ -82,11 +102,11 @@ impl VectorSummary {
 
     /// Fits the column's basis. Returns `None` unless there are vectors, and all have one length.
     pub fn basis(&self) -> Option<VectorBasis> {
-        let numbers =
-            Vec::from_iter(self.sample.values().flatten().map(|&it| f32::from_le_bytes(it)));
-        let length = self.length() as usize;
-        (length > 0 && !numbers.is_empty() && self.sample.values().all(|it| it.len() == length))
-            .then(|| VectorBasis::fit(length, &numbers))
+        let (length, vectors) = (self.length() as usize, self.sample.values().map(|it| &it.0));
+        let numbers = Vec::from_iter(vectors.clone().flatten().map(|&it| f32::from_le_bytes(it)));
+        let labels = Vec::from_iter(self.sample.values().map(|it| it.1));
+        (length > 0 && !numbers.is_empty() && vectors.clone().all(|it| it.len() == length))
+            .then(|| best_basis(length, numbers, &labels))
     }
 
     /// About how many rows have a vector that [is unusual](VectorBasis::is_unusual), going by the sample.
@@ -94,7 +114,7 @@ impl VectorSummary {
         let numbers =
             |vector: &Vec<[u8; 4]>| Vec::from_iter(vector.iter().map(|&it| f32::from_le_bytes(it)));
         let unusual =
-            self.sample.values().filter(|vector| basis.is_unusual(&numbers(vector))).count();
+            self.sample.values().filter(|(vector, _)| basis.is_unusual(&numbers(vector))).count();
         self.rows().saturating_mul(unusual as u64) / self.sample.len().max(1) as u64
     }
 

@@ -11,37 +11,28 @@
 //! - If the best class then has log-odds `z > 0`, they become `ln(1 + c·z) / c`, where `c` is the
 //!   *odds compression*. The other classes share what it gives up, in proportion.
 //!
-//! To fit them, some rows are *held out*: they are scored as usual, but change no weights until
-//! late in the job. A held-out row's normalizer has its true class's log-odds and the entropy of
-//! its predicted probabilities. Every lap meets every normalizer, so all class blocks arrive at the
-//! same two numbers without hearing from each other. `journal/calibration.md` has the measurements.
+//! To fit them, some rows are *held out*: they change no weights until late in the job. A
+//! [`crate::BlendTile`] measures their loss under a grid of *candidate* calibrations, and the model
+//! gets the one with the least loss, between the grid's points. `journal/calibration.md` has the
+//! measurements.
 
-use bytemuck::{Pod, Zeroable};
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Normalizer, exp, ln};
+use crate::{exp, ln};
 
-/// The fixed-point representation of a weighted loss or entropy of 1.
-const ONE: f64 = 256.0;
+/// The candidates have this many *scales*, which are the inverses of their temperatures. The middle
+/// one is 1, and each is this many times the one before.
+pub(crate) const SCALES: usize = 9;
+const SCALE_RATIO: f64 = 1.75;
 
-/// A row is *sure* if its predicted probabilities have at most this entropy. The odds compression
-/// is fitted on the sure rows, and the temperature on the others.
-const SURE_ENTROPY: f32 = 0.1;
+/// They have this many odds compressions. The first is zero, and the gaps double from this.
+const COMPRESSIONS: usize = 6;
+const FIRST_COMPRESSION: f64 = 0.15;
 
-/// See [`HeldOutSums::temperature`].
-const TEMPERATURE_EXPONENT: f64 = 0.6;
-
-/// Sure rows whose answer is right are counted in a histogram, whose bins are centred on these
-/// log-odds.
-const LOG_ODDS: [f32; 4] = [4.75, 6.5, 9.0, 13.0];
-
-/// The usual entropy of the classes other than the best one, among themselves.
-const ENTROPY_OF_THE_REST: f64 = 2.0;
-
-/// In the fit of the temperature, the prior counts as much as this many unsure rows.
-const PRIOR_ROWS: f64 = 16.0;
-/// In the fit of the odds compression, the prior counts as much as this many wrong answers.
-const PRIOR_MISTAKES: f64 = 2.0;
+/// The search tries this many points from each scale to the next, and a quarter as many between compressions.
+const POINTS_BETWEEN: usize = 16;
 
 /// Log-odds beyond this are compressed no further, because a softmax's sum is not precise enough.
 const LARGEST_LOG_ODDS: f64 = 15.0;
@@ -79,125 +70,171 @@ pub fn lowering_of_best_score(log_odds: f64, odds_compression: f32) -> f64 {
     if z > 0.0 && c > 0.0 { z - ln(1.0 + c * z) / c } else { 0.0 }
 }
 
-/// The statistics of some held-out rows, from which a [`Calibration`] is fitted. They are sums of
-/// integers, so the order of the rows does not matter.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C)]
-pub struct HeldOutSums {
-    /// The weighted log-loss of the unsure rows, in fixed point.
-    loss: u32,
-    /// The weighted entropy of the unsure rows, in fixed point.
-    entropy: u32,
-    unsure_rows: u16,
-    sure_and_wrong: u16,
-    /// The number of sure rows that are right, for each bin of [`LOG_ODDS`].
-    sure_and_right: [u16; LOG_ODDS.len()],
+/// The scale that is this many candidates up from the least.
+pub(crate) fn scale_at(place: f64) -> f64 {
+    exp((place - (SCALES / 2) as f64) * ln(SCALE_RATIO))
 }
 
-impl HeldOutSums {
-    /// Adds one held-out row, whose log-odds and entropy are in its normalizer.
-    pub(crate) fn add_row(&mut self, normalizer: Normalizer, weight: f32) {
-        let [log_odds, entropy] = normalizer.log_odds_and_entropy();
-        let (mut row, count) = (Self::default(), u16::from(weight > 0.0));
-        if entropy > SURE_ENTROPY {
-            let weighted = |x: f64| (x * f64::from(weight) * ONE + 0.5) as u32;
-            row.loss = weighted(ln(1.0 + exp(-f64::from(log_odds))));
-            (row.entropy, row.unsure_rows) = (weighted(entropy.into()), count);
-        } else if log_odds < 0.0 {
-            row.sure_and_wrong = count;
-        } else {
-            let is_nearer_the_next = |pair: &&[f32]| pair[0] + pair[1] < 2.0 * log_odds;
-            let nearest = LOG_ODDS.windows(2).filter(is_nearer_the_next).count();
-            row.sure_and_right[nearest] = count;
+fn compression_at(place: f64) -> f32 {
+    (FIRST_COMPRESSION * (exp(place * ln(2.0)) - 1.0)).max(0.0) as f32
+}
+
+/// `ln(1 + e^x)`.
+fn softplus(x: f64) -> f64 {
+    x.max(0.0) + ln(1.0 + exp(-x.abs()))
+}
+
+/// The weighted log-loss of some rows under each candidate, by scale and then by odds compression.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CandidateLosses([[f64; COMPRESSIONS]; SCALES]);
+
+impl CandidateLosses {
+    /// How many candidates there are.
+    pub const COUNT: usize = SCALES * COMPRESSIONS;
+
+    /// Takes the losses in the order of [`Self::values`].
+    pub fn new(values: [f64; Self::COUNT]) -> Self {
+        Self(std::array::from_fn(|scale| values.as_chunks().0[scale]))
+    }
+
+    /// Each candidate's loss.
+    pub fn values(&self) -> &[f64] {
+        self.0.as_flattened()
+    }
+
+    /// Adds a row's losses at the `scale` with this number. `own` is the score of its true class,
+    /// `rival` the best of the other classes' scores, and `rest` the `ln Σ exp` of those.
+    pub(crate) fn add_row(
+        &mut self,
+        scale: usize,
+        [own, rival, rest]: [f64; 3],
+        (weight, most_loss): (f64, f64),
+    ) {
+        // The odds against the rival, which are under 1 if it has most of the probability.
+        let against_rival = exp((own - rival).min(1.0)) + exp((rest - rival).min(1.0)) - 1.0;
+        let rivals_log_odds = -ln(against_rival.max(1e-300));
+        for (place, sum) in self.0[scale].iter_mut().enumerate() {
+            let lowering = |z| lowering_of_best_score(z, compression_at(place as f64));
+            let given_up =
+                softplus(rivals_log_odds) - softplus(rivals_log_odds - lowering(rivals_log_odds));
+            *sum +=
+                weight * (softplus(rest - own + lowering(own - rest)) - given_up).min(most_loss);
         }
-        self.add(&row);
     }
 
-    /// Adds the sums of some other rows.
-    pub fn add(&mut self, other: &Self) {
-        self.loss = self.loss.saturating_add(other.loss);
-        self.entropy = self.entropy.saturating_add(other.entropy);
-        self.unsure_rows = self.unsure_rows.saturating_add(other.unsure_rows);
-        self.sure_and_wrong = self.sure_and_wrong.saturating_add(other.sure_and_wrong);
-        for (count, other) in self.sure_and_right.iter_mut().zip(other.sure_and_right) {
-            *count = count.saturating_add(other);
-        }
+    /// Returns the calibration with the least loss, and that loss. Few rows cannot move it far from
+    /// the `usual` one, because it has a normal prior whose spread is the gap between two candidates.
+    pub fn fit(&self, usual: Calibration) -> (Calibration, f64) {
+        let usual_scale = (SCALES / 2) as f64 - ln(usual.temperature.into()) / ln(SCALE_RATIO);
+        let usual_compression =
+            ln(1.0 + f64::from(usual.odds_compression) / FIRST_COMPRESSION) / ln(2.0);
+        self.search(COMPRESSIONS, |scale, compression| {
+            let distances = [scale - usual_scale, compression - usual_compression];
+            distances.iter().map(|it| it * it / 2.0).sum()
+        })
     }
 
-    /// Fits the calibration of a model with this many classes. With few rows it stays close to
-    /// `prior`.
-    pub fn fit(&self, prior: Calibration, classes: u32) -> Calibration {
-        let temperature = self.temperature(prior.temperature.into());
-        let odds_compression = self.odds_compression(prior.odds_compression, temperature, classes);
-        Calibration { temperature: temperature as f32, odds_compression }
+    /// Like [`Self::fit`], for a plain softmax with a temperature in this `range`.
+    pub fn fit_temperature(&self, range: RangeInclusive<f64>) -> (Calibration, f64) {
+        let is_allowed = |scale| range.contains(&(1.0 / scale_at(scale)));
+        self.search(1, |scale, _| if is_allowed(scale) { 0.0 } else { f64::INFINITY })
     }
 
-    /// Fits the temperature. The derivative of the log-loss `L` with respect to the scale of the
-    /// scores is `L − H`, where `H` is the entropy, and the best temperature is close to
-    /// `(L / H)^0.6`. Sure rows are left out, because their few huge losses would dominate the
-    /// ratio. The odds compression deals with those.
-    fn temperature(&self, prior: f64) -> f64 {
-        // Adding 1 to both sums keeps the ratio stable on data that is predicted almost perfectly.
-        let fitted = TEMPERATURE_EXPONENT
-            * ln((f64::from(self.loss) + ONE) / (f64::from(self.entropy) + ONE));
-        let share = f64::from(self.unsure_rows) / (f64::from(self.unsure_rows) + PRIOR_ROWS);
-        exp(share * fitted + (1.0 - share) * ln(prior)).clamp(0.5, 3.0)
-    }
-
-    /// Finds by bisection the compression at which the model expects its sure rows to make as many
-    /// mistakes as they did.
-    fn odds_compression(&self, prior: f32, temperature: f64, classes: u32) -> f32 {
-        let rest = ENTROPY_OF_THE_REST.min(ln(f64::from(classes - 1)));
-        // For each right answer with log-odds `z`, a calibrated model gives `exp(−z)` wrong ones.
-        let expected_mistakes = |compression: f32| {
-            let of_bin = |(&log_odds, rows): (&f32, u16)| {
-                let z = f64::from(log_odds) / temperature - (1.0 - 1.0 / temperature) * rest;
-                f64::from(rows) * exp(lowering_of_best_score(z, compression) - z)
-            };
-            LOG_ODDS.iter().zip(self.sure_and_right).map(of_bin).sum::<f64>()
+    /// Minimises the loss plus a `penalty` on the place in the grid, among its first `compressions`.
+    /// The loss counts as 2 more, so that rows which are all predicted well are no strong evidence.
+    fn search(&self, compressions: usize, penalty: impl Fn(f64, f64) -> f64) -> (Calibration, f64) {
+        let places = |candidates: usize, points: usize| {
+            (0..=(candidates - 1) * points).map(move |point| point as f64 / points as f64)
         };
-        let by_prior = expected_mistakes(prior);
-        if by_prior == 0.0 {
-            return prior;
+        let logs = self.0.map(|losses| losses.map(|loss| ln(loss + 2.0)));
+        // The loss is convex in the scale, so the best lies beside the best candidate.
+        let near_the_best = |logs: &[f64; SCALES], compression: f64| {
+            let charged = |it: usize| exp(logs[it]) + penalty(it as f64, compression);
+            let best = (0..SCALES).min_by(|&a, &b| charged(a).total_cmp(&charged(b)));
+            let first = best.unwrap_or(0).saturating_sub(1).min(SCALES - 3);
+            places(3, POINTS_BETWEEN).map(move |place| first as f64 + place)
+        };
+        let (mut least, mut best) = (f64::MAX, (0.0, 0.0, 0.0));
+        for compression in places(compressions, POINTS_BETWEEN / 4) {
+            let by_scale = logs.map(|logs| interpolate(&logs, compression));
+            for scale in near_the_best(&by_scale, compression) {
+                let loss = exp(interpolate(&by_scale, scale));
+                let charged = loss + penalty(scale, compression);
+                if charged < least {
+                    (least, best) = (charged, (scale, compression, loss));
+                }
+            }
         }
-        let mistakes = f64::from(self.sure_and_wrong);
-        let wanted = by_prior * (mistakes + PRIOR_MISTAKES) / (by_prior + PRIOR_MISTAKES);
-        let (mut low, mut high) = (0.0, 4.0);
-        for _ in 0..10 {
-            let middle = (low + high) / 2.0;
-            *(if expected_mistakes(middle) < wanted { &mut low } else { &mut high }) = middle;
-        }
-        high
+        let temperature = (1.0 / scale_at(best.0)) as f32;
+        (Calibration { temperature, odds_compression: compression_at(best.1) }, best.2)
     }
+}
+
+/// The polynomial through the six `values` that are nearest to this `place` among them, by Neville's
+/// algorithm. Fewer would leave kinks at the candidates, in which the search would settle.
+fn interpolate(values: &[f64], place: f64) -> f64 {
+    const POINTS: usize = 6;
+    let first = (place as usize).saturating_sub(POINTS / 2 - 1).min(values.len() - POINTS);
+    let mut table: [f64; POINTS] = std::array::from_fn(|it| values[first + it]);
+    for span in 1..POINTS {
+        for it in 0..POINTS - span {
+            table[it] += (table[it + 1] - table[it]) * (place - (first + it) as f64) / span as f64;
+        }
+    }
+    table[0]
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::hash::uniform_pair;
 
-    const PRIOR: Calibration = Calibration { temperature: 1.3, odds_compression: 0.4 };
+    const USUAL: Calibration = Calibration { temperature: 1.3, odds_compression: 0.4 };
 
     #[test]
-    fn no_rows_give_the_prior() {
-        let fitted = HeldOutSums::default().fit(PRIOR, 100);
-        assert!((fitted.temperature - 1.3).abs() < 1e-6 && fitted.odds_compression == 0.4);
+    fn no_rows_give_the_usual_calibration() {
+        let (fitted, _) = CandidateLosses::default().fit(USUAL);
+        assert!((fitted.temperature - 1.3).abs() < 0.03, "{fitted:?}");
+        assert!((fitted.odds_compression - 0.4).abs() < 0.06, "{fitted:?}");
+    }
+
+    /// The losses of rows whose labels follow this calibration of their scores.
+    fn losses_if_true(calibration: Calibration) -> CandidateLosses {
+        let mut losses = CandidateLosses::default();
+        for row in 0..1000_u64 {
+            let draw = |class: u64| 3.0 * ln(uniform_pair(4 * row + class).0.into()).abs();
+            let mut scores = [0, 1, 2, 3].map(draw);
+            scores.sort_by(|a, b| b.total_cmp(a));
+            let mut masses = scores.map(exp);
+            let log_odds = scores[0] - ln(masses[1..].iter().sum());
+            masses[0] *= exp(-lowering_of_best_score(log_odds, calibration.odds_compression));
+            for (class, scale) in (0..4).flat_map(|class| (0..SCALES).map(move |it| (class, it))) {
+                let factor = scale_at(scale as f64) * f64::from(calibration.temperature);
+                let mut others = scores.map(|it| it * factor).to_vec();
+                let (own, rival) = (others.remove(class), others[0]);
+                let rest = rival + ln(others.iter().map(|it| exp(it - rival)).sum());
+                let weight = 100.0 * masses[class] / masses.iter().sum::<f64>();
+                losses.add_row(scale, [own, rival, rest], (weight, f64::MAX));
+            }
+        }
+        losses
     }
 
     #[test]
-    fn sure_rows_get_the_odds_with_which_they_are_right() {
-        for wrong in [20_u16, 100, 600] {
-            // Equal loss and entropy give a temperature of 1.
-            let sums = HeldOutSums {
-                loss: 1 << 20,
-                entropy: 1 << 20,
-                unsure_rows: 4000,
-                sure_and_wrong: wrong,
-                sure_and_right: [0, 0, 6000, 0],
-            };
-            let z = f64::from(LOG_ODDS[2]);
-            let odds = exp(z - lowering_of_best_score(z, sums.fit(PRIOR, 100).odds_compression));
-            let ratio = odds * f64::from(wrong) / 6000.0;
-            assert!((0.88..1.12).contains(&ratio), "{wrong} wrong answers gave odds of {odds}");
+    fn the_search_finds_the_calibration_that_the_labels_follow() {
+        for temperature in [0.15, 0.4, 0.9, 1.3, 2.5, 7.0] {
+            for odds_compression in [0.0, 0.3, 1.5] {
+                let truth = Calibration { temperature, odds_compression };
+                let (found, _) = losses_if_true(truth).fit(USUAL);
+                // The polynomial is less exact between the last two candidates.
+                let error = if temperature > 5.4 { 0.15 } else { 0.06 };
+                let of_compression = (found.odds_compression + 0.3) / (odds_compression + 0.3);
+                assert!(
+                    (found.temperature / temperature - 1.0).abs() < error,
+                    "{found:?} {truth:?}"
+                );
+                assert!((of_compression - 1.0).abs() < 0.12, "{found:?} {truth:?}");
+            }
         }
     }
 }

@@ -8,6 +8,7 @@
 
 #![warn(missing_docs)]
 
+mod blend;
 mod calibration;
 mod dense;
 mod elementary;
@@ -28,10 +29,11 @@ mod vector_rows;
 mod weights;
 mod work;
 
-pub use calibration::{Calibration, HeldOutSums, lowering_of_best_score};
+pub use blend::{Blend, BlendTile};
+pub use calibration::{Calibration, CandidateLosses, lowering_of_best_score};
 pub use dense::{
-    Blend, BlendTile, ByteMatrix, ByteRows, ClassFactors, Lanes, VectorRule, VectorScratch,
-    VectorScreen, VectorTile, VectorWeights, Whitener,
+    ByteMatrix, ByteRows, ClassFactors, Lanes, VectorRule, VectorScratch, VectorScreen, VectorTile,
+    VectorWeights, Whitener,
 };
 pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};
@@ -42,7 +44,7 @@ pub use normalizers::Normalizers;
 pub use screen::{ScreenRule, ScreenState};
 pub use simd::{Kernel, LANES, ROUNDER, WeightRow, nonzero_lanes, prefetch, set_bits};
 pub use snapshot::{max_snapshot_bytes, restore_snapshot, save_snapshot};
-pub use tile::{BlockClasses, HeldOutRows, Scratch, Tile, UNUSED_LANE, UpdateRule};
-pub use vector_rows::VectorRowsBuilder;
+pub use tile::{BlockClasses, Scratch, Tile, UNUSED_LANE, UpdateRule};
+pub use vector_rows::{BlendRow, VectorRowsBuilder};
 pub use weights::WeightTable;
 pub use work::Work;

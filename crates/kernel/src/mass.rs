@@ -8,7 +8,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    Kernel, Target,
+    Kernel,
     elementary::fast_ln,
     fast_exp,
     floating_sum::FloatingSum,
@@ -50,9 +50,11 @@ const MAX_SCORE: f32 = 1e6;
 /// Marks a [`Mass`] that is added to [`PartialSum::scores`].
 const SCORE: u32 = 1 << 31;
 
-/// A held-out row's scores, log-odds and entropy are 16-bit fixed-point numbers, in which this
-/// stands for 1.
-const SHORT_ONE: f32 = 256.0;
+/// See [`Mass::of_highest_score`]. It is the middle of the range of [`Mass::too_large`].
+const SCORE_ORIGIN: f32 = 1024.0;
+
+/// A magnified sum of fewer units than this is mostly the noise of its rounding.
+const FEWEST_TELLING_UNITS: u32 = 256;
 
 /// Where [`Drift`] is measured, the lowest this many bits of [`PartialSum::scores`] hold it, and the
 /// others hold the true class's score less the old `ln Z`. Both are signed, and in fixed point.
@@ -71,8 +73,7 @@ const SHORT_SCORE_BITS: u32 = 64 - FloatingSum::BITS;
 pub enum Summing {
     /// In fixed point, which is fast, and is accurate if the old `Z` is about right.
     Fixed,
-    /// At any scale, for an epoch that has only a guess for `Z`. It may hold out no row, and measure
-    /// no [`Drift`].
+    /// At any scale, for an epoch that has only a guess for `Z`. It may measure no [`Drift`].
     Floating,
 }
 
@@ -103,24 +104,14 @@ const LARGEST_GAP: u16 = (1 << GAP_BITS) - 1;
 pub struct Normalizer {
     /// `ln Z`, as the bits of an `f32`.
     log_total: u32,
-    /// For most rows, `ln R` as the bits of an `f32`. For a held-out row, its true class's log-odds
-    /// in the lower half, and the entropy of its predicted probabilities in the upper half.
+    /// `ln R`, as the bits of an `f32`.
     rest: u32,
 }
 
 impl Normalizer {
     /// The normalizer of a row whose `ln Z` is this and whose true class has this probability.
-    pub fn new(log_total: f32, true_class: f64, target: Target) -> Self {
-        match target.is_held_out() {
-            true => Self::held_out(
-                log_total,
-                ln(true_class / (1.0 - true_class).max(1e-12)) as f32,
-                0.0,
-            ),
-            false => {
-                Self::ordinary(log_total, log_total + ln((1.0 - true_class).max(1e-12)) as f32)
-            }
-        }
+    pub fn new(log_total: f32, true_class: f64) -> Self {
+        Self::ordinary(log_total, log_total + ln((1.0 - true_class).max(1e-12)) as f32)
     }
 
     #[inline(always)]
@@ -129,20 +120,12 @@ impl Normalizer {
     }
 
     /// A normalizer that only carries a number to the next epoch, as its [`Self::log_total`].
-    pub(crate) fn holding(number: f32) -> Self {
+    pub fn holding(number: f32) -> Self {
         Self::ordinary(number, number)
     }
 
-    fn held_out(log_total: f32, log_odds: f32, entropy: f32) -> Self {
-        let short = |x: f32| u32::from((x * SHORT_ONE + 0.5).floor() as i16 as u16);
-        Self {
-            log_total: log_total.to_bits(),
-            rest: short(entropy.max(0.0)) << 16 | short(log_odds),
-        }
-    }
-
     /// The nearest normalizer that has a [`code`](Self::code), or this one if its `ln Z` is out of
-    /// the codes' range. It is not for held-out rows.
+    /// the codes' range.
     #[inline]
     pub fn rounded(self) -> Self {
         self.nearest_code().map_or(self, Self::from_code)
@@ -181,23 +164,14 @@ impl Normalizer {
         f32::from_bits(self.log_total)
     }
 
-    /// Returns `ln R`. `margin` is the margin of the row's true class.
+    /// Returns `ln R`.
     #[inline(always)]
-    pub(crate) fn log_rest(self, target: Target, margin: f32) -> f32 {
-        if !target.is_held_out() {
-            return f32::from_bits(self.rest);
-        }
-        self.log_total() - softplus(self.log_odds_and_entropy()[0] - margin)
-    }
-
-    /// Returns the true class's log-odds and the entropy of the prediction. The row must be held
-    /// out.
-    pub(crate) fn log_odds_and_entropy(self) -> [f32; 2] {
-        [self.rest & 0xffff, self.rest >> 16].map(|short| f32::from(short as i16) / SHORT_ONE)
+    pub(crate) fn log_rest(self) -> f32 {
+        f32::from_bits(self.rest)
     }
 
     /// Returns each row's next normalizer and its log-loss. `totals` must include every class
-    /// block. The results for held-out rows mean nothing: use [`Self::next_held_out`] for those.
+    /// block.
     ///
     /// A row's margin is taken off the true class's score in the normalizer, but not in the loss.
     /// Screening makes the measured `R` noisy, so a share `memory` of the next `R` is the old one.
@@ -251,29 +225,6 @@ impl Normalizer {
         let log_rest = old_log_total + total.log_mass(memory, old_mass);
         let log_total = log_rest + softplus(true_score - log_rest - margin);
         (Self::ordinary(log_total - shift, log_rest - shift), loss)
-    }
-
-    /// Returns a held-out row's next normalizer and its log-loss. The old `R` has no part in it,
-    /// and the margin applies only to `Z`.
-    pub fn next_held_out(self, total: PartialSum, margin: f32) -> (Self, f32) {
-        let old_log_total = self.log_total();
-        let log_rest = old_log_total + total.log_mass(0.0, 0.0);
-        let short = |bits: u32| f32::from(bits as i16) / SHORT_ONE;
-        let true_score = old_log_total + short(total.scores);
-        let loss = softplus(log_rest - true_score);
-        let log_total = true_score + loss;
-        // The entropy is `ln Z − Σ p·s`. The tiles measured scores and `p` against the old `Z`.
-        let growth = log_total - old_log_total;
-        let mean_score =
-            short(total.scores >> 16) * fast_exp(-growth) + short(total.scores) * fast_exp(-loss);
-        (
-            Self::held_out(
-                log_rest + softplus(true_score - log_rest - margin),
-                true_score - log_rest,
-                growth - mean_score,
-            ),
-            loss,
-        )
     }
 }
 
@@ -406,19 +357,10 @@ impl Mass {
         Self { row: row as u32 | SCORE, bits: score.to_bits() }
     }
 
-    /// Records the scores of a held-out row, relative to the last epoch's `ln Z`. `weighted_scores`
-    /// is the sum of `s · exp(s)` over the block's wrong classes. `true_score` is zero unless the
-    /// block has the true class.
+    /// Records a score, of which a sum keeps the highest. See [`PartialSum::highest_score`].
     #[inline(always)]
-    pub(crate) fn of_held_out(
-        row: usize,
-        true_score: f32,
-        weighted_scores: f32,
-        dither: f32,
-    ) -> Self {
-        let short = |x: f32| u32::from(x.mul_add(SHORT_ONE, dither).floor() as i16 as u16);
-        let true_score = if true_score == 0.0 { 0 } else { short(true_score) };
-        Self { row: row as u32 | SCORE, bits: short(weighted_scores) << 16 | true_score }
+    pub(crate) fn of_highest_score(row: usize, score: f32) -> Self {
+        Self::too_large(row, score + SCORE_ORIGIN)
     }
 }
 
@@ -431,8 +373,8 @@ impl Mass {
 #[repr(C)]
 pub struct PartialSum {
     mass: u32,
-    /// For most rows, the bits of the true class's score, to which other blocks add zero. For a
-    /// held-out row, two 16-bit sums: see [`Mass::of_held_out`]. See also [`DRIFT_BITS`].
+    /// The bits of the true class's score, to which other blocks add zero.
+    /// See also [`DRIFT_BITS`].
     scores: u32,
 }
 
@@ -450,13 +392,19 @@ impl PartialSum {
         if self.mass < OUT_OF_RANGE { in_range } else { steps / LOG_MASS_ONE }
     }
 
-    /// The logarithm of the sum of what [`Mass::of_wide_range`] recorded. The magnified sum is used if
-    /// it cannot have wrapped round.
-    pub(crate) fn log_of_wide_mass(self) -> f32 {
-        match (self.mass as f32) < (1_u32 << 31) as f32 / MAGNIFICATION {
-            true => fast_ln(self.scores.max(1) as f32 / MASS_ONE / MAGNIFICATION),
-            false => self.log_mass(0.0, 0.0),
+    /// The logarithm of the sum of what [`Mass::of_wide_range`] recorded, unless it is too small to tell.
+    /// The magnified sum is used if it cannot have wrapped round.
+    pub(crate) fn log_of_wide_mass(self) -> Option<f32> {
+        if self.mass as f32 >= (1_u32 << 31) as f32 / MAGNIFICATION {
+            return Some(self.log_mass(0.0, 0.0));
         }
+        (self.scores >= FEWEST_TELLING_UNITS)
+            .then(|| fast_ln(self.scores as f32 / MASS_ONE / MAGNIFICATION))
+    }
+
+    /// The highest of what [`Mass::of_highest_score`] recorded.
+    pub(crate) fn highest_score(self) -> f32 {
+        self.log_mass(0.0, 0.0) - SCORE_ORIGIN
     }
 
     /// Returns what [`Mass::of_true_class`] recorded.

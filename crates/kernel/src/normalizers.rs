@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use rotamax_base::{Arena, ArenaArray};
 
-use crate::{Examples, HeldOutSums, LANES, Normalizer, elementary::fast_ln, prefetch};
+use crate::{Examples, LANES, Normalizer, elementary::fast_ln, prefetch};
 
 /// A row's *level* is `hint − ln Z + LEVEL_ORIGIN` in fixed point, where this stands for 1.
 pub(crate) const LEVEL_STEPS: f32 = 4.0;
@@ -19,9 +19,6 @@ pub struct Normalizers {
     pub(crate) keys: ArenaArray<Keys>,
     /// For each of those vectors, the [`highest_key`], padded likewise.
     pub(crate) highest_keys: ArenaArray<Keys>,
-    held_out: HeldOutSums,
-    /// The number and the screening key of each held-out row.
-    pub(crate) held_out_rows: Vec<(u16, u16)>,
 }
 
 impl Normalizers {
@@ -45,51 +42,21 @@ impl Normalizers {
     pub fn new(rows: &Examples, values: &[Normalizer], arena: &Arena) -> Self {
         assert_eq!(rows.rows(), values.len(), "normalizers of another example block");
         let rows = rows.view();
-        let (mut held_out, mut held_out_rows) = (HeldOutSums::default(), Vec::new());
         let mut keys = arena.zeroed::<Keys>(rows.len().div_ceil(LANES));
         for (row, key) in cast_slice_mut(&mut keys)[..rows.len()].iter_mut().enumerate() {
             let target = rows.head(row).target;
             *key = screening_key(rows.relative_sizes[row], values[row], target.weight);
-            if target.is_held_out() {
-                held_out_rows.push((row as u16, *key));
-                held_out.add_row(values[row], target.weight);
-            }
         }
         let mut highest_keys = arena.zeroed::<Keys>(keys.len().div_ceil(LANES));
         for (highest, run) in cast_slice_mut(&mut highest_keys).iter_mut().zip(keys.iter()) {
             *highest = highest_key(run);
         }
-        Self {
-            values: arena.copy_of(values),
-            rows: rows.len(),
-            keys,
-            highest_keys,
-            held_out,
-            held_out_rows,
-        }
-    }
-
-    /// What the last epoch measured on this example block's held-out rows.
-    pub fn held_out(&self) -> &HeldOutSums {
-        &self.held_out
-    }
-
-    /// The same for the model of one of the `examples`' vector columns.
-    pub fn held_out_of_vectors(&self, examples: &Examples, column: usize) -> HeldOutSums {
-        let (mut sums, rows, vectors) =
-            (HeldOutSums::default(), examples.view(), examples.vectors(column));
-        let held_out = self.held_out_rows.iter().map(|&(row, _)| usize::from(row));
-        for row in held_out.filter(|&row| vectors.heads[row].is_present()) {
-            let normalizer = self.values[vectors.first_normalizer + row];
-            sums.add_row(normalizer, rows.head(row).target.weight);
-        }
-        sums
+        Self { values: arena.copy_of(values), rows: rows.len(), keys, highest_keys }
     }
 
     /// Prefetches what screening reads in every tile.
     #[inline(always)]
     pub(crate) fn prefetch_summary(&self) {
-        prefetch(self.held_out_rows.as_ptr(), self.held_out_rows.len());
         prefetch(self.highest_keys.as_ptr(), self.highest_keys.len());
     }
 

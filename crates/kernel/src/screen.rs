@@ -53,10 +53,6 @@ const CERTAIN: f32 = i16::MAX as f32;
 /// threshold.
 const LARGE_RELATIVE_VALUE: f32 = 1.25;
 
-/// A held-out row is always scored if other rows of its bucket have a chance of at least one in
-/// this many.
-const LARGEST_CERTAIN_BOOST: f32 = 32.0;
-
 /// With more terms than this in a tile, it is faster to find each run's highest hint afterwards.
 const MOST_TRACKED_TERMS: u64 = 2 * RUNS as u64;
 
@@ -399,7 +395,7 @@ impl Screen {
     #[inline(always)]
     pub fn choose<S: Simd>(
         &mut self,
-        (own_rows, held_out_rows, normalizers): (&[u16], &[(u16, u16)], &Normalizers),
+        (own_rows, normalizers): (&[u16], &Normalizers),
         (state, rule): (&ScreenState, &ScreenRule),
         intercepts: &[f32; LANES],
         (mut draw, step): (u32, f32),
@@ -415,10 +411,6 @@ impl Screen {
             ((level - level_of_bucket_zero) / LEVEL_STEPS as i16).clamp(0, BUCKETS as i16 - 1) as u8
         };
         let boosts = probabilities.map(|probability| CERTAIN / f32::from(probability));
-        for &(row, key) in held_out_rows {
-            let is_certain = held_out_boost(boosts[usize::from(bucket_of(row, key))]) == 1.0;
-            self.marks.mark_if(is_certain, row);
-        }
         own_rows.iter().for_each(|&row| self.marks.mark_if(true, row));
 
         // The keys are in main memory. In most runs, not even a row with the highest hint and the
@@ -497,14 +489,6 @@ fn levels(hints: &[u16; LANES], Keys(keys): &Keys) -> [i16; LANES] {
         levels[lane] = level(hints[lane], keys[lane]);
     }
     levels
-}
-
-/// Returns `1/π` for a held-out row, in a bucket where it is `boost` for other rows. A held-out row
-/// is always scored if the others have a fair chance. Otherwise the draw could miss the class that
-/// beats its true class, and a wrong answer would count as right.
-#[inline(always)]
-pub(crate) fn held_out_boost(boost: f32) -> f32 {
-    if boost <= LARGEST_CERTAIN_BOOST { 1.0 } else { boost }
 }
 
 /// A row's level, from its hint and its key in [`Keys`].

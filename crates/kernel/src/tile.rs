@@ -31,7 +31,7 @@ use crate::{
     hash::uniform_pair,
     mass::{MASS_LIMIT, SMALL_TOTAL_MASS},
     mix, prefetch,
-    screen::{Choice, Screen, held_out_boost},
+    screen::{Choice, Screen},
     set_bits,
     simd::{Routine, Simd, Vector, one_at, ones_before},
     terms::Terms,
@@ -118,18 +118,6 @@ pub struct BlockClasses {
     pub unseen_row_factors: [f32; LANES],
 }
 
-/// What an epoch does with the rows that are held out to fit the [`crate::Calibration`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HeldOutRows {
-    /// Held-out rows are scored as other rows are, but change no weights.
-    Scored,
-    /// Held-out rows change no weights, and are scored in more class blocks than usual, because
-    /// this epoch gives the final calibration.
-    Measured,
-    /// Held-out rows change the weights as other rows do.
-    Trained,
-}
-
 /// Everything that one tile reads and writes. [`Tile::run_on`] runs it.
 pub struct Tile<'a> {
     /// The example block.
@@ -153,9 +141,9 @@ pub struct Tile<'a> {
     /// A wrong class's gradient falls as its score is pushed down, so a large step overshoots. A push
     /// of `d` is therefore divided by one plus this times `d`.
     pub push_damping: f32,
-    /// What is done with the rows that are marked as held out.
-    pub held_out_rows: HeldOutRows,
-    /// Whether the tile measures each row's drift too. No row may then be held out.
+    /// Whether the rows that are marked as held out change the weights. They are scored either way.
+    pub trains_held_out_rows: bool,
+    /// Whether the tile measures each row's drift too.
     pub drift: Option<Drift>,
     /// How the masses will be added up. Only a tile with a step of zero may have floating sums.
     pub summing: Summing,
@@ -246,11 +234,8 @@ impl Tile<'_> {
         let own_rows = rows.own_rows(self.classes.index);
         prefetch(own_rows.as_ptr(), 1);
         screen.add_hints::<S>(rows, self.weights, state, work);
-        let is_measuring = self.held_out_rows == HeldOutRows::Measured;
-        let held_out = if is_measuring { &self.normalizers.held_out_rows[..] } else { &[] };
-        let rows = (own_rows, held_out, self.normalizers);
         screen.choose::<S>(
-            rows,
+            (own_rows, self.normalizers),
             (state, rule),
             self.intercepts,
             (self.first_draw, self.step),
@@ -347,7 +332,6 @@ impl Tile<'_> {
                 (usize::from(choice.row), boosts[usize::from(choice.bucket) % LANES]);
             let (target, (draw, dither)) = (rows.head(row).target, self.draws(row));
             let is_other = target.class_block() != self.classes.index;
-            let is_done = is_other & !(target.is_held_out() & !self.trains_held_out_rows());
             found[count] = Mass::of_wrong_classes(row, boosted(mass, boost), dither, coarse_bits);
             // Screening rounds these masses coarsely, so only the row's own block measures a small one.
             let is_too_small =
@@ -358,11 +342,11 @@ impl Tile<'_> {
                 found[count] = Mass::of_log(row, fast_ln(boosted(mass, boost)));
                 (is_out_of_range, is_zero) = (!PLAIN_MASSES.contains(&mass), false);
             }
-            count += usize::from(is_done & !is_out_of_range & !is_zero);
+            count += usize::from(is_other & !is_out_of_range & !is_zero);
             if let Some(drift) = self.drift {
                 let sum = (scored.drift, self.classes.count);
                 found[count] = Mass::of_drift(row, sum, drift, 0.0, dither);
-                count += usize::from(is_done & !found[count].is_zero());
+                count += usize::from(is_other & !found[count].is_zero());
             }
             if self.screen_rule.is_some() {
                 self.screen_state.record(choice.bucket, mass * target.weight.max(1.0), is_other);
@@ -370,7 +354,8 @@ impl Tile<'_> {
             }
             work.other_rows += u64::from(is_other);
             let passes = largest * boost * target.weight > draw * self.rule.sample_other_rows_below;
-            needed |= u32::from(passes & (self.step > 0.0) | !is_done | is_out_of_range) << place;
+            needed |=
+                u32::from(passes & self.learns_from(target) | !is_other | is_out_of_range) << place;
         }
         self.mass.extend_from_slice(&found[..count]);
         needed
@@ -392,8 +377,8 @@ impl Tile<'_> {
     }
 
     #[inline(always)]
-    fn trains_held_out_rows(&self) -> bool {
-        self.held_out_rows == HeldOutRows::Trained
+    fn learns_from(&self, target: Target) -> bool {
+        (self.step > 0.0) & (self.trains_held_out_rows | !target.is_held_out())
     }
 
     /// The uniform numbers that decide whether a row makes an update, and how its mass is rounded.
@@ -428,45 +413,32 @@ impl Tile<'_> {
         }
         let scores = scores.add(S::splat(-log_total));
         let masses = scores.exp();
-        if target.is_held_out() && (is_own || !self.trains_held_out_rows()) {
-            if self.held_out_rows == HeldOutRows::Measured {
-                boost = held_out_boost(boost);
-            }
-            let mass = masses.sum();
-            let weighted = masses.mul(scores).sum() * (boosted(mass, boost) / mass.max(1e-30));
-            self.mass.push(Mass::of_wrong_classes(row, boosted(mass, boost), dither, 0));
-            self.mass.push(Mass::of_held_out(row, true_score - log_total, weighted, dither));
-            if !self.trains_held_out_rows() {
-                return;
-            }
-        } else {
-            let mass = masses.sum();
-            let rounded = Mass::of_wrong_classes(row, mass, dither, 0);
-            if self.summing == Summing::Floating {
-                let log_mass = log_sum_exp(scores);
-                // This is the logarithm of what `boosted` gives.
-                let boosted = (log_mass + fast_ln(boost)).min(log_mass.max(0.0));
-                self.mass.push(Mass::of_log(row, boosted));
-            } else if self.is_too_large(mass) {
-                self.mass.push(Mass::too_large(row, log_sum_exp(scores)));
-            } else if self.is_too_small(rows, rounded, mass) {
-                self.mass.push(Mass::too_small(row, log_sum_exp(scores)));
-            } else if is_own {
-                self.mass.push(rounded);
-            }
-            if is_own {
-                let sum = (dot.sum() * unit, self.classes.count);
-                self.mass.push(match self.drift {
-                    None => Mass::of_true_class(row, true_score),
-                    Some(drift) => Mass::of_drift(row, sum, drift, true_score - log_total, dither),
-                });
-            }
+        let mass = masses.sum();
+        let rounded = Mass::of_wrong_classes(row, mass, dither, 0);
+        if self.summing == Summing::Floating {
+            let log_mass = log_sum_exp(scores);
+            // This is the logarithm of what `boosted` gives.
+            let boosted = (log_mass + fast_ln(boost)).min(log_mass.max(0.0));
+            self.mass.push(Mass::of_log(row, boosted));
+        } else if self.is_too_large(mass) {
+            self.mass.push(Mass::too_large(row, log_sum_exp(scores)));
+        } else if self.is_too_small(rows, rounded, mass) {
+            self.mass.push(Mass::too_small(row, log_sum_exp(scores)));
+        } else if is_own {
+            self.mass.push(rounded);
+        }
+        if is_own {
+            let sum = (dot.sum() * unit, self.classes.count);
+            self.mass.push(match self.drift {
+                None => Mass::of_true_class(row, true_score),
+                Some(drift) => Mass::of_drift(row, sum, drift, true_score - log_total, dither),
+            });
         }
 
         let mut true_class = None;
         if is_own {
             let margin = self.classes.margins[target.lane()];
-            let log_rest = normalizer.log_rest(target, margin);
+            let log_rest = normalizer.log_rest();
             let log_mass = true_score - margin - log_total;
             true_class = Some(TrueClass::new(target.lane(), log_mass, log_rest - log_total));
         }
@@ -480,7 +452,7 @@ impl Tile<'_> {
         let sample_below =
             if is_own { rule.sample_own_rows_below } else { rule.sample_other_rows_below };
         let size = largest * target.weight;
-        if size > draw * sample_below && self.step > 0.0 {
+        if size > draw * sample_below && self.learns_from(target) {
             let step =
                 (rule.step_cap / head.squared_norm()).min(self.step * target.weight.min(1.0));
             if target.weight > 1.0 {

@@ -120,6 +120,16 @@ impl<'a> VectorRows<'a> {
     }
 }
 
+/// One of the rows on which the calibration and the blend are fitted.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct BlendRow {
+    /// The row's number in its example block.
+    pub row: u32,
+    /// How many rows it counts as.
+    pub weight: f32,
+}
+
 /// Collects the vectors of an [`crate::Examples`]: every row of one column, and then those of the
 /// next. The default has no columns, and is for a job without vectors.
 #[derive(Default)]
@@ -130,7 +140,7 @@ pub struct VectorRowsBuilder {
     quads: Vec<Quad>,
     rows_by_class: Vec<u16>,
     class_starts: Vec<u32>,
-    blend_rows: Vec<u16>,
+    blend_rows: Vec<BlendRow>,
     /// How many normalizers the example block has beyond one for each row.
     pub(crate) further_normalizers: usize,
 }
@@ -138,7 +148,12 @@ pub struct VectorRowsBuilder {
 impl VectorRowsBuilder {
     /// Makes a builder for this many `rows`, in columns of these `lengths`. The example block will have
     /// this many `normalizers`, and these [`crate::Examples::blend_rows`].
-    pub fn new(lengths: &[usize], rows: usize, normalizers: usize, blend_rows: Vec<u16>) -> Self {
+    pub fn new(
+        lengths: &[usize],
+        rows: usize,
+        normalizers: usize,
+        blend_rows: Vec<BlendRow>,
+    ) -> Self {
         Self {
             rows,
             heads: Vec::with_capacity(rows * lengths.len()),
@@ -153,7 +168,7 @@ impl VectorRowsBuilder {
     /// numbers together.
     pub fn max_bytes((length, columns): (u32, u32), class_blocks: u32, rows: u64) -> u64 {
         let quads = quads_of(length as usize) + (columns as usize - 1) * quads_of(1);
-        let of_a_column = rows * (size_of::<VectorHead>() as u64 + 4)
+        let of_a_column = rows * (size_of::<VectorHead>() as u64 + 2)
             + 4 * (u64::from(class_blocks) * LANES as u64 + 1)
             + size_of::<ColumnPlace>() as u64;
         rows * 4 * quads as u64 + u64::from(columns) * of_a_column

@@ -110,10 +110,8 @@ impl Parent {
 
     fn novelty(&self, config: &Config, stats: &DataStats) -> Result<Novelty> {
         let provenance = &self.folder.manifest().provenance;
-        if provenance.config.recipe != RECIPE {
-            return Ok(Novelty::ALL);
-        }
-        let schedule = self.folder.schedule_for_child()?;
+        let has_this_recipe = provenance.config.recipe == RECIPE;
+        let schedule = if has_this_recipe { self.folder.schedule_for_child()? } else { Vec::new() };
         Schedule::novelty(
             (config, stats),
             self.inheritance.row_changes(),

@@ -218,7 +218,7 @@ impl Needs {
     /// The stored size of one `T` for each row, however the rows are cut into shards.
     fn per_row_bytes<T>(&self) -> u64 {
         let shape = self.footprint.layout().shape;
-        self.footprint.layout().all_normalizers() * size_of::<T>() as u64
+        self.footprint.layout().stored_normalizers() * size_of::<T>() as u64
             + u64::from(shape.example_blocks) * INDEX_BYTES
     }
 

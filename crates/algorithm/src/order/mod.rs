@@ -147,8 +147,9 @@ impl ClassOrder {
 
     /// The bytes to store, which start with the version of the recipe.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let with_vectors =
-            |bytes| self.vectors.iter().try_fold(bytes, |to, it| postcard::to_extend(it, to));
+        let with_vectors = |bytes| {
+            self.vectors.iter().try_fold(bytes, |to, it| postcard::to_extend(&(it, &it.sketch), to))
+        };
         let bytes = postcard::to_stdvec(&(RECIPE, self)).and_then(with_vectors);
         bytes.expect("it can be serialized")
     }
@@ -161,8 +162,11 @@ impl ClassOrder {
         let (mut order, mut rest): (Self, _) =
             postcard::take_from_bytes(rest).map_err(|_| damaged())?;
         while !rest.is_empty() {
-            let summary;
+            let mut summary: VectorSummary;
             (summary, rest) = postcard::take_from_bytes(rest).map_err(|_| damaged())?;
+            if recipe >= 9 {
+                (summary.sketch, rest) = postcard::take_from_bytes(rest).map_err(|_| damaged())?;
+            }
             order.vectors.push(summary);
         }
         let mut sorted = order.classes.clone();

@@ -351,12 +351,15 @@ impl Sampler {
         for (class, rows) in classes.zip(rows_by_class) {
             let (mut vectors, mut rows): (Vec<_>, Vec<_>) =
                 rows.into_iter().partition(|it| it.nonzeros == VECTOR);
+            // Copies would pass for rows that lie close to their class's mean.
+            vectors.sort_by_cached_key(Record::key);
+            vectors.dedup_by_key(|it| it.entries);
             let has_probes = self.vector_length > 0 && self.share_of(class, PROBES) > 0;
             let probes = [&mut rows, &mut vectors].map(|rows| {
                 let first = (0..rows.len())
                     .filter(|_| has_probes && rows.len() > 1)
                     .min_by_key(|&i| rows[i].key());
-                first.map(|i| rows.swap_remove(i))
+                first.map(|i| rows.remove(i))
             });
             for (feature, value) in rows.iter().flat_map(Record::entries) {
                 let sum: &mut i32 = sums.entry(feature).or_default();
@@ -383,7 +386,6 @@ impl Sampler {
             let nonzeros = row_length.saturating_mul(self.class_rows[class as usize]);
             Record::write(&mut profiles, (class, nonzeros), entries);
             if self.vector_length > 0 {
-                vectors.sort_by_cached_key(Record::key);
                 let vectors = vectors.iter().map(|record| record.numbers(self.vector_length));
                 let vectors = vectors.collect::<Result<Vec<_>>>()?;
                 let residuals = self.share_of(class, self.vectors.residuals) as usize;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DataStats, Shape, VectorBasis,
     matrix::{self, most_dense_columns, most_dense_features},
+    vector_facts::MeansSketch,
 };
 
 /// A typical number of a sampled vector is this many units.
@@ -99,6 +100,8 @@ pub(super) fn to_steps(numbers: impl Iterator<Item = f32>) -> Vec<i8> {
 /// One vector column's part of the sample, whose records have all columns end to end.
 #[derive(Clone, Debug)]
 pub(super) struct SampledColumn {
+    /// About how many different vectors the data has in it.
+    pub distinct: u64,
     /// Where its numbers are in a sampled row or a residual.
     pub places: Range<usize>,
     /// Where they are in a class's mean, which may have only the first of them.
@@ -112,8 +115,9 @@ impl SampledColumn {
         let lengths = || stats.vectors.iter().chain(&matrix).map(VectorBasis::length);
         let whole: usize = lengths().sum();
         let kept = whole.min(VectorSampling::new(stats.shape).mean_length as usize);
-        let mut last = Self { places: 0..0, mean_places: 0..0 };
-        Vec::from_iter(lengths().map(|length| {
+        let mut last = Self { distinct: 0, places: 0..0, mean_places: 0..0 };
+        Vec::from_iter(lengths().enumerate().map(|(column, length)| {
+            last.distinct = stats.distinct_vectors(column);
             let [start, mean_start] = [last.places.end, last.mean_places.end];
             last.places = start..start + length;
             last.mean_places = mean_start..mean_start + (length * kept).div_ceil(whole);
@@ -163,6 +167,7 @@ pub(super) struct ClassMeans {
     column: SampledColumn,
     whitener: Whitener,
     signal: f32,
+    sketch: MeansSketch,
     pub length: usize,
     /// Each class's numbers, end to end.
     steps: Vec<i8>,
@@ -181,7 +186,7 @@ impl ClassMeans {
         let (whole, length) = (column.places.len(), column.mean_places.len());
         let means = &Vec::from_iter(means.iter().map(|mean| &mean[column.mean_places.clone()]));
         let residuals = &present(residuals, &column.places);
-        let mut whitener = Whitener::fit(whole, residuals, least_shrinkage(stats.shape, whole));
+        let mut whitener = Whitener::fit(whole, residuals, least_shrinkage(stats.shape, &column));
         let squared_norm = |values: &[f32]| values.iter().map(|it| it * it).sum::<f32>();
         let (mut within, mut between) = (Vec::new(), Vec::new());
         whitener.whiten(whole, residuals.iter().map(|&row| ((), 1.0, row)), |(), values| {
@@ -198,7 +203,8 @@ impl ClassMeans {
         let typical =
             (mean_of_nonzero(&within) + mean_of_nonzero(&between)).max(0.1 * whole as f32);
         whitener.scale(column.steps_of_one() / typical.sqrt());
-        Self { column, whitener, signal: signal(stats, means, residuals), length, steps, units }
+        let (signal, sketch) = signal((stats, column.distinct), means, residuals);
+        Self { column, whitener, signal, sketch, length, steps, units }
     }
 
     /// Whitens sampled vectors, as far as the means go. Each has a tag, which it keeps.
@@ -237,6 +243,7 @@ impl ClassMeans {
             return VectorSummary {
                 whitener: self.whitener,
                 signal: self.signal,
+                sketch: self.sketch,
                 say_most,
                 neighbours: Vec::new(),
             };
@@ -265,7 +272,13 @@ impl ClassMeans {
         for (&class, found) in order.iter().zip(found.iter().flat_map(|it| it.chunks(NEIGHBOURS))) {
             neighbours[class as usize * NEIGHBOURS..][..NEIGHBOURS].copy_from_slice(found);
         }
-        VectorSummary { whitener: self.whitener, signal: self.signal, say_most, neighbours }
+        VectorSummary {
+            whitener: self.whitener,
+            signal: self.signal,
+            sketch: self.sketch,
+            say_most,
+            neighbours,
+        }
     }
 
     /// For each of `classes`, the closest class of each of the [`NEIGHBOURS`] closest `blocks`.
@@ -310,26 +323,40 @@ struct MeansOfABlock {
 
 /// Whitening draws the very rows that it was fitted to towards their classes' means, so that even noise
 /// seems to tell held-out rows apart. Returns the shrinkage that keeps this within [`MOST_LEAK`].
-fn least_shrinkage(shape: Shape, length: usize) -> f64 {
-    let leverage = length as f64 / shape.rows.max(1) as f64;
+fn least_shrinkage(shape: Shape, column: &SampledColumn) -> f64 {
+    let leverage = column.places.len() as f64 / column.distinct.max(1) as f64;
     leverage * (leverage * f64::from(shape.classes)).sqrt() / MOST_LEAK - 1.0
 }
 
-/// Estimates [`VectorSummary::signal`] by an analysis of variance.
-fn signal(stats: &DataStats, means: &[&[i8]], residuals: &[&[i8]]) -> f32 {
+/// Estimates [`VectorSummary::signal`] by an analysis of variance, for a column of `distinct` vectors,
+/// and sketches the `means`.
+fn signal(
+    (stats, distinct): (&DataStats, u64),
+    means: &[&[i8]],
+    residuals: &[&[i8]],
+) -> (f32, MeansSketch) {
     // The mean of more rows than this would be mostly the error of its rounding.
     let most_rows = VectorSampling::new(stats.shape).rows_wanted.min(1024);
     let squares = |row: &[i8]| row.iter().map(|&it| i32::from(it).pow(2)).sum::<i32>() as f64;
     let (mut sums, mut rows, mut between) = (vec![0.0; means[0].len()], 0.0_f64, 0.0);
+    let count_of = |rows: u64| {
+        (rows as f64 * distinct as f64 / stats.shape.rows as f64).clamp(1.0, most_rows as f64)
+    };
     for (mean, class) in means.iter().zip(&stats.classes) {
-        let count = class.rows.min(most_rows) as f64;
+        let count = count_of(class.rows);
         sums.iter_mut().zip(*mean).for_each(|(sum, &it)| *sum += count * f64::from(it));
         (rows, between) = (rows + count, between + count * squares(mean));
     }
     between -= sums.iter().map(|sum| sum * sum).sum::<f64>() / rows.max(1.0);
     let within: f64 = residuals.iter().map(|row| squares(&row[..sums.len()])).sum();
     let by_chance = within / residuals.len().max(1) as f64 * (means.len() - 1) as f64;
-    (1.0 - (by_chance + 1.0) / (between + 1.0)).max(0.0) as f32
+    let mut sketch = MeansSketch::default();
+    for (mean, class) in means.iter().zip(&stats.classes) {
+        let weight = count_of(class.rows).sqrt();
+        let centred = mean.iter().zip(&sums).map(|(&it, sum)| f64::from(it) - sum / rows);
+        sketch.add(class.label_key, centred.map(|it| weight * it));
+    }
+    ((1.0 - (by_chance + 1.0) / (between + 1.0)).max(0.0) as f32, sketch)
 }
 
 fn mean_of_nonzero(values: &[f32]) -> f32 {
@@ -347,6 +374,9 @@ pub(crate) struct VectorSummary {
     pub say_most: bool,
     /// Each class's neighbours, closest first. There are none if the classes are few.
     neighbours: Vec<u32>,
+    /// It is stored after the rest, since recipe 9.
+    #[serde(skip)]
+    pub sketch: MeansSketch,
 }
 
 impl VectorSummary {
@@ -354,6 +384,7 @@ impl VectorSummary {
     pub fn most_bytes(shape: Shape) -> u64 {
         let neighbours = u64::from(most_dense_columns(shape)) * NEIGHBOURS as u64;
         Whitener::memory_bytes(most_dense_features(shape))
+            + MeansSketch::BYTES * u64::from(most_dense_columns(shape))
             + 4 * neighbours * u64::from(shape.classes)
     }
 

@@ -16,6 +16,9 @@ const SHORT_ROW: f64 = 24.0;
 /// out of the class's block.
 pub(super) const ALWAYS_ADMITTED_LOG_ROWS: usize = 6;
 
+/// No row of a class with fewer rows than this is held out.
+pub(crate) const FEWEST_ROWS_TO_SPARE_ONE: u64 = 3;
+
 /// The settings that follow from the size of one class.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClassRule {
@@ -42,11 +45,7 @@ impl ClassRule {
         let capacity = (ln(stats.shape.features.into()) / ln(FEATURES_FOR_FULL_MARGIN)).max(0.5);
         let margin = by_size * competition(stats.shape).min(capacity);
         let admission = (1 << ALWAYS_ADMITTED_LOG_ROWS) as f32 / rows.max(1) as f32;
-        Self {
-            margin: margin as f32,
-            admission,
-            may_hold_out: rows >= 3 * u64::from(stats.repeats.max(1)),
-        }
+        Self { margin: margin as f32, admission, may_hold_out: rows >= FEWEST_ROWS_TO_SPARE_ONE }
     }
 
     /// The class's number of rows. Only the default recipe records it.
@@ -80,12 +79,16 @@ pub(super) fn worth_of_a_row(stats: &DataStats) -> f64 {
 /// not make the model fit them more closely. But the row with the fewest copies needs a whole step.
 /// See `journal/repeated-rows.md`.
 pub(super) fn copies(stats: &DataStats) -> f64 {
-    stats.fewest_repeats.max(1).into()
+    stats.copies.fewest_repeats.max(1).into()
 }
 
 /// Measures how plentiful the data is. It rises from 0 at 32 rows a class to 1 at 256, and is 0 for
 /// tiny data sets.
 pub(super) fn abundance(stats: &DataStats) -> f64 {
     let worth = rows_per_class(stats.shape) * worth_of_a_row(stats);
-    if stats.shape.rows < 4096 { 0.0 } else { (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0) }
+    if (stats.shape.rows as f64) < 4096.0 * copies(stats) {
+        0.0
+    } else {
+        (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0)
+    }
 }

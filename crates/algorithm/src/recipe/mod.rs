@@ -7,27 +7,26 @@
 //! matter.
 
 mod class_rule;
-mod hold_out;
 mod row_weights;
 mod step;
 
 use rotamax_kernel::{Calibration, ScreenRule, UpdateRule, exp, ln};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{
-    class_rule::ClassRule,
-    row_weights::RowWeights,
-    step::{Steps, WarmSteps},
-};
 use self::{
     class_rule::{ALWAYS_ADMITTED_LOG_ROWS, abundance, competition, rows_per_class},
-    hold_out::HoldOut,
     step::long_row_fall,
+};
+pub(crate) use self::{
+    class_rule::{ClassRule, FEWEST_ROWS_TO_SPARE_ONE},
+    row_weights::RowWeights,
+    step::{Steps, WarmSteps, copies_in_a_part},
 };
 use crate::{
     Config, DataStats, Layout, ParentBlock, Shape,
     brevity::{Brevity, USUAL_EPOCHS},
     columns::{LEAST_TYPICAL_VALUE, UnitOptions, Units},
+    hold_out::HoldOut,
     layout::is_dense,
 };
 
@@ -133,7 +132,7 @@ impl Recipe {
         };
         let norm = typical_norm(config, stats);
         let (c, step) = (c_of(config, norm, weights), first_steps.first);
-        let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.mean);
+        let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.unit);
         let first_step = steps.0.min(steps.1);
         let options = UnitOptions {
             penalises_small_columns: config.exact || config.c.is_some(),
@@ -277,7 +276,8 @@ impl Recipe {
         let inherited = parent.map(|block| block.calibration).filter(|it| it.temperature != 1.0);
         self.calibration = inherited.unwrap_or(usual);
         if parent.is_none() {
-            self.hold_out = HoldOut::new(shape.rows, config.epochs_for(shape));
+            self.hold_out =
+                HoldOut::new((shape.rows, stats.distinct_rows()), config.epochs_for(shape));
         }
     }
 
@@ -347,5 +347,5 @@ pub(crate) fn typical_norm(config: &Config, stats: &DataStats) -> f64 {
 /// The options' `C`, or else the default for rows with this typical `‖x‖²` and these weights.
 pub(crate) fn c_of(config: &Config, norm: f64, weights: RowWeights) -> f64 {
     let default = if config.exact { EXACT_C } else { DEFAULT_C };
-    config.c.unwrap_or(default / norm / weights.mean).clamp(1e-100, 1e100)
+    config.c.unwrap_or(default / norm / weights.unit).clamp(1e-100, 1e100)
 }

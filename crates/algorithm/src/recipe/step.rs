@@ -142,7 +142,12 @@ impl Steps {
 fn usual_step(stats: &DataStats, layout: &Layout) -> f64 {
     let least = if layout.screened { 2.0 } else { 3.0 };
     (2.7 * (32.0 / (rows_per_class(layout.shape) * worth_of_a_row(stats))).sqrt()).clamp(least, 8.0)
-        / (copies(stats) / mean_parts(layout)).max(1.0)
+        / copies_in_a_part(stats, layout)
+}
+
+/// How many copies of every row each part of a lap has.
+pub(crate) fn copies_in_a_part(stats: &DataStats, layout: &Layout) -> f64 {
+    (copies(stats) / mean_parts(layout)).max(1.0)
 }
 
 /// How many parts the lap of a row's own class block has, on average over the rows.
@@ -162,10 +167,11 @@ fn cold_step(config: &Config, stats: &DataStats, layout: &Layout) -> f64 {
     }
     // Large classes have had enough updates after a few epochs, so a short job raises their step
     // less. That does not hold for the weights of features that are in only a few rows.
-    let mut need = 1700.0 / rows_per_class;
+    let mut need = 1700.0 * copies(stats) / rows_per_class;
     let mut speedup = USUAL_EPOCHS / epochs;
     if layout.screened {
-        let rarity = 200.0 * f64::from(stats.shape.features) / stats.shape.nonzeros.max(1) as f64;
+        let rarity = 200.0 * copies(stats) * f64::from(stats.shape.features)
+            / stats.shape.nonzeros.max(1) as f64;
         need = need.max(rarity);
         // Most rare features are in rows of large classes, whose steps `Brevity::step_factor` lowers.
         speedup = speedup.max((1.3 * speedup - 0.3).min(rarity.sqrt()));
@@ -217,8 +223,7 @@ mod tests {
             typical_norm: 1.0,
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
-            repeats: 0,
-            fewest_repeats: 0,
+            copies: Default::default(),
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             row_length: row_length as f64,

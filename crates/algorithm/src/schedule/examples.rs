@@ -1,11 +1,10 @@
 //! Turns a stored example block into the form that tiles read.
 
-use foldhash::HashMap;
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{Examples, ExamplesBuilder, MAX_ROWS, Target, hash_words, mix};
+use rotamax_kernel::{Examples, ExamplesBuilder, MAX_ROWS, Target};
 
-use super::Schedule;
-use crate::{ExampleBlock, Limit, Row, blend::BlendFit, vector_rows};
+use super::{Schedule, held_out::HeldOutRows};
+use crate::{ExampleBlock, Limit, Row, vector_rows};
 
 impl Schedule {
     /// Turns the example block with this number into the form that tiles read.
@@ -34,10 +33,7 @@ impl Schedule {
             Limit::clamp(&self.limits, features, values);
             self.recipe.units.convert(features, values);
         };
-        let key = hash_words(&[self.seed, index.into()]);
-        let draws_of_copies = self.draws_of_copies(block);
-        let (mut blend_rows, most_blend_rows) =
-            (Vec::new(), self.layout.blend_rows(block.rows() as u64) as usize);
+        let mut held_out = HeldOutRows::new(self, index, block);
         for (number, row) in block.iter().enumerate() {
             let class = row.class as usize;
             let weight = row.weight * self.class_weights.get(class).ok_or_else(foreign)?;
@@ -58,23 +54,7 @@ impl Schedule {
                 || is_matrix
                 || self.vectors.is_empty()
                 || self.layout.blends_sparse_part();
-            // Copies of a row are held out together, or the blend would be fitted to rows that were learnt.
-            let draw = match row.vector.filter(|_| !self.vectors.is_empty()) {
-                Some(vector) => vector_rows::hash_of_row(self.seed, (row.class, &features, vector)),
-                None => match draws_of_copies.get(number) {
-                    Some(&Some(shared)) => shared,
-                    _ => mix(key.wrapping_add(number as u64)),
-                },
-            };
-            let draw = draw as f64 / u64::MAX as f64;
-            let is_held_out = draw < self.recipe.hold_out.share
-                && self.class_rules[class].may_hold_out
-                && is_scored;
-            let is_unseen = |fit: &BlendFit| is_held_out || !fit.on_held_out_rows;
-            if blend_rows.len() < most_blend_rows && self.blend_fit.as_ref().is_some_and(is_unseen)
-            {
-                blend_rows.push(number as u16);
-            }
+            let is_held_out = is_scored && held_out.consider(number, row, weight);
             let factor = if is_held_out { self.recipe.hold_out.weight } else { 1.0 };
             let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
             // The sum of no values is negative zero, and adding zero makes it positive.
@@ -85,32 +65,8 @@ impl Schedule {
                 &values,
             );
         }
-        if !self.vectors.is_empty() {
-            builder.set_vectors(vector_rows::whiten(
-                &self.vectors,
-                &self.layout,
-                (block, blend_rows),
-                read,
-            ));
-        }
+        let rows = (block, held_out.into_measured());
+        builder.set_vectors(vector_rows::whiten(&self.vectors, &self.layout, rows, read));
         Ok(builder.finish(index, self.layout.class_blocks(), self.recipe.hinted_features))
-    }
-
-    /// If the data's rows have been repeated, returns for each row of the `block` a draw that all its
-    /// copies share. They must be held out together, or the calibration would be fitted to rows that
-    /// were learnt. A row that is far commoner than the repeats explain gets none: it will come again
-    /// in new data, and its copies would outnumber the other held-out rows.
-    fn draws_of_copies(&self, block: &ExampleBlock) -> Vec<Option<u64>> {
-        if self.repeats == 0 {
-            return Vec::new();
-        }
-        let add = |hash, (feature, value): (u32, f32)| {
-            mix(hash ^ (u64::from(feature) << 32 | u64::from(value.to_bits())))
-        };
-        let draw = |row: Row| row.nonzeros().fold(hash_words(&[self.seed, row.class.into()]), add);
-        let (draws, mut copies) = (Vec::from_iter(block.iter().map(draw)), HashMap::default());
-        draws.iter().for_each(|&draw| *copies.entry(draw).or_insert(0) += 1);
-        let is_usual = |draw: &u64| copies[draw] <= 2 * u32::from(self.repeats);
-        draws.into_iter().map(|draw| Some(draw).filter(is_usual)).collect()
     }
 }

@@ -6,9 +6,11 @@ use rotamax_kernel::{Calibration, LANES, WeightRow, hash_words, nonzero_lanes};
 use super::Schedule;
 use crate::{
     ClassBlock, Column,
+    blend::{self, BlendFit},
     class_block::{FINISHED, HEADER_BYTES, Header, ScaledColumn, StoredVectors},
     columns::Units,
     encoding::RowWriter,
+    lap_losses::LapLosses,
     shrinkage::Shrinkage,
 };
 
@@ -19,35 +21,43 @@ const SMALL_CLASS_ROWS: f64 = 32.0;
 const COMMON_ROWS_IN_A_PART: u64 = 128;
 
 impl Schedule {
-    /// Marks the header of a block that has met every example block as finished.
-    pub(crate) fn finish_header(&self, header: &mut Header) {
-        // Epoch 1 scores a model that is changing fast, against normalizers that are only a guess.
-        // So the first held-out sums worth using are those that epoch 2 leaves for epoch 3.
-        let held_out = std::mem::take(&mut header.held_out);
-        // In a blend, the sparse part's own calibration is only an input of the fit.
-        let is_needed = self.blend_fit.as_ref().is_none_or(|it| it.epoch + 1 == header.epoch);
-        let has_sums = self.working_epoch(header.epoch) >= 3
-            && header.epoch <= self.recipe.hold_out.epochs + 1;
-        if is_needed && has_sums {
-            header
-                .set_calibration(held_out.fit(self.recipe.calibration, self.layout.shape.classes));
-            if header.epoch == self.epochs {
-                header.temperature =
-                    self.brevity(header.index).final_temperature(header.temperature);
-            }
-        }
+    /// The fit that ends this epoch's laps, if any does. It follows the epoch that measures. One that was
+    /// measured on held-out rows is made again in the last, by when the scores have grown or shrunk.
+    pub(crate) fn fit_in(&self, epoch: u32) -> Option<&BlendFit> {
+        let is_due =
+            |it: &&BlendFit| epoch == it.epoch + 1 || (it.on_held_out_rows && epoch == self.epochs);
+        self.blend_fit.as_ref().filter(is_due)
+    }
+
+    /// Marks the header of a block that has met every example block as finished. If its lap has
+    /// collected `losses`, it fits the calibration, and returns the weights of the vector columns.
+    pub(crate) fn finish_header(
+        &self,
+        header: &mut Header,
+        losses: &LapLosses,
+    ) -> Option<Vec<f32>> {
         (header.part, header.tiles_done) = (FINISHED, 0);
+        let (fit, has_sparse) = (self.fit_in(header.epoch)?, self.has_sparse_part());
+        let parts = fit.parts.len();
+        let mut presence = vec![1.0; parts - self.vector_facts.len()];
+        presence.extend(self.vector_facts.iter().map(|it| it.share));
+        let (mut weights, odds_compression) = fit.fit(&losses.by_direction(parts), &presence);
+        weights.iter_mut().zip(losses.growth(parts)).for_each(|(weight, growth)| *weight /= growth);
+        let temperature = 1.0 / blend::with_weights(&weights, has_sparse).sparse;
+        header.set_calibration(Calibration { temperature, odds_compression });
+        Some(weights.split_off(has_sparse.into()))
     }
 
     /// Makes the block that ends a lap or a part of one. `write_rows` must give the rows to its
-    /// argument in feature order, and `vectors` is what the block has for vector columns.
+    /// argument in feature order, `vectors` is what the block has for vector columns, and `losses` are
+    /// those that it carries.
     ///
     /// Weights under `least` are dropped, except those of [common](Self::common_features)
     /// features. If the block is then over the layout's bounds, the limit is raised for every
     /// feature and `write_rows` is called again. `bytes` is working memory.
     pub(crate) fn finish_block(
         &self,
-        (mut header, vectors): (Header, &StoredVectors),
+        (mut header, vectors, losses): (Header, &StoredVectors, &[u64]),
         mut least: i16,
         bytes: &mut Vec<u8>,
         mut write_rows: impl FnMut(&mut FinalRows) -> Result<()>,
@@ -87,7 +97,7 @@ impl Schedule {
                     (intercept / f64::from(header.temperature) + shift) as f32;
             }
             let columns = [&rows.used_columns[..], &vectors.columns].concat();
-            return Ok(ClassBlock::assemble(header, &vectors.section, &columns, bytes));
+            return Ok(ClassBlock::assemble(header, &vectors.section, &columns, (bytes, losses)));
         }
     }
 

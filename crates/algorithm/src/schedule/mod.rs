@@ -3,27 +3,31 @@
 
 mod examples;
 mod finish;
+mod held_out;
 mod normalizers;
 mod stored;
 
 use std::borrow::Cow;
 
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{BlockClasses, LANES, ScreenState, UNUSED_LANE, exp, ln};
+use rotamax_kernel::{Blend, BlockClasses, LANES, ScreenState, UNUSED_LANE, exp, ln};
 use serde::{Deserialize, Serialize};
 
 pub use self::normalizers::LossSum;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, DataStats, InheritedColumns, Layout, Limit,
-    Novelty, ParentBlock, RECIPE,
+    Novelty, ParentBlock, RECIPE, Shape,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
+    changes,
     class_block::{FINISHED, Header, StoredVectors},
     columns::LEAST_TYPICAL_VALUE,
+    hold_out::HoldOut,
     layout::{BlockContents, block_width},
     recipe::{ClassRule, Recipe, RowWeights, Steps, WarmSteps},
     shape::label_key,
+    vector_facts::VectorFacts,
     vector_recipe::{self, VectorRecipe},
 };
 
@@ -32,6 +36,9 @@ const MIN_PRIOR: f64 = 1e-12;
 
 /// [`balancing`] counts each class as having this many more rows, because little is known of a tiny one.
 const BALANCING_EXTRA_ROWS: f64 = 8.0;
+
+/// A weight that learns from more rows than this loses its noise at a still smaller step. See [`Schedule::share_left`].
+const ROWS_THAT_CALM_A_WEIGHT: f64 = 8.0;
 
 /// One job's class blocks and settings. Epochs count from 1, and epoch 0 is the initial state.
 ///
@@ -51,23 +58,22 @@ pub struct Schedule {
     pub(crate) block_members: Vec<BlockMembers>,
     /// For each class, its class block times [`LANES`], plus its lane.
     positions: Vec<u32>,
-    /// For each class, the factor on its rows' own weights. The products average 1 over the data
-    /// set.
+    /// For each class, the factor on its rows' own weights. A product of 1 is learnt as one
+    /// copy of a row.
     pub(crate) class_weights: Vec<f32>,
     /// For each class, its share of the total weight.
     priors: Vec<f32>,
     /// For each class, the settings that follow from its size.
     class_rules: Vec<ClassRule>,
-    /// The job's limits, in the units of the example blocks. They are stored after all the rest.
+    /// The job's limits, in the units of the example blocks. See [`stored`] for this field and
+    /// the later ones.
     #[serde(skip)]
     limits: Vec<Limit>,
     /// Whether a weight of a split lap gets the same share of the parts' penalties as of their
-    /// changes. Otherwise it gets their sum, which the default `C` was tuned with. This is stored
-    /// last, and only if it is set, so that other jobs' schedules keep their bytes.
+    /// changes. Otherwise it gets their sum, which the default `C` was tuned with.
     #[serde(skip)]
     pub(crate) averages_penalty: bool,
-    /// How many numbers each vector column has. This, `vectors` and `blend_fit` follow
-    /// `averages_penalty`, if the job has any of them.
+    /// How many numbers each vector column has.
     #[serde(skip)]
     pub(crate) vector_lengths: Vec<u32>,
     /// How each vector column is trained, unless the sparse tiles do that.
@@ -75,13 +81,22 @@ pub struct Schedule {
     pub(crate) vectors: Vec<VectorRecipe>,
     #[serde(skip)]
     pub(crate) blend_fit: Option<BlendFit>,
-    /// The steps of a warm start's inherited classes. Since recipe 8 they are stored after the recipe's number.
+    /// The steps of a warm start's inherited classes.
     #[serde(skip)]
     pub(crate) warm_steps: WarmSteps,
-    /// The data's [`DataStats::repeats`], which are stored after the `warm_steps`.
+    /// Only recipe 8 used this. It is kept so that such a schedule can be written again as it was.
     #[serde(skip)]
     repeats: u8,
-    /// Each class's [`balancing`] shift, if the job has any. They are stored after the `repeats`.
+    /// See [`mean_copies`].
+    #[serde(skip)]
+    mean_copies: Option<f32>,
+    /// How many copies a row is learnt as, on average, because of its weight.
+    #[serde(skip)]
+    mean_weight: f64,
+    /// One for each vector column that is trained apart.
+    #[serde(skip)]
+    pub(crate) vector_facts: Vec<VectorFacts>,
+    /// Each class's [`balancing`] shift, if the job has any.
     #[serde(skip)]
     pub(crate) balancing: Vec<f32>,
     /// It is under [`RECIPE`] if an earlier release made the schedule, which then only describes a
@@ -111,7 +126,10 @@ impl Schedule {
         novelty: &Novelty,
     ) -> Result<Self> {
         Self::check(config, stats)?;
-        if parent.first().is_some_and(|it| does_better_cold((config, stats, order), it, novelty)) {
+        let vector_facts = vector_facts(config, stats, order);
+        let of_parent = parent.first().map(|it| novelty.without_other_encoders(it, &vector_facts));
+        let of_parent = of_parent.as_ref();
+        if of_parent.is_some_and(|it| does_better_cold((config, stats, order), it, novelty)) {
             let cold = Self::new(&Config { parent: None, ..config.clone() }, stats, order, &[])?;
             return Ok(cold.after_an_idle_epoch());
         }
@@ -135,17 +153,17 @@ impl Schedule {
 
         let (factors, totals) = class_weights(config, stats)?;
         let total: f64 = totals.iter().sum();
-        let weights = RowWeights::new(stats, &totals);
+        let weights = RowWeights::new(config, stats, (&factors, &totals));
         let priors = Vec::from_iter(totals.iter().map(|it| (it / total).max(MIN_PRIOR) as f32));
         let mut vectors = VectorRecipe::of_columns(
             (config, stats, &layout),
             order,
-            (&positions, &priors, total),
+            (&positions, &priors, weights),
         )?;
         let summaries = order.vectors(stats).unwrap_or_default();
         let stats = &*sparse_stats(stats, &layout);
-        let steps = Steps::new(config, stats, &layout, parent.first().map(|_| novelty));
-        let mut recipe = Recipe::new(config, stats, &layout, (weights, steps), parent.first());
+        let steps = Steps::new(config, stats, &layout, of_parent.map(|_| novelty));
+        let mut recipe = Recipe::new(config, stats, &layout, (weights, steps), of_parent);
         let class_rules = Vec::from_iter(
             stats.classes.iter().map(|class| ClassRule::new(config, stats, class.rows)),
         );
@@ -154,7 +172,7 @@ impl Schedule {
         let blend_fit = vector_recipe::plan_blend(
             &mut vectors,
             (&layout, &summaries),
-            parent.first(),
+            of_parent,
             (&mut recipe, rows_to_spare),
         );
         let penalty = 1.0 / (recipe.c * total);
@@ -169,7 +187,10 @@ impl Schedule {
         Ok(Self {
             limits: limits.map(|limit| limit.rescaled(&stats.columns)).collect(),
             recipe_number: RECIPE,
-            repeats: stats.repeats,
+            repeats: 0,
+            vector_facts,
+            mean_copies: mean_copies(stats),
+            mean_weight: weights.mean / weights.unit,
             balancing: balancing(config, stats),
             warm_steps: steps.of_inherited_classes(novelty),
             averages_penalty: config.c.is_some()
@@ -184,7 +205,7 @@ impl Schedule {
             positions,
             class_weights: factors
                 .iter()
-                .map(|f| ((f / weights.mean) as f32).min(f32::MAX))
+                .map(|f| ((f / weights.unit) as f32).min(f32::MAX))
                 .collect(),
             priors,
             vector_lengths: stats.vectors.iter().map(|basis| basis.length() as u32).collect(),
@@ -291,7 +312,7 @@ impl Schedule {
     /// the logarithm of its class's prior probability.
     pub fn initial_block(&self, class_block: u32) -> ClassBlock {
         self.finish_block(
-            (self.initial_header(class_block), &StoredVectors::default()),
+            (self.initial_header(class_block), &StoredVectors::default(), &[]),
             0,
             &mut Vec::new(),
             |_| Ok(()),
@@ -314,6 +335,20 @@ impl Schedule {
             header.intercepts[lane] = self.log_prior(class);
         }
         header
+    }
+
+    /// Whether the sparse tiles train any of the model's parts.
+    pub(crate) fn has_sparse_part(&self) -> bool {
+        self.vectors.is_empty() || self.layout.blends_sparse_part()
+    }
+
+    /// The blends that the job measures.
+    pub(crate) fn blends(&self) -> Vec<Blend> {
+        self.blend_fit.iter().flat_map(|fit| fit.blends(self.has_sparse_part())).collect()
+    }
+
+    pub(crate) fn log_classes(&self) -> f32 {
+        ln(self.layout.shape.classes.into()) as f32
     }
 
     pub(crate) fn log_prior(&self, class: u32) -> f32 {
@@ -350,6 +385,11 @@ impl Schedule {
             (block.margins[lane], block.admission[lane]) = (rule.margin, rule.admission);
             block.step_factors[lane] =
                 self.brevity(index).step_factor(rule.rows(), self.layout.shape);
+            if !self.layout.screened {
+                let lap = self.layout.block(index);
+                block.step_factors[lane] *=
+                    changes::step_factor(lap.parts, lap.own_rows, rule.rows());
+            }
             if self.parent_block(index).is_some() {
                 block.step_factors[lane] *= self.warm_steps.factor(class);
                 if self.layout.screened {
@@ -378,17 +418,28 @@ impl Schedule {
     /// The share of the job that is left in the middle of a tile, as far as its step is concerned.
     /// The arguments are those of [`Self::step`].
     pub(crate) fn share_left(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
+        let left_in = |epoch: u32| {
+            let epochs = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
+            epochs / f64::from(self.epochs - self.measuring_epochs)
+        };
+        if epoch != self.recipe.hold_out.epochs {
+            return left_in(epoch);
+        }
         // The calibration must fit the final model, which a large step would hide under its noise.
-        let epoch = if epoch == self.recipe.hold_out.epochs { self.epochs - 1 } else { epoch };
-        let epochs_left = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
-        epochs_left / f64::from(self.epochs - self.measuring_epochs)
+        let Shape { rows, features, classes, example_blocks, .. } = self.layout.shape;
+        let rows_of_part = rows as f64 * tiles as f64 / f64::from(example_blocks);
+        let copies = f64::from(self.mean_copies.unwrap_or(1.0));
+        let rows_per_weight =
+            rows_of_part / copies / f64::from(features.max(1)) / f64::from(classes);
+        left_in(self.epochs - 1) * (ROWS_THAT_CALM_A_WEIGHT / rows_per_weight).sqrt().min(1.0)
     }
 
     /// The logarithm of the factor by which the L2 penalty shrinks the weights in a tile with this
     /// step. Every tile counts as an equal share of the rows, whether it scores them or not.
     pub(crate) fn log_decay(&self, step: f64) -> f64 {
         let shape = self.layout.shape;
-        -step * self.penalty * shape.rows as f64 / f64::from(shape.example_blocks)
+        -step * self.penalty * self.mean_weight * shape.rows as f64
+            / f64::from(shape.example_blocks)
     }
 }
 
@@ -407,9 +458,31 @@ fn does_better_cold(
             && stats.vectors.len() + usize::from(stats.shape.nonzeros > 0) > 1
             && (parent.had_few_rows || !parent.has_blend_for(&summaries, stats.shape.nonzeros > 0))
     };
+    let is_outdated = novelty.is_parent_outdated.unwrap_or(!parent.had_many_rows);
     let has_new_part = parent.has_new_sparse_part || parent.vector_weights.contains(&None);
     (!config.exact && !parent.had_many_rows && (has_new_part || has_other_blend()))
-        || (novelty.is_parent_outdated && config.epochs_for(stats.shape) >= usual_epochs)
+        || (is_outdated && config.epochs_for(stats.shape) >= usual_epochs)
+}
+
+fn vector_facts(config: &Config, stats: &DataStats, order: &ClassOrder) -> Vec<VectorFacts> {
+    let summaries = order.vectors(stats).unwrap_or_default();
+    let columns = summaries.iter().take(stats.vectors.len()).filter(|_| !config.exact);
+    Vec::from_iter(columns.enumerate().map(|(column, summary)| VectorFacts {
+        share: stats.share_with_vector(column),
+        signal: summary.signal,
+        sketch: summary.sketch.clone(),
+    }))
+}
+
+/// How often a distinct row occurs on average, or `None` if new rows are bound to be copies too. They are
+/// if a row has only one feature, or if a few features make up too few distinct rows to hold any out.
+fn mean_copies(stats: &DataStats) -> Option<f32> {
+    let (shape, distinct) = (stats.shape, stats.distinct_rows());
+    let is_exhausted = HoldOut::most_rows(distinct) == 0
+        && u64::from(shape.features) <= distinct
+        && stats.copies.repeats == 0;
+    let are_by_chance = stats.vectors.is_empty() && (shape.nonzeros <= shape.rows || is_exhausted);
+    (!are_by_chance).then_some((shape.rows as f32 / distinct as f32).max(1.0))
 }
 
 /// The statistics of what the sparse tiles see of the data.
@@ -437,7 +510,7 @@ fn balancing(config: &Config, stats: &DataStats) -> Vec<f32> {
     }
     let classes = stats.classes.iter();
     let even_share = classes.clone().map(|it| it.weight).sum::<f64>() / classes.len() as f64;
-    let extra_rows = BALANCING_EXTRA_ROWS * f64::from(stats.repeats.max(1));
+    let extra_rows = BALANCING_EXTRA_ROWS * f64::from(stats.copies.repeats.max(1));
     let weights = classes.map(|it| it.weight * (1.0 + extra_rows / it.rows.max(1) as f64));
     weights.map(|weight| if weight > 0.0 { ln(even_share / weight) as f32 } else { 0.0 }).collect()
 }

@@ -4,7 +4,10 @@ use rotamax_kernel::{Blend, Drift, Examples, Summing, Target};
 use serde::{Deserialize, Serialize};
 
 use super::Schedule;
-use crate::{Normalizer, PartialSum};
+use crate::{
+    Normalizer, PartialSum,
+    lap_losses::{LapLosses, score_size},
+};
 
 /// The `ln Z` that a warm start measures its first masses against. Screening scores too few blocks for
 /// a row whose own is far lower, and needlessly many if it is far higher.
@@ -22,8 +25,8 @@ pub struct LossSum(u64);
 
 impl LossSum {
     #[inline]
-    fn of_row(loss: f32, target: Target) -> Self {
-        Self((f64::from(loss) * f64::from(target.weight) * LOSS_ONE + 0.5) as u64)
+    fn of_row(loss: f32, target: Target, mean_weight: f64) -> Self {
+        Self((f64::from(loss) * f64::from(target.weight) * (LOSS_ONE / mean_weight) + 0.5) as u64)
     }
 
     /// The mean loss, if the sum is over `rows` rows.
@@ -42,15 +45,14 @@ impl Schedule {
     pub fn initial_normalizers(&self, examples: &Examples) -> Vec<Normalizer> {
         let has_weights = self.measuring_epochs > 0 && !self.starts_afresh();
         let log_total = if has_weights { UNMEASURED_LOG_TOTAL } else { 0.0 };
-        let normalizer = |target: Target| {
-            Normalizer::new(log_total, self.priors[self.class_of(target)].into(), target)
-        };
+        let normalizer =
+            |target: Target| Normalizer::new(log_total, self.priors[self.class_of(target)].into());
         // The rows' vectors start from the same guess, and nothing reads the blend's first normalizers.
         let of_rows = Vec::from_iter(examples.targets().map(normalizer));
-        match self.layout.blends() {
-            true => of_rows.into_iter().cycle().take(examples.rows()).collect(),
-            false => of_rows,
-        }
+        let mut all =
+            Vec::from_iter(of_rows.into_iter().cycle().take(examples.first_blend_normalizer()));
+        all.resize(examples.rows(), Normalizer::holding(0.0));
+        all
     }
 
     #[inline]
@@ -73,7 +75,7 @@ impl Schedule {
             for target in examples.targets() {
                 let share = if target.is_held_out() { self.recipe.hold_out.weight } else { 1.0 };
                 let loss = -self.log_prior(self.class_of(target) as u32) / share;
-                sum.add(LossSum::of_row(loss, target));
+                sum.add(LossSum::of_row(loss, target, self.mean_weight));
             }
             return (old.to_vec(), sum);
         }
@@ -88,16 +90,14 @@ impl Schedule {
                 total,
             )
         };
-        if self.vectors.is_empty() {
-            return of_sparse_part(old, total);
-        }
         // No tile scores the blend of every row, so the loss is that of its best part.
         let (mut next, mut loss) = (Vec::with_capacity(old.len()), LossSum(u64::MAX));
+        let mut sizes = Vec::new();
         let columns = self.vectors.iter().enumerate().map(Some);
-        for part in self.layout.blends_sparse_part().then_some(None).into_iter().chain(columns) {
+        for part in self.has_sparse_part().then_some(None).into_iter().chain(columns) {
             let rows = next.len()..next.len() + examples.targets().len();
             let (old, total) = (&old[rows.clone()], &total[rows]);
-            let (of_part, LossSum(own_loss)) = match part {
+            let (of_part, LossSum(own_loss), size) = match part {
                 None => of_sparse_part(old, total),
                 Some((column, recipe)) => self.next_of_rows(
                     (epoch, (0.0, true)),
@@ -108,24 +108,51 @@ impl Schedule {
                 ),
             };
             next.extend(of_part);
+            sizes.push(Normalizer::holding(size));
             loss.0 = loss.0.min(own_loss);
         }
-        let fit = self.blend_fit.as_ref().filter(|fit| fit.epoch == epoch);
-        let measured = fit.map(|fit| fit.candidates(self.layout.blends_sparse_part()));
-        next.extend(Blend::losses(&measured.unwrap_or_default(), examples, &total[next.len()..]));
+        let rest = (&old[next.len()..], &total[next.len()..]);
+        next.extend(self.lap_losses(epoch, examples, rest, &sizes));
+        next.resize(old.len(), Normalizer::holding(0.0));
         (next, loss)
     }
 
-    /// What [`Self::next_normalizers`] returns, for one softmax model. `are_scored` says for each row
+    /// The normalizers that hold an example block's part of the [`LapLosses`] after this epoch. `old` and
+    /// `total` start where the rows' own end, and `sizes` are the parts' latest.
+    fn lap_losses(
+        &self,
+        epoch: u32,
+        examples: &Examples,
+        (old, total): (&[Normalizer], &[PartialSum]),
+        sizes: &[Normalizer],
+    ) -> Vec<Normalizer> {
+        let Some(fit) = self.blend_fit.as_ref().filter(|it| it.epoch <= epoch && !old.is_empty())
+        else {
+            return Vec::new();
+        };
+        if fit.epoch == epoch {
+            let losses = Blend::losses(&self.blends(), (examples, self.log_classes()), total);
+            let losses = losses.iter().flat_map(|it| it.values());
+            let losses = losses.map(|&loss| Normalizer::holding(loss as f32));
+            return losses.chain(sizes.iter().flat_map(|&size| [size; 2])).collect();
+        }
+        let mut kept = old[..LapLosses::count(self.layout.shape)].to_vec();
+        let latest = kept.iter_mut().rev().step_by(2);
+        latest.zip(sizes.iter().rev()).for_each(|(to, &size)| *to = size);
+        kept
+    }
+
+    /// What [`Self::next_normalizers`] returns, for one softmax model, and its [`score_size`].
+    /// `are_scored` says for each row
     /// whether that model's tiles score it, and `margin` gives each class's.
     fn next_of_rows(
         &self,
         (epoch, (memory, is_screened)): (u32, (f32, bool)),
-        (examples, are_scored): (&Examples, impl Iterator<Item = bool>),
+        (examples, are_scored): (&Examples, impl Iterator<Item = bool> + Clone),
         margin: impl Fn(usize) -> f32,
         old: &[Normalizer],
         total: &[PartialSum],
-    ) -> (Vec<Normalizer>, LossSum) {
+    ) -> (Vec<Normalizer>, LossSum, f32) {
         // The normalizers that a job starts with are a guess, which is not worth keeping.
         let memory = if self.working_epoch(epoch) == 1 { 0.0 } else { memory };
         let margins = Vec::from_iter(examples.targets().map(|it| margin(self.class_of(it))));
@@ -133,21 +160,25 @@ impl Schedule {
             Summing::Fixed => Normalizer::next_all(old, total, &margins, memory, self.drift(epoch)),
             Summing::Floating => Normalizer::all_measured(old, total, &margins),
         };
+        let rows = examples.targets().zip(are_scored.clone()).zip(&losses);
+        let learnt =
+            rows.filter(|((it, is_scored), _)| *is_scored && !it.is_held_out() && it.weight > 0.0);
+        let size = score_size(learnt.map(|(_, &loss)| loss));
         let mut sum = LossSum::default();
         for (row, (target, is_scored)) in examples.targets().zip(are_scored).enumerate() {
             if !is_scored {
                 (next[row], losses[row]) =
                     (old[row].rounded(), -self.log_prior(self.class_of(target) as u32));
-            } else if target.is_held_out() {
-                (next[row], losses[row]) = old[row].next_held_out(total[row], margins[row]);
-                losses[row] /= self.recipe.hold_out.weight;
             } else if is_screened {
                 // Screening only estimates a row's mass, so more precision would keep only noise.
                 next[row] = next[row].rounded();
             }
-            sum.add(LossSum::of_row(losses[row], target));
+            if target.is_held_out() {
+                losses[row] /= self.recipe.hold_out.weight;
+            }
+            sum.add(LossSum::of_row(losses[row], target, self.mean_weight));
         }
-        (next, sum)
+        (next, sum, size)
     }
 
     /// How an epoch adds up each row's mass.

@@ -11,10 +11,19 @@ const STAND_IN: u32 = 0;
 impl Schedule {
     /// The bytes to store, which start with the version of the recipe.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let since_recipe_8 = (&self.warm_steps, self.repeats, &self.balancing);
-        let start = (self.recipe_number, since_recipe_8, self, &self.limits);
+        let mut front = postcard::to_stdvec(&self.recipe_number);
+        if self.recipe_number >= 8 {
+            let since_recipe_8 = (&self.warm_steps, self.repeats, &self.balancing);
+            front = front.and_then(|bytes| postcard::to_extend(&since_recipe_8, bytes));
+        }
+        if self.recipe_number >= 9 {
+            let since_recipe_9 = (self.mean_copies, self.mean_weight, &self.vector_facts);
+            front = front.and_then(|bytes| postcard::to_extend(&since_recipe_9, bytes));
+        }
+        let start = (self, &self.limits);
+        let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
         let bytes = match &self.recipe.units.adjustments[..] {
-            adjustments if !self.vector_lengths.is_empty() || !self.vectors.is_empty() => {
+            adjustments if has_vectors || self.blend_fit.is_some() => {
                 let vectors = (&self.vector_lengths, &self.vectors);
                 let start = (start, adjustments, self.averages_penalty, vectors);
                 match &self.blend_fit {
@@ -28,7 +37,7 @@ impl Schedule {
             [] => postcard::to_stdvec(&start),
             adjustments => postcard::to_stdvec(&(start, adjustments)),
         };
-        bytes.expect("it can be serialized")
+        [front, bytes].map(|it| it.expect("it can be serialized")).concat()
     }
 
     /// Reads what [`Self::to_bytes`] wrote.
@@ -40,9 +49,22 @@ impl Schedule {
             ..8 => ((WarmSteps::default(), 0, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
+        let ((mean_copies, mean_weight, vector_facts), rest) = match recipe_number {
+            ..9 => ((None, 1.0, Vec::new()), rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
-        let mut schedule =
-            Self { limits, recipe_number, warm_steps, repeats, balancing, ..schedule };
+        let mut schedule = Self {
+            limits,
+            recipe_number,
+            warm_steps,
+            repeats,
+            balancing,
+            mean_copies,
+            mean_weight,
+            vector_facts,
+            ..schedule
+        };
         if !rest.is_empty() {
             let (adjustments, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
             schedule.recipe.units.adjustments = adjustments;

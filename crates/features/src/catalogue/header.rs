@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
-    ClassStats, Column, ColumnSummary, DataStats, InheritedColumns, Limit, MAX_EXAMPLE_BLOCKS,
-    MutedColumns, RowCoding, RowSample, RowSketch, SeenSpread, Shape, VectorBasis,
+    ClassStats, Column, ColumnSummary, Copies, DataStats, InheritedColumns, Limit,
+    MAX_EXAMPLE_BLOCKS, MutedColumns, RowCoding, RowSample, RowSketch, SeenSpread, Shape,
+    VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -106,9 +107,7 @@ struct StoredStats {
     #[serde(skip)]
     vectors: Vec<VectorBasis>,
     #[serde(skip)]
-    repeats: u8,
-    #[serde(skip)]
-    fewest_repeats: u8,
+    copies: Copies,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

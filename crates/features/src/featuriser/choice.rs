@@ -47,10 +47,10 @@ const FEWEST_ROWS_TO_LEARN_WORDS: u64 = 16;
 
 /// Chooses the features of a column of this size, in data with `rows` rows and `classes`
 /// classes.
-fn best_features(size: TextSize, rows: u64, classes: u64) -> TextFeatures {
+fn best_features(size: TextSize, (rows, copies): (u64, u64), classes: u64) -> TextFeatures {
     let TextSize { texts, words, characters } = size;
     let has_fewer_words_than = |count: u64| words < texts.saturating_mul(count);
-    let is_large = rows > LARGE_ROWS || words > LARGE_WORDS;
+    let is_large = rows / copies > LARGE_ROWS || words / copies > LARGE_WORDS;
     let runs = if is_large { TRIPLES } else { RICHEST.char_ngrams };
     let is_ideographic = characters < words.saturating_mul(2);
     let has_small_classes = rows < classes.saturating_mul(FEWEST_ROWS_TO_LEARN_WORDS);
@@ -89,7 +89,13 @@ impl TextSizes {
 
     /// Returns `options` with features chosen for every text column, or `None` if it leaves no
     /// choice open. These sizes must have been measured on all the rows, read with `options`.
-    pub fn choose(&self, options: &ReadOptions, rows: u64, classes: u64) -> Option<ReadOptions> {
+    /// A distinct row has about this many `copies`, which add nothing to the size of the data.
+    pub fn choose(
+        &self,
+        options: &ReadOptions,
+        (rows, copies): (u64, u64),
+        classes: u64,
+    ) -> Option<ReadOptions> {
         let featuriser = Featuriser::new(options);
         let texts = Vec::from_iter(featuriser.inputs().iter().filter(|it| it.kind.is_text()));
         if texts.iter().all(|input| options.features_of(&input.name).is_some()) {
@@ -99,7 +105,7 @@ impl TextSizes {
             let chosen = || {
                 debug_assert!(matches!(input.kind, Kind::Words(_)));
                 let size = self.0.get(&(input.groups.start as u16)).copied();
-                best_features(size.unwrap_or_default(), rows, classes)
+                best_features(size.unwrap_or_default(), (rows, copies), classes)
             };
             (input.name.clone(), options.features_of(&input.name).unwrap_or_else(chosen))
         });
@@ -126,7 +132,7 @@ mod tests {
         ] {
             let size =
                 TextSize { texts: rows, words: rows * words, characters: rows * words * letters };
-            assert_eq!(best_features(size, rows, classes).to_string(), expected, "{what}");
+            assert_eq!(best_features(size, (rows, 1), classes).to_string(), expected, "{what}");
         }
     }
 }

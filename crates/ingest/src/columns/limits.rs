@@ -4,13 +4,10 @@ use rotamax_algorithm::Limit;
 
 use super::{
     noise::Verdict,
-    profile::{Profile, SMALL_SHARE, SPIKE_RATIO, usual_reach},
+    profile::{LIMIT_SPREADS, Profile, SMALL_SHARE, SPIKE_RATIO, usual_reach},
     scale::Scale,
     scan::ColumnScan,
 };
-
-/// A tiny column's limits are at least this many times its spread from its centre.
-const LIMIT_SPREADS: f64 = 8.0;
 
 /// Chooses the limits of the columns that are scaled up, have spikes, or are tiny beside others.
 ///
@@ -48,7 +45,12 @@ pub(super) fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
                 (low, high) = (low.min(0.0), high.max(0.0));
             }
         }
-        Limit { feature: profile.feature, low, high }
+        Limit {
+            feature: profile.feature,
+            low,
+            high,
+            missing: profile.has_missing_values().then_some(0.0),
+        }
     };
     limited.into_iter().map(limit_of).collect()
 }

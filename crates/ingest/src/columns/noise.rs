@@ -146,11 +146,7 @@ impl SampledLabels {
         columns: usize,
         values_of: impl Fn(usize) -> Vec<(u32, f64)>,
     ) -> Vec<f64> {
-        let clear_share = |values: &[(u32, f64)]| {
-            let share = self.share(values);
-            if share > CLEAR * self.error + SKEW_ALLOWANCE / self.rows { share } else { 0.0 }
-        };
-        let shares = Vec::from_iter((0..columns).map(|place| clear_share(&values_of(place))));
+        let shares = Vec::from_iter((0..columns).map(|place| self.clear_share(&values_of(place))));
         let mut partners = Vec::from_iter((0..columns).filter(|&place| shares[place] > 0.0));
         partners.sort_by(|&a, &b| shares[b].total_cmp(&shares[a]));
         partners.truncate(MOST_PARTNERS);
@@ -159,12 +155,18 @@ impl SampledLabels {
             // A column may only echo others. To check every sparse one would take too long.
             if share > 0.0 && 2.0 * values.len() as f64 > self.rows {
                 let others = partners.iter().filter(|&&it| it != place).map(|&it| values_of(it));
-                share = share.min(clear_share(&self.residual(&values, others)));
+                share = share.min(self.clear_share(&self.residual(&values, others)));
             }
             // The other columns hide about half of the effect.
             2.0 * share.sqrt()
         };
         shares.iter().copied().enumerate().map(effect).collect()
+    }
+
+    /// The share of the column that has these non-zeros, or zero if chance may explain it.
+    pub fn clear_share(&self, values: &[(u32, f64)]) -> f64 {
+        let share = self.share(values);
+        if share > CLEAR * self.error + SKEW_ALLOWANCE / self.rows { share } else { 0.0 }
     }
 
     /// What is left of a column once it has lost, in turn, what it clearly shares with each of the `others`.

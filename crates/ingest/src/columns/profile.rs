@@ -40,6 +40,9 @@ const SHIFTED_SPREAD: f64 = 2.0;
 /// [`Profile::has_telling_spikes`].
 const TELLING_AGREEMENT: f64 = 2.5;
 
+/// A column's limits are at least this many times its spread from its centre.
+pub(super) const LIMIT_SPREADS: f64 = 8.0;
+
 /// A numbered feature that is kept.
 #[derive(Clone, Copy)]
 pub(crate) struct KeptIndex {
@@ -95,10 +98,17 @@ pub(super) struct Profile {
 pub(super) struct Spikes {
     /// They are further than this from the column's centre.
     pub beyond: f64,
-    /// Whether they include the zeros of the rows that lack the column.
-    pub has_zeros: bool,
+    pub zeros: Zeros,
     /// The column's profile with them.
     pub whole: Profile,
+}
+
+/// What the zeros of the rows that lack a column are taken for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Zeros {
+    Ordinary,
+    Spikes,
+    Missing,
 }
 
 impl Profile {
@@ -154,12 +164,33 @@ impl Profile {
         }
         let rows = if has_far_zeros { all_rows } else { kept.rows };
         let core = Self::new(&KeptIndex { rows, ..*kept }, all_rows, &values[start..end]);
-        let zeros_reach = if has_far_zeros { middle.abs() } else { 0.0 };
+        let (zeros, zeros_reach) =
+            if has_far_zeros { (Zeros::Spikes, middle.abs()) } else { (Zeros::Ordinary, 0.0) };
         Self {
             full_reach: self.full_reach.max(zeros_reach),
-            spikes: Some(Box::new(Spikes { beyond, has_zeros: has_far_zeros, whole: self })),
+            spikes: Some(Box::new(Spikes { beyond, zeros, whole: self })),
             ..core
         }
+    }
+
+    /// Measures a column as if every row had it, if most do and the others' zeros lie beyond any limit of
+    /// its values, as they do in a column of years. The arguments are those of [`Self::new`].
+    pub fn without_far_zeros(kept: &KeptIndex, all_rows: u64, values: &[f64]) -> Option<Self> {
+        if !(all_rows / 2..all_rows).contains(&kept.rows) {
+            return None;
+        }
+        let kept = &KeptIndex { rows: all_rows, ..*kept };
+        let core = Self::new(kept, all_rows, values).without_spikes(kept, all_rows, values);
+        let radius = (LIMIT_SPREADS * core.spread).max(2.0 * core.reach);
+        (core.is_varied() && f64::from(core.centre.abs()) > radius).then_some(core)
+    }
+
+    /// Takes the zeros for missing values, and with them what [`Self::without_far_zeros`] gave.
+    pub fn leave_out_zeros(&mut self, core: Self) {
+        let beyond = core.spikes.as_ref().map_or(f64::INFINITY, |spikes| spikes.beyond);
+        let mut before = std::mem::replace(self, core);
+        let whole = before.spikes.take().map_or(before, |spikes| spikes.whole);
+        self.spikes = Some(Box::new(Spikes { beyond, zeros: Zeros::Missing, whole }));
     }
 
     /// Whether the sizes of its spikes say something about the label, which clamping would lose. They do
@@ -178,7 +209,16 @@ impl Profile {
     }
 
     pub fn has_far_zeros(&self) -> bool {
-        self.spikes.as_ref().is_some_and(|spikes| spikes.has_zeros)
+        self.spikes.as_ref().is_some_and(|spikes| spikes.zeros != Zeros::Ordinary)
+    }
+
+    pub fn has_missing_values(&self) -> bool {
+        self.spikes.as_ref().is_some_and(|spikes| spikes.zeros == Zeros::Missing)
+    }
+
+    /// Whether its spikes account for most of its spread, so that the other values would hardly differ.
+    pub fn is_hidden_by_spikes(&self) -> bool {
+        self.spikes.as_ref().is_some_and(|spikes| spikes.whole.spread > 2.0 * self.spread)
     }
 
     pub fn is_shifted(&self) -> bool {
@@ -210,6 +250,15 @@ impl Profile {
         };
         let kept = cells.iter().filter(|cell| (f64::from(cell.value) - centre).abs() < beyond);
         kept.map(|cell| (cell.row, clamp(cell.value) - shift)).collect()
+    }
+
+    /// Like [`Self::clamped`], but a column that counts as complete is centred even if it has no spikes.
+    pub fn centred(&self, cells: &[Cell]) -> Vec<(u32, f64)> {
+        let shift = if self.spikes.is_none() && self.density == 1.0 { self.centre } else { 0.0 };
+        self.clamped(cells)
+            .into_iter()
+            .map(|(row, value)| (row, value - f64::from(shift)))
+            .collect()
     }
 
     /// Whether the column varies so little that it would hardly be learnt from.

@@ -6,7 +6,7 @@ use super::{
     limits::{limits, spike_warning},
     muting::{add_unchanged, mute},
     noise::Verdict,
-    profile::{Profile, SMALL_SHARE, SPIKE_SHARE, Spikes},
+    profile::{Profile, SMALL_SHARE, SPIKE_SHARE, Spikes, Zeros},
     scale::{LARGEST_RAISED_VALUE, Scale},
     scan::ColumnScan,
 };
@@ -70,7 +70,8 @@ pub(super) fn choose_tiny(mut scan: ColumnScan) -> Option<Rescaling> {
     });
     for profile in scan.profiles.iter_mut().filter(|profile| has_large_value(profile)) {
         let whole = Profile { reach: profile.full_reach, spikes: None, ..*profile };
-        profile.spikes = Some(Box::new(Spikes { beyond: profile.reach, has_zeros: false, whole }));
+        profile.spikes =
+            Some(Box::new(Spikes { beyond: profile.reach, zeros: Zeros::Ordinary, whole }));
     }
     (!scan.profiles.is_empty()).then(|| rescale(scan, &scale))
 }

@@ -109,13 +109,36 @@ impl<'a> ColumnScan<'a> {
         };
         scan.ordinary_size = scan.judge();
         let (mut has_changed, mut without_zero) = (false, 0);
+        let labels = SampledLabels::new(scan.cells.labels(), summary.rows(), summary.labels.len());
+        let labels = labels.filter(|_| kind == RowKind::Plain);
+        // Whether a column says more of the labels as this profile has it than it does as it stands.
+        let says_more = |profile: &Profile| {
+            let cells = scan.cells.of(profile.index);
+            let whole = Vec::from_iter(cells.iter().map(|it| (it.row, f64::from(it.value))));
+            let share = |values: &[_]| labels.as_ref().map_or(0.0, |it| it.clear_share(values));
+            share(&profile.centred(cells)) > share(&whole)
+        };
         for profile in &mut scan.profiles {
-            // Unless a column is tiny and useful without its spikes, they may be what matters in it.
+            let kept = &sampled[sampled.partition_point(|it| it.feature < profile.feature)];
+            let is_tiny = profile.spikes.is_some() && profile.verdict == Verdict::Useful;
+            let values = scan.cells.of(kept.index).iter().map(|it| f64::from(it.value));
+            if !is_tiny
+                && without_zero < Limit::MOST_WITHOUT_ZERO
+                && let Some(core) =
+                    Profile::without_far_zeros(kept, summary.rows(), &Vec::from_iter(values))
+                && says_more(&core)
+            {
+                profile.leave_out_zeros(core);
+                (has_changed, without_zero) = (true, without_zero + 1);
+                continue;
+            }
+            // Unless a column is useful without its spikes, they may be what matters in it.
             // But those that would shift it are too few to learn from.
             let would_shift = kind == RowKind::Plain
                 && profile.spikes.as_ref().is_some_and(|spikes| spikes.whole.is_shifted());
-            let mut may_clamp = (profile.verdict == Verdict::Useful || would_shift)
-                && !profile.has_telling_spikes(&scan.cells);
+            let is_hidden = profile.is_hidden_by_spikes() && says_more(profile);
+            let mut may_clamp =
+                (is_tiny || is_hidden || would_shift) && !profile.has_telling_spikes(&scan.cells);
             if may_clamp && profile.has_far_zeros() {
                 without_zero += 1;
                 may_clamp = without_zero <= Limit::MOST_WITHOUT_ZERO;

@@ -3,13 +3,11 @@
 //! Rows and weights are rounded to bytes, so that scores and updates are exact products of integer
 //! matrices. Start with [`VectorTile`]. `journal/vector-learner.md` has the measurements.
 
-mod blend;
 mod matrix;
 mod tile;
 mod weights;
 mod whitener;
 
-pub use blend::{Blend, BlendTile};
 pub use matrix::{ByteMatrix, ByteRows};
 pub use tile::{ClassFactors, VectorRule, VectorScratch, VectorScreen, VectorTile};
 pub use weights::{Lanes, VectorWeights};

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::weights::{BATCH_ROWS, Batch, Lanes, VectorWeights};
 use crate::{
-    BlockClasses, Examples, HeldOutRows, Kernel, LANES, MAX_ROWS, Mass, Normalizer, Normalizers,
-    ROUNDER, Summing, Target, UNUSED_LANE, Work,
+    BlockClasses, Examples, Kernel, LANES, MAX_ROWS, Mass, Normalizer, Normalizers, ROUNDER,
+    Summing, Target, UNUSED_LANE, Work,
     elementary::fast_ln,
     gradient::{RowLoss, TrueClass},
     prefetch,
@@ -95,14 +95,13 @@ impl Default for VectorScratch {
 }
 
 impl VectorScratch {
-    /// Chooses rows. Returns those that are certain, which include `also`, those of thinned classes, and
+    /// Chooses rows. Returns those that are certain, those of thinned classes, and
     /// those of the window. Each list has the inverse of its rows' probability.
     #[inline(always)]
     fn choose<S: Simd>(
         &mut self,
         rows: &VectorRows,
         (screen, class_block): (VectorScreen, u32),
-        also: &[(u16, u16)],
     ) -> [(&[u16], f32); 3] {
         let count = rows.heads.len();
         let marks = &mut self.marks[..count.div_ceil(LANES).next_multiple_of(LANES)];
@@ -122,7 +121,6 @@ impl VectorScratch {
                 of_class.iter().for_each(|&row| _ = mark(marks, row));
             }
         }
-        also.iter().for_each(|&(row, _)| _ = mark(marks, row));
         let mut certain = 0;
         // With many classes, nearly all words are empty.
         for (run, words) in marks.as_chunks::<LANES>().0.iter().enumerate() {
@@ -193,8 +191,8 @@ pub struct VectorTile<'a> {
     pub rule: VectorRule,
     /// How the rule differs by class.
     pub factors: &'a ClassFactors,
-    /// What is done with the rows that are marked as held out.
-    pub held_out_rows: HeldOutRows,
+    /// See [`crate::Tile::trains_held_out_rows`].
+    pub trains_held_out_rows: bool,
     /// How the masses will be added up.
     pub summing: Summing,
     /// The seed of the draws that sample updates and round masses.
@@ -230,10 +228,8 @@ impl Routine for (Pass<'_>, &mut VectorScratch) {
     #[inline(always)]
     fn run<S: Simd>(self) -> Work {
         let (mut pass, scratch) = self;
-        let VectorTile { screen, rule, held_out_rows, normalizers, .. } = pass.tile;
-        let is_measuring = held_out_rows == HeldOutRows::Measured;
-        let held_out = if is_measuring { &normalizers.held_out_rows[..] } else { &[] };
-        let lists = scratch.choose::<S>(&pass.rows, (screen, pass.tile.classes.index), held_out);
+        let VectorTile { screen, rule, .. } = pass.tile;
+        let lists = scratch.choose::<S>(&pass.rows, (screen, pass.tile.classes.index));
         for (list, _) in lists {
             pass.prefetch(list, 0..ROWS_AHEAD);
         }
@@ -296,7 +292,7 @@ impl Pass<'_> {
             let is_own = target.class_block() == tile.classes.index;
             (rows[place], weights[place]) = (row.into(), target.weight);
             present |= u32::from(head.is_present()) << place;
-            special |= u32::from(is_own | target.is_held_out()) << place;
+            special |= u32::from(is_own) << place;
         }
         let mut masses = [0.0; ROWS_AT_ONCE];
         for (mass, &scores) in masses.iter_mut().zip(&scores) {
@@ -342,27 +338,20 @@ impl Pass<'_> {
             let (lane, margin) = (target.lane(), tile.classes.margins[target.lane()]);
             true_score = scores.to_array()[lane];
             scores = one_at::<S>(lane).mul_add(S::splat(UNUSED_LANE), scores);
-            let log_rest = normalizer.log_rest(target, margin) - log_total;
+            let log_rest = normalizer.log_rest() - log_total;
             true_class = Some(TrueClass::new(lane, true_score - margin, log_rest));
         }
         let masses = scores.exp();
-        if target.is_held_out() {
-            let mass = masses.sum();
-            let weighted = masses.mul(scores).sum() * (boosted(mass, boost) / mass.max(1e-30));
-            tile.mass.push(Mass::of_wrong_classes(number, boosted(mass, boost), dither, 0));
-            tile.mass.push(Mass::of_held_out(number, true_score, weighted, dither));
-            if tile.held_out_rows != HeldOutRows::Trained {
-                return;
-            }
-        } else {
-            if tile.summing == Summing::Floating {
-                tile.mass.push(Mass::of_log(number, log_sum_exp(scores) + fast_ln(boost)));
-            } else if is_own {
-                tile.mass.push(Mass::of_wrong_classes(number, masses.sum(), dither, 0));
-            }
-            if is_own {
-                tile.mass.push(Mass::of_true_class(number, true_score + log_total));
-            }
+        if tile.summing == Summing::Floating {
+            tile.mass.push(Mass::of_log(number, log_sum_exp(scores) + fast_ln(boost)));
+        } else if is_own {
+            tile.mass.push(Mass::of_wrong_classes(number, masses.sum(), dither, 0));
+        }
+        if is_own {
+            tile.mass.push(Mass::of_true_class(number, true_score + log_total));
+        }
+        if target.is_held_out() && !tile.trains_held_out_rows {
+            return;
         }
 
         let loss = RowLoss::new(masses.mul(S::splat(boost)), true_class);

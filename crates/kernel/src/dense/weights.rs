@@ -80,7 +80,7 @@ impl VectorWeights {
 
     /// Chooses each class's unit, and makes the copy in bytes.
     #[inline(always)]
-    pub(super) fn round<S: Simd>(&mut self) {
+    pub(crate) fn round<S: Simd>(&mut self) {
         let mut largest = S::splat(1e-10);
         for weights in &self.numbers {
             largest = largest.larger_magnitude(S::from_array(&weights.0));
@@ -108,7 +108,7 @@ impl VectorWeights {
     /// The dot products of up to [`ROWS_AT_ONCE`] rows, for [`Self::scores`]. Meanwhile it prefetches all
     /// but the first cache line of as many `later` rows.
     #[inline(always)]
-    pub(super) fn products<S: Simd>(
+    pub(crate) fn products<S: Simd>(
         &self,
         rows: &VectorRows,
         chosen: &[u16],
@@ -134,7 +134,7 @@ impl VectorWeights {
 
     /// A row's scores plus `base`.
     #[inline(always)]
-    pub(super) fn scores<S: Simd>(&self, products: S, head: &VectorHead, base: S) -> S {
+    pub(crate) fn scores<S: Simd>(&self, products: S, head: &VectorHead, base: S) -> S {
         let base = base.add(S::from_array(&self.intercepts.0));
         products.mul_add(S::from_array(&self.units.0).mul(S::splat(head.unit)), base)
     }

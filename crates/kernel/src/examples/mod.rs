@@ -11,6 +11,7 @@ pub(crate) use self::nonzeros::{Nonzeros, UNPACKED_AT_ONCE, VALUE_BITS};
 pub use self::{builder::ExamplesBuilder, head::Target, nonzeros::NonzeroFormat};
 use self::{head::RowHead, nonzeros::PADDING_WORDS};
 use crate::{
+    BlendRow,
     index::{IndexArrays, InvertedIndex},
     prefetch,
     vector_rows::{ColumnPlace, VECTOR_ARRAYS, VectorRows},
@@ -107,25 +108,25 @@ impl Examples {
         self.header().number
     }
 
-    /// The number of normalizers, and of partial sums, that the example block has. That is its number
-    /// of rows, unless the job [blends](crate::Blend) several parts. Then each part has one for each row,
-    /// and those of the blend follow.
+    /// The number of normalizers, and of partial sums, that the example block has. Each of the
+    /// model's [parts](crate::Blend) has one for each row, and those of the blend follow.
     pub fn rows(&self) -> usize {
         self.header().normalizers as usize
     }
 
-    /// Where the normalizers of the blend start, in a job with vectors.
+    /// Where the normalizers of the blend start.
     pub fn first_blend_normalizer(&self) -> usize {
-        self.vectors(self.vector_columns() - 1).first_normalizer + self.view().len()
+        let last = self.vector_columns().checked_sub(1);
+        last.map_or(0, |column| self.vectors(column).first_normalizer) + self.view().len()
     }
 
-    /// The rows on which the [`crate::Blend`] is fitted.
-    pub fn blend_rows(&self) -> &[u16] {
+    /// The rows on which the calibration and the [`crate::Blend`] are fitted.
+    pub fn blend_rows(&self) -> &[BlendRow] {
         self.array(ARRAYS - VECTOR_ARRAYS + 1)
     }
 
     /// For each row, whether it has a vector in this column.
-    pub fn have_vectors(&self, column: usize) -> impl Iterator<Item = bool> {
+    pub fn have_vectors(&self, column: usize) -> impl Iterator<Item = bool> + Clone {
         self.vectors(column).heads.iter().map(|head| head.is_present())
     }
 

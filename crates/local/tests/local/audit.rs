@@ -67,8 +67,8 @@ fn forge(fixture: &Fixture, change: impl Fn(Part)) {
         let (saved, mut file) =
             (folder.normalizers(epoch).unwrap(), writer.normalizers(epoch).unwrap());
         for example_block in 0..manifest.shape.example_blocks {
-            let mut normalizers =
-                saved.read(example_block, data.block_rows(example_block)).unwrap();
+            let count = schedule.layout().normalizers(data.block_rows(example_block) as u64);
+            let mut normalizers = saved.read(example_block, count as usize).unwrap();
             change(Part::Normalizers(epoch, &mut normalizers));
             file.push(&rotamax_algorithm::pack_normalizers(&normalizers)).unwrap();
         }

@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["0422a697f94d", "dcd3b718a9f9", "b1f198fb8b44", "21b87ed5479b", "f8d144b2caea"]
+        ["4d2ff8f3bc82", "dcd3b718a9f9", "b1f198fb8b44", "21b87ed5479b", "f8d144b2caea"]
     );
 }
 

@@ -53,12 +53,19 @@ impl CatalogueCopy {
                 let shape = [header.stats().shape.features as usize];
                 let limits = &header.stats().limits;
                 let pairs = [limits.len(), 2];
+                let filled = limits.iter().filter(|limit| limit.missing.is_some());
+                let filled_shape = [filled.clone().count()];
                 let mut specs = vec![("keys", Dtype::U64, &shape[..])];
                 specs.extend(header.is_text().then_some(("idf", Dtype::F32, &shape[..])));
                 if !limits.is_empty() {
                     specs.push(("limited", Dtype::U32, &pairs[..1]));
                     specs.push(("limits", Dtype::F32, &pairs));
                 }
+                specs.extend((filled_shape != [0]).then_some((
+                    "filled",
+                    Dtype::U32,
+                    &filled_shape[..],
+                )));
                 write(&tensors::header(&specs))?;
                 catalogue.visit_features(&mut |feature| write(&feature.key().to_le_bytes()))?;
                 if header.is_text() {
@@ -66,7 +73,8 @@ impl CatalogueCopy {
                 }
                 limits.iter().try_for_each(|limit| write(&limit.feature.to_le_bytes()))?;
                 let mut ends = limits.iter().flat_map(|limit| [limit.low, limit.high]);
-                ends.try_for_each(|end| write(&end.to_le_bytes()))
+                ends.try_for_each(|end| write(&end.to_le_bytes()))?;
+                filled.clone().try_for_each(|limit| write(&limit.feature.to_le_bytes()))
             }
             Self::Vectors => {
                 let columns = header.vector_names().into_iter().zip(&header.stats().vectors);

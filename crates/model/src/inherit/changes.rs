@@ -160,6 +160,9 @@ impl ColumnChanges {
                     (limit.low, limit.high) = (limit.low.min(0.0), limit.high.max(0.0));
                 }
             }
+            let old = find(&self.parent_limits, parent_feature, |limit| limit.feature);
+            limit.missing =
+                own.iter().chain(&old).find_map(|it| it.missing).filter(|_| limit.excludes_zero());
             inherited.limits.push(limit);
         }
         inherited
@@ -277,7 +280,7 @@ impl ColumnChanges {
             low = low.min(centre - reach).max(f32::MIN);
             high = high.max(centre + reach).min(f32::MAX);
         }
-        Some(Limit { feature, low, high })
+        Some(Limit { feature, low, high, missing: None })
     }
 
     /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,

@@ -1,21 +1,25 @@
-//! Measures the loss of some rows under each of several blends of a job's parts.
+//! Measures the loss of some rows under several blends of a job's parts, and every candidate
+//! [calibration](crate::calibration) of each. Most jobs have only one part, and so one blend.
 //!
 //! Each vector column is trained as a softmax model of its own, and so are all other columns together.
 //! In one epoch, every class block scores a few rows that it has not learnt from, and records their
-//! mass under each *candidate* blend. Those sums follow the rows' own, and become normalizers that hold
-//! the candidates' losses. The next epoch's laps all meet them, so all arrive at the same blend.
+//! mass under each blend at each scale. Those sums follow the rows' own, and become normalizers that hold
+//! the candidates' losses. The next epoch's laps all meet them, so all arrive at the same fit.
 
-use super::weights::{Lanes, VectorWeights};
 use crate::{
-    Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Target, UNUSED_LANE,
-    WeightTable, exp,
+    BlendRow, CandidateLosses, Examples, Kernel, LANES, Lanes, Mass, Normalizers, PartialSum,
+    Target, UNUSED_LANE, VectorWeights, WeightTable,
+    calibration::{SCALES, scale_at},
     hash::uniform_pair,
-    ln,
     mass::MASS_LIMIT,
     simd::{Routine, Simd, Vector, one_at},
     terms::Terms,
     tile::log_sum_exp,
 };
+
+/// A row's loss counts as at most this much more than that of a guess, so that a few rows with huge
+/// values cannot decide the fit.
+const MOST_EXCESS_LOSS: f32 = 10.0;
 
 /// The weights with which a model adds up its parts' scores.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,10 +33,10 @@ pub struct Blend {
 }
 
 impl Blend {
-    /// How many partial sums a row needs for this many candidates and vector columns. They are the
-    /// candidates' masses, and then the true class's [`PartScores`].
-    pub fn sums_of_a_row(candidates: usize, columns: usize) -> usize {
-        candidates + 2 + columns
+    /// How many partial sums a row needs for this many blends and vector columns. Each blend has the
+    /// wrong classes' mass at each scale and their best score. The true class's [`PartScores`] follow.
+    pub fn sums_of_a_row(blends: usize, columns: usize) -> usize {
+        blends * (SCALES + 1) + 2 + columns
     }
 
     #[inline(always)]
@@ -46,19 +50,19 @@ impl Blend {
         scores.prior.mul_add(V::splat(of_prior), sum)
     }
 
-    /// Turns what [`BlendTile`]s have found in an example block into as many normalizers as there are
-    /// `totals`. The first hold the `candidates`' losses.
+    /// Turns what [`BlendTile`]s have found in an example block into the losses of each of the `blends`.
     pub fn losses(
-        candidates: &[Self],
-        examples: &Examples,
+        blends: &[Self],
+        (examples, log_classes): (&Examples, f32),
         totals: &[PartialSum],
-    ) -> Vec<Normalizer> {
-        let (columns, mut losses) = (examples.vector_columns(), vec![0.0; candidates.len()]);
-        let by_row = totals.chunks(Self::sums_of_a_row(candidates.len(), columns));
-        for (totals, &row) in by_row.zip(examples.blend_rows()).filter(|_| !candidates.is_empty()) {
-            let (masses, own) = totals.split_at(candidates.len());
+    ) -> Vec<CandidateLosses> {
+        let columns = examples.vector_columns();
+        let mut losses = vec![CandidateLosses::default(); blends.len()];
+        let by_row = totals.chunks(Self::sums_of_a_row(blends.len(), columns));
+        for (totals, row) in by_row.zip(examples.blend_rows()).filter(|_| !blends.is_empty()) {
+            let (sums, own) = totals.split_at(blends.len() * (SCALES + 1));
             let of_column = |column: usize| {
-                let is_present = examples.vectors(column).heads[usize::from(row)].is_present();
+                let is_present = examples.vectors(column).heads[row.row as usize].is_present();
                 is_present.then(|| own[2 + column].true_score())
             };
             let own = PartScores {
@@ -66,15 +70,42 @@ impl Blend {
                 prior: own[1].true_score(),
                 columns: (0..columns).map(of_column).collect(),
             };
-            let weight = f64::from(examples.view().head(row.into()).target.weight);
-            for ((loss, candidate), mass) in losses.iter_mut().zip(candidates).zip(masses) {
-                let log_odds = f64::from(mass.log_of_wide_mass() - candidate.apply(&own));
-                *loss += weight * (log_odds.max(0.0) + ln(1.0 + exp(-log_odds.abs())));
+            for ((losses, blend), sums) in losses.iter_mut().zip(blends).zip(sums.as_chunks().0) {
+                add_losses(losses, (blend.apply(&own), sums), log_classes, row.weight);
             }
         }
-        losses.resize(totals.len(), 0.0);
-        losses.into_iter().map(|loss| Normalizer::holding(loss as f32)).collect()
+        losses
     }
+}
+
+/// Adds the losses of a row whose true class has the score `own`, and that has these `sums` for a blend.
+fn add_losses(
+    losses: &mut CandidateLosses,
+    (own, sums): (f32, &[PartialSum; SCALES + 1]),
+    log_classes: f32,
+    weight: f32,
+) {
+    // The logarithm of the wrong classes' mass over that of their best. It can only fall as the scale
+    // rises, so its last value stands in if a mass is too small to be summed.
+    let mut crowd = log_classes;
+    for (number, (scale, level)) in scales_and_levels(log_classes).into_iter().enumerate() {
+        let rival = scale * sums[SCALES].highest_score();
+        if let Some(log_mass) = sums[number].log_of_wide_mass() {
+            crowd = (log_mass + level - rival).max(0.0);
+        }
+        losses.add_row(
+            number,
+            [scale * own, rival, rival + crowd].map(f64::from),
+            (weight.into(), (log_classes + MOST_EXCESS_LOSS).into()),
+        );
+    }
+}
+
+/// Each candidate scale, and the score that a mass of 1 stands for at it. At a small scale every class
+/// has much mass, which would be too much to sum.
+fn scales_and_levels(log_classes: f32) -> [(f32, f32); SCALES] {
+    let scales = std::array::from_fn(|number| scale_at(number as f64) as f32);
+    scales.map(|scale: f32| (scale, 0.5 * (1.0 - scale).max(0.0) * log_classes))
 }
 
 /// What each part says of one row, for one class or for each class of a block.
@@ -86,14 +117,14 @@ struct PartScores<V> {
     columns: Vec<Option<V>>,
 }
 
-/// Scores an example block's [`Examples::blend_rows`] against one class block, under every candidate.
+/// Scores an example block's [`Examples::blend_rows`] against one class block, under every blend.
 pub struct BlendTile<'a> {
     /// The example block.
     pub rows: &'a Examples,
     /// The example block's normalizers from the last epoch.
     pub normalizers: &'a Normalizers,
     /// The blends to measure.
-    pub candidates: &'a [Blend],
+    pub blends: &'a [Blend],
     /// The number of the class block.
     pub class_block: u32,
     /// The class block's sparse weights and its intercepts, if the job has any.
@@ -148,11 +179,16 @@ impl BlendTile<'_> {
 
     /// Records one row's masses in the sums from number `first` on.
     #[inline(always)]
-    fn record<S: Simd>(&mut self, first: usize, target: Target, scores: &PartScores<S>) {
+    fn record<S: Simd>(
+        &mut self,
+        (first, target): (usize, Target),
+        scores: &PartScores<S>,
+        scales: &[(f32, f32); SCALES],
+    ) {
         let mut left_out = S::splat(0.0);
         if target.class_block() == self.class_block {
             let parts = [Some(scores.sparse), Some(scores.prior)];
-            let numbers = first + self.candidates.len()..;
+            let numbers = first + self.blends.len() * (SCALES + 1)..;
             for (number, part) in numbers.zip(parts.iter().chain(&scores.columns)) {
                 if let Some(part) = part {
                     self.mass.push(Mass::of_true_class(number, part.to_array()[target.lane()]));
@@ -161,14 +197,18 @@ impl BlendTile<'_> {
             left_out = one_at::<S>(target.lane()).mul(S::splat(UNUSED_LANE));
         }
         let (dither, _) = uniform_pair(self.key.wrapping_add(first as u64));
-        for (number, candidate) in (first..).zip(self.candidates) {
-            let blended = candidate.apply(scores).add(left_out);
-            let mass = blended.exp().sum();
-            if mass < MASS_LIMIT {
-                let found = Mass::of_wide_range(number, mass, dither);
-                self.mass.extend(found.into_iter().filter(|it| !it.is_zero()));
-            } else {
-                self.mass.push(Mass::too_large(number, log_sum_exp(blended)));
+        for (first, blend) in (first..).step_by(SCALES + 1).zip(self.blends) {
+            let blended = blend.apply(scores).add(left_out);
+            self.mass.push(Mass::of_highest_score(first + SCALES, blended.largest()));
+            for (number, &(scale, level)) in (first..).zip(scales) {
+                let scaled = blended.mul_add(S::splat(scale), S::splat(-level));
+                let mass = scaled.exp().sum();
+                if mass < MASS_LIMIT {
+                    let found = Mass::of_wide_range(number, mass, dither);
+                    self.mass.extend(found.into_iter().filter(|it| !it.is_zero()));
+                } else {
+                    self.mass.push(Mass::too_large(number, log_sum_exp(scaled)));
+                }
             }
         }
     }
@@ -186,11 +226,12 @@ impl Routine for BlendTile<'_> {
         let columns = vec![None; self.columns.len()];
         let (mut scores, mut terms) =
             (PartScores { sparse: prior, prior, columns }, Terms::default());
-        let sums = Blend::sums_of_a_row(self.candidates.len(), self.columns.len());
+        let sums = Blend::sums_of_a_row(self.blends.len(), self.columns.len());
         let firsts = (self.rows.first_blend_normalizer()..).step_by(sums);
-        for (first, &row) in firsts.zip(self.rows.blend_rows()) {
-            self.score(row, &mut terms, &mut scores);
-            self.record(first, self.rows.view().head(row.into()).target, &scores);
+        let scales = scales_and_levels(self.log_classes);
+        for (first, &BlendRow { row, .. }) in firsts.zip(self.rows.blend_rows()) {
+            self.score(row as u16, &mut terms, &mut scores);
+            self.record((first, self.rows.view().head(row as usize).target), &scores, &scales);
         }
     }
 }

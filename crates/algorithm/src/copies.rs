@@ -1,0 +1,25 @@
+//! How often a data set's rows are repeated, as copies or by their weights.
+//!
+//! Repeating a row adds no evidence, so the rules that depend on how much data there is go by
+//! distinct rows. `journal/repeated-rows.md` has the measurements.
+
+use serde::{Deserialize, Serialize};
+
+/// What ingest has found out about the copies. All is zero or empty in a stored catalogue, and all but
+/// the repeats in data that release 0.6.0 has stored.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    /// Nearly every row has at least this many copies, because rows were repeated, as by a join. It is zero
+    /// if rows are equal only as often as chance explains.
+    pub repeats: u32,
+    /// Every row has at least this many copies. It is zero if `repeats` is.
+    pub fewest_repeats: u32,
+    /// How many rows there are without their copies.
+    pub distinct_rows: u64,
+    /// For each vector column, how many rows have a vector, and about how many of those differ.
+    pub vectors: Vec<[u64; 2]>,
+    /// The sample weight of the light rows, which stands for one copy.
+    pub light_weight: f32,
+    /// The mean sample weight, if the heavy rows count only as much as the next.
+    pub usual_weight: f32,
+}

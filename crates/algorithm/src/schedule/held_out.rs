@@ -1,0 +1,100 @@
+//! Chooses the rows of an example block that are held out, and those on which the calibration is fitted.
+
+use foldhash::HashMap;
+use rotamax_kernel::{BlendRow, hash_words, mix};
+
+use super::Schedule;
+use crate::{ExampleBlock, Row, recipe::FEWEST_ROWS_TO_SPARE_ONE, row_groups};
+
+/// No row counts as more than this many in the fit, so that a few heavy ones cannot decide it.
+const MOST_WEIGHT: f32 = 12.0;
+
+/// Goes through the rows of one example block.
+pub(super) struct HeldOutRows<'a> {
+    schedule: &'a Schedule,
+    /// The seed of the draws.
+    seed: u64,
+    /// The [`row_groups::keys`], unless each row is drawn alone.
+    keys: Option<Vec<u64>>,
+    /// How many rows a group has on average.
+    copies: f32,
+    measured: Vec<BlendRow>,
+    /// For each draw of a measured row, its place among them and how many rows have had that draw.
+    measured_draws: HashMap<u64, (usize, f32)>,
+    most_measured: usize,
+    /// How many rows could have been measured.
+    eligible_rows: usize,
+}
+
+impl<'a> HeldOutRows<'a> {
+    /// Starts on the `block` that has this `index`.
+    pub fn new(schedule: &'a Schedule, index: u32, block: &ExampleBlock) -> Self {
+        let Schedule { recipe, layout, seed, .. } = schedule;
+        let rows = layout.shape.rows;
+        let share_of = |class: u32| {
+            let rule = schedule.class_rules.get(class as usize);
+            rule.map_or(0.0, |rule| f64::from(rule.rows()) / rows as f64)
+        };
+        let copies = schedule.mean_copies.filter(|_| recipe.hold_out.share > 0.0);
+        let keys =
+            copies.and_then(|_| row_groups::keys(block, (&recipe.frequency_steps, rows), share_of));
+        let copies = copies.filter(|_| keys.is_some()).unwrap_or(1.0);
+        let most_measured = layout.blend_rows(block.rows() as u64) as usize;
+        Self {
+            schedule,
+            seed: if keys.is_some() { mix(*seed) } else { hash_words(&[*seed, index.into()]) },
+            keys,
+            copies,
+            measured: Vec::new(),
+            measured_draws: HashMap::default(),
+            most_measured,
+            eligible_rows: 0,
+        }
+    }
+
+    /// Returns whether the `row` that has this `number` and this `weight` is held out.
+    pub fn consider(&mut self, number: usize, row: Row, weight: f32) -> bool {
+        let Some(fit) = &self.schedule.blend_fit else { return false };
+        let key = self.keys.as_ref().map_or(number as u64, |keys| keys[number]);
+        let (draw, rule) =
+            (mix(self.seed.wrapping_add(key)), &self.schedule.class_rules[row.class as usize]);
+        let is_held_out = (draw as f64 / u64::MAX as f64) < self.share_for(row)
+            && rule.may_hold_out
+            && (rule.rows() / self.copies).round() >= FEWEST_ROWS_TO_SPARE_ONE as f32;
+        if weight == 0.0 || (fit.on_held_out_rows && !is_held_out) {
+            return is_held_out;
+        }
+        self.eligible_rows += 1;
+        if let Some((_, rows)) = self.measured_draws.get_mut(&draw) {
+            *rows += 1.0;
+        } else if self.measured.len() < self.most_measured {
+            self.measured_draws.insert(draw, (self.measured.len(), 1.0));
+            self.measured.push(BlendRow { row: number as u32, weight: weight.min(MOST_WEIGHT) });
+        }
+        is_held_out
+    }
+
+    /// The share that is held out of the rows which have this one's vectors.
+    fn share_for(&self, row: Row) -> f64 {
+        let Schedule { recipe, layout, vector_facts, .. } = self.schedule;
+        let present = row.vector.map_or(0, |vector| vector.present);
+        let columns = vector_facts.iter().enumerate();
+        let rare = columns.filter(|(column, it)| present >> column & 1 == 1 && it.share < 0.5);
+        let of_column = |share: f64| recipe.hold_out.share_of_few(share * layout.shape.rows as f64);
+        rare.map(|(_, it)| of_column(it.share)).fold(recipe.hold_out.share, f64::max)
+    }
+
+    /// The rows on which the calibration and the blend are fitted.
+    ///
+    /// A group that has several rows here is measured by most other example blocks too, so it counts
+    /// for less. Together the rows count for no more than this block's share of the distinct ones.
+    pub fn into_measured(mut self) -> Vec<BlendRow> {
+        for &(place, rows) in self.measured_draws.values() {
+            self.measured[place].weight /= rows * rows;
+        }
+        let count = (self.measured.len() as f32).min(self.eligible_rows as f32 / self.copies);
+        let total: f32 = self.measured.iter().map(|row| row.weight).sum();
+        self.measured.iter_mut().for_each(|row| row.weight = row.weight / total * count);
+        self.measured
+    }
+}
