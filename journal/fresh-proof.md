@@ -20,7 +20,7 @@ not, or two private folders would pass for a shared one.
 | Give an empty mark an identity when it is next seen | A second cluster that shares the archive would take it for another |
 | A mark in a bucket | A bucket cannot be unmounted, and an emptied one fails the check of the model |
 
-So a proof serves only those who asked before it came, and only while they keep asking. A client repeats its request while the leader
+So a proof serves only those who asked before its check began, and only while they keep asking. A client repeats its request while the leader
 answers `NotYet`, so no request is held in the leader and an election needs no care.
 
 ## The cost

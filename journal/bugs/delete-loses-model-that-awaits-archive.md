@@ -6,7 +6,7 @@ the archive keeps one.
 **Cause.** The only guard was in the client, and was for a warm start's parent.
 
 **Fix.** The leader deletes a done job only after two machines have opened its model in the archive. The command waits for that,
-and fails after four failed attempts. `--force` loses the model, so that a user can still free their quota. `tune` and the
+and fails after four failed attempts or at its deadline. `--force` loses the model, so that a user can still free their quota. `tune` and the
 estimator force the deletion of their own temporary jobs. See [fresh-proof.md](../fresh-proof.md).
 
 **Test.** `no_job_goes_while_the_archive_is_away_is_another_or_is_on_one_machine` in

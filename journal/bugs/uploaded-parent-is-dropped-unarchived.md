@@ -4,8 +4,8 @@
 
 **Cause.** Only jobs' own models were archived.
 
-**Fix.** As for [a deleted parent](deleted-parent-was-never-archived.md). A folder of another recipe is still not covered, because
-the client uploads a stand-in for its schedule, from which no folder can be written.
+**Fix.** As for [a deleted parent](deleted-parent-was-never-archived.md). A folder of an earlier recipe has
+[an entry of its own](old-uploaded-parent-is-not-archived.md).
 
 **Test.** `test_every_kind_of_parent_lasts_as_long_as_its_child` in `python/tests/test_archive.py`.
 

@@ -358,3 +358,21 @@ def test_a_sweep_keeps_its_jobs_while_it_runs_and_no_longer(
     sweep = "--shared", "--epochs", 40, "--try", seeds, "--parallel", 1, "--out", "tuned"
     command("tune", catalogue.train, "--validation", catalogue.test, *sweep, timeout=300)
     eventually(lambda: not jobs())
+
+
+def test_a_model_is_written_again_whatever_is_left_of_it(
+    up: Callable[..., None], catalogue: Catalogue
+) -> None:
+    up("--archive", "archive")
+    model = Path(command("submit", catalogue.train, *JOB, "--wait")["archive_address"])
+    checksums = model / "checksums.b3"
+    lines = checksums.read_text().splitlines(keepends=True)
+    for lost in lines:
+        checksums.write_text("".join(it for it in lines if it != lost))
+        (model / lost.split()[1]).unlink()
+        command("wait", 1)
+        assert files(model) == files(catalogue.model), lost
+    checksums.rename(model / "notes.txt")
+    command("delete", 1)
+    assert files(model) == files(catalogue.model)
+    assert any(model.parent.glob("*.damaged*/notes.txt"))

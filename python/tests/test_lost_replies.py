@@ -156,3 +156,20 @@ def test_an_upload_that_the_store_has_spoilt_replaces_no_model(
     words = [COMMAND, "train", catalogue.test, "--epochs", "1", "--out", out]
     assert "is not saved" in subprocess.run(words, capture_output=True, text=True).stderr
     assert command("predict", out, catalogue.test)["fingerprint"] == first
+
+
+@pytest.mark.parametrize("fault", ["reset before", "reset after", "timeout"])
+def test_a_file_without_a_reply_is_written_unless_a_later_one_is_there(
+    proxy: Proxy, store: ObjectStore, catalogue: Catalogue, fault: str
+) -> None:
+    key = f"single/{fault}.csv"
+
+    def write(top: int, out: str = f"s3://shop/{key}") -> None:
+        command("predict", catalogue.model, catalogue.test, "--top", top, "--out", out)
+
+    write(1)
+    proxy.is_target = lambda request: request.startswith("PUT")
+    proxy.fault, proxy.meanwhile = fault, lambda: write(3)
+    write(2)
+    write(2 if fault == "reset before" else 3, "answers.csv")
+    assert store.get(key) == Path("answers.csv").read_bytes()

@@ -66,3 +66,16 @@ def test_new_models_of_old_data_open_and_are_not_called_forged(cluster: OldClust
         outcome = attempt("audit", "new", rows_of(name, "train"))
         cannot_check = outcome.status == 2 and "an earlier release" in outcome.error
         assert outcome.status == 0 or cannot_check, outcome.error
+
+
+def test_an_uploaded_old_folder_is_archived_with_its_child(
+    cluster: OldCluster, archive: Path
+) -> None:
+    for name, kind in ("libsvm", "svm"), ("text", "txt"), ("csv", "csv"):
+        old, rows, test = f"models/{name}", f"data/later.{kind}", f"data/test.{kind}"
+        options = ["--same-indices"] if kind == "svm" else []
+        child = cluster.run("submit", rows, "--warm-start", old, *options, "--wait")
+        parent = archive / "@parents" / run("evaluate", old, test)["fingerprint"]
+        # A job of the old cluster may have given the archive the same model.
+        assert not parent.exists() or predictions(parent, test) == predictions(old, test)
+        assert run("audit", child["archive_address"], rows)["passed"]

@@ -8,7 +8,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_s3, guard};
-use rotamax_model::Folder;
+use rotamax_model::{Folder, Parts};
 use rotamax_sources::bucket::{Key, names_under};
 use rotamax_wire::{
     archive::{ArchivedModel, ChosenArchive, MARK, PARENTS, file_name},
@@ -57,17 +57,24 @@ impl Archive {
         self.0.join(address.strip_prefix(former).expect("it is an ancestor"))
     }
 
-    /// Returns a model that has this fingerprint, and this name if one is given.
+    /// Returns a model that has this fingerprint, and this name if one is given. Of several, it prefers a whole one.
     pub fn find(&self, fingerprint: Digest, name: Option<&str>) -> Result<Option<PathBuf>> {
-        for (model, path) in models_among(self.entries(name).map_err(unreadable)?) {
-            if model.fingerprint == fingerprint.short()
-                && Folder::fingerprint_at(&path)? == fingerprint
-            {
-                return Ok(Some(path));
+        let (mut found, mut failure) = (Vec::new(), None);
+        let models = models_among(self.entries(name).map_err(unreadable)?);
+        for (_, path) in models.into_iter().filter(|it| it.0.fingerprint == fingerprint.short()) {
+            match Folder::fingerprint_at(&path) {
+                Ok(it) => found.extend((it == fingerprint).then_some(path)),
+                Err(error) => failure = failure.or(Some(error)),
             }
         }
         let parent = self.0.join(PARENTS).join(fingerprint.to_string());
-        Ok((name.is_none() && Folder::fingerprint_at(&parent) == Ok(fingerprint)).then_some(parent))
+        if name.is_none() && Folder::fingerprint_at(&parent) == Ok(fingerprint) {
+            found.push(parent);
+        }
+        // The last is not read here, because there is no other to take in its place.
+        let Some(last) = found.pop() else { return failure.map_or(Ok(None), Err) };
+        let is_whole = |it: &PathBuf| Folder::check_whole(it, Parts::WithoutNormalizers).is_ok();
+        Ok(Some(found.into_iter().find(is_whole).unwrap_or(last)))
     }
 
     /// Lists all that a cluster's archive has of a name.

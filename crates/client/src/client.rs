@@ -256,7 +256,7 @@ impl Client {
     }
 
     /// When a request that began at `began` gives up.
-    fn deadline(&self, began: Duration, limit: Duration) -> Duration {
+    pub(crate) fn deadline(&self, began: Duration, limit: Duration) -> Duration {
         let own = began + self.stretch(limit);
         // A pause may have used up the command's time, so each request gets at least one call's.
         let command = |at| Duration::max(at + self.stretch(COMMAND_LIMIT), began + CALL_TIMEOUT);

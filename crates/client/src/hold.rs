@@ -9,27 +9,29 @@ use crate::Client;
 /// Renews a [`HoldJob`] in the background. If it is only dropped, the hold lapses by itself.
 pub struct Hold {
     job: JobId,
+    holder: u64,
     renewal: Spawned,
 }
 
 impl Client {
     /// Keeps one of the user's jobs from expiring, and from dropping its copies once it is archived.
     pub async fn hold(&self, job: JobId) -> Result<Hold> {
-        self.ask(HoldJob { job, held: true }).await?;
+        let holder = self.runtime.random();
+        self.ask(HoldJob { job, holder, held: true }).await?;
         let client = self.for_long_use();
         let renewal = self.runtime.spawn(async move {
             loop {
                 client.runtime.sleep(HoldJob::TIME / 30).await;
                 // A hold that is lost matters only to the job's next use, which will say so.
-                let _ = client.ask(HoldJob { job, held: true }).await;
+                let _ = client.ask(HoldJob { job, holder, held: true }).await;
             }
         });
-        Ok(Hold { job, renewal })
+        Ok(Hold { job, holder, renewal })
     }
 
-    /// Ends a hold at once.
-    pub async fn release(&self, Hold { job, renewal }: Hold) -> Result<()> {
+    /// Ends a hold at once, and leaves any others on its job.
+    pub async fn release(&self, Hold { job, holder, renewal }: Hold) -> Result<()> {
         drop(renewal);
-        self.ask(HoldJob { job, held: false }).await
+        self.ask(HoldJob { job, holder, held: false }).await
     }
 }

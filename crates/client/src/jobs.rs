@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rotamax_base::{Error, Result, Variant};
+use rotamax_base::{Error, ErrorKind, Result, Variant};
 use rotamax_wire::{
     AdminChange, AuditEvent, CancelJob, ClientRequest, ClusterView, DeleteJob, ForgetNode,
     GetCluster, GetHistory, GetJob, JobId, JobState, JobView, KeepJob, LONGEST_WAIT, ListEvents,
@@ -11,6 +11,7 @@ use rotamax_wire::{
 
 use crate::{
     Client,
+    client::ASK_LIMIT,
     hedge::{Backoff, is_transient},
 };
 
@@ -21,6 +22,12 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 const OUTAGE_NOTICE: Duration = Duration::from_secs(5);
 /// While a job runs, the caller of a wait gets a new view of it at most this often.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
+/// A removal waits a second longer for each so many bytes that the nodes must check in the archive.
+const CHECKED_BYTES_PER_SECOND: u64 = 10_000_000;
+const UNCHECKED: &str = "nothing is removed, because the nodes may have the only copy of a model, and \
+                         could not check the archive in time. Try again when it answers. If it is \
+                         only slow, `rotamax wait JOB` checks a model with no time limit, and you \
+                         can then add --force";
 
 /// Returns an error if the job has failed or was cancelled, if its held-out rows could not be
 /// scored, or if its model is lost or cannot be archived.
@@ -99,16 +106,23 @@ impl Client {
         self.remove(ForgetNode { node, force }, |removed| removed).await
     }
 
-    /// Repeats a request for as long as the nodes are checking the archive for it.
+    /// Repeats a request while the nodes are checking the archive for it, and gives up if that takes too long.
     async fn remove<R: Variant<Of = ClientRequest> + Clone>(
         &self,
         request: R,
         mut read: impl FnMut(R::Reply) -> Removed,
     ) -> Result<()> {
-        let (mut removed, mut backoff) = (read(self.ask(request.clone()).await?), Backoff::new());
-        while removed == Removed::NotYet {
+        let (began, mut backoff) = (self.runtime.now(), Backoff::new());
+        let mut removed = read(self.ask(request.clone()).await?);
+        while let Removed::NotYet { bytes } = removed {
             backoff.pause(&*self.runtime).await;
-            removed = read(self.for_long_use().ask(request.clone()).await?);
+            let reading = Duration::from_secs(bytes / CHECKED_BYTES_PER_SECOND);
+            let deadline = self.deadline(began, ASK_LIMIT) + reading;
+            let Some(left) = deadline.checked_sub(self.runtime.now()) else {
+                return Err(Error::new(ErrorKind::Io, UNCHECKED));
+            };
+            let limit = left.clamp(OUTAGE_NOTICE, ASK_LIMIT);
+            removed = read(self.for_long_use().ask_within(limit, request.clone()).await?);
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use rotamax_algorithm::{RECIPE, Schedule};
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_features::ReadingNeeds;
 use rotamax_model::Folder;
@@ -380,11 +381,13 @@ fn record_of(folder: &Folder, objects: &[Object]) -> ParentRecord {
     let rotamax_model::Provenance { config, data_hash, .. } = &folder.manifest().provenance;
     let losses = folder.manifest().losses.clone();
     let origin = ParentOrigin { config: config.clone(), data_hash: *data_hash, losses };
+    let has_own_schedule = config.recipe == RECIPE
+        || folder.schedule_for_child().is_ok_and(|it| Schedule::from_bytes(&it).is_ok());
     ParentRecord {
         catalogue: catalogue.into(),
         catalogue_digest: folder.manifest().catalogue_digest,
         ignores_limits: false,
-        origin: (config.recipe == rotamax_algorithm::RECIPE).then_some(origin.into()),
+        origin: has_own_schedule.then_some(origin.into()),
         schedule,
         blocks: blocks.into(),
         shape: folder.catalogue().shape(),

@@ -109,7 +109,7 @@ impl Archiver {
         });
         let running = attempts.values().filter_map(|it| it.running.as_ref());
         nodes.busy = running.map(|it| it.node.clone()).collect();
-        let mut begun = attempts.values().filter(|it| it.has_begun()).count();
+        let begun = attempts.values().filter(|it| it.has_begun()).count();
         // Witnesses go first. Then come the jobs that have not been tried, and the newest of them, which
         // someone waits for.
         let mut due = Vec::from_iter(jobs.awake().filter(|job| job.needs_archiver()));
@@ -117,16 +117,22 @@ impl Archiver {
             let own = attempts.get(&job.id());
             (!own.is_some_and(Attempts::has_begun), own.map(|it| it.not_before), Reverse(job.id()))
         });
+        let mut new = Vec::new();
         for job in due {
             let has_begun = attempts.get(&job.id()).is_some_and(Attempts::has_begun);
-            if !has_begun && (begun >= MOST_AT_ONCE || nodes.choose(cluster, None).is_none()) {
+            if !has_begun
+                && (begun + new.len() >= MOST_AT_ONCE || nodes.choose(cluster, None).is_none())
+            {
                 break;
             }
             let own = attempts.entry(job.id()).or_default();
             if own.running.is_none() && cluster.now >= own.not_before {
                 own.running = own.start(cluster, job, nodes, record);
-                begun += usize::from(own.has_begun() && !has_begun);
+                new.extend((own.has_begun() && !has_begun).then(|| job.id()));
             }
+        }
+        for id in new {
+            jobs.get_mut(id).expect("it was due").note_archive_attempt();
         }
         has_succeeded
     }

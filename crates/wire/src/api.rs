@@ -236,7 +236,10 @@ pub enum Removed {
     /// The request has been carried out.
     Yes,
     /// Nothing has changed, because nodes are still checking the archive. The client should ask again at once.
-    NotYet,
+    NotYet {
+        /// About how large the models are that they must read.
+        bytes: u64,
+    },
 }
 
 /// Asks where a committed model's objects are. The leader then keeps its weights for
@@ -286,6 +289,8 @@ pub struct ForgetNode {
 pub struct HoldJob {
     /// The job's number.
     pub job: JobId,
+    /// A random number that tells this hold from others on the same job.
+    pub holder: u64,
     /// False to end the hold.
     pub held: bool,
 }

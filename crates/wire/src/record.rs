@@ -507,7 +507,7 @@ pub struct ParentRecord {
     #[serde(default)]
     pub ignores_limits: bool,
     /// With this, the model can be written as a folder again. It is missing for a scoring job's models, for a
-    /// folder of another recipe, and in the records of releases before 0.7.0.
+    /// folder that is too old for that, and in the records of releases before 0.7.0.
     #[serde(default)]
     pub origin: Option<Box<ParentOrigin>>,
 }

@@ -11,7 +11,7 @@ use std::{
 
 use rotamax_base::{Digest, Error, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
-use rotamax_model::{Folder, Parts, SavedBlocks, UnloadedFolder};
+use rotamax_model::{Folder, Parts, set_remains_aside};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{
     AdminChange, Policy,
@@ -161,39 +161,36 @@ fn open_or_write(
     check_marks: impl Fn() -> Result<()>,
 ) -> Result<bool> {
     let provide = |out: &Path, fingerprint: Digest, is_parent: bool| {
-        let is_there = open(out, fingerprint).is_ok();
+        let parts = if is_parent { Parts::WithoutNormalizers } else { Parts::All };
+        let is_there = open(out, fingerprint, parts).is_ok();
         if is_there || !task.may_write {
             return Ok(is_there);
         }
         let (cluster, job) = (Blocking::connect_with(cluster)?, task.job);
-        let (model, parts) = match is_parent {
-            true => (cluster.run(cluster.stored_parent(job))?, Parts::WithoutNormalizers),
-            false => {
-                (cluster.run(cluster.stored_model(ModelName { job, epoch: None }))?, Parts::All)
-            }
+        let model = match is_parent {
+            true => cluster.run(cluster.stored_parent(job))?,
+            false => cluster.run(cluster.stored_model(ModelName { job, epoch: None }))?,
         };
         if model.provenance().fingerprint != fingerprint {
             return Err(Error::fenced(format!("job {job} has another model now")));
         }
         check_marks()?;
+        set_remains_aside(out)?;
         cluster.run(model.export_within(IN_FLIGHT_BYTES, out, parts, &|| ()))?;
-        open(out, fingerprint).map(|()| true)
+        open(out, fingerprint, parts).map(|()| true)
     };
     let has_model = provide(out, task.fingerprint, false)?;
     let Some(parent) = task.parent.filter(|_| has_model) else { return Ok(has_model) };
     let found = Archive::around(out).and_then(|it| it.find(parent, None).ok()?);
     let top = out.ancestors().nth(2).expect("a model is two folders down");
-    Ok(found.is_some_and(|path| open(&path, parent).is_ok())
+    Ok(found.is_some_and(|path| open(&path, parent, Parts::WithoutNormalizers).is_ok())
         || provide(&top.join(PARENTS).join(parent.to_string()), parent, true)?)
 }
 
 /// Fails unless the model with this fingerprint opens at `path`, and its files are whole and synced.
-fn open(path: &Path, fingerprint: Digest) -> Result<()> {
+fn open(path: &Path, fingerprint: Digest, parts: Parts) -> Result<()> {
     match Folder::fingerprint_at(path)? == fingerprint {
-        true => {
-            UnloadedFolder::open(path)?;
-            SavedBlocks::open(path)?.verify().and_then(|()| sync_name(path))
-        }
+        true => Folder::check_whole(path, parts).and_then(|()| sync_name(path)),
         false => Err(Error::damaged("it is another model").at(path.display())),
     }
 }

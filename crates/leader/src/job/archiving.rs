@@ -83,6 +83,18 @@ impl Job {
         self.archiving.inquiries.take_new()
     }
 
+    /// Call it when a writer is started. Its attempt serves only those who have asked by now.
+    pub fn note_archive_attempt(&mut self) {
+        self.archiving.inquiries.note_attempt();
+    }
+
+    /// About how much a machine reads to check its model and its parent in the archive.
+    pub fn bytes_to_check(&self) -> u64 {
+        let catalogue = self.data.iter().flat_map(|data| &data.catalogue);
+        let parent = self.parent.iter().flat_map(|parent| parent.objects());
+        self.committed_epochs.kept_objects().chain(catalogue).chain(parent).map(|it| it.bytes).sum()
+    }
+
     /// Call it when the running attempt has taken so long that it may hang.
     pub fn note_archive_overdue(&mut self) {
         self.archiving.is_overdue = true;
@@ -162,12 +174,14 @@ impl Job {
         (self.archiving.last_error, self.archiving.is_overdue) = (None, false);
         let is_dropping = self.is_dropping();
         self.archiving.inquiries.note_proof(cluster.now);
-        if is_dropping {
+        if is_dropping && !self.is_dropping() {
             self.drop_cache(cluster);
         }
-        [Purpose::Cache, Purpose::Wait]
-            .into_iter()
-            .for_each(|it| self.archiving.inquiries.close(it));
+        for purpose in [Purpose::Cache, Purpose::Wait] {
+            if !self.archiving.inquiries.is_open(purpose) {
+                self.archiving.inquiries.close(purpose);
+            }
+        }
     }
 
     /// Keeps the reason for its status. Only the first of a run of failures is logged.

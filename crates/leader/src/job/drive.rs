@@ -486,9 +486,7 @@ impl Job {
         rebuilds: &mut Rebuilds,
     ) {
         self.resume();
-        if self.progress.held && cluster.now > self.held_until {
-            self.set_held(cluster, false);
-        }
+        self.review_holds(cluster);
         if self.needs_no_model_on_nodes() {
             self.review_cache(cluster);
         }

@@ -1,7 +1,7 @@
 //! Who wants to know whether a job's model is in the archive, and what has been found since each asked.
 //!
-//! An archive can be emptied or unmounted at any time. So a proof serves only those who asked before it came,
-//! and only while they keep asking.
+//! An archive can be emptied or unmounted at any time. So a proof serves only those who asked before its check
+//! began, and only while they keep asking.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -39,6 +39,8 @@ pub(super) enum Finding {
 #[derive(Default)]
 struct Inquiry {
     asked_at: Duration,
+    /// Whether the latest attempt began after this inquiry did.
+    is_attempted: bool,
     proven_at: Option<Duration>,
     failures: u32,
 }
@@ -59,8 +61,10 @@ impl Inquiries {
                 purpose != Purpose::Expiry && now > it.asked_at + timeouts.stretch(LONGEST_SILENCE)
             }
             Some(at) => {
-                now > (at.max(it.asked_at) + timeouts.stretch(LONGEST_SILENCE))
-                    .min(at + OLDEST_PROOF)
+                // A command that has given up must not leave its proof to the next one.
+                let is_command = matches!(purpose, Purpose::Deletion | Purpose::Departure);
+                let heard_at = if is_command { it.asked_at } else { at.max(it.asked_at) };
+                now > (heard_at + timeouts.stretch(LONGEST_SILENCE)).min(at + OLDEST_PROOF)
             }
         };
         if self.by_purpose.get(&purpose).is_some_and(has_lapsed) {
@@ -100,8 +104,15 @@ impl Inquiries {
         std::mem::take(&mut self.has_new)
     }
 
+    pub fn note_attempt(&mut self) {
+        self.by_purpose.values_mut().for_each(|it| it.is_attempted = true);
+    }
+
+    /// Gives the latest attempt's proof to the inquiries that are older than that attempt.
     pub fn note_proof(&mut self, now: Duration) {
-        self.by_purpose.values_mut().for_each(|it| (it.proven_at, it.failures) = (Some(now), 0));
+        for inquiry in self.by_purpose.values_mut().filter(|it| it.is_attempted) {
+            (inquiry.proven_at, inquiry.failures) = (Some(now), 0);
+        }
     }
 
     /// Counts a failed attempt, which also voids every earlier proof.
@@ -109,5 +120,37 @@ impl Inquiries {
         for inquiry in self.by_purpose.values_mut() {
             (inquiry.proven_at, inquiry.failures) = (None, inquiry.failures.saturating_add(1));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ask(inquiries: &mut Inquiries, purpose: Purpose, second: u64) -> Finding {
+        inquiries.ask(purpose, Duration::from_secs(second), Timeouts::default())
+    }
+
+    #[test]
+    fn a_proof_serves_nobody_who_asked_after_its_check_began() {
+        for purpose in [Purpose::Expiry, Purpose::Deletion, Purpose::Cache, Purpose::Departure] {
+            let mut inquiries = Inquiries::default();
+            inquiries.note_attempt();
+            ask(&mut inquiries, purpose, 1);
+            inquiries.note_proof(Duration::from_secs(1));
+            assert_eq!(ask(&mut inquiries, purpose, 2), Finding::Pending);
+            inquiries.note_attempt();
+            inquiries.note_proof(Duration::from_secs(2));
+            assert_eq!(ask(&mut inquiries, purpose, 3), Finding::Proven);
+        }
+    }
+
+    #[test]
+    fn a_command_that_has_given_up_leaves_no_proof_to_the_next() {
+        let mut inquiries = Inquiries::default();
+        ask(&mut inquiries, Purpose::Deletion, 1);
+        inquiries.note_attempt();
+        inquiries.note_proof(Duration::from_secs(60));
+        assert_eq!(ask(&mut inquiries, Purpose::Deletion, 61), Finding::Pending);
     }
 }

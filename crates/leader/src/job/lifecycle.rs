@@ -3,7 +3,7 @@
 use rotamax_algorithm::Shape;
 use rotamax_base::{Error, ErrorKind, RELEASE};
 use rotamax_wire::{
-    HoldJob, NodeSpec, Validation,
+    NodeSpec, Validation,
     limits::printable,
     record::{JobKey, Revision},
 };
@@ -131,14 +131,6 @@ impl Job {
             self.save_progress(cluster);
         }
         is_change
-    }
-
-    /// Begins, renews or ends a client's hold on it.
-    pub fn set_held(&mut self, cluster: &mut Cluster, held: bool) {
-        self.held_until = cluster.now + HoldJob::TIME;
-        if std::mem::replace(&mut self.progress.held, held) != held {
-            self.save_progress(cluster);
-        }
     }
 
     pub fn set_revision(&mut self, cluster: &mut Cluster, revision: Revision) {

@@ -9,7 +9,7 @@
 //! its files have changed. `other_recipe` sees to the jobs of an earlier release.
 //! `archiving` says where its model belongs in the archive, and whether it is there. `cache` then gives up
 //! the nodes' copies. `last_copies` decides whether those may go, on the proofs that `inquiries` collects.
-//! `parent` gives out the model that a warm start began from.
+//! `parent` gives out the model that a warm start began from. `holds` knows which clients rely on it.
 //! `scoring` has all that is different about a job that scores rows.
 //! `worth` says what losing each of its objects would cost.
 
@@ -19,6 +19,7 @@ mod comparison;
 mod damage;
 mod disk;
 mod drive;
+mod holds;
 mod inquiries;
 mod last_copies;
 mod lifecycle;
@@ -42,7 +43,7 @@ use std::{cell::OnceCell, sync::Arc, time::Duration};
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_planner::{Footprint, Metadata, StepMemory};
 use rotamax_wire::{
-    HoldJob, JobId, Object, READ_PIN_TIME, Source, Submission,
+    JobId, Object, READ_PIN_TIME, Source, Submission,
     record::{DataRecord, JobKey, Key, ParentRecord, Progress, ScoringRecord},
 };
 
@@ -144,8 +145,7 @@ pub(crate) struct Job {
     is_lent: bool,
     /// Until then, a client that is waiting for it may ask again.
     awaited_until: Duration,
-    /// When a client's hold on it lapses, if it has one.
-    held_until: Duration,
+    holds: holds::Holds,
     work: Work,
     /// Present if it is a scoring job, which has no data, no epochs and no other work.
     scoring: Option<Box<ScoringState>>,
@@ -212,7 +212,7 @@ impl Job {
             archiving: Archiving::default(),
             is_lent: false,
             awaited_until: Duration::ZERO,
-            held_until: cluster.now + HoldJob::TIME,
+            holds: holds::Holds::new(cluster.now),
             work: Work::default(),
             scoring: scoring.map(ScoringState::new),
             loss: Loss::None,

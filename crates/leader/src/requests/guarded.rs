@@ -35,7 +35,7 @@ impl RequestHandler<'_> {
         // Even a request that changed nothing, or failed, must not do more when a copy of it arrives.
         // The revision is written after the change, so it never claims one that etcd does not have.
         let is_put_off =
-            matches!(&response, Ok(ClientResponse::ForgetNode(it)) if **it == Removed::NotYet);
+            matches!(&response, Ok(ClientResponse::ForgetNode(it)) if **it != Removed::Yes);
         revision.advance((response.is_ok() && !is_put_off).then_some(nonce));
         self.save_revision(&change, revision);
         response.map(GuardedReply::Done)

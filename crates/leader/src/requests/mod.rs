@@ -143,7 +143,7 @@ impl RequestHandler<'_> {
             R::CancelJob(it) => it.answer(|it| self.cancel(user, it)),
             R::HoldJob(it) => it.answer(|it| {
                 let job = self.jobs.get_mut(it.job).ok_or_else(|| no_such_job(it.job))?;
-                job.check_undamaged().map(|()| job.set_held(self.cluster, it.held))
+                job.check_undamaged().map(|()| job.set_held(self.cluster, it.holder, it.held))
             }),
             R::KeepJob(it) => it.answer(|it| self.keep(user, it)),
             R::DeleteJob(it) => it.answer(|it| self.delete_for(user, it)),

@@ -40,7 +40,9 @@ impl RequestHandler<'_> {
         let address = job.progress().archive_address.clone();
         match (!force).then(|| job.may_lose_copies(self.cluster, Removal::Deletion)) {
             None | Some(Verdict::MayGo) => self.delete(id, Some(user), AuditAction::Delete),
-            Some(Verdict::Checking) => return Ok((Removed::NotYet, address)),
+            Some(Verdict::Checking) => {
+                return Ok((Removed::NotYet { bytes: job.bytes_to_check() }, address));
+            }
             Some(Verdict::Stays(_)) => return Err(self.refusal_to_delete(id)),
         }
         Ok((Removed::Yes, address))
@@ -76,8 +78,11 @@ impl RequestHandler<'_> {
         let absent = self.cluster.members.absent().iter().find(|it| it.label() == *node);
         let absent = absent.map(AbsentNode::key);
         let is_down = self.cluster.members.get(node).is_some_and(|it| it.session.is_none());
-        if (is_down || absent.is_some()) && !request.force && !self.can_do_without(node)? {
-            return Ok(Removed::NotYet);
+        if (is_down || absent.is_some())
+            && !request.force
+            && let Some(bytes) = self.check_departure(node)?
+        {
+            return Ok(Removed::NotYet { bytes });
         }
         self.cluster.change_absent(|nodes| nodes.retain(|it| it.label() != *node));
         if self.forget(node)? || absent.is_some() {
@@ -94,24 +99,24 @@ impl RequestHandler<'_> {
         Ok(Removed::Yes)
     }
 
-    /// Fails if a node that is away may have the last copy of something that cannot be made again. Returns
-    /// false while that depends on a check of the archive.
-    fn can_do_without(&mut self, node: &NodeName) -> Result<bool> {
+    /// Fails if a node that is away may have the last copy of something that cannot be made again. While
+    /// that depends on a check of the archive, it returns the size of the models to check.
+    fn check_departure(&mut self, node: &NodeName) -> Result<Option<u64>> {
         let cluster = &*self.cluster;
         let departure = Removal::Departure(Departure {
             is_out_of_reach: &|object| !cluster.can_read(object),
             may_have: &|digest| cluster.replicas.may_have_left_with(node, digest),
         });
-        let (mut at_stake, mut is_known) = (Vec::new(), true);
+        let (mut at_stake, mut to_check) = (Vec::new(), None);
         for job in self.jobs.iter_mut() {
             match job.may_lose_copies(cluster, departure) {
                 Verdict::MayGo => {}
-                Verdict::Checking => is_known = false,
+                Verdict::Checking => *to_check.get_or_insert(0) += job.bytes_to_check(),
                 Verdict::Stays(object) => at_stake.push((job.id(), object)),
             }
         }
         let mut jobs = at_stake.into_iter();
-        let Some((job, object)) = jobs.next() else { return Ok(is_known) };
+        let Some((job, object)) = jobs.next() else { return Ok(to_check) };
         let others = Vec::from_iter(jobs.map(|(job, _)| job.to_string()).take(MAX_NAMED_JOBS));
         let others = match others.is_empty() {
             true => String::new(),

@@ -122,6 +122,17 @@ impl InBucket {
         Err(self.contended())
     }
 
+    /// Removes a pointer that names nothing, and that no writer would therefore replace.
+    pub fn remove_broken_pointer(&self) -> Result<()> {
+        let key = self.key(POINTER)?;
+        match key.read_small()? {
+            Some(it) if serde_json::from_slice::<serde_json::Value>(&it.bytes).is_err() => {
+                key.remove()
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn contended(&self) -> Error {
         Error::unavailable("other writers keep replacing this model; try again").at(&self.0)
     }

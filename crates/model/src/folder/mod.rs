@@ -10,6 +10,7 @@ mod manifest;
 mod normalizers;
 mod own_files;
 mod reader;
+mod remains;
 mod staging;
 mod tensors;
 mod weights_file;
@@ -21,6 +22,7 @@ pub use self::{
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
     reader::{Folder, SavedBlocks, UnloadedFolder},
+    remains::set_remains_aside,
     staging::Durability,
     writer::{CatalogueWriter, ModelWriter},
 };

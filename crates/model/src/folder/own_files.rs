@@ -29,7 +29,7 @@ pub(super) fn own_files(folder: &Path) -> BTreeSet<String> {
     files
 }
 
-fn weights_of(manifest: &Manifest) -> BTreeSet<String> {
+pub(super) fn weights_of(manifest: &Manifest) -> BTreeSet<String> {
     let name = if manifest.is_dense() { dense_block_name } else { weights_name };
     manifest.class_blocks.iter().map(|block| name(block.file)).collect()
 }

@@ -12,13 +12,14 @@ use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 
 use super::{
-    CATALOGUE, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS, NormalizerReader, PROGRESS,
-    Parts, SCHEDULE, StoredBlock, at,
+    CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
+    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
     copies::CatalogueCopy,
     dense_block_name,
     files::{Files, damaged, replaced},
     in_bucket::MOST_ATTEMPTS,
     normalizers_name,
+    own_files::weights_of,
     staging::{Staging, resolve},
     weights_name,
 };
@@ -78,6 +79,22 @@ impl Folder {
     /// Returns the fingerprint of the model at `path`, without reading its catalogue.
     pub fn fingerprint_at(path: &Path) -> Result<Digest> {
         Ok(Self::provenance_at(path)?.fingerprint)
+    }
+
+    /// Fails unless the model at `path` opens, and has every file of these `parts` undamaged. It takes little
+    /// memory.
+    pub fn check_whole(path: &Path, parts: Parts) -> Result<()> {
+        let Some(UnloadedFolder { saved, header, .. }) = UnloadedFolder::open(path)? else {
+            return SavedBlocks::open(path)?.verify();
+        };
+        saved.check_listed(SCHEDULE)?;
+        for copy in CatalogueCopy::ALL.into_iter().filter(|it| it.exists_for(&header)) {
+            saved.check_listed(copy.name())?;
+        }
+        for epoch in (1..=saved.manifest.losses.len() as u32).filter(|_| parts == Parts::All) {
+            saved.check_listed(&normalizers_name(epoch))?;
+        }
+        saved.verify()
     }
 
     /// Returns what the model at `path` was made from, without reading its catalogue.
@@ -145,10 +162,26 @@ impl Folder {
         }
         if manifest.provenance.config.recipe == RECIPE {
             return Ok(self.schedule()?.to_bytes());
+        } else if let Some(stored) = self.earlier_schedule()? {
+            return Ok(stored);
         }
         let classes = |index| Ok(self.block(index)?.classes().to_vec());
         let blocks = 0..manifest.class_blocks.len() as u32;
         Ok(Schedule::stand_in_bytes(&blocks.map(classes).collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Returns the stored schedule of an earlier recipe, if a cluster could write this model again from its
+    /// uploaded parts.
+    fn earlier_schedule(&self) -> Result<Option<Vec<u8>>> {
+        let (parts, manifest) = (self.catalogue.to_parts(), self.manifest());
+        let has_limits = manifest.provenance.config.has_limits();
+        let header = CatalogueHeader::from_bytes(&parts[0])?.keeping_limits(has_limits);
+        let pages = parts[1..].iter().map(|page| Digest::of(page));
+        if manifest.catalogue_digest != Some(catalogue_digest(header.prediction_digest(), pages)) {
+            return Ok(None);
+        }
+        let stored = self.saved.files.parse(SCHEDULE, |bytes| Ok(bytes.to_vec()))?;
+        Ok(Schedule::from_bytes(&stored).is_ok().then_some(stored))
     }
 
     /// Describes this model's blocks for a warm start's [`Schedule::new`]. The current rayon pool reads
@@ -318,10 +351,18 @@ impl SavedBlocks {
         self.files.parse(PROGRESS, Ok)
     }
 
-    /// Checks every file against its checksum.
+    /// Checks every file against its checksum, and that the manifest's weights are among them.
     pub fn verify(&self) -> Result<()> {
         let check = |(name, _): (&String, _)| self.files.stream(name, |_| Ok(())).err();
-        self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)
+        self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)?;
+        weights_of(&self.manifest).iter().try_for_each(|name| self.check_listed(name))
+    }
+
+    fn check_listed(&self, name: &str) -> Result<()> {
+        match self.files.checksums.0.contains_key(name) {
+            true => Ok(()),
+            false => Err(damaged(&self.files.path.join(CHECKSUMS), &format!("it lacks {name}"))),
+        }
     }
 
     /// Reads one class block, and checks it against the manifest.

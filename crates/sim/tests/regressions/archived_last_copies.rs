@@ -188,3 +188,45 @@ fn a_job_is_not_admitted_into_the_room_of_caches_until_they_have_gone() {
     };
     (0..4).for_each(|seed| simulate(seed, test()).assert_clean());
 }
+
+#[test]
+fn a_deletion_gives_up_in_time_while_the_archive_hangs() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let job = archived_job(&cluster, JobPlan::default(), true).await;
+        archive::set_fault(Some(ArchiveFault::Hangs));
+        tokio::select! {
+            biased;
+            outcome = cluster.delete_unless_needed(job) => {
+                assert!(outcome.unwrap_err().message.contains("only copy"));
+            }
+            () = sleep(seconds(30)) => panic!("the deletion has not ended"),
+        }
+        assert_eq!(query(&cluster, job).await, Ok(3));
+    });
+}
+
+#[test]
+fn a_job_is_held_until_the_last_of_its_holds_has_ended() {
+    for has_election in [false, true] {
+        let test = async move {
+            let cluster = start_with_archive(NodePlan::large(3)).await;
+            let job = archived_job(&cluster, JobPlan::default(), true).await;
+            let first = cluster.client.hold(job).await.unwrap();
+            let second = cluster.client.hold(job).await.unwrap();
+            cluster.expire_jobs().await.unwrap();
+            if has_election {
+                let leader = cluster.leader().await;
+                cluster.crash(leader);
+                cluster.boot(leader);
+            }
+            cluster.client.release(first).await.unwrap();
+            sleep(HoldJob::TIME + seconds(60)).await;
+            assert!(records(job).is_some());
+            cluster.client.release(second).await.unwrap();
+            sleep(seconds(30)).await;
+            assert!(records(job).is_none());
+        };
+        simulate(0, test).assert_clean();
+    }
+}

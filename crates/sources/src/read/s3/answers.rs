@@ -4,6 +4,11 @@
 //! empty object. Files would then be left out in silence. It also fails on a whole listing if one key is
 //! not a tidy path, as with two slashes in a row, so it is given the keys escaped.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
 use async_trait::async_trait;
 use memchr::memmem;
 use object_store::{
@@ -19,6 +24,10 @@ use rotamax_base::Error;
 
 /// The message of every error from here starts with these words.
 pub const FAULTY_ANSWER: &str = "the store's answer is faulty";
+
+/// Among a request's extensions, this keeps the library from sending it a second time.
+#[derive(Clone, Default)]
+pub struct SendOnce(Arc<AtomicBool>);
 
 /// Makes the usual HTTP clients, but with their answers checked.
 #[derive(Debug)]
@@ -44,6 +53,11 @@ struct CheckingClient(HttpClient);
 #[async_trait]
 impl HttpService for CheckingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let once = request.extensions().get::<SendOnce>();
+        if once.is_some_and(|is_sent| is_sent.0.swap(true, Ordering::Relaxed)) {
+            let error = Error::unavailable("the request has failed, and may not be repeated");
+            return Err(HttpError::new(HttpErrorKind::Unknown, error));
+        }
         let is_head = request.method() == "HEAD";
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
         let answer = self.0.execute(request).await?;

@@ -7,13 +7,13 @@ use std::{
     os::unix::fs::FileExt,
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
-    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
     multipart::{MultipartStore, PartId},
@@ -23,7 +23,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
     Object,
-    answers::FAULTY_ANSWER,
+    answers::{FAULTY_ANSWER, SendOnce},
     client::{Cause, Failure, ask, path_of, resolve, wait_for},
     listing::every_key,
     object::describe,
@@ -171,7 +171,8 @@ impl Key {
                 now => (now.as_ref().map(version) != old.map(version)).then_some(false),
             })
         };
-        self.settle(|| self.send_swap(old, &bytes).map(|()| true), read_back)
+        let mode = old.map_or(PutMode::Create, |it| in_place_of(it.e_tag.clone()));
+        self.settle(|| self.send_swap(&mode, &bytes).map(|()| true), read_back)
     }
 
     /// Makes a write that is not safe to repeat blindly. A failure does not say whether the store has carried
@@ -198,12 +199,7 @@ impl Key {
         }
     }
 
-    fn send_swap(&self, old: Option<&SmallObject>, bytes: &Bytes) -> Result<(), Failure> {
-        let mode = match old.map(|old| old.e_tag.clone()) {
-            None => PutMode::Create,
-            Some(None) => PutMode::Overwrite,
-            Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
-        };
+    fn send_swap(&self, mode: &PutMode, bytes: &Bytes) -> Result<(), Failure> {
         let is_written = ask(|| {
             let (bucket, path) = (self.bucket.clone(), self.path.clone());
             let (bytes, mode) = (bytes.clone(), mode.clone());
@@ -231,7 +227,8 @@ impl Key {
         Ok(())
     }
 
-    /// Makes `file` the object, which appears whole or not at all.
+    /// Makes `file` the object, which appears whole or not at all. It may be written twice, so use
+    /// [`Self::replace`] where another writer may put other bytes.
     pub fn upload(&self, file: &File) -> Result<()> {
         let bytes = file.metadata()?.len();
         if bytes <= PART_BYTES {
@@ -249,6 +246,46 @@ impl Key {
             self.settle(|| self.finish_upload(&upload, &parts), read_back)
         });
         finished.inspect_err(|_| self.abandon(upload))
+    }
+
+    /// Like [`Self::upload`], but a write that has failed is repeated only while the old object is there.
+    fn upload_once(&self, file: &File) -> Result<()> {
+        let bytes = file.metadata()?.len();
+        if bytes > PART_BYTES {
+            // A store finishes an upload in parts only once.
+            return self.upload(file);
+        }
+        let (whole, old) = (read_part(file, 0..bytes)?, self.present_version()?);
+        // Only its time shows that the old contents have been put back, and stores give whole seconds.
+        let age = old.1.map(|written| written.elapsed().unwrap_or_default());
+        thread::sleep(Duration::from_secs(1).saturating_sub(age.unwrap_or(Duration::MAX)));
+        let (bucket, path, payload) =
+            (self.bucket.clone(), self.path.clone(), whole.clone().into());
+        let mut options = PutOptions::default();
+        options.extensions.insert(SendOnce::default());
+        let read_back = || Ok((self.present_version()? != old).then_some(()));
+        let first = wait_for(async move { bucket.put_opts(&path, payload, options).await });
+        if first.is_ok() || read_back() == Ok(Some(())) {
+            return Ok(());
+        }
+        self.settle(|| self.send_swap(&old.0, &whole), read_back)
+    }
+
+    /// Returns the mode of a write that replaces only what is here now, and when that was written, as far as
+    /// the store shows them.
+    fn present_version(&self) -> Result<(PutMode, Option<SystemTime>)> {
+        let answer = ask(|| {
+            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            async move { bucket.head(&path).await }
+        });
+        match answer {
+            Ok(about) => Ok((in_place_of(about.e_tag), Some(about.last_modified.into()))),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok((PutMode::Create, None)),
+            Err(Failure { cause: Cause::Refused | Cause::Faulty, .. }) => {
+                Ok((PutMode::Overwrite, None))
+            }
+            Err(failure) => Err(self.explain(failure)),
+        }
     }
 
     fn begin_upload(&self, describe: fn(Error) -> Error) -> Result<String> {
@@ -368,7 +405,15 @@ impl Key {
         self.check_output()?;
         let file = scratch_file()?;
         let result = write(&file)?;
-        self.upload(&file).map(|()| result)
+        self.upload_once(&file).map(|()| result)
+    }
+}
+
+/// The mode of a write that replaces only the object with this tag, if the store gives tags.
+fn in_place_of(e_tag: Option<String>) -> PutMode {
+    match e_tag {
+        None => PutMode::Overwrite,
+        e_tag => PutMode::Update(UpdateVersion { e_tag, version: None }),
     }
 }
 
