@@ -20,7 +20,7 @@ LIBRARY_TESTS := $(filter-out $(COMMAND_TESTS),$(call tests_of,*))
 CARGO_TEST := cargo test --workspace $(FEATURES) --no-fail-fast
 
 .PHONY: build demo dist test test-quick lint build-tests install-package soak build-tools tools check-promises
-.PHONY: test-libraries test-commands test-python test-upgrades test-known-issues test-promises test-faults
+.PHONY: test-libraries test-commands test-python test-upgrades test-known-issues test-bugs test-promises test-faults
 
 build: build-tools
 	cargo build --release
@@ -40,6 +40,7 @@ test:
 	$(MAKE) --jobs=4 --output-sync build install-package lint
 	$(MAKE) build-tests
 	$(MAKE) $(SIDE_BY_SIDE) test-commands test-libraries test-python test-upgrades test-known-issues
+	$(MAKE) $(SIDE_BY_SIDE) test-bugs
 	$(MAKE) $(SIDE_BY_SIDE) test-faults test-promises
 
 SIDE_BY_SIDE = --jobs=$(SUITES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old=,build build-tests install-package tools)
@@ -84,9 +85,13 @@ test-python: install-package
 test-upgrades: build install-package
 	.venv/bin/pytest --numprocesses 6 tests/upgrades
 
-# Each open bug must still show (docs/known-issues.md). The tests mostly wait, so several run at once.
+# Each open bug must still show (see the README's known issues). The tests mostly wait, so several run at once.
 test-known-issues: build install-package
 	.venv/bin/pytest -rxfE --numprocesses 6 --dist worksteal tests/known_issues
+
+# Scripts that reproduce single bugs, open or fixed. They too mostly wait.
+test-bugs: build install-package
+	.venv/bin/pytest -rxfE --numprocesses $$((($(CORES) + 1) / 2)) --maxschedchunk 1 tests/bugs
 
 # Real processes under faults (tests/faults/README.md). Only the debug build has the failpoints.
 test-faults: build build-tests .venv/ready

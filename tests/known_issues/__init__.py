@@ -1,4 +1,4 @@
-"""One test for each bug that is still open. docs/known-issues.md describes the bugs.
+"""Tests of single bugs. The README's known issues list those that are still open.
 
 A test is marked with `known_issue`, and ends by passing the bug's symptom to `symptom`. It checks
 its own set-up with plain assertions. So there are three outcomes:
@@ -10,6 +10,9 @@ its own set-up with plain assertions. So there are three outcomes:
 `clusters` has the command and the clusters, and `conftest` makes fixtures of them.
 """
 
+import re
+from pathlib import Path
+
 import pytest
 
 
@@ -17,9 +20,15 @@ class BugShown(Exception):
     """The symptom of a known bug was seen. It is the only failure that a test here may have."""
 
 
-def known_issue(name: str) -> pytest.MarkDecorator:
+def open_bugs() -> set[str]:
+    """The names in the README's known issues."""
+    section = (Path(__file__).parents[2] / "README.md").read_text().partition("## Known issues")[2]
+    return set(re.findall(r"^\| `([a-z0-9-]+)` \|", section, re.MULTILINE))
+
+
+def known_issue(name: str, shows_always: bool = True) -> pytest.MarkDecorator:
     """Marks a test, or one `pytest.param` of a table, as showing the bug of this name."""
-    return pytest.mark.xfail(reason=name, raises=BugShown, strict=True)
+    return pytest.mark.xfail(reason=name, raises=BugShown, strict=shows_always)
 
 
 def symptom(is_there: bool, what_was_seen: str):

@@ -3,8 +3,8 @@
 import re
 import subprocess
 import sys
-from pathlib import Path
 
+from . import open_bugs
 from .clusters import ROOT
 
 _EVERY_OUTCOME = """
@@ -27,13 +27,13 @@ def test_fixture_fails(broken): symptom(True, "")
 
 
 def test_each_described_bug_has_a_test_and_each_tested_bug_is_described():
-    sources = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*.py"))
+    sources = "".join(path.read_text() for path in ROOT.glob("tests/*/test_*.py"))
     tested = set(re.findall(r'known_issue\(\s*"([\w-]+)"', sources))
     for path in (ROOT / "crates").rglob("*.rs"):
         marked = r"known issue `([\w-]+)`.*\n *#\[test\]\n *#\[should_panic.*= "
         tested |= set(re.findall(marked, path.read_text()))
-    pages = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
-    assert tested == set(re.findall(r"^#+ `?([a-z0-9]+(?:-[a-z0-9]+)+)`?$", pages, re.MULTILINE))
+    cases = {path.stem for path in (ROOT / "tests/bugs/cases").glob("*.py")}
+    assert tested <= open_bugs() <= tested | cases
 
 
 def test_only_the_symptom_is_an_expected_failure(folder, monkeypatch):

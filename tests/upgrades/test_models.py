@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from known_issues import known_issue, symptom
 from known_issues.clusters import ROOT, attempt, run
 
 from .release import (
@@ -89,6 +90,16 @@ def test_a_model_of_vectors_that_the_release_before_had_stored_opens() -> None:
     run("train", "data/test-vectors.jsonl", "--warm-start", "upgraded/reused", "--out", "child")
     for model in ["reused.rmx", "child"]:
         assert run("evaluate", model, "data/test-vectors.jsonl")["top5"] > 0.9
+
+
+@known_issue("model-that-was-exported-after-an-upgrade-cannot-be-audited")
+@pytest.mark.parametrize("models", ["0.6.0"], indirect=True)
+def test_a_later_export_of_an_earlier_job_is_turned_back() -> None:
+    unpack("upgraded.tar.xz")
+    run("export", "upgraded/dense", "--out", "again")
+    manifest = json.loads(Path("again/manifest.json").read_text())
+    assert manifest["config"]["recipe"] == 7
+    symptom(manifest["format"] > 5, "release 0.5.0 reads only up to format 5")
 
 
 def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None:

@@ -50,6 +50,8 @@ pub(super) struct Connections {
     runtime: io::Result<Runtime>,
     /// A client for each bucket that has been used, so that its connections are reused.
     pub buckets: Mutex<BTreeMap<String, Arc<AmazonS3>>>,
+    /// The settings from which those clients were made.
+    settings: Mutex<settings::Stamp>,
     /// A forked child has none of its parent's threads, and must neither use nor close its sockets.
     /// So it leaves those alone, and keeps its own here.
     after_fork: OnceLock<Box<Self>>,
@@ -69,6 +71,7 @@ impl Connections {
             process: process::id(),
             runtime: builder.thread_name("s3").enable_all().build(),
             buckets: Mutex::default(),
+            settings: Mutex::new(settings::Stamp::now()),
             after_fork: OnceLock::new(),
         }
     }
@@ -87,7 +90,13 @@ impl Connections {
 pub(super) fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, &str)> {
     let rest = &address[S3.len()..];
     let (name, key) = rest.split_once('/').unwrap_or((rest, ""));
-    let mut buckets = Connections::of_this_process().buckets.lock().expect("no thread panicked");
+    let (connections, stamp) = (Connections::of_this_process(), settings::Stamp::now());
+    let mut buckets = connections.buckets.lock().expect("no thread panicked");
+    let mut settings = connections.settings.lock().expect("no thread panicked");
+    if *settings != stamp {
+        *settings = stamp;
+        buckets.clear();
+    }
     if !buckets.contains_key(name) {
         let bucket = settings::connect(name).map_err(|error| error.at(address))?;
         buckets.insert(name.to_owned(), Arc::new(bucket));

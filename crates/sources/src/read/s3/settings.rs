@@ -2,8 +2,10 @@
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs, io,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use ini::{Ini, ParseOption};
@@ -20,6 +22,24 @@ type Profile = BTreeMap<String, String>;
 /// A profile with any of these gets its credentials in a way that only AWS's own clients know.
 const INDIRECT_CREDENTIALS: [&str; 4] =
     ["role_arn", "credential_process", "sso_session", "sso_start_url"];
+
+/// Changes when the settings do, as when a notebook renews its keys.
+#[derive(PartialEq)]
+pub(super) struct Stamp {
+    variables: BTreeMap<OsString, OsString>,
+    profiles_written_at: Option<[Option<SystemTime>; 2]>,
+}
+
+impl Stamp {
+    pub fn now() -> Self {
+        let is_setting = |it: &(OsString, _)| it.0.as_encoded_bytes().starts_with(b"AWS_");
+        let written_at = |path: PathBuf| path.metadata().and_then(|it| it.modified()).ok();
+        Self {
+            variables: std::env::vars_os().filter(is_setting).collect(),
+            profiles_written_at: variable("AWS_PROFILE").map(|_| profile_files().map(written_at)),
+        }
+    }
+}
 
 pub(super) fn connect(bucket: &str) -> Result<AmazonS3> {
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
@@ -56,14 +76,19 @@ fn read_authorities(path: &str) -> Result<Vec<Certificate>> {
     }
 }
 
-/// Returns a profile's settings from AWS's two files, of which `credentials` has the last word.
-fn read_profile(name: &str) -> Result<Profile> {
+/// AWS's files `config` and `credentials`.
+fn profile_files() -> [PathBuf; 2] {
     let home = variable("HOME").unwrap_or_default();
     let file = |given, usual| variable(given).map_or(Path::new(&home).join(usual), PathBuf::from);
-    let (config, credentials) = (
+    [
         file("AWS_CONFIG_FILE", ".aws/config"),
         file("AWS_SHARED_CREDENTIALS_FILE", ".aws/credentials"),
-    );
+    ]
+}
+
+/// Returns a profile's settings from AWS's two files, of which `credentials` has the last word.
+fn read_profile(name: &str) -> Result<Profile> {
+    let [config, credentials] = profile_files();
     let default = (name == "default").then(|| (&config, name.to_owned()));
     let sections = default
         .into_iter()

@@ -1,0 +1,1 @@
+"""Reproductions of bugs on the real program. CONTRIBUTING.md says how to add one."""

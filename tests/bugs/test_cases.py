@@ -1,0 +1,47 @@
+"""Runs each script in `cases/`. One whose bug the README lists is expected to show it."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from known_issues import known_issue, open_bugs, symptom
+from known_issues.clusters import PROGRAM, ROOT
+
+HERE = Path(__file__).parent
+LIMIT_SECONDS = 900
+# What a script's exit status means. `beds/bed.py` sets it.
+RIGHT, BUG = 0, 1
+# These open bugs take a race that their scripts do not always win.
+RACES: set[str] = set()
+
+
+def case(script: Path) -> object:
+    name = script.stem
+    marks = [known_issue(name, shows_always=name not in RACES)] if name in open_bugs() else []
+    return pytest.param(script, id=name, marks=marks)
+
+
+@pytest.mark.parametrize("script", [case(it) for it in sorted(HERE.glob("cases/*.py"))])
+def test_case(script: Path) -> None:
+    variables = {
+        "ROTAMAX": str(PROGRAM),
+        "REPRO_STARTED_IN": str(ROOT),
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "PYTHONPATH": str(HERE / "beds"),
+        "OPENBLAS_NUM_THREADS": "1",
+        "AWS_EC2_METADATA_DISABLED": "true",
+    }
+    command = ["timeout", "-s", "INT", "-k", "20", str(LIMIT_SECONDS), sys.executable, script]
+    done = subprocess.run(
+        command,
+        env=os.environ | variables,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        errors="replace",
+    )
+    # Python also exits with 1 if the script cannot be imported, but then nothing is printed.
+    symptom(done.returncode == BUG and bool(done.stdout.strip()), done.stdout)
+    assert done.returncode == RIGHT, done.stdout + done.stderr
