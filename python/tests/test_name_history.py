@@ -78,6 +78,7 @@ def test_an_archive_that_may_have_the_answer_must_be_read(up: Up, train: Train) 
     assert client.model("weekly").fingerprint == own.fingerprint
     Path("away").rename("archive")
     client.delete(own)
+    assert client.model("weekly").fingerprint == own.fingerprint
     Path("archive").rename("away")
     with pytest.raises(UnavailableError, match="not mounted"):
         client.model("weekly")

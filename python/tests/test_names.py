@@ -161,7 +161,8 @@ def test_stored_parquet_is_refused_if_it_lacks_a_list_of_the_parent(client, tmp_
         pd.DataFrame({"label": Y, **lists}).to_parquet(path := tmp_path / "rows.parquet")
         return path
 
-    indices, values = [row.nonzero()[0] for row in X > 0], [row[row > 0] for row in X]
+    # The lists have one length, or one of them alone would be refused for not being dense rows.
+    indices, values = [list(range(len(row))) for row in X], list(X.clip(0))
     options = {"warm_start": rotamax.train(file(indices=indices, values=values)), "epochs": 1}
     for name, lists in [
         ("values", {"indices": indices, "value": values}),

@@ -70,6 +70,8 @@ pub struct Client {
     pub(crate) open_readers: Arc<AtomicUsize>,
     /// Whether the caller has yet to hear that a change is only in etcd.
     has_unsaved_change: Arc<AtomicBool>,
+    /// Whether any node has ever answered, which shows that the cluster has this release.
+    has_been_answered: Arc<AtomicBool>,
     /// When each storage node's address last failed or was slow.
     suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
     /// When the quick command began that this handle is for, if it is for one.
@@ -92,6 +94,7 @@ impl Client {
             preferred: Arc::new((runtime.random() as usize % nodes.len()).into()),
             open_readers: Arc::default(),
             has_unsaved_change: Arc::default(),
+            has_been_answered: Arc::default(),
             suspects: Arc::default(),
             timeouts: Arc::default(),
             runtime,
@@ -167,7 +170,7 @@ impl Client {
         let (mut last_failure, last_tried) = (None, AtomicUsize::new(0));
         // Is held while a long reply arrives. The call's own timeout then bounds each step of it.
         let arrival = tokio::sync::Mutex::new(());
-        let releases = Releases::default();
+        let releases = Releases::new(self.has_been_answered.load(Ordering::Relaxed));
         let rounds = async {
             let mut backoff = Backoff::new();
             let mut first = self.preferred.load(Ordering::Relaxed);
@@ -309,6 +312,7 @@ impl Client {
         let address = &self.nodes[position_in_turn(turn, self.nodes.len())];
         let call = self.dialer.call_with_progress(address, request, move || has_begun.notify_one());
         let AskReply { response, timeouts } = releases.call((turn, address), call).await?;
+        self.has_been_answered.store(true, Ordering::Relaxed);
         *self.timeouts.lock().unwrap() = timeouts;
         self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
         let response = self.unwrap_unsaved(response?);

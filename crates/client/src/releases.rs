@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, sync::Mutex};
 use rotamax_base::{Error, FormatVersion, Result};
 
 /// What the nodes that one request has tried have shown of their releases.
-#[derive(Default)]
 pub(crate) struct Releases(Mutex<Seen>);
 
 #[derive(Default)]
@@ -17,6 +16,11 @@ struct Seen {
 }
 
 impl Releases {
+    /// `has_own_release` says that a node has answered an earlier request.
+    pub fn new(has_own_release: bool) -> Self {
+        Self(Mutex::new(Seen { has_own_release, ..Seen::default() }))
+    }
+
     /// Makes a call to the node whose turn it is. A node of another release counts as unavailable.
     pub async fn call<T>(
         &self,
@@ -49,8 +53,16 @@ mod tests {
     use crate::hedge::is_transient;
 
     #[test]
+    fn an_earlier_answer_counts() {
+        let releases = Releases::new(true);
+        let refused = ready(Err::<(), _>(Error::bad_input(FormatVersion::REFUSED)));
+        releases.call((0, "n1"), refused).now_or_never().unwrap().unwrap_err();
+        assert_eq!(releases.refusal_after(1), None);
+    }
+
+    #[test]
     fn a_refusal_is_final_only_if_no_node_has_this_release() {
-        let releases = Releases::default();
+        let releases = Releases::new(false);
         let call =
             |turn, result| releases.call((turn, "n1"), ready(result)).now_or_never().unwrap();
         assert!(is_transient(&call(0, Err(Error::bad_input(FormatVersion::REFUSED))).unwrap_err()));

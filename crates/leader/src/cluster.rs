@@ -116,8 +116,11 @@ impl Cluster {
     /// The time by which certificates expire: the earlier of the leader's and that of most machines
     /// which it has heard.
     pub fn unix_seconds_for_certificates(&self) -> u64 {
-        let heard = self.clocks_of_machines().into_iter().flatten().map(|it| it[0]);
-        self.wall_clock.bounds(heard.collect())[0].saturating_add(self.now).as_secs()
+        let mut heard = Vec::from_iter(self.clocks_of_machines().iter().flatten().map(|it| it[1]));
+        heard.sort_unstable();
+        let own = self.wall_clock.origin();
+        let origin = heard.get(heard.len() / 2).map_or(own, |&it| own.min(it));
+        origin.saturating_add(self.now).as_secs()
     }
 
     /// Whether another machine's clock could correct the leader's.

@@ -2,12 +2,14 @@
 common."""
 
 import re
+import time
 
 import numpy as np
 
-from bed import Cluster
+from bed import Cluster, ask, no_case
 
 REFUSED = 3
+ENDED = ("done", "failed", "cancelled")
 MIB = 1 << 20
 _UNITS = {"B": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
 _OUT_OF_MEMORY = re.compile(
@@ -32,6 +34,11 @@ def mib(size):
     return f"{size / MIB:.1f} MiB"
 
 
+def submit(*words, timeout=120):
+    """Submits a job as a step of the set-up, and returns its number once it is admitted."""
+    return ask("submit", *words, timeout=timeout)["job"]
+
+
 def out_of_memory(cluster, nodes=None):
     """What the nodes' logs say about running out of memory, as one text for each node that did."""
     found = {node: _OUT_OF_MEMORY.search(cluster.log(node)) for node in nodes or cluster.nodes}
@@ -47,6 +54,34 @@ def describe(job):
     return f"{job['state']} at epoch {job['committed_epoch']}" + (
         f", {error or waiting}" if error or waiting else ""
     )
+
+
+def follow(cluster, number, still=45, seconds=240, stop=lambda job: False):
+    """Follows a job until it ends, `stop` holds, or it has not moved for `still` seconds. Returns
+    its last status.
+
+    A job has moved if it has ended a step of ingest or a lap. One that still moves after `seconds`
+    shows nothing."""
+    if isinstance(number, dict):  # `start` has seen it refused.
+        return number
+    give_up, moved_at, seen, job = time.time() + seconds, time.time(), set(), {}
+    while time.time() < moved_at + still:
+        job = cluster.job(number) or job
+        if job.get("state") in ENDED or (job and stop(job)):
+            break
+        if time.time() > give_up:
+            no_case(f"job {number} was still moving after {seconds} s: {describe(job)}")
+        place = job and (
+            job["committed_epoch"],
+            job["laps_done"],
+            len(job["ingest_steps"]),
+            job["admitted"],
+        )
+        if place and place not in seen:
+            seen.add(place)
+            moved_at = time.time()
+        time.sleep(0.5)
+    return job
 
 
 def made_up_words(count, letters, seed=1):

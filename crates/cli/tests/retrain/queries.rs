@@ -138,12 +138,20 @@ fn an_export_never_holds_the_whole_vocabulary() {
     drop(rows);
     let job = cluster.json("submit rows.tsv --ngrams 3 --min-count 1 --epochs 1 --wait");
     assert!(job["shape"]["features"].as_u64().unwrap() > 1_000_000);
-    let export = cluster.command("export 1 --out model").stdout(Stdio::null()).spawn().unwrap();
-    // SAFETY: zeros are a valid `rusage`, and both pointers outlive the call.
-    let (status, usage) = unsafe {
-        let (mut status, mut usage) = (0, std::mem::zeroed::<libc::rusage>());
-        assert!(libc::wait4(export.id() as i32, &mut status, 0, &mut usage) > 0);
-        (status, usage)
-    };
-    assert!(status == 0 && usage.ru_maxrss < 512 << 10, "{} KiB", usage.ru_maxrss);
+    // A child's peak includes that of the process which started it, and other tests make this one large.
+    let measure = "import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True, stdout=subprocess.DEVNULL)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)";
+    let export = cluster.command("export 1 --out model");
+    let output = std::process::Command::new("python3")
+        .args(["-c", measure])
+        .arg(export.get_program())
+        .args(export.get_args())
+        .envs(export.get_envs().filter_map(|(name, value)| Some((name, value?))))
+        .current_dir(export.get_current_dir().unwrap())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let peak_kib: u64 = String::from_utf8_lossy(&output.stdout).trim().parse().unwrap();
+    assert!(peak_kib < 512 << 10, "{peak_kib} KiB");
 }

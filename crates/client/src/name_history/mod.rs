@@ -116,7 +116,11 @@ impl NameHistory {
     pub fn model(&self, caller: &str) -> Result<&Entry> {
         let own = self.of_owner(caller)?;
         let chosen = *own.iter().max_by_key(|it| it.claim()).ok_or_else(|| self.unknown())?;
-        match own.iter().filter(|it| it.rivals(chosen)).max_by_key(|it| it.claim()) {
+        let is_trained_here = own
+            .iter()
+            .any(|it| matches!(it.origin, Origin::Here(_)) && it.fate != Fate::Unfinished);
+        match own.iter().filter(|it| it.rivals(chosen, is_trained_here)).max_by_key(|it| it.claim())
+        {
             None => Ok(chosen),
             Some(rival) => Err(Error::bad_input(format!(
                 "two other clusters have each archived a `{}`; give the address of \
@@ -188,10 +192,10 @@ impl Entry {
     /// Whether this one's cluster went on archiving the name after that of `chosen` had come. Then
     /// neither has taken over from the other. Nor can a cluster that has only found a model tell
     /// whether a later cluster's is the next week's or a trial.
-    fn rivals(&self, chosen: &Self) -> bool {
+    fn rivals(&self, chosen: &Self, is_trained_here: bool) -> bool {
         use Origin::{Before, Beside, Unknown};
         if let (Beside(_), Before(_) | Unknown(_)) = (&self.origin, &chosen.origin) {
-            return self.fate >= chosen.fate;
+            return !is_trained_here && self.fate >= chosen.fate;
         }
         let ((Before(own), Before(theirs)) | (Beside(own), Beside(theirs))) =
             (&self.origin, &chosen.origin)

@@ -288,6 +288,18 @@ fn on_a_full_disk_only_a_copy_that_stays_damaged_gives_way_and_only_to_two_verif
 }
 
 #[test]
+fn on_a_full_disk_a_damaged_copy_stays_beside_a_single_sound_one() {
+    let mut bench = Bench::new((0..2).map(spec), &[0, 1]);
+    (0..2).for_each(|it| bench.cluster.members.add_stored_bytes(&node(it), spec(0).disk_bytes));
+    bench.cluster.replicas.put_aside(&node(1), copy(1), Defect::Damaged);
+    for timeouts in [0, 9, 10, 10, 11] {
+        bench.finish_tasks();
+        bench.cluster.set_time(timeouts * bench.cluster.timeouts.failure_timeout);
+        assert_eq!(bench.review(TWO), NOTHING);
+    }
+}
+
+#[test]
 fn a_held_removal_is_sent_only_if_the_very_copies_that_were_verified_still_count() {
     fn swap_for(holder: u64, cluster: &mut Cluster) {
         cluster.drop_copies(&node(0), &[copy(1)]);
