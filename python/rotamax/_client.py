@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import time
+import uuid
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -417,7 +418,15 @@ class Client:
 
     def _train_and_delete(self, X: Any, y: ArrayLike, *, progress: bool, **options: Any) -> Model:
         """Trains a model and downloads it. The job is kept while it may have the only copy."""
-        job = self.submit(X, y, progress=progress, **options)
+        key = uuid.uuid4().hex
+        try:
+            job = self.submit(X, y, key=key, progress=progress, **options)
+        except KeyboardInterrupt:
+            # The job may exist already, although its number has not been returned.
+            with suppress(errors.RotamaxError):
+                if (number := self._native.find_inputs(None, key, None, None)[0]) is not None:
+                    self.delete(number, force=True)
+            raise
         try:
             self.wait(job, progress=progress)
             model = Model._temporary(self.model(job).save)

@@ -127,7 +127,6 @@ fn a_block_with_no_reachable_copy_is_an_error_and_not_a_guess() {
 
 /// A million long terms take as much as many millions of short ones.
 #[test]
-#[expect(clippy::zombie_processes, reason = "wait4 reaps it")]
 fn an_export_never_holds_the_whole_vocabulary() {
     let cluster = Cluster::start(TINY, 2, "--memory 3GiB");
     let mut rows = std::io::BufWriter::new(fs::File::create(cluster.path("rows.tsv")).unwrap());

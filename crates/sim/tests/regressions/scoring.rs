@@ -258,17 +258,14 @@ fn jobs_take_turns_if_the_nodes_can_hold_only_one_model() {
             .await;
             job
         };
-        // Jobs that start at the same instant may each get nodes of their own, so the second follows.
-        let second = async {
-            as_soon_as("the first is submitted", async || {
-                bed.cluster.client.jobs().await.unwrap().iter().any(|it| it.state != JobState::Done)
-            })
-            .await;
-            run("b").await
-        };
-        let jobs = Vec::from(<[_; 2]>::from(futures::join!(run("a"), second)));
+        // Two jobs that start at the same instant may each get nodes of their own, and then neither waits.
+        let mut jobs = Vec::new();
+        for pair in [["a", "b"], ["c", "d"], ["e", "f"], ["g", "h"], ["i", "j"], ["k", "l"]] {
+            jobs.extend(join_all(pair.map(&run)).await);
+            let [first, second] = pair.map(|out| answers_in(&bed.out.path().join(out)));
+            assert!(first == second);
+        }
         assert!(has_waited.get());
-        assert!(answers_in(&bed.out.path().join("a")) == answers_in(&bed.out.path().join("b")));
         bed.clear(jobs).await;
     };
     simulate(7_300_002, regression_test).assert_clean();
