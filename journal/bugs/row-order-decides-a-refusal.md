@@ -11,6 +11,6 @@ several words. Any other line still has two meanings, since `aisle<TAB>product t
 
 **Tests.** `a_first_line_whose_label_stands_out_is_refused_as_a_header` in `crates/ingest/tests/readers/labels.rs`.
 
-**Cost.** A header whose second name has five words or more is now trained on, as a class of one row.
+**Cost.** A header whose second name has five words or more may be trained on: see `long-header-becomes-a-class`.
 
 **Found by:** a tester.

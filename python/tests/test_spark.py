@@ -64,6 +64,10 @@ def test_a_stream_is_read_by_its_log(tmp_path: Path, store: Any) -> None:
         assert train(f"{place}/shop=a b%3A0")["rows"] == 20
         assert train(f"{place}/{names[0]}")["rows"] == 10
         assert "Spark stream" in refusal("train", f"{place}/{names[4]}", "--no-save")
+    write(stream / f"shop=old/part-0-{UUID}.csv", ROWS)
+    write(stream / "shop=old/_SUCCESS", "")
+    for place in on_disk_and_in_a_bucket(stream, store):
+        assert "another writer has added shop=old/" in refusal("train", place, "--no-save")
 
 
 def test_only_finished_and_committed_files_are_read(tmp_path: Path, store: Any) -> None:

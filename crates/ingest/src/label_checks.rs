@@ -70,6 +70,23 @@ impl Summary {
         is_joined.then(|| (joined_label(), place))
     }
 
+    /// A warning of a first line that has passed for a row only because its text is long.
+    pub(crate) fn header_warning(&self) -> Option<String> {
+        let long = self.suspects.iter().filter(|(label, it)| {
+            it.first_line == Some(FirstLine::Sentence) && !is_number_label(label)
+        });
+        let (label, rarest) = long.min_by_key(|(_, it)| (it.rows, &it.place))?;
+        let is_rarest =
+            self.labels.iter().filter(|(_, total)| total.rows <= rarest.rows).count() == 1;
+        is_rarest.then(|| {
+            format!(
+                "{}: this line is read as a row, though no other has the label `{label}`; if it is a \
+                 header, name its columns with --label-column and --text-column",
+                self.lines.locate(&rarest.place)
+            )
+        })
+    }
+
     /// Finds a label that is only on first lines, and that stands out from all the other labels.
     fn header(&self) -> Option<(Error, &Place)> {
         let first_lines = || self.suspects.iter().filter(|(_, it)| it.first_line.is_some());
@@ -78,6 +95,10 @@ impl Summary {
         let others = || self.labels.iter().filter(|(label, _)| !names.contains(label));
         let fewest_rows = others().map(|(_, total)| total.rows).min()?;
         let are_numbers = others().all(|(label, _)| is_number_label(label));
+        let is_written_otherwise = |label: &str| {
+            let mut kinds = [char::is_uppercase, char::is_whitespace].into_iter();
+            kinds.any(|kind| label.contains(kind) && !others().any(|(it, _)| it.contains(kind)))
+        };
         let reason = |label: &str, it: &Suspect| match it.first_line {
             Some(line) if may_be_names(label, line) && fewest_rows > it.rows => {
                 Some("every other label has more rows")
@@ -87,6 +108,9 @@ impl Summary {
             Some(FirstLine::OfTable) => Some("its fields are those of a table"),
             Some(FirstLine::OneWord) if !self.evidence.has(Clue::OneWordText) => {
                 Some("no other text is one word")
+            }
+            _ if fewest_rows > it.rows && is_written_otherwise(label) => {
+                Some("no other label has its capitals or spaces")
             }
             _ => None,
         };

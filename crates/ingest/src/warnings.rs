@@ -102,6 +102,7 @@ impl Summary {
             ));
         }
         warnings.extend(self.evidence.warning(&self.lines));
+        warnings.extend(self.header_warning());
         if let count @ 1.. = self.rows_not_utf8 {
             warnings
                 .push(format!("in {count} of the {rows} rows, a text or a category {NOT_UTF8}"));

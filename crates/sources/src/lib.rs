@@ -42,6 +42,7 @@ pub use read::{
     s3::{Object as S3Object, bucket, is_address as is_s3_address},
     search::{ListingRules, Search},
     sniff::detect_plain,
+    store::is_out_of_sight,
     store::{OpenFile, is_pipe},
     survey::Survey,
     text::split_line,

@@ -63,13 +63,18 @@ impl FileNames {
     /// More than this would make too large a record.
     const MOST: usize = 16_384;
 
-    /// Returns `None` if there are too many.
-    pub fn of<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> Option<Self> {
-        (names.len() <= Self::MOST)
-            .then(|| Self(BTreeSet::from_iter(names.map(Self::hash)).into_iter().collect()))
+    /// The set of these files.
+    pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
+        Self(BTreeSet::from_iter(names.map(Self::hash)).into_iter().collect())
     }
 
-    /// Whether the file is in the set. For up to one other file in 100,000, it is wrongly true.
+    /// Whether it is small enough to be stored. A larger set lasts only as long as its leader.
+    pub fn fits_a_record(&self) -> bool {
+        self.0.len() <= Self::MOST
+    }
+
+    /// Whether the file is in the set. If that fits a record, it is wrongly true for up to one other
+    /// file in 100,000.
     pub fn contains(&self, name: &str) -> bool {
         self.0.binary_search(&Self::hash(name)).is_ok()
     }

@@ -30,6 +30,7 @@ fn a_first_line_whose_label_stands_out_is_refused_as_a_header() {
         ("\"catégorie\"\t\"libellé\"", &sentences, "no other text is one word"),
         ("Aisle number\tWording (short)", &numbers, "the other labels are numbers"),
         ("aisle\twording\tshop", &words, "those of a table"),
+        ("Aisle\tWhat did you look for today?", &even, "capitals or spaces"),
         ("aisle\ttext", &words, "those of a table"),
     ] {
         let text = format!("{first}\n{rows}");

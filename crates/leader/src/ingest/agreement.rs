@@ -3,6 +3,7 @@
 //! Machines may have their own copies, so one node's listing does not speak for the others. Every node
 //! describes what it sees. Nodes that see the very same files agree at once. Copies must also have the same
 //! hash of all their bytes. A node that finds nothing, as when its volume is not mounted, has no say.
+//! One that sees the files and refuses them refuses the job.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -36,9 +37,18 @@ pub(super) struct Agreement {
     stragglers_due_at: Option<Duration>,
     /// What each node saw at first, if they did not all see the same.
     first_looks: Option<BTreeMap<NodeName, Digest>>,
+    /// Whether the files kept changing, so that the nodes have yet to agree on those of one listing.
+    pub is_provisional: bool,
+    /// Whether the nodes look only at the files of one listing.
+    is_of_listed_files: bool,
 }
 
 impl Agreement {
+    /// The search that follows a provisional one.
+    pub fn on_listed_files() -> Self {
+        Self { is_of_listed_files: true, ..Self::default() }
+    }
+
     /// Asks the nodes, and judges their answers. `fixed` describes an admitted job's files.
     pub fn advance(
         &mut self,
@@ -77,6 +87,12 @@ impl Agreement {
         let Some(fullest) = found.iter().max_by_key(|(_, it)| it.files) else {
             return if fixed.is_some() { Ok(self.await_files(cx)) } else { self.judge_failures() };
         };
+        if let Some((node, refusal)) = self.refusal().filter(|_| fixed.is_none()) {
+            return Err(refusal.at(format_args!(
+                "the machines' copies of the --shared files differ, as {} accepts its own and {node} does not",
+                fullest.0
+            )));
+        }
         let is_same = |(_, survey): &(_, Survey)| survey.has_same_bytes_as(&fullest.1);
         if let Some(other) = found.iter().find(|it| is_same(it) == Some(false)) {
             return self.judge_difference(fullest, other);
@@ -87,6 +103,12 @@ impl Agreement {
             return Ok(Verdict::Pending);
         }
         Ok(Verdict::ListOn(found.into_iter().map(|(node, _)| node).collect()))
+    }
+
+    /// The first node that sees the files and refuses them, with its reason.
+    fn refusal(&self) -> Option<(&NodeName, Error)> {
+        let mut failures = self.surveys.answers().filter_map(|(node, it)| Some((node, it?.err()?)));
+        failures.find(|(_, error)| error.kind == ErrorKind::BadInput)
     }
 
     fn has_heard_enough(&mut self, cluster: &Cluster) -> bool {
@@ -115,16 +137,17 @@ impl Agreement {
     /// No node has found any files. Unless the input is bad, the listing tries again as any step does.
     fn judge_failures(&self) -> Result<Verdict> {
         let failures = self.surveys.answers().filter_map(|(node, it)| Some((node, it?.err()?)));
-        let (refusals, others): (Vec<_>, Vec<_>) =
-            failures.partition(|(_, error)| error.kind == ErrorKind::BadInput);
-        match refusals.into_iter().next().filter(|_| others.is_empty()) {
-            Some((_, refusal)) => Err(refusal),
+        let (refusals, others): (Vec<_>, Vec<_>) = failures
+            .partition(|(_, it)| matches!(it.kind, ErrorKind::BadInput | ErrorKind::NotFound));
+        match self.refusal().or(refusals.into_iter().next()).filter(|_| others.is_empty()) {
+            Some((_, refusal)) => Err(Error::bad_input(refusal)),
             None => Ok(Verdict::ListOn(others.into_iter().map(|(node, _)| node.clone()).collect())),
         }
     }
 
     /// Two nodes see different files. They have looked at different times, so all are asked once more.
-    /// If any then sees something new, the folder is being written to, and one listing fixes the input.
+    /// If any then sees something new, the folder is being written to, and one listing chooses the files
+    /// on which they must agree.
     fn judge_difference(
         &mut self,
         fullest: &(NodeName, Survey),
@@ -140,7 +163,10 @@ impl Agreement {
                 self.surveys.forget(|_, _| true);
                 return Ok(Verdict::Pending);
             };
-            if first.iter().any(|(node, was)| looks.get(node).is_some_and(|is| is != was)) {
+            if !self.is_of_listed_files
+                && first.iter().any(|(node, was)| looks.get(node).is_some_and(|is| is != was))
+            {
+                self.is_provisional = true;
                 return Ok(Verdict::ListOn(vec![one.clone()]));
             }
         }

@@ -49,6 +49,8 @@ pub(super) struct Listing {
     /// If every node can read the files, one node lists them, once all agree on what they are.
     agreement: Agreement,
     shared: Slot<ListParts>,
+    /// The tables' versions in a listing on which the nodes have yet to agree.
+    provisional_versions: BTreeMap<String, u64>,
     /// If each machine has its own files, every node lists those that it can see.
     local: BTreeMap<NodeName, Slot<ListParts>>,
     /// The nodes that could not list their files, with their reasons. They contribute nothing.
@@ -93,6 +95,11 @@ impl FoundFiles {
             Some(moved)
         })
     }
+}
+
+fn table_versions<'a>(parts: impl Iterator<Item = &'a Part>) -> BTreeMap<String, u64> {
+    let tables = BTreeSet::from_iter(parts.filter_map(|it| it.table.as_ref()));
+    tables.into_iter().take(FixedInput::MOST_TABLES).cloned().collect()
 }
 
 impl Listing {
@@ -154,12 +161,9 @@ impl Listing {
             (std::mem::take(&mut self.agreement).into_surveys(), Survey::of(parts.clone()));
         let survey = Survey { contents: surveys.contents_of(&survey), ..survey };
         // With local parts, each machine may have a table of its own at one address.
-        let tables = BTreeSet::from_iter(
-            parts.clone().filter_map(|it| it.table.as_ref()).filter(|_| is_shared),
-        );
-        let table_versions = tables.into_iter().take(FixedInput::MOST_TABLES).cloned().collect();
+        let table_versions = table_versions(parts.clone().filter(|_| is_shared));
         self.input = Some(FixedInput { survey, table_versions });
-        self.only = FileNames::of(parts.map(|part| &*part.name));
+        self.only = Some(FileNames::of(parts.map(|part| &*part.name)));
         if is_shared && !is_all_in_s3(source) {
             self.readers = Some(Box::new(Readers::new(surveys, self.step(cx, true), survey)));
         }
@@ -181,9 +185,9 @@ impl Listing {
                 may_lack_paths: matches!(source, Source::Local { .. }),
                 table_versions: self
                     .input
-                    .iter()
-                    .flat_map(|it| it.table_versions.clone())
-                    .collect(),
+                    .as_ref()
+                    .map_or(&self.provisional_versions, |it| &it.table_versions)
+                    .clone(),
             },
             only: self.only.clone(),
             most_memory_bytes: budgets
@@ -206,6 +210,12 @@ impl Listing {
         let listed =
             cx.steps.collect(cx.cluster, &mut self.shared).map(|_| self.shared.take_output());
         let verdict = match listed {
+            Ok(Some(parts)) if self.agreement.is_provisional => {
+                self.only = Some(FileNames::of(parts.iter().map(|part| &*part.name)));
+                self.provisional_versions = table_versions(parts.iter());
+                self.agreement = Agreement::on_listed_files();
+                return self.list_shared(cx, is_admitted);
+            }
             Ok(Some(parts)) if fixed.is_none_or(|it| it.looks == Survey::of(&parts).looks) => {
                 return Ok(Some(parts.into_iter().map(|part| (part, Origin::Anywhere)).collect()));
             }
@@ -229,6 +239,7 @@ impl Listing {
             // Other files may have the same rows, as after a compaction. The caller compares those.
             Verdict::Changed => {
                 (self.input, self.only, self.agreement) = Default::default();
+                self.provisional_versions.clear();
                 self.has_changed = true;
                 return self.list_shared(cx, is_admitted);
             }

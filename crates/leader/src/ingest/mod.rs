@@ -334,7 +334,8 @@ impl Ingest {
         {
             self.readers = listing.readers.take();
             self.listed = listing.sources.take().map(|sources| {
-                let (input, names) = (listing.input.take(), listing.only.take());
+                let (input, names) =
+                    (listing.input.take(), listing.only.take().filter(FileNames::fits_a_record));
                 Box::new(ListedFiles {
                     sources,
                     digest: listing::files_digest(&pieces),

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
-use rotamax_base::Result;
+use rotamax_base::{ErrorKind, Result};
 use serde::Deserialize;
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
     search::Search,
     store::{self, Entry},
 };
-use crate::OpenFile;
+use crate::{OpenFile, support::file_name::unpacked};
 
 /// The marks of the folders that have been asked about.
 #[derive(Default)]
@@ -46,8 +46,27 @@ impl CommitMarks {
             btree_map::Entry::Occupied(known) => known.into_mut(),
             btree_map::Entry::Vacant(place) => place.insert(FolderMarks::read(folder, search)?),
         };
-        Ok(files.removed.contains(name) || (writes.contains(write) && !files.added.contains(name)))
+        if in_any_compression(&files.removed, name).is_some() {
+            return Ok(true);
+        } else if !writes.contains(write) || files.added.contains(name) {
+            return Ok(false);
+        }
+        let Some(committed) = in_any_compression(&files.added, name) else { return Ok(true) };
+        // A packed or unpacked copy stands for the committed file, unless that is still there.
+        let original = OpenFile::open(&format!("{folder}/{committed}"), search.access);
+        match original.and_then(|file| file.describe()) {
+            Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NotFound) => {
+                Ok(false)
+            }
+            found => found.map(|_| true),
+        }
     }
+}
+
+fn in_any_compression<'a>(names: &'a BTreeSet<String>, name: &str) -> Option<&'a String> {
+    let plain = unpacked(name);
+    let mut alike = names.range(plain.to_owned()..).take_while(|it| it.starts_with(plain));
+    alike.find(|it| unpacked(it) == plain)
 }
 
 impl FolderMarks {

@@ -1,9 +1,12 @@
 //! Reads JSON Lines, in which each line is an object that maps the names of columns to their values.
 //!
 //! Spark leaves out the key of a null. So a key that a row lacks is a null, if another row of its table
-//! has that key.
+//! has that key, and no other key has taken its place.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use rotamax_base::{Error, Result};
 use serde::de::IgnoredAny;
@@ -28,6 +31,8 @@ use crate::{
 const KEY_BYTES: usize = 128;
 /// A reader's fixed share of memory covers the keys of a shorter line.
 const UNCOUNTED_LINE_BYTES: usize = 16 << 10;
+/// At most this many keys that are not read are remembered, and none that is longer than [`KEY_BYTES`].
+const MOST_UNREAD_KEYS: usize = 64;
 
 /// Whether a file that starts with this line, or with this much of it, is JSON.
 pub(super) fn is_json(first_line: &[u8]) -> bool {
@@ -53,6 +58,10 @@ struct Objects {
     sink: Box<dyn CellSink>,
     /// The most that any row has shown of each id's key, and then of each input's.
     presences: Vec<Presence>,
+    /// The keys so far that are not read. It is `None` once there are too many.
+    unread_keys: Option<BTreeSet<String>>,
+    /// Whether rows are answered as they come, so that no doubt can wait for the end of the data.
+    is_live: bool,
 }
 
 /// What a row shows of a column.
@@ -126,7 +135,12 @@ impl<'a> JsonLines<'a> {
         let partition = Partition::of(piece, options);
         let (sink, presences) =
             (new_sink(options), vec![Presence::Unknown; roles.ids.len() + roles.inputs.len()]);
-        Ok(Self { lines, objects: Objects { roles, wanted, partition, purpose, sink, presences } })
+        let is_pipe = piece.version.is_none() && piece.bytes == 0;
+        let is_live = is_pipe && matches!(purpose, Purpose::Query { .. });
+        let unread_keys = Some(BTreeSet::new());
+        let objects =
+            Objects { roles, wanted, partition, purpose, sink, presences, unread_keys, is_live };
+        Ok(Self { lines, objects })
     }
 }
 
@@ -142,7 +156,37 @@ impl Objects {
         self.decode_object(&object, row)
     }
 
+    /// Remembers the object's keys that are not read. A live row fails if it has a new one in the place
+    /// of all its inputs.
+    fn note_unread_keys(&mut self, object: &Object) -> Result<()> {
+        let Some(known) = &mut self.unread_keys else { return Ok(()) };
+        let Roles { label, weight, ids, inputs } = &self.roles;
+        let inputs = inputs.iter().map(|(name, _)| name);
+        let read = inputs.clone().chain(label).chain(weight).chain(ids);
+        let is_read = |key: &str| {
+            let mut names = read.clone().flat_map(|name| name.split('.').take(1).chain([&**name]));
+            names.any(|name| name.eq_ignore_ascii_case(key.trim()))
+        };
+        let is_new =
+            |key: &&String| key.len() <= KEY_BYTES && !known.contains(*key) && !is_read(key);
+        let new = Vec::from_iter(object.keys().filter(is_new).take(MOST_UNREAD_KEYS + 1).cloned());
+        let is_absent =
+            |name: &String| matches!(find(object, name, &self.wanted), Ok((Presence::Absent, _)));
+        if self.is_live
+            && !new.is_empty()
+            && inputs.clone().all(is_absent)
+            && let Some(name) = inputs.clone().next()
+        {
+            let error = no_such_column(name, "--text-column", object.keys(), self.purpose);
+            return Err(error.at("in this JSON object"));
+        }
+        known.extend(new);
+        self.unread_keys.take_if(|known| known.len() > MOST_UNREAD_KEYS);
+        Ok(())
+    }
+
     fn decode_object(&mut self, object: &Object, row: &mut RawRow) -> Result<()> {
+        self.note_unread_keys(object)?;
         let is_vector = |name: &str| {
             self.roles
                 .inputs
@@ -242,7 +286,7 @@ impl Decoder for JsonLines<'_> {
     }
 
     fn findings(&self, piece: &Piece) -> Vec<(Doubt, DoubtFinding)> {
-        let Objects { roles, presences, .. } = &self.objects;
+        let Objects { roles, presences, unread_keys, .. } = &self.objects;
         let start = || Place {
             file: piece.name.clone(),
             position: Position::Line { from_byte: 0, line: 1 },
@@ -254,9 +298,15 @@ impl Decoder for JsonLines<'_> {
                 Presence::Absent => DoubtFinding::raised_at(start()),
                 Presence::Present => DoubtFinding::Settled,
             };
-            Some((Doubt::AbsentKey(name.clone()), finding))
+            let others = match unread_keys {
+                Some(keys) => Vec::from_iter(keys.iter().cloned().map(Some)),
+                None => Vec::from_iter((presence == Presence::Present).then_some(None)),
+            };
+            let renamed = others.into_iter().map(|other| Doubt::RenamedKey(name.clone(), other));
+            let doubts = renamed.chain([Doubt::AbsentKey(name.clone())]);
+            Some(Vec::from_iter(doubts.map(|doubt| (doubt, finding.clone()))))
         };
-        names.zip(presences.iter().copied()).filter_map(finding).collect()
+        names.zip(presences.iter().copied()).filter_map(finding).flatten().collect()
     }
 
     fn is_table(&self) -> bool {

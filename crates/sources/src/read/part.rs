@@ -146,7 +146,7 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
         && (!search.rules.may_lack_paths || lists.iter().all(Vec::is_empty))
     {
         (search.access)(&store::name_of(path)?)?;
-        return Err(Error::bad_input("the folder has no data files").at(path.display()));
+        return Err(Error::bad_input(store::NO_DATA_FILES).at(path.display()));
     }
     // The listing of a folder has looked for tables around all that it found, except for links' targets.
     let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {

@@ -15,12 +15,15 @@ use serde::Deserialize;
 
 use super::{
     json_error,
-    lakehouse::Lakehouse,
+    lakehouse::{Lakehouse, uuid_in},
     read_error,
     search::Search,
     snapshot::{DataFile, Snapshot},
 };
+use crate::support::file_name::{is_bookkeeping, is_part};
 
+/// A batch job leaves this mark, and a stream never does.
+pub(super) const BATCH_MARK: &str = "_SUCCESS";
 const COMPACT: &str = ".compact";
 
 #[derive(Deserialize)]
@@ -58,6 +61,25 @@ pub(super) fn read<R: Read>(
         applied.map_err(|error| snapshot.in_log(&name, error))?;
     }
     Ok(snapshot)
+}
+
+/// Fails if a file that the log lacks is no leftover of the stream, but another writer's. `paths` has the
+/// files that are present, by their paths within the stream's folder.
+pub(super) fn check_only_writer(stream: &Snapshot, paths: &BTreeSet<&str>) -> Result<()> {
+    let is_foreign = |path: &str| {
+        let mut starts = path.rmatch_indices('/').map(|(slash, _)| slash + 1).chain([0]);
+        !is_part(path)
+            || path.rsplit('/').next().and_then(uuid_in).is_none()
+            || starts.any(|end| paths.contains(&*format!("{}{BATCH_MARK}", &path[..end])))
+    };
+    let mut data = paths.iter().filter(|path| !path.split('/').any(is_bookkeeping));
+    match data.find(|path| stream.file(path).is_err() && is_foreign(path)) {
+        None => Ok(()),
+        Some(path) => Err(stream.problem(format_args!(
+            "another writer has added {path}, which its _spark_metadata does not list; move such \
+             files to another folder, and name that too if their rows are wanted"
+        ))),
+    }
 }
 
 fn apply_batch(snapshot: &mut Snapshot, file: impl Read, search: &Search) -> Result<()> {

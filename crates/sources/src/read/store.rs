@@ -29,6 +29,10 @@ use crate::{
 
 pub type Stream<'a> = Box<dyn Read + Send + 'a>;
 
+const NO_SUCH_FILE: &str = "no such file or folder";
+const DENIED: &str = "permission denied";
+pub(super) const NO_DATA_FILES: &str = "the folder has no data files";
+
 const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
 const DEEPEST: usize = 32;
@@ -95,6 +99,13 @@ fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Res
     for (table, kind) in tables {
         let within = folder.strip_prefix(&table).unwrap_or("");
         let snapshot = snapshot(&table, kind, search)?;
+        if kind == Lakehouse::SparkStream {
+            let present = in_tables
+                .iter()
+                .filter(|(name, it)| it.bytes > 0 || name.ends_with(spark_stream::BATCH_MARK));
+            let paths = present.filter_map(|(name, _)| name.strip_prefix(&table));
+            spark_stream::check_only_writer(&snapshot, &paths.collect())?;
+        }
         for found in snapshot.files_under(within) {
             let (rest, file) = found?;
             let name = format!("{table}{within}{rest}");
@@ -133,6 +144,12 @@ fn walk(name: &str, depth: usize, search: &Search, entries: &mut Vec<Entry>) -> 
     for table in real.ancestors().take(folders).map(slashed) {
         if let Some(kind) = table_kind(&table, search.access)? {
             let snapshot = snapshot(&table, kind, search)?;
+            if kind == Lakehouse::SparkStream {
+                let present = files_and_batch_marks(slashed(&real), search)?;
+                let paths = present.iter().map(|name| &name[table.len()..]);
+                spark_stream::check_only_writer(&snapshot, &paths.collect())?;
+                present.iter().for_each(|name| search.release_item(name.len()));
+            }
             for found in snapshot.files_under(&slashed(&real)[table.len()..]) {
                 let (rest, file) = found?;
                 let name = [&with_slash(name), rest].concat();
@@ -148,6 +165,27 @@ fn walk(name: &str, depth: usize, search: &Search, entries: &mut Vec<Entry>) -> 
         }
     }
     Ok(())
+}
+
+/// Returns the files under a local folder that may have rows, and batch jobs' marks. It follows no link.
+fn files_and_batch_marks(folder: String, search: &Search) -> Result<Vec<String>> {
+    let (mut files, mut folders) = (Vec::new(), vec![folder]);
+    while let Some(folder) = folders.pop() {
+        let unreadable = |error| unreadable(&folder, error);
+        for child in fs::read_dir(&*(search.access)(&folder)?).map_err(unreadable)? {
+            let child = child.map_err(unreadable)?;
+            let name = child.file_name().to_string_lossy().into_owned();
+            // A stream removes the files of a failed task at any time.
+            let found = child.metadata().ok().filter(|_| !is_bookkeeping(&name));
+            if found.as_ref().is_some_and(fs::Metadata::is_dir) {
+                folders.push(format!("{folder}{name}/"));
+            } else if found.is_some_and(|it| it.len() > 0) || name == spark_stream::BATCH_MARK {
+                search.hold_item(folder.len() + name.len())?;
+                files.push(format!("{folder}{name}"));
+            }
+        }
+    }
+    Ok(files)
 }
 
 fn with_slash(folder: &str) -> String {
@@ -369,11 +407,16 @@ impl Read for FromOffset {
 
 fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
     match error.kind() {
-        io::ErrorKind::NotFound => Error::bad_input("no such file or folder"),
-        io::ErrorKind::PermissionDenied => Error::bad_input("permission denied"),
+        io::ErrorKind::NotFound => Error::bad_input(NO_SUCH_FILE),
+        io::ErrorKind::PermissionDenied => Error::bad_input(DENIED),
         _ => error.into(),
     }
     .at(name)
+}
+
+/// Whether a listing has failed because this machine does not see the files, and not for what they are.
+pub fn is_out_of_sight(error: &Error) -> bool {
+    [NO_SUCH_FILE, DENIED, NO_DATA_FILES].iter().any(|it| error.message.ends_with(it))
 }
 
 fn changed() -> Error {

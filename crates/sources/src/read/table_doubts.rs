@@ -1,7 +1,8 @@
 //! Doubts that a row raises, and that only another row of the same table can settle.
 //!
-//! A table is one file, or else all the `part-` files that Spark or Hadoop has written to one folder. The
-//! data set's other files may come from other writers, so they settle nothing.
+//! A table is one file, or else all the `part-` files that Spark or Hadoop has written to one folder. For
+//! JSON's keys it is also a folder's files whose names differ only in their numbers. The data set's other
+//! files may come from other writers, so they settle nothing.
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::place::{LineCounts, Place};
 use crate::{
     Piece,
-    support::file_name::{is_part, table_folder},
+    support::file_name::{is_part, shard_pattern, table_folder},
 };
 
 /// A way in which a row may have been misread.
@@ -19,6 +20,9 @@ pub(super) enum Doubt {
     AbsentKey(String),
     /// A quoted value has `\\`. That is two backslashes, unless Spark has written the table.
     DoubledBackslash,
+    /// A piece lacks the first key and has the second, which is not read. That may be the first's new
+    /// name, unless some piece has both. `None` is settled by a piece that has too many keys to tell.
+    RenamedKey(String, Option<String>),
 }
 
 /// What some rows of a table say about one [`Doubt`]. Of two findings, the greater holds for all their rows.
@@ -47,11 +51,18 @@ pub(super) struct TableDoubts {
 impl TableDoubts {
     /// What all the rows of one piece have shown.
     pub fn of(piece: &Piece, findings: Vec<(Doubt, DoubtFinding)>) -> Self {
+        let is_json = findings.iter().any(|(doubt, _)| matches!(doubt, Doubt::AbsentKey(_)));
+        let shards = shard_pattern(&piece.name).filter(|_| is_json);
         let table = match is_part(&piece.name) {
             true => table_folder(&piece.name),
-            false => &piece.name,
+            false => shards.as_ref().unwrap_or(&piece.name),
         };
-        let keyed = findings.into_iter().map(|(doubt, it)| ((table.to_owned(), doubt), it));
+        let applies =
+            |doubt: &Doubt| table != piece.name || !matches!(doubt, Doubt::RenamedKey(..));
+        let keyed = findings
+            .into_iter()
+            .filter(|(doubt, _)| applies(doubt))
+            .map(|(doubt, it)| ((table.to_owned(), doubt), it));
         let mut doubts = Self::default();
         doubts.merge(Self { shared: keyed.collect(), first_unsettled: None });
         match piece.range.is_none() && table == piece.name {
@@ -73,7 +84,13 @@ impl TableDoubts {
     }
 
     fn first(&self) -> Option<(Place, Doubt)> {
-        let raised = self.shared.iter().filter_map(|((_, doubt), finding)| match finding {
+        let is_known = |(table, doubt): &(String, Doubt)| {
+            let Doubt::RenamedKey(name, _) = doubt else { return true };
+            let of_any_key = (table.clone(), Doubt::RenamedKey(name.clone(), None));
+            self.shared.binary_search_by(|(key, _)| key.cmp(&of_any_key)).is_err()
+        };
+        let known = self.shared.iter().filter(|(key, _)| is_known(key));
+        let raised = known.filter_map(|((_, doubt), finding)| match finding {
             DoubtFinding::Raised(place) => Some((place.0.clone(), doubt.clone())),
             DoubtFinding::Settled => None,
         });
@@ -93,6 +110,13 @@ impl TableDoubts {
                 ))
                 .at(lines.locate(&place)))
             }
+            Some((place, Doubt::RenamedKey(name, other))) => Err(Error::bad_input(format!(
+                "the model reads a column `{name}`, which this file's JSON objects lack, and they have \
+                 a key `{}` that the files with `{name}` do not; correct the name, or give `{name}` \
+                 as null if it is missing",
+                other.unwrap_or_default()
+            ))
+            .at(lines.locate(&place))),
             Some((place, Doubt::DoubledBackslash)) => Err(Error::bad_input(
                 "a quoted value in this row has two backslashes, which is how Spark writes one; pass \
                  --format spark-csv if they stand for one, or --format multiline-csv if they are two \

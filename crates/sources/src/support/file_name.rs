@@ -4,8 +4,19 @@ use std::cmp::Ordering;
 
 /// The extension of a file's name, not counting that of its compression.
 pub(crate) fn extension(name: &str) -> &str {
-    let name = name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2");
-    name.rsplit_once('.').map_or("", |(_, extension)| extension)
+    unpacked(name).rsplit_once('.').map_or("", |(_, extension)| extension)
+}
+
+/// A file's name without the extension of its compression.
+pub(crate) fn unpacked(name: &str) -> &str {
+    name.trim_end_matches(".gz").trim_end_matches(".zst").trim_end_matches(".bz2")
+}
+
+/// What the paths of one export's numbered shards have in common, if this may be one.
+pub(crate) fn shard_pattern(path: &str) -> Option<String> {
+    let (folder, name) = unpacked(path).split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+    let rest = name.replace(|it: char| it.is_ascii_digit(), "");
+    (rest != name).then(|| format!("{folder}*{rest}"))
 }
 
 /// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as

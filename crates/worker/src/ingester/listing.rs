@@ -1,10 +1,13 @@
 //! The steps that find a job's files. They look only at what clients may have this node read.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_runtime::{MAX_FRAME_BYTES, check_message_size};
-use rotamax_sources::{Part, Search, Survey, list_parts_with};
+use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with};
 use rotamax_wire::{Failure, ListParts, SurveyFiles};
 
 use super::{StepContext, parse::unreadable};
@@ -15,7 +18,7 @@ const HOPELESS_LIST_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 
 /// Lists the files under the job's paths.
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
-    with_parts(cx, step, |parts| match check_message_size(&parts) {
+    with_parts(cx, step, ErrorKind::BadInput, |parts| match check_message_size(&parts) {
         Ok(()) => Ok(parts),
         Err(error) => Err(Error::bad_input(format!(
             "the list of the {} files is too long to send ({error}). Join them into fewer files, or \
@@ -26,32 +29,44 @@ pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<P
     .await
 }
 
-/// Describes those files.
+/// Describes those files. They are not found if this node does not see them, and bad input if it refuses them.
 pub(super) async fn survey(cx: &StepContext<'_>, step: &SurveyFiles) -> Result<Survey, Failure> {
-    with_parts(cx, &step.listing, |parts| Ok(Survey::of(&parts))).await
+    with_parts(cx, &step.listing, ErrorKind::NotFound, |parts| Ok(Survey::of(&parts))).await
 }
 
-/// Lists the files within the step's memory, and gives them to `finish` on the same thread.
+/// Lists the files within the step's memory, and gives them to `finish` on the same thread. Files
+/// that this node does not see give an error of the kind `unseen`.
 async fn with_parts<T: Send + 'static>(
     cx: &StepContext<'_>,
     step: &ListParts,
+    unseen: ErrorKind,
     finish: fn(Vec<Part>) -> Result<T>,
 ) -> Result<T, Failure> {
     let (machine, permit) = (cx.ingester.machine.clone(), Arc::clone(&cx.permit));
     let ListParts { paths, rules, only, most_memory_bytes } = step.clone();
     let work = move || {
-        let access = |name: &str| machine.readable(name);
+        let was_barred = AtomicBool::new(false);
+        let access =
+            |name: &str| machine.readable(name).inspect_err(|_| was_barred.store(true, Relaxed));
         let is_wanted = |name: &str| only.as_ref().is_none_or(|names| names.contains(name));
         let reserve = |bytes| match most_memory_bytes.filter(|&most| bytes > most) {
             Some(most) => Err(too_many_files(most)),
             None => permit.set(Need::Fixed, bytes),
         };
         let search = Search::new(rules).through(&access).only(&is_wanted);
-        finish(list_parts_with(&paths, &search.within(&reserve, HOPELESS_LIST_BYTES))?)
+        let listed = list_parts_with(&paths, &search.within(&reserve, HOPELESS_LIST_BYTES));
+        finish(listed.map_err(unreadable).map_err(|mut error| {
+            if error.kind == ErrorKind::BadInput
+                && (was_barred.load(Relaxed) || is_out_of_sight(&error))
+            {
+                error.kind = unseen;
+            }
+            error
+        })?)
     };
     cx.read(step.users_path(), work).await?.map_err(|error| {
         let shortage = cx.permit.take_shortage().filter(|_| error.kind != ErrorKind::BadInput);
-        shortage.unwrap_or_else(|| unreadable(error).into())
+        shortage.unwrap_or_else(|| error.into())
     })
 }
 

@@ -19,9 +19,9 @@ mod tallies;
 use rotamax_base::{Error, Result};
 use rotamax_model::ScoredRows;
 use rotamax_planner::ScoringNeeds;
-use rotamax_sources::BadRows;
+use rotamax_sources::{BadRows, compare_names};
 use rotamax_wire::{
-    AnswerPlace, FolderAction, ScoringPlan, ScoringProgress, Source, Submission,
+    AnswerPlace, FileNames, FolderAction, ScoringPlan, ScoringProgress, Source, Submission,
     record::ScoringRecord,
 };
 
@@ -198,7 +198,9 @@ impl Scoring {
         }
         let (submission, steps) = (job.submission, &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
-        self.listing.in_turn = true;
+        // Releases before 0.7.0 sorted all the files together. That order is wrong only for written answers.
+        let was_sorted = progress.plan.as_ref().is_some_and(|it| it.input.is_none());
+        self.listing.in_turn = !was_sorted || job.record.request.out.is_some();
         // Once a machine is lost, only these hashes can show that a copy of its files is a true one.
         self.listing.reads_contents = matches!(submission.source, Source::Local { .. });
         if let Some(plan) = &progress.plan {
@@ -212,9 +214,20 @@ impl Scoring {
             .as_ref()
             .map_or_else(|| plan::part_bytes(cluster, &needs, &files), |it| it.part_bytes);
         let breaks = progress.plan.as_ref().map_or(&[][..], |it| &it.breaks);
+        let is_reordered = was_sorted
+            && self.listing.in_turn
+            && matches!(submission.source, Source::Shared(_))
+            && !files
+                .is_sorted_by(|a, b| compare_names(&a.0.full_name(), &b.0.full_name()).is_le());
+        if is_reordered {
+            return Err(Error::bad_input(
+                "an earlier release began this job, and put its answers in the order of the files' \
+                 names, not the order in which they were given; run it again",
+            ));
+        }
         let (plan, parts) = plan::cut(files, part_bytes, breaks);
         let plan = ScoringPlan {
-            names: self.listing.only.take(),
+            names: self.listing.only.take().filter(FileNames::fits_a_record),
             input: self.listing.input.take(),
             ..plan
         };
