@@ -98,6 +98,16 @@ def test_a_merge_that_is_undone_is_not_made_again(old: rotamax.Model) -> None:
     assert found["passes"] and shares == [accuracy(merged, TEST), accuracy(old, TEST)]
 
 
+def test_a_forgotten_merge_lets_no_worse_model_pass() -> None:
+    labels = np.array(list("aaaabbbbcccccccccc"))
+    merged = rotamax.train(np.eye(18), labels, label_map={"a": "b"}, C=2)
+    worse = rotamax.train(np.eye(18), [*labels[:-1], "b"], C=10)
+    rows = np.tile(np.eye(18), (100, 1)), np.tile(labels, 100)
+    found = merged.compare(worse, *rows)["test"]
+    assert not found["passes"] and "if that still holds" in found["cannot_tell"]
+    assert merged.compare(worse, *rows, label_map={"a": "a"})["test"]["passes"]
+
+
 def test_a_rename_without_a_map_lets_no_worse_model_pass(old: rotamax.Model) -> None:
     assert old.compare(rotamax.train(renamed(TRAIN)), renamed(TEST))["test"]["passes"]
     for rows in TRAIN[:40], TRAIN[TRAIN.label != "k0"]:

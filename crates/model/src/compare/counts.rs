@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use rotamax_features::Catalogue;
+use rotamax_kernel::ln;
 use rotamax_sources::LabelMap;
 use serde::{Deserialize, Serialize};
 
 use super::{chance::ChanceTest, estimate::Pairs, lost_features::SeenFeatures};
 use crate::{Answer, CoverageCurve, evaluate::GivenClasses};
+
+/// Losses are counted in whole units, so that their sum does not depend on their order.
+const UNITS_PER_LOSS: f64 = 1e6;
 
 /// All that a comparison needs to know about some rows. It adds up to the same in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -18,6 +22,8 @@ pub struct Counts {
     pub(super) top1: Pairs,
     pub(super) top5: Pairs,
     pub(super) loss: Pairs,
+    /// The part of the new model's `loss` that comes from giving probability to labels that only it has.
+    lost_to_new_labels: u64,
     pub(super) changed: u64,
     /// The rows whose label neither model has, and the first such label in the alphabet.
     pub(super) unknown_rows: u64,
@@ -43,23 +49,42 @@ pub(super) struct LabelCounts {
     pub(super) broken: GivenClasses,
     /// For the rows that both get wrong, how often the old one gave each class that the new one lacks.
     pub(super) both_wrong: GivenClasses,
+    /// The rows by whether the old model is right and whether the new one is, under [`by_old_map`].
+    pub(super) by_old_map: [[u64; 2]; 2],
+}
+
+/// Returns the name that a label would have if all of the old model's own map still held.
+pub(super) fn by_old_map<'a>(label: &'a str, old: &'a Catalogue, map: &'a LabelMap) -> &'a str {
+    old.options().label_map.new_name(label).map_or(label, |name| map.apply(name))
 }
 
 impl Counts {
-    pub(super) fn add(&mut self, answers: [(&Catalogue, &Answer); 2], label_map: &LabelMap) {
+    /// Adds a row. `is_new` says of each class of the new model whether the old one lacks it.
+    pub(super) fn add(
+        &mut self,
+        answers: [(&Catalogue, &Answer); 2],
+        label_map: &LabelMap,
+        is_new: &[bool],
+    ) {
         let [old_label, new_label] = answers.map(|(model, answer)| {
             label_map.apply(&model.labels()[answer.partial.best()[0].class as usize])
         });
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
             curve.add(answer.best_probability(), answer.is_in_top(1));
         }
-        let [(_, old), (new_model, new)] = answers;
+        let [(old_model, old), (new_model, new)] = answers;
         self.chance[0].add(old);
         self.chance[1].add(new);
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
         self.top5.add(old.is_in_top(5), new.is_in_top(5));
         match (old.loss(), new.loss()) {
-            (Some(old), Some(new)) => self.loss.add(old, new),
+            (Some(old_loss), Some(new_loss)) => {
+                self.loss.add(old_loss, new_loss);
+                let takers = new.partial.best().iter().filter(|it| is_new[it.class as usize]);
+                let left = 1.0 - takers.map(|&it| new.partial.probability(it)).sum::<f64>();
+                let lost = new_loss.min(-ln(left.max(f64::EPSILON)));
+                self.lost_to_new_labels += (lost * UNITS_PER_LOSS) as u64;
+            }
             (None, None) => {
                 self.unknown_rows += 1;
                 self.unknown_label =
@@ -73,6 +98,10 @@ impl Counts {
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
+        let [truth, answers @ ..] = [new.label.as_str(), old_label, new_label]
+            .map(|it| by_old_map(it, old_model, label_map));
+        let [old_is_right, new_is_right] = answers.map(|it| usize::from(it == truth));
+        label.by_old_map[old_is_right][new_is_right] += 1;
         match (old.is_in_top(1), new.is_in_top(1)) {
             (true, true) => label.both_right += 1,
             (false, true) => {
@@ -92,6 +121,7 @@ impl Counts {
         self.top1.merge(&other.top1);
         self.top5.merge(&other.top5);
         self.loss.merge(&other.loss);
+        self.lost_to_new_labels += other.lost_to_new_labels;
         self.changed += other.changed;
         self.unknown_rows += other.unknown_rows;
         self.unknown_label = self.unknown_label.take().into_iter().chain(other.unknown_label).min();
@@ -108,16 +138,20 @@ impl Counts {
             own.fixed.merge(more.fixed);
             own.broken.merge(more.broken);
             own.both_wrong.merge(more.both_wrong);
+            let sums = own.by_old_map.as_flattened_mut().iter_mut();
+            sums.zip(more.by_old_map.as_flattened()).for_each(|(sum, rows)| *sum += rows);
         }
     }
 
     /// Returns how much mean log-loss the labels that only the new model has may cost it on the other rows.
     ///
     /// A row in which it gives those labels the share `m` costs it `−ln(1 − m)` if the row has another label.
-    /// If `m` is true, that is `−(1 − m) ln(1 − m) ≤ m` on average, and `m` adds up to those labels' rows.
+    /// If `m` is true, that is `−(1 − m) ln(1 − m) ≤ m` on average, and `m` adds up to those labels' rows. So
+    /// this is what they did cost, up to 1 for each of their rows.
     pub(super) fn cost_of_new_labels(&self) -> f64 {
         let new = self.by_label.values().filter(|it| it.is_in_new_model && it.old_class.is_none());
-        new.map(|it| it.rows).sum::<u64>() as f64 / self.loss.count().max(1) as f64
+        let most = new.map(|it| it.rows).sum::<u64>() as f64;
+        most.min(self.lost_to_new_labels as f64 / UNITS_PER_LOSS) / self.loss.count().max(1) as f64
     }
 
     /// Returns how many rows both models have answered, and how many others there were.
@@ -128,7 +162,7 @@ impl Counts {
     pub(crate) fn memory_bytes(&self) -> u64 {
         let label_bytes = |(label, it): (&String, &LabelCounts)| {
             let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
-            288 + label.len() as u64 + given.iter().sum::<u64>()
+            352 + label.len() as u64 + given.iter().sum::<u64>()
         };
         self.by_label
             .iter()

@@ -8,7 +8,7 @@ use rotamax_features::Catalogue;
 use rotamax_sources::LabelMap;
 
 use super::Counts;
-use crate::Answer;
+use crate::{Answer, renaming::RenamedClasses};
 
 /// Pairs the answers of the old model, which is number 0, with those of the new one, and counts them.
 #[derive(Default)]
@@ -18,7 +18,15 @@ pub(crate) struct Pairing {
     has_ended: [bool; 2],
     /// Whether the old model reads files of its own.
     has_old_data: bool,
+    /// Whether the old model lacks each class of the new one. It is filled in at the first row.
+    is_new: Option<Vec<bool>>,
     counts: Counts,
+}
+
+fn new_classes([old, new]: [&Catalogue; 2], map: &LabelMap) -> Vec<bool> {
+    let renamed = RenamedClasses::new(old, map);
+    let names = new.labels().iter().map(|label| map.apply(label));
+    names.map(|name| old.class_of(name).is_none() && renamed.of(name).is_empty()).collect()
 }
 
 impl Pairing {
@@ -50,7 +58,8 @@ impl Pairing {
                 if !catalogues[0].is_same_label(&old.label, catalogues[1], &new.label) {
                     return Err(self.disagreement());
                 }
-                self.counts.add([(catalogues[0], old), (catalogues[1], new)], label_map);
+                let is_new = self.is_new.get_or_insert_with(|| new_classes(catalogues, label_map));
+                self.counts.add([(catalogues[0], old), (catalogues[1], new)], label_map, is_new);
             }
             for model in (0..2).filter(|&model| rows[model] <= rows[1 - model]) {
                 self.waiting[model].pop_front();
@@ -70,7 +79,7 @@ impl Pairing {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.counts.memory_bytes()
+        self.counts.memory_bytes() + self.is_new.as_ref().map_or(0, |it| it.len() as u64)
     }
 
     /// Returns the counts, given how many rows each model has read, including the bad ones.

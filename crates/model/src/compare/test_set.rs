@@ -15,7 +15,7 @@ use super::{
     estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
-    unmapped::{why_a_map_may_be_lost, why_a_map_may_be_missing},
+    unmapped::{why_a_map_may_be_lost, why_a_map_may_be_missing, why_a_merge_may_hold},
 };
 use crate::{Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
@@ -120,7 +120,7 @@ impl TestSet {
         data: &[PathBuf],
         old_data: &[PathBuf],
         mut options: QueryOptions,
-        label_map: &LabelMap,
+        (label_map, is_map_given): (&LabelMap, bool),
         limits: Limits,
     ) -> Result<Self> {
         if data.iter().chain(old_data).any(is_pipe) {
@@ -156,8 +156,12 @@ impl TestSet {
             }
         }
         let counts = pairing.finish(answers.each_ref().map(Answers::rows))?;
-        let models =
-            Models { catalogues, label_map, values: answers.each_ref().map(Answers::values) };
+        let models = Models {
+            catalogues,
+            label_map,
+            is_map_given,
+            values: answers.each_ref().map(Answers::values),
+        };
         counts.finish(&models, most_bad_rows, limits, old_data.is_empty())
     }
 }
@@ -166,6 +170,8 @@ impl TestSet {
 pub(super) struct Models<'a> {
     pub catalogues: [&'a Catalogue; 2],
     pub label_map: &'a LabelMap,
+    /// Whether the user gave that map, so that the models' own maps have no say.
+    pub is_map_given: bool,
     pub values: [&'a ValueCounts; 2],
 }
 
@@ -264,6 +270,10 @@ impl Counts {
         let why_unmapped = why_a_map_may_be_lost(&self, models.catalogues).or_else(|| {
             let labels = (models.catalogues, models.label_map);
             why_a_map_may_be_missing(&self, fates, labels, limits.margin(true))
+        });
+        let why_unmapped = why_unmapped.or_else(|| {
+            why_a_merge_may_hold(&self, old, models.label_map, limits.margin(true))
+                .filter(|_| !models.is_map_given)
         });
         let ranked = |classes: &[ClassChange], sign: i64| {
             let mut moved: Vec<_> =
