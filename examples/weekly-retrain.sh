@@ -10,15 +10,17 @@ set -euo pipefail
 # listings.rmx, previous.rmx, served.log and renames/ in the working folder.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 maps=() number=0 known map submitted job fingerprint report threshold
+    local week=$1 maps=() number=0 own=0 newest=0 known map submitted job fingerprint report threshold
     [[ $week == s3://* ]] || week=$(realpath "$week") || return
 
     # Keep each week's label map, whatever becomes of its model. renames/N.csv is that of the week
-    # on line N of renames/weeks.
+    # on line N of renames/weeks, and renames/N.served says that its model has been served.
     mkdir -p renames && touch renames/weeks served.log || return
     grep -qFx -- "$week" renames/weeks || echo "$week" >>renames/weeks || return
     while IFS= read -r known; do
         map=renames/$((++number)).csv
+        if [[ $known == "$week" ]]; then own=$number; fi
+        if [[ -e renames/$number.served ]]; then newest=$number; fi
         if [[ $known == "$week" && ${2:-} ]]; then
             rm -f renames/new || return
             if [[ $2 == s3://* ]]; then ln -s "$2" renames/new; else cp -- "$2" renames/new; fi || return
@@ -32,6 +34,10 @@ retrain() {
         maps[-2]=--label-map
     fi
     echo "label maps: ${maps[*]:-none}" >&2
+    if ((own < newest)); then
+        echo "error: a later week than $week has been served, so only its label map is kept" >&2
+        return 5
+    fi
 
     # 1. Train. The nodes read the table themselves.
     submitted=$(rotamax submit "$week/train" --shared --name listings --wait --json "${maps[@]}" \
@@ -63,6 +69,7 @@ retrain() {
     if [ -e listings.rmx ] && ! cmp --silent listings.rmx "candidate-$job.rmx"; then
         ln --force listings.rmx previous.rmx || return
     fi
+    touch "renames/$own.served" || return
     mv "candidate-$job.rmx" listings.rmx && echo "$fingerprint" >>served.log
 }
 
