@@ -5,7 +5,7 @@
 **Cause.** Polars drops the type and gives 16 bytes, which were decoded as text.
 
 **Fix.** Such a value has two meanings, since a file's reader spells out a UUID and keeps plain bytes. So 16 bytes that are not
-UTF-8 are refused, as a cell or as a label. Other bytes that are not UTF-8 still get a warning.
+UTF-8 are refused, as a cell or as a label, if all the column's values have 16. Other bytes that are not UTF-8 still get a warning.
 
 **Test.** `test_bytes_that_may_be_uuids_are_refused`.
 

@@ -12,7 +12,7 @@ from scipy import sparse
 
 from . import _native
 from ._missing import is_missing, is_sequence, listed, with_nulls_plain
-from ._table import label_of
+from ._table import check_bytes, label_of
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -105,6 +105,8 @@ def checked_labels(y: ArrayLike) -> NDArray[Any]:
         missing = given != given
     if np.any(missing):
         raise BadInputError(f"row {np.argmax(missing)}: the row has no label")
+    if given.ndim == 1:
+        check_bytes("label", given)
     return labels
 
 

@@ -20,7 +20,7 @@ from ._addresses import is_data_address, local_path
 from ._data import Matrix
 from ._missing import with_nulls_plain
 from ._numbers import Features
-from ._records import check_keys, with_rows_as_dictionaries
+from ._records import check_keys, with_numbers_by_name, with_rows_as_dictionaries
 from ._table import (
     FEATURE_KEYS,
     CheckPeriods,
@@ -416,6 +416,7 @@ def _table_for(X: Any, model: Reading) -> Table:
 
 
 def _matrix_for(X: Any, y: ArrayLike | None, model: Reading) -> Matrix:
+    X = with_numbers_by_name(X, model.features.names)
     table, names = as_table(X), model.features.names
     if is_texts(X) or (table and not names and not table.is_numeric()):
         raise BadInputError(

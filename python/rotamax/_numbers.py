@@ -112,8 +112,23 @@ def _widths_for(table: Table) -> tuple[int, int]:
 
 def _places(table: Table, features: Features) -> dict[str, int]:
     if features.names and not (features.are_inherited and _has_only_indices(table, features)):
-        return _places_by_name(table, features)
+        places = _places_by_name(table, features)
+        _check_each_row(table, places, features.names)
+        return places
     return _places_by_index(table, features)
+
+
+def _check_each_row(table: Table, places: dict[str, int], names: Sequence[str]) -> None:
+    """Refuses a dictionary that lacks a feature and has an unknown key, in any batch."""
+    if len(places) == len(table.columns):
+        return
+    for row, record in enumerate(table.records or ()):
+        found = {places.get(str(key)) for key in record}
+        if None in found and len(found) <= len(names):
+            absent = next(name for index, name in enumerate(names) if index not in found)
+            raise BadInputError(
+                f"row {row} has no column {absent!r}; it has {Table(record).names()}"
+            )
 
 
 def _matrix_at(table: Table, places: dict[str, int], least_width: int) -> Any:

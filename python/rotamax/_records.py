@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from ._missing import is_missing
 from ._table import matched_names
 from .errors import BadInputError
 
@@ -15,8 +16,26 @@ def with_rows_as_dictionaries(data: Any, columns: Sequence[str]) -> Any:
     if (row := _named_cells(data, columns)) is not None:
         return [row]
     if isinstance(data, list | tuple) and not all(isinstance(it, str | Mapping) for it in data):
-        return [_named_cells(row, columns) or row for row in data]
+        return [_named_cells(row, columns, is_listed=True) or row for row in data]
     return data
+
+
+def with_numbers_by_name(data: Any, names: Sequence[str]) -> Any:
+    """Does the same for a model of numbers, but rows that are in its order stay a matrix.
+
+    `itertuples` calls a column such as `unit price` by its position.
+    """
+    rows = with_rows_as_dictionaries(data, names) if names else data
+    if rows is data or not all(isinstance(row, Mapping) for row in rows):
+        return rows
+    known = set(names)
+    is_in_order = all(
+        len(keys) == len(names)
+        and all(key == name or key not in known for key, name in zip(keys, names, strict=True))
+        for keys in {tuple(row) for row in rows}
+    )
+    has_dictionaries = any(isinstance(row, Mapping) for row in data)
+    return [list(row.values()) for row in rows] if is_in_order and not has_dictionaries else rows
 
 
 def index_of(data: Any, columns: Sequence[str]) -> Any:
@@ -24,12 +43,16 @@ def index_of(data: Any, columns: Sequence[str]) -> Any:
     return data.index if _named_cells(data, columns) is None else [data.name]
 
 
-def _named_cells(row: Any, columns: Sequence[str]) -> dict[Any, Any] | None:
+def _named_cells(
+    row: Any, columns: Sequence[str], is_listed: bool = False
+) -> dict[Any, Any] | None:
     if isinstance(row, tuple):
         names = getattr(row, "_fields", None) or getattr(row, "__fields__", None)
         return dict(zip(names, row, strict=True)) if names else None
     is_series = hasattr(type(row), "iloc") and row.ndim == 1
-    return dict(row.items()) if is_series and _is_a_row(row, columns) else None
+    if not is_series or row.index.dtype.kind in "iufmM" or not row.index.is_unique:
+        return None
+    return dict(row.items()) if is_listed or _is_a_row(row, columns) else None
 
 
 def _is_a_row(series: Any, columns: Sequence[str]) -> bool:
@@ -39,9 +62,19 @@ def _is_a_row(series: Any, columns: Sequence[str]) -> bool:
         names = [label for label in labels if isinstance(label, str)]
         return not set(columns).isdisjoint(names) or bool(matched_names(names, columns))
 
-    if series.index.dtype.kind in "iufmM" or not series.index.is_unique:
+    if has_a_column([series.name]) or not has_a_column(series.index):
         return False
-    return not has_a_column([series.name]) and has_a_column(series.index)
+    are_texts = all(isinstance(it, str) or is_missing(it) for it in series)
+    if len(columns) > 1 or len(series) == 1 or not are_texts:
+        return True
+    if all(is_missing(text) or text == label for label, text in series.items()):
+        return False
+    if isinstance(series.name, str | None):
+        raise BadInputError(
+            f"the Series could be one row or a column of texts, as its index has {columns[0]!r}; "
+            "give `[series.to_dict()]` for the first, or `list(series)` for the second"
+        )
+    return True
 
 
 def check_keys(

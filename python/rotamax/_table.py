@@ -286,7 +286,7 @@ def _texts(name: str, column: Any, start: int) -> list[str]:
     texts = []
     for value in _values(column, start, start + _ROWS_AT_ONCE):
         if isinstance(value, bytes):
-            value = _decoded(name, value)
+            value = _decoded(name, value, column)
         if isinstance(value, str):
             texts.append(value if value.isprintable() else value.translate(_ON_ONE_LINE))
         elif isinstance(value, list | tuple | Mapping | np.ndarray):
@@ -331,13 +331,26 @@ def _floats(name: str, row: int, vector: Any) -> np.ndarray[Any, Any]:
     return floats
 
 
-def _decoded(name: str, value: bytes) -> str:
+def check_bytes(name: str, column: Any) -> None:
+    """Refuses a column of bytes that may be UUIDs."""
+    for value in _each_value(column):
+        if not isinstance(value, bytes) or len(value) != _UUID_BYTES:
+            return
+        _decoded(name, value, column)
+
+
+def _is_as_wide_as_uuids(column: Any) -> bool:
+    values = (it for it in _each_value(column) if not is_missing(it))
+    return all(isinstance(it, bytes) and len(it) == _UUID_BYTES for it in values)
+
+
+def _decoded(name: str, value: bytes, column: Any = None) -> str:
     try:
         return value.decode()
     except UnicodeDecodeError:
         problem = f"column {name!r} has bytes that are not UTF-8; decode them first"
         # Polars drops the type of Parquet's UUIDs, whose spelling in a file depends on that type.
-        if len(value) == _UUID_BYTES:
+        if column is not None and _is_as_wide_as_uuids(column):
             advice = "or, if they are UUIDs, read the file with pandas or Arrow"
             raise BadInputError(f"{problem} {advice}") from None
         warnings.warn(problem, UserWarning, stacklevel=1)

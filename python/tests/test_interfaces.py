@@ -185,6 +185,14 @@ def test_a_model_of_one_text_gives_a_frames_row_one_answer() -> None:
         assert model.predict(column).labels[:, 0].tolist() == ["pet", "food"]
 
 
+def test_a_series_with_two_meanings_is_refused() -> None:
+    model = rotamax.train(["dog", "soup"] * 9, ["pet", "food"] * 9)
+    series = pd.Series({"menu": "soup", "text": "dog"}, name="first")
+    with pytest.raises(BadInputError, match="one row or a column"):
+        model.predict(series)
+    assert model.predict([series]).labels[:, 0].tolist() == ["pet"]
+
+
 def test_bytes_that_may_be_uuids_are_refused(folder: Path) -> None:
     brand = uuid.UUID("f4496267-1239-44b5-93e3-4bf4d7e0729d").bytes
     with pytest.raises(BadInputError, match="if they are UUIDs"):
