@@ -7,7 +7,7 @@ release that could audit it refuses it. While the nodes still have the job, a ne
 
 **Found by:** reading the code, during that fix.
 
-**What is left to try.** `export` of such a folder could write its catalogue's header and its schedule in their earlier forms again.
+**What is left to try.** Saving a copy of such a folder could write its catalogue's header and its schedule in their earlier forms again.
 That needs a writer for each of the three earlier headers. It has not been tried.
 
 **The test.** `test_a_later_export_of_an_earlier_job_is_turned_back`, which is expected to fail.

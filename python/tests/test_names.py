@@ -161,16 +161,14 @@ def test_stored_parquet_is_refused_if_it_lacks_a_list_of_the_parent(client, tmp_
         pd.DataFrame({"label": Y, **lists}).to_parquet(path := tmp_path / "rows.parquet")
         return path
 
-    # The lists have one length, or one of them alone would be refused for not being dense rows.
-    indices, values = [list(range(len(row))) for row in X], list(X.clip(0))
+    indices, values = [row.nonzero()[0] for row in X > 0], [row[row > 0] for row in X]
     options = {"warm_start": rotamax.train(file(indices=indices, values=values)), "epochs": 1}
-    for name, lists in [
-        ("values", {"indices": indices, "value": values}),
-        ("indices", {"index": indices, "values": values}),
-    ]:
-        stored = client.submit(file(**lists), epochs=1, wait=True)
-        with pytest.raises(BadInputError, match=f"trained with a column `{name}`"):
-            client.submit(data_of=client.submit(data_of=stored, wait=True), wait=True, **options)
+    stored = client.submit(file(indices=indices, value=values), epochs=1, wait=True)
+    with pytest.raises(BadInputError, match="trained with a column `values`"):
+        client.submit(data_of=client.submit(data_of=stored, wait=True), wait=True, **options)
+    # Values without their indices are not even stored.
+    with pytest.raises(BadInputError, match="--indices-column"):
+        client.submit(file(index=indices, values=values), epochs=1, wait=True)
     dense = file(values=list(X.clip(0)))
     job = client.submit(data_of=client.submit(dense, wait=True), wait=True, **options)
     assert job.fingerprint == rotamax.train(dense, **options).fingerprint

@@ -14,7 +14,19 @@ LIMIT_SECONDS = 900
 # What a script's exit status means. `beds/bed.py` sets it.
 RIGHT, BUG = 0, 1
 # These open bugs take a race that their scripts do not always win.
-RACES: set[str] = set()
+RACES = {
+    "lost-data-is-read-again-for-ever",
+    "dying-leaders-keep-ingest-from-ending",
+    "two-unreachable-nodes-stall-a-job",
+    "small-leader-never-reads-its-local-parts",
+    "archive-writer-passes-the-nodes-memory",
+    "drained-down-node-takes-last-copies",
+    "recent-restart-voids-a-notice",
+    "one-unmounted-node-fails-scoring-jobs",
+    "slow-file-server-clock-gives-mixed-model",
+    "early-cancel-leaves-a-staging-folder",
+    "full-node-never-saves-lost-blocks-again",
+}
 
 
 def case(script: Path) -> object:

@@ -8,6 +8,8 @@ import pytest
 from known_issues import known_issue, symptom
 from known_issues.clusters import ROOT, attempt, run
 
+import rotamax
+
 from .release import (
     RELEASE,
     TABLE,
@@ -96,7 +98,7 @@ def test_a_model_of_vectors_that_the_release_before_had_stored_opens() -> None:
 @pytest.mark.parametrize("models", ["0.6.0"], indirect=True)
 def test_a_later_export_of_an_earlier_job_is_turned_back() -> None:
     unpack("upgraded.tar.xz")
-    run("export", "upgraded/dense", "--out", "again")
+    rotamax.Model.load("upgraded/dense").save("again")
     manifest = json.loads(Path("again/manifest.json").read_text())
     assert manifest["config"]["recipe"] == 7
     symptom(manifest["format"] > 5, "release 0.5.0 reads only up to format 5")

@@ -42,6 +42,19 @@ def wordnet(text):
     return {"label": rows[:, 0], "text": rows[:, 1]}
 
 
+def vectors_of(rng, labels, length, signal):
+    """For each label, its class's mean plus noise of spread 1. The means have the spread
+    `signal`."""
+    names, classes = np.unique(labels, return_inverse=True)
+    return signal * rng.normal(size=(len(names), length))[classes] + rng.normal(
+        size=(len(labels), length)
+    )
+
+
+def named(classes):
+    return np.array([f"class-{it}" for it in classes], dtype=object)
+
+
 def rows(table, which):
     return {name: column[which] for name, column in table.items()}
 
