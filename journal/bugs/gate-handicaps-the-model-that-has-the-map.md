@@ -13,3 +13,6 @@ unless it is given a map. Refusing every such pair of models would stop each wee
 **Cost.** Four more counts for each label in a comparison's record. The second reading has no log-loss.
 
 **Found by:** a tester.
+
+**It is still open.** That fix compares only top-1. With recipe 9 the case's fall is from 95.5% to 94.4%, and the gate passes it, although it
+stops the same model when it is given the map. The next thing to try is to run the gate's whole verdict under the old map.

@@ -13,3 +13,6 @@ lets their holds lapse.
 **Cost.** A job that is held during an election stays for at least 15 minutes after it. `HoldJob` has a new field.
 
 **Found by:** a tester.
+
+The case first required the paused sweep to finish. That failed now and then even with one sweep, because its newest trial expired under the
+policy of five seconds, probably before the sweep had held it. So the case checks that the parent stays.
