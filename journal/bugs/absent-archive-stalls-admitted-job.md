@@ -15,3 +15,6 @@ dropped, oldest first, and it is not admitted. If none can go, it waits and says
 **Cost.** Such a job begins only after those checks, which used to run beside its ingest.
 
 **Found by:** a tester.
+
+The test's disks had an eighth to spare. After recipe 9 the job fitted beside the one cache that was left, and finished, so the test failed in its
+set-up. They now have a thirty-second to spare. Nobody else has checked that change yet.

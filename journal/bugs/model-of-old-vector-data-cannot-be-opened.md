@@ -12,4 +12,4 @@
 
 **The test.** `test_a_model_of_vectors_that_the_release_before_had_stored_opens`, on a folder that 0.6.0 wrote, and `test_new_models_of_old_data_open_and_are_not_called_forged`.
 
-**The cost.** An export reads its weights twice more, and its other files once. A model for a bucket is also downloaded once. [The costs](../costs-of-fixes.md) has the time.
+**The cost.** An export reads its weights twice more, and its other files once. A model for a bucket is also downloaded once. Its time was not measured.

@@ -172,7 +172,7 @@ fn a_job_is_not_admitted_into_the_room_of_caches_until_they_have_gone() {
         let plan = |seed| JobPlan { seed, ..JobPlan::default() };
         let large = JobPlan { rows: 4 * plan(0).rows, ..plan(99) }.prepare();
         let nodes = least_nodes(&large.needs, with_disks(3, 0), |node| node.disk_bytes += 100);
-        let roomier = |it: NodePlan| NodePlan { disk_bytes: it.disk_bytes * 9 / 8, ..it };
+        let roomier = |it: NodePlan| NodePlan { disk_bytes: it.disk_bytes * 33 / 32, ..it };
         let cluster = start_with_archive(nodes.into_iter().map(roomier).collect()).await;
         for seed in 0..10 {
             archived_job(&cluster, plan(seed), true).await;
