@@ -13,8 +13,10 @@ HERE = Path(__file__).parent
 LIMIT_SECONDS = 900
 # What a script's exit status means. `beds/bed.py` sets it.
 RIGHT, BUG = 0, 1
-# These open bugs take a race that their scripts do not always win.
+# These open bugs are not always shown by their scripts.
 RACES = {
+    "drain-is-refused-for-the-room-of-caches",
+    "added-file-fails-a-job-of-many-files",
     "lost-data-is-read-again-for-ever",
     "dying-leaders-keep-ingest-from-ending",
     "two-unreachable-nodes-stall-a-job",

@@ -5,7 +5,6 @@ then to name the archive again. Between those two commands the job expires, and 
 Right: an admin who does what `status` says ends with the model in the new archive."""
 
 import os
-import shutil
 import time
 
 from bed import SCRATCH, Cluster, ask, attempt, bug, no_case, right, run, synth, until
@@ -17,7 +16,7 @@ rows = synth()
 def survives(case, expiry):
     archive = SCRATCH / f"{case}-archive"
     cluster = Cluster(3, "--archive", archive, folder=case)
-    shutil.rmtree(archive)
+    archive.rename(f"{archive}-former")
     archive.mkdir()
     job = ask("submit", rows, "--epochs", 2, "--name", "weekly")["job"]
 
