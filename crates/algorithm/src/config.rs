@@ -34,6 +34,7 @@ pub fn program_with_recipe(recipe: u32) -> &'static str {
         6 => "release 0.4.0 of rotamax",
         7 => "release 0.5.0 of rotamax",
         8 => "release 0.6.0 of rotamax",
+        9 => "release 0.7.0 of rotamax",
         _ => "a version of rotamax that has it",
     }
 }

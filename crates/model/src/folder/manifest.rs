@@ -24,6 +24,7 @@ pub(super) fn format_of_recipe(recipe: u32) -> u32 {
         6 => 4,
         7 => 5,
         8 => 6,
+        9 => 7,
         _ => FORMAT,
     }
 }
