@@ -24,9 +24,7 @@ RACES = {
     "archive-writer-passes-the-nodes-memory",
     "drained-down-node-takes-last-copies",
     "recent-restart-voids-a-notice",
-    "one-unmounted-node-fails-scoring-jobs",
     "slow-file-server-clock-gives-mixed-model",
-    "early-cancel-leaves-a-staging-folder",
     "full-node-never-saves-lost-blocks-again",
 }
 

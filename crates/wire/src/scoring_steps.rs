@@ -27,8 +27,10 @@ pub struct TendAnswers {
 /// Each of these is the method of that name of [`rotamax_model::AnswerFolder`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FolderAction {
-    /// It has the paths of the job's inputs.
-    Prepare(Vec<String>),
+    /// It has the paths of the job's inputs, and the mark to leave.
+    Prepare(Vec<String>, u64),
+    /// It has the mark to look for.
+    Look(u64),
     /// It has the parts' numbers, and what `_SUCCESS` will say.
     Publish(Vec<u32>, String),
     /// It ends a job that has succeeded.

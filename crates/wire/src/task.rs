@@ -335,6 +335,8 @@ pub struct Failure {
     pub memory_bytes: Option<u64>,
     /// What it has found by looking ahead, if it is a piece's parsing and lacked memory.
     pub forecast: Option<Box<PieceForecast>>,
+    /// Whether the cause is the folder of a scoring job's answers.
+    pub is_of_output: bool,
 }
 
 /// What is known of a piece that a node has too little memory to parse.
@@ -348,6 +350,13 @@ pub struct PieceForecast {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, peer: None, input: None, memory_bytes: None, forecast: None }
+        Self {
+            error,
+            peer: None,
+            input: None,
+            memory_bytes: None,
+            forecast: None,
+            is_of_output: false,
+        }
     }
 }

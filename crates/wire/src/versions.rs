@@ -4,7 +4,7 @@
 use rotamax_base::FormatVersion;
 
 /// Every message between two nodes, or between a client and a node. Any other version is refused.
-pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 7);
+pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 8);
 
 /// The keys and values in etcd. [`crate::migration`] converts the earlier versions.
 pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 7).reading_from(3);

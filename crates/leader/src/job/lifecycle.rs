@@ -108,7 +108,7 @@ impl Job {
     /// Ends the job, and keeps its committed epochs. A job that is done only gives up a validation that
     /// is held up by its inputs or by a lack of memory. Returns false if nothing has changed.
     pub fn cancel(&mut self, cluster: &mut Cluster) -> bool {
-        let was_active = self.is_active() && !self.is_publishing();
+        let was_active = self.is_active() && !self.has_answered();
         if was_active {
             self.progress.cancelled = true;
             self.save_progress(cluster);

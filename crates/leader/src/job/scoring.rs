@@ -45,10 +45,9 @@ impl Job {
         self.scoring.as_ref().map_or(0, |it| it.driver.running_parts())
     }
 
-    /// Whether all its rows have been answered, so that it is too late to cancel it.
-    pub(super) fn is_publishing(&self) -> bool {
-        self.scoring.as_ref().is_some_and(|it| it.driver.is_publishing())
-            || self.progress.scoring.as_ref().is_some_and(|it| it.result.is_some())
+    /// Whether all its answers are visible, so that it is too late to cancel it.
+    pub fn has_answered(&self) -> bool {
+        self.progress.scoring.as_ref().is_some_and(|it| it.result.is_some())
     }
 
     /// Whether it has still to finish or clear the folder of its answers. A job that cannot finish
@@ -57,7 +56,7 @@ impl Job {
         self.scoring.as_ref().is_some_and(|it| it.record.request.out.is_some())
             && self.progress.scoring.as_ref().is_some_and(|it| it.plan.is_some() && !it.is_settled)
             && self.damage.is_none()
-            && !(self.is_publishing() && self.scoring_waits_for().is_some())
+            && !(self.has_answered() && self.scoring_waits_for().is_some())
     }
 
     fn scoring_parts(&mut self) -> (&mut Scoring, ScoringJob<'_>, &mut ScoringProgress) {

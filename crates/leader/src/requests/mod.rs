@@ -270,6 +270,11 @@ impl RequestHandler<'_> {
     fn cancel(&mut self, user: &str, CancelJob { job: id }: CancelJob) -> Result<JobView> {
         let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
         job.check_undamaged()?;
+        if job.is_active() && job.has_answered() {
+            // The client asks again by itself, and so reports the job only once it is done.
+            let problem = format!("job {id} has given all its answers, and cannot be cancelled");
+            return Err(Error::unavailable(problem));
+        }
         if job.cancel(self.cluster) {
             let (key, detail) = (job.key(JobKey::Progress), job.description());
             self.accounts.record(self.cluster, key, Some(user), AuditAction::Cancel, detail);

@@ -3,6 +3,7 @@
 //! ```text
 //! FOLDER/_staging-TAG/7            part 7, once it is whole, and hidden from every reader of tables
 //! FOLDER/_staging-TAG/7.note-8     what its writer found, for a leader that has lost its reply
+//! FOLDER/_staging-TAG/mark-MARK    shows other nodes that they see the folder which one has made
 //! FOLDER/_staging-TAG/_SUCCESS
 //! FOLDER/part-00007-TAG.parquet    the same part, once the job has all of them
 //! FOLDER/_SUCCESS                  the last to appear
@@ -23,16 +24,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Error, Result, address::in_s3, guard};
+use rotamax_base::{Error, ErrorKind, Result, address::in_s3, guard};
 use rotamax_sources::{
     CheckedPath,
     bucket::{Key, names_under},
 };
 use rustix::fs::{Mode, OFlags};
 
+use super::in_use::InUse;
 use crate::output_guard::{STAGING, SUCCESS, check_place};
 
 const OPEN: &str = "open";
+const SAME_FOLDER: &str = "the nodes must all see the same folder, and be allowed to write there";
 /// No note is longer, so no more is read of a file that takes the place of one.
 const MOST_NOTE_BYTES: u64 = 4 << 20;
 
@@ -52,8 +55,8 @@ pub struct AnswerFolder {
 /// A file that is being written, and has no name in the staging folder yet.
 pub struct Draft {
     file: File,
-    /// On a disk, its temporary name there.
-    name: Option<String>,
+    /// On a disk, its temporary name, which is removed unless the file is kept.
+    temporary: Option<(tempfile::TempPath, Staging)>,
 }
 
 impl Draft {
@@ -79,7 +82,11 @@ impl AnswerFolder {
 
     /// Opens the folder of the job that has this tag. It must have been [prepared](Self::prepare).
     pub fn open(name: &str, tag: u64, access: WriteAccess) -> Result<Self> {
-        let (held, is_local) = (access(name)?, in_s3(name.as_ref()).is_none());
+        let is_local = in_s3(name.as_ref()).is_none();
+        let held = access(name).map_err(|error| match error.kind {
+            ErrorKind::BadInput => Error::not_found(format!("{error}; {SAME_FOLDER}")),
+            _ => error,
+        })?;
         Ok(Self {
             name: name.trim_end_matches('/').to_owned(),
             tag,
@@ -88,20 +95,27 @@ impl AnswerFolder {
     }
 
     /// Makes the folder, which may hold nothing but this job's files, and may not be among the `inputs`.
-    pub fn prepare(name: &str, tag: u64, inputs: &[String], access: WriteAccess) -> Result<()> {
+    pub fn prepare(
+        name: &str,
+        (tag, mark): (u64, u64),
+        inputs: &[String],
+        access: WriteAccess,
+    ) -> Result<()> {
+        let _in_use = InUse::new(name, tag);
         guard::check_not_input(name.as_ref(), inputs)?;
         check_folder_place(name, access)?;
         make_folder(name, access)?;
         // Another job may have taken a folder above it meanwhile.
         check_folder_place(name, access)?;
         let folder = Self::open(name, tag, access)?;
-        let has_finished = folder.check_contents()?;
+        if folder.check_contents()? {
+            return Ok(());
+        }
         match &folder.held {
-            _ if has_finished => {}
             None => {
                 folder.keep_note(OPEN.as_bytes(), OPEN)?;
                 if folder.has_finished()? {
-                    folder.remove_staging()?;
+                    return folder.remove_staging();
                 }
             }
             Some(_) => {
@@ -113,7 +127,13 @@ impl AnswerFolder {
                 guard::sync_folders_above(&Path::new(name).join(SUCCESS));
             }
         }
-        Ok(())
+        folder.keep_note(OPEN.as_bytes(), &mark_name(mark))
+    }
+
+    /// Fails unless this is the folder in which [`Self::prepare`] has left the mark.
+    pub fn look(&self, mark: u64) -> Result<()> {
+        let is_seen = self.read_staged(&mark_name(mark))?.is_some() || self.has_finished()?;
+        is_seen.then_some(()).ok_or_else(|| self.explain(io::ErrorKind::NotFound.into()))
     }
 
     /// Fails if the folder has anything that is not this job's. Returns whether the job has finished there.
@@ -134,7 +154,12 @@ impl AnswerFolder {
 
     fn has_finished(&self) -> Result<bool> {
         let bytes = match self.held {
-            Some(_) => read_note(&self.path(SUCCESS)).ok().flatten(),
+            Some(_) => match read_note(&self.path(SUCCESS)) {
+                Err(_) if self.path(SUCCESS).symlink_metadata().is_ok_and(|it| !it.is_file()) => {
+                    None
+                }
+                bytes => bytes.map_err(|it| self.explain(it))?,
+            },
             None => self.read_object(SUCCESS)?,
         };
         Ok(bytes
@@ -149,28 +174,41 @@ impl AnswerFolder {
 
     /// Returns what the writer of a part has [noted](Self::stage), if the part has been written.
     pub fn note_of(&self, part: u32) -> Result<Option<Vec<u8>>> {
-        let name = note_name(part);
-        match self.held {
-            Some(_) => read_note(&self.staging()?.path(&name)).map_err(|it| self.explain(it)),
-            None => self.read_object(&self.staged(&name)),
+        self.read_staged(&note_name(part))
+    }
+
+    fn read_staged(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match self.held.as_ref().map(|_| self.staging()) {
+            Some(Err(error)) if error.kind == ErrorKind::NotFound => Ok(None),
+            Some(staging) => read_note(&staging?.path(name)).map_err(|it| self.explain(it)),
+            None => self.read_object(&self.staged(name)),
         }
     }
 
     /// Begins a file.
     pub fn draft(&self) -> Result<Draft> {
-        if self.held.is_none() {
-            return Ok(Draft { file: tempfile::tempfile()?, name: None });
-        }
-        let (staging, create) = (self.staging()?, |path: &Path| File::create_new(path));
-        let made = tempfile::Builder::new().disable_cleanup(true).make_in(staging.path(""), create);
+        let staging = match self.held.as_ref().map(|_| self.staging()) {
+            None => return Ok(Draft { file: tempfile::tempfile()?, temporary: None }),
+            Some(Err(_)) if self.has_finished()? => {
+                return Ok(Draft { file: File::create("/dev/null")?, temporary: None });
+            }
+            Some(staging) => staging?,
+        };
+        let made =
+            tempfile::Builder::new().make_in(staging.path(""), |path| File::create_new(path));
         let (file, path) = made.map_err(|it| self.explain(it))?.into_parts();
-        Ok(Draft { file, name: path.file_name().map(|it| it.to_string_lossy().into_owned()) })
+        Ok(Draft { file, temporary: Some((path, staging)) })
     }
 
     /// Durably keeps a part that is whole, and then the note about it. A part without rows has no file.
+    ///
+    /// A job that was restored from a backup may find that it has finished. It then only counts its rows.
     pub fn stage(&self, part: u32, draft: Option<Draft>, note: &[u8]) -> Result<()> {
-        draft.map_or(Ok(()), |draft| self.keep(draft, &part.to_string()))?;
-        self.keep_note(note, &note_name(part))
+        let kept = draft.map_or(Ok(()), |draft| self.keep(draft, &part.to_string()));
+        match kept.and_then(|()| self.keep_note(note, &note_name(part))) {
+            Err(error) if error.kind == ErrorKind::NotFound && self.has_finished()? => Ok(()),
+            staged => staged,
+        }
     }
 
     fn keep_note(&self, note: &[u8], name: &str) -> Result<()> {
@@ -180,13 +218,14 @@ impl AnswerFolder {
     }
 
     fn keep(&self, draft: Draft, name: &str) -> Result<()> {
-        let Some(temporary) = draft.name else {
-            return self.keep_in_bucket(&draft.file, name);
+        let (temporary, staging) = match &draft.temporary {
+            Some(temporary) => temporary,
+            None if self.held.is_none() => return self.keep_in_bucket(&draft.file, name),
+            None => return Err(self.explain(io::ErrorKind::NotFound.into())),
         };
-        let staging = self.staging()?;
         let keep = || {
             draft.file.sync_all()?;
-            fs::rename(staging.path(&temporary), staging.path(name))?;
+            fs::rename(temporary, staging.path(name))?;
             File::open(staging.path(""))?.sync_all()
         };
         keep().map_err(|it| self.explain(it))
@@ -207,6 +246,7 @@ impl AnswerFolder {
     /// Makes some staged parts visible, and stages what `_SUCCESS` will say. Call it only once all the
     /// job's parts have been staged.
     pub fn publish(&self, parts: &[u32], success: &[u8]) -> Result<()> {
+        let _in_use = InUse::new(&self.name, self.tag);
         if self.check_contents()? {
             return Ok(());
         }
@@ -226,12 +266,29 @@ impl AnswerFolder {
             self.reveal(SUCCESS, SUCCESS)?;
         }
         self.sync()?;
-        self.remove_staging()
+        // The answers are whole, so credentials that may not delete only leave hidden files beside them.
+        match self.remove_staging().or_else(|_| self.remove_staging()) {
+            Err(refusal) if refusal.kind == ErrorKind::BadInput => Ok(()),
+            removed => removed,
+        }
     }
 
     /// Removes all that the job has written, unless it has finished.
-    pub fn abandon(&self) -> Result<()> {
-        self.remove_staging()?;
+    pub fn abandon(name: &str, tag: u64, access: WriteAccess) -> Result<()> {
+        if InUse::exists(name, tag) {
+            return Err(Error::unavailable("a step that was stopped is still writing").at(name));
+        }
+        match Self::open(name, tag, access) {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+            folder => folder?.clear(),
+        }
+    }
+
+    fn clear(&self) -> Result<()> {
+        // Credentials that may not write have left nothing, and would be refused a removal.
+        if self.names()?.iter().any(|it| it.starts_with(&self.staging_name())) {
+            self.remove_staging()?;
+        }
         if self.has_finished()? {
             return Ok(());
         }
@@ -264,7 +321,7 @@ impl AnswerFolder {
             self.key(&self.staged(OPEN))?.remove()?;
             let names = names_under(&format!("{}/{}", self.name, self.staged("")))?;
             return Key::remove_all(
-                names.iter().map(|it| self.key(&self.staged(it))).collect::<Result<_>>()?,
+                &names.iter().map(|it| self.key(&self.staged(it))).collect::<Result<Vec<_>>>()?,
             );
         }
         // A step that has just been stopped may still add a file, and then this is tried again.
@@ -296,9 +353,7 @@ impl AnswerFolder {
     }
 
     fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let read =
-            |it: rotamax_sources::S3Object| Ok(it.read(0..it.len().min(MOST_NOTE_BYTES))?.to_vec());
-        self.key(name)?.file()?.map(read).transpose()
+        Ok(self.key(name)?.read_small()?.map(|it| it.bytes.to_vec()))
     }
 
     fn is_own_part(&self, name: &str) -> bool {
@@ -321,18 +376,22 @@ impl AnswerFolder {
         Key::new(&format!("{}/{name}", self.name))
     }
 
-    /// Marks the errors that only the user can mend, so that the step is not tried again.
+    /// Marks the errors that only the user can mend, so that a new job is refused for them.
     fn explain(&self, error: io::Error) -> Error {
         use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
         let error = match error.kind() {
-            NotFound => Error::bad_input(
-                "the job's unfinished answers are not there. They have been removed, or the nodes do not all see the same folder",
-            ),
+            NotFound => Error::not_found(format!(
+                "the job's unfinished answers are not there; {SAME_FOLDER}"
+            )),
             NotADirectory | PermissionDenied | ReadOnlyFilesystem => Error::bad_input(error),
             _ => error.into(),
         };
         error.at(&self.name)
     }
+}
+
+fn mark_name(mark: u64) -> String {
+    format!("mark-{mark:016x}")
 }
 
 /// A note's name has the recipe, so that the parts which another release has staged are scored again.

@@ -1,6 +1,7 @@
 //! Writes a model's answers: as one table, or as the parts that a cluster's nodes put in a folder.
 
 mod folder;
+mod in_use;
 mod parquet_file;
 mod table;
 

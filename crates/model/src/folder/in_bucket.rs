@@ -3,8 +3,8 @@
 //! The files go into a new subfolder, called a *generation*. Then one small object, the *pointer*,
 //! is replaced so that it names that generation, on the condition that it is still the pointer that
 //! the writer began with. A generation's number is one more than that pointer's. So once number `n`
-//! is current, no lower one can ever become current, and it is safe to remove them all, whether they
-//! were replaced or their writers were killed.
+//! is current, no other up to `n` can ever become current, and it is safe to remove them all, whether
+//! they were replaced or their writers were killed.
 //!
 //! A folder that another program has copied into the bucket has no pointer, and is read as it is.
 
@@ -15,7 +15,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, FormatVersion, Result};
-use rotamax_sources::bucket::{Key, SmallObject, names_under};
+use rotamax_sources::bucket::{Key, SmallObject, has_key_starting, names_under};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -88,9 +88,12 @@ impl InBucket {
     }
 
     fn pointer(&self) -> Result<Option<(Pointer, SmallObject)>> {
-        let Some(object) = self.key(POINTER)?.read_small()? else { return Ok(None) };
+        self.key(POINTER)?.read_small()?.map(|object| self.parse(object)).transpose()
+    }
+
+    fn parse(&self, object: SmallObject) -> Result<(Pointer, SmallObject)> {
         let pointer = Pointer::parse(&object.bytes);
-        Ok(Some((pointer.map_err(|it| it.at(format_args!("{}{POINTER}", self.0)))?, object)))
+        Ok((pointer.map_err(|it| it.at(format_args!("{}{POINTER}", self.0)))?, object))
     }
 
     /// Returns the address of the current model's files, and its list of checksums.
@@ -98,8 +101,15 @@ impl InBucket {
         let mut last_missing = None;
         for _ in 0..MOST_ATTEMPTS {
             // A copy is removed only once there is a pointer, so in this order one of them is found.
-            let copy = self.key(CHECKSUMS)?.read_small()?;
-            let generation = match (self.pointer()?, copy) {
+            let copy = self.key(CHECKSUMS)?.read_small_if_allowed()?;
+            // To a reader who may not list, a missing object is one that they may not read.
+            let is_blind = || has_key_starting(&self.0).map(|is_listed| !is_listed);
+            let (pointer, copy) = match (self.key(POINTER)?.read_small_if_allowed()?, copy) {
+                (Ok(pointer @ Some(_)), Err(_)) if is_blind()? => (pointer, None),
+                (Err(_), Ok(copy @ Some(_))) if is_blind()? => (None, copy),
+                (pointer, copy) => (pointer?, copy?),
+            };
+            let generation = match (pointer.map(|it| self.parse(it)).transpose()?, copy) {
                 (None, None) => return Err(Error::bad_input("there is no such model").at(&self.0)),
                 (None, Some(copy)) => return Ok((PathBuf::from(&self.0), copy)),
                 (Some((it, _)), Some(copy)) if it.replaces.as_ref() != Some(&copy.stamp) => {
@@ -203,8 +213,8 @@ impl InBucket {
         let mut digests = files.0.values().zip(&new_names);
         if let Err(error) = digests.try_for_each(|(&digest, name)| self.read_back(name, digest)) {
             self.remove(&new_names);
-            // Later writers remove the files of one that they have overtaken.
-            let is_overtaken = current()?.and_then(|it| number_of(&it)) > Some(number);
+            // Other writers remove the files of one that they have overtaken.
+            let is_overtaken = current()?.and_then(|it| number_of(&it)) >= Some(number);
             return if is_overtaken { Ok(false) } else { Err(error) };
         }
         let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
@@ -220,8 +230,12 @@ impl InBucket {
             self.remove(&new_names);
             return Ok(is_overtaken);
         }
+        // Another generation with this number is a dead writer's, or that of one who will be refused.
+        let has_rival = old_names.iter().any(|name| generation_of(name) == Some(number));
+        let own_list = self.key(&format!("{generation}/{CHECKSUMS}"))?;
+        let next = number + u64::from(has_rival && own_list.has_conditional_writes());
         let is_replaced =
-            |name: &String| name != POINTER && generation_of(name).is_none_or(|it| it < number);
+            |name: &String| name != POINTER && generation_of(name).is_none_or(|it| it < next);
         let mut replaced = Vec::from_iter(old_names.into_iter().filter(is_replaced));
         // A copy's checksums go last, because they show whose its other files are.
         replaced.sort_by_key(|name| name == CHECKSUMS);

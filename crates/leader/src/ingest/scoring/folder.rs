@@ -6,6 +6,7 @@ use rotamax_wire::{FolderAction, TendAnswers};
 use super::{
     ScoringJob,
     plan::{Site, members_of},
+    writers::Writers,
 };
 use crate::{
     cluster::Cluster,
@@ -27,38 +28,32 @@ impl Errands {
         sites.into_iter().map(|site| (site, action.clone())).collect()
     }
 
-    pub fn are_done(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Starts the steps that can start, and returns whether all have succeeded. A job that writes no
     /// answers needs none of them.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         steps: &mut StepScheduler,
-        job: ScoringJob,
+        (job, writers): (ScoringJob, &Writers),
         waiting_for: &mut Option<String>,
     ) -> Result<bool> {
         for (site, action, mut slot) in std::mem::take(&mut self.0) {
-            let (Some(place), is_optional) = (job.place(), matches!(action, FolderAction::Abandon))
-            else {
-                break;
-            };
-            let collected = steps.collect(cluster, &mut slot);
-            let nodes = Vec::from_iter(members_of(cluster, &site).into_iter().map(|it| it.name()));
-            if (is_optional && (collected.is_err() || nodes.is_empty())) || collected? {
+            let Some(place) = job.place() else { break };
+            if steps.collect(cluster, &mut slot)? {
                 continue;
             }
+            let mut nodes =
+                Vec::from_iter(members_of(cluster, &site).into_iter().map(|it| it.name()));
             if let Some(site) = site.as_ref().filter(|_| nodes.is_empty()) {
                 *waiting_for =
                     Some(format!("{}, which is down and has some of the files", site[0]));
             }
+            nodes.retain(|it| !steps.has_output_faults() && writers.may_write(cluster, &site, it));
             if let Some(on) = slot.is_idle().then(|| steps.pick(cluster, nodes, 0)).flatten() {
                 steps.start(cluster, &mut slot, on, TendAnswers { place, action: action.clone() });
             }
             self.0.push((site, action, slot));
         }
-        Ok(self.are_done())
+        Ok(self.0.is_empty())
     }
 }

@@ -10,11 +10,13 @@
 //! finds a part's answers staged replies at once. `rotamax_model::AnswerFolder` says why a step that
 //! runs twice, or late, does no harm.
 
+mod clearing;
 mod folder;
 mod id_types;
 mod parts;
 mod plan;
 mod tallies;
+mod writers;
 
 use rotamax_base::{Error, Result};
 use rotamax_model::ScoredRows;
@@ -27,7 +29,12 @@ use rotamax_wire::{
 
 pub(crate) use self::parts::HeldBytes;
 pub(super) use self::tallies::Tallies;
-use self::{folder::Errands, parts::Parts};
+use self::{
+    clearing::Clearing,
+    folder::Errands,
+    parts::Parts,
+    writers::{Readiness, Writers},
+};
 use super::{
     Context,
     listing::Listing,
@@ -61,16 +68,21 @@ pub(crate) struct Scoring {
     replacements: Replacements,
     parts: Option<Parts>,
     tallies: Tallies,
-    /// The steps on the folder of answers, of each of three kinds, once they are due.
-    preparing: Option<Errands>,
+    writers: Writers,
+    /// Whether the folder of answers is ready, or the job has none.
+    may_score: bool,
+    /// The most parts that have ever been done.
+    most_done: u32,
+    /// The last steps on the folder of answers, once they are due.
     publishing: Option<Errands>,
     settling: Option<Errands>,
+    clearing: Clearing,
     waiting_for: Option<String>,
 }
 
 impl Default for Scoring {
     fn default() -> Self {
-        let (listing, parts, tallies, preparing, publishing, settling, waiting_for) =
+        let (listing, parts, tallies, writers, publishing, settling, clearing, waiting_for) =
             Default::default();
         Self {
             steps: StepScheduler::new(false),
@@ -78,9 +90,12 @@ impl Default for Scoring {
             replacements: Replacements::default(),
             parts,
             tallies,
-            preparing,
+            writers,
+            may_score: false,
+            most_done: 0,
             publishing,
             settling,
+            clearing,
             waiting_for,
         }
     }
@@ -104,14 +119,21 @@ impl Scoring {
             let finishing = self
                 .settling
                 .get_or_insert_with(|| Errands::everywhere(sites(), &FolderAction::Finish));
-            progress.is_settled =
-                finishing.advance(cluster, &mut self.steps, job, &mut self.waiting_for)?;
+            self.writers.take_faults(cluster, &mut self.steps);
+            self.writers.check_patience(cluster)?;
+            progress.is_settled = finishing.advance(
+                cluster,
+                &mut self.steps,
+                (job, &self.writers),
+                &mut self.waiting_for,
+            )?;
             return Ok(None);
         }
         if self.parts.is_none() {
             let was_planned = progress.plan.is_some();
             self.parts = self.plan(cluster, job, progress)?;
             if !was_planned {
+                self.writers.is_new = true;
                 return Ok(None);
             }
         }
@@ -120,16 +142,27 @@ impl Scoring {
             return self.advance(cluster, job, progress);
         }
         let Some(parts) = &mut self.parts else { return Ok(None) };
-        let preparing = self.preparing.get_or_insert_with(|| {
-            Errands::everywhere(
-                parts.sites(),
-                &FolderAction::Prepare(job.submission.source.paths().to_vec()),
-            )
-        });
-        if !preparing.advance(cluster, &mut self.steps, job, &mut self.waiting_for)? {
+        parts.collect(cluster, &mut self.steps, &mut self.tallies)?;
+        if parts.done() > self.most_done {
+            self.most_done = parts.done();
+            self.writers.note_progress();
+        } else if parts.running() == 0
+            && (self.steps.has_output_faults() || self.writers.lack_any())
+        {
+            self.writers.check_patience(cluster)?;
+        }
+        let readiness = job.place().map_or(Ok(Readiness::Ready), |place| {
+            let inputs = job.submission.source.paths();
+            self.writers.advance(cluster, &mut self.steps, (&place, inputs), parts.sites())
+        })?;
+        self.may_score = readiness == Readiness::Ready;
+        if readiness == Readiness::Emptied {
+            let Self { writers, most_done, .. } = std::mem::take(self);
+            (self.writers, self.most_done) = (writers, most_done);
+            return Ok(None);
+        } else if !self.may_score {
             return Ok(None);
         }
-        parts.collect(cluster, &mut self.steps, &mut self.tallies)?;
         self.tallies
             .collect(cluster, &mut self.steps)?
             .into_iter()
@@ -160,9 +193,15 @@ impl Scoring {
                     }))
                     .collect()
                 });
-            if !publishing.advance(cluster, &mut self.steps, job, &mut self.waiting_for)? {
+            if !publishing.advance(
+                cluster,
+                &mut self.steps,
+                (job, &self.writers),
+                &mut self.waiting_for,
+            )? {
                 return Ok(None);
             }
+            self.writers = Writers::default();
             progress.machines = parts.sites().into_iter().flatten().map(|it| it.to_vec()).collect();
         } else if tally.is_none() {
             return Ok(None);
@@ -246,11 +285,10 @@ impl Scoring {
         job: ScoringJob,
         of_others: &HeldBytes,
     ) -> Result<()> {
-        if let Some(parts) =
-            self.parts.as_mut().filter(|_| self.preparing.as_ref().is_some_and(Errands::are_done))
-        {
-            self.waiting_for =
-                parts.dispatch(cluster, &self.steps, job, of_others)?.or(self.waiting_for.take());
+        if let Some(parts) = self.parts.as_mut().filter(|_| self.may_score) {
+            self.waiting_for = parts
+                .dispatch(cluster, &self.steps, (job, &self.writers), of_others)?
+                .or(self.waiting_for.take());
         }
         Ok(())
     }
@@ -258,21 +296,7 @@ impl Scoring {
     /// Removes what a job that has failed, or was cancelled, has written. Returns whether that is done. It
     /// does not wait for a machine that is down.
     pub fn abandon(&mut self, cluster: &mut Cluster, job: ScoringJob) -> bool {
-        let sites = || match job.submission.source {
-            Source::Local { .. } => {
-                cluster.members.up().map(|it| Some([it.name().clone()].into())).collect()
-            }
-            _ => vec![None],
-        };
-        let errands = self
-            .settling
-            .get_or_insert_with(|| Errands::everywhere(sites(), &FolderAction::Abandon));
-        errands.advance(cluster, &mut self.steps, job, &mut None).unwrap_or(true)
-    }
-
-    /// Whether it has begun to make the answers visible.
-    pub fn is_publishing(&self) -> bool {
-        self.publishing.is_some()
+        job.place().is_none_or(|place| self.clearing.advance(cluster, &mut self.steps, &place))
     }
 
     /// Whether it is waiting for the memory that other jobs' models have.
@@ -299,7 +323,8 @@ impl Scoring {
 
     /// What holds it up, in words that follow "waiting for".
     pub fn waiting_for(&self) -> Option<String> {
-        self.waiting_for.clone().or_else(|| self.steps.faults.last_fault())
+        let folder = || self.writers.waiting_for().filter(|_| self.running_parts() == 0);
+        self.waiting_for.clone().or_else(|| self.steps.faults.last_fault()).or_else(folder)
     }
 
     /// See [`StepScheduler::take_blocked`]. A job that has parts running can do without more nodes.

@@ -17,6 +17,7 @@ use super::{
     id_types::IdTypes,
     plan::{Part, Site, members_of},
     tallies::Tallies,
+    writers::Writers,
 };
 use crate::{
     cluster::Cluster,
@@ -228,7 +229,7 @@ impl Parts {
         &mut self,
         cluster: &mut Cluster,
         steps: &StepScheduler,
-        job: ScoringJob,
+        (job, writers): (ScoringJob, &Writers),
         of_others: &HeldBytes,
     ) -> Result<Option<String>> {
         self.awaits_room = false;
@@ -258,7 +259,9 @@ impl Parts {
                 waiting_for =
                     Some(format!("{}, which is down and has some of the files", nodes[0]));
             }
-            members.retain(|it| steps.may_read(it.name()));
+            members.retain(|it| {
+                steps.may_read(it.name()) && writers.may_write(cluster, &site, it.name())
+            });
             waiting_for = steps.awaited_reader(cluster, self.needs.least_bytes()).or(waiting_for);
             if members.iter().any(|it| !is_spared(cluster, it)) {
                 members.retain(|it| !is_spared(cluster, it));

@@ -15,7 +15,7 @@ pub(crate) use self::blocked::BlockedStep;
 pub(super) use self::slot::Slot;
 use self::{faults::Faults, reading::ReaderSet};
 use super::reach::{is_bypassed, is_hard_to_reach, is_large};
-use crate::{cluster::Cluster, destinations, membership::Member};
+use crate::{cluster::Cluster, destinations, membership::Member, tasks::Fault};
 
 /// Summaries and profiles are saved in parts, of which this many fill a disk of the mean size.
 const PARTS_OF_A_DISK: u64 = 32;
@@ -45,6 +45,8 @@ pub(super) struct StepScheduler {
     /// What the steps' failures have shown.
     pub faults: Faults,
     readers: ReaderSet,
+    /// See [`Self::take_output_faults`].
+    output_faults: Vec<Fault>,
     /// The first step for which picking a node has found that it is blocked.
     blocked: RefCell<Option<BlockedStep>>,
     /// See [`Self::make_way`].
@@ -82,6 +84,7 @@ impl StepScheduler {
         Self {
             faults: Faults::new(is_admitted),
             readers: ReaderSet::default(),
+            output_faults: Vec::new(),
             blocked: RefCell::default(),
             makes_way: false,
             least_busy: RefCell::default(),
@@ -108,6 +111,16 @@ impl StepScheduler {
     /// Returns a step that has been blocked since the last call, if there is one.
     pub fn take_blocked(&self) -> Option<BlockedStep> {
         self.blocked.take()
+    }
+
+    /// Returns the failures since the last call that are about the folder of a scoring job's answers. They say
+    /// nothing about the node's own disk or the job's input, so [`Self::collect`] leaves them to the caller.
+    pub fn take_output_faults(&mut self) -> Vec<Fault> {
+        std::mem::take(&mut self.output_faults)
+    }
+
+    pub fn has_output_faults(&self) -> bool {
+        !self.output_faults.is_empty()
     }
 
     /// Where a step on `node` saves what can be made again.
@@ -343,6 +356,10 @@ impl StepScheduler {
         slot.faults = if result.is_ok() { 0 } else { slot.faults.saturating_add(1) };
         match result {
             Ok(output) => slot.output = Some(S::unwrap(output)?),
+            Err(fault) if fault.failure.is_of_output => {
+                self.output_faults.push(fault);
+                return Ok(false);
+            }
             Err(fault)
                 if slot
                     .refused_by

@@ -14,16 +14,35 @@ use memchr::memmem;
 use object_store::{
     Certificate, ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-        HttpService, ReqwestConnector,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     },
     path::Path,
 };
 use percent_encoding::{AsciiSet, percent_decode_str, percent_encode};
-use rotamax_base::Error;
 
-/// The message of every error from here starts with these words.
-pub const FAULTY_ANSWER: &str = "the store's answer is faulty";
+use super::link::Link;
+
+/// What is wrong with a request or its answer, where the library itself would not say.
+#[derive(Debug, thiserror::Error)]
+pub enum Flaw {
+    #[error("the store's answer is faulty: {0}")]
+    Faulty(&'static str),
+    /// It has the bucket's region, if the store names that.
+    #[error("the bucket is in another region; set AWS_REGION to {}", .0.as_deref().unwrap_or("that"))]
+    Moved(Option<String>),
+    /// The store has never answered this process, so its address may be wrong.
+    #[error(transparent)]
+    NeverReached(HttpError),
+    #[error("the request has failed, and may not be repeated")]
+    NotRepeated,
+}
+
+impl From<Flaw> for HttpError {
+    /// The library does not retry this kind of error, which is left to [`super::client::ask`].
+    fn from(flaw: Flaw) -> Self {
+        Self::new(HttpErrorKind::Unknown, flaw)
+    }
+}
 
 /// Among a request's extensions, this keeps the library from sending it a second time.
 #[derive(Clone, Default)]
@@ -43,24 +62,27 @@ impl HttpConnector for CheckingConnector {
             .iter()
             .cloned()
             .fold(options.clone(), ClientOptions::with_root_certificate);
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(&options)?)))
+        Ok(HttpClient::new(CheckingClient(Link::new(options)?)))
     }
 }
 
 #[derive(Debug)]
-struct CheckingClient(HttpClient);
+struct CheckingClient(Link);
 
 #[async_trait]
 impl HttpService for CheckingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let once = request.extensions().get::<SendOnce>();
         if once.is_some_and(|is_sent| is_sent.0.swap(true, Ordering::Relaxed)) {
-            let error = Error::unavailable("the request has failed, and may not be repeated");
-            return Err(HttpError::new(HttpErrorKind::Unknown, error));
+            return Err(Flaw::NotRepeated.into());
         }
         let is_head = request.method() == "HEAD";
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
-        let answer = self.0.execute(request).await?;
+        let answer = self.0.send(request).await?;
+        if answer.status() == 301 {
+            let region = answer.headers().get("x-amz-bucket-region");
+            return Err(Flaw::Moved(region.and_then(|it| Some(it.to_str().ok()?.into()))).into());
+        }
         if !answer.status().is_success() {
             return Ok(answer);
         }
@@ -132,7 +154,6 @@ pub fn text_in<'a>(page: &'a [u8], name: &str) -> Option<&'a [u8]> {
     Some(rest[..memmem::find(rest, b"</")?].trim_ascii())
 }
 
-/// The library does not retry this kind of error, which is left to [`super::client::ask`].
-fn faulty(why: &str) -> HttpError {
-    HttpError::new(HttpErrorKind::Unknown, Error::unavailable(format!("{FAULTY_ANSWER}: {why}")))
+fn faulty(why: &'static str) -> HttpError {
+    Flaw::Faulty(why).into()
 }

@@ -23,8 +23,9 @@ use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
     Object,
-    answers::{FAULTY_ANSWER, SendOnce},
-    client::{Cause, Failure, ask, path_of, resolve, wait_for},
+    answers::{Flaw, SendOnce},
+    client::{ask, path_of, resolve, wait_for},
+    failure::{Cause, Failure, source_of, status_of},
     listing::every_key,
     object::describe,
 };
@@ -35,6 +36,7 @@ const PART_BYTES: u64 = 8 << 20;
 const MOST_PARTS: u64 = 10_000;
 /// The parts that are on their way at one time take this much memory, unless a single one is larger.
 const SENDING_BYTES: u64 = 2 * PART_BYTES;
+const REMOVALS_AT_ONCE: usize = 32;
 const MOST_SMALL_BYTES: u64 = 16 << 20;
 /// A write that has failed, and is then seen to have had no effect, is repeated after each of these pauses.
 const PAUSES_BEFORE_REPEATS: [Duration; 3] =
@@ -107,7 +109,7 @@ impl Key {
             let (bucket, path) = (self.bucket.clone(), self.path.clone());
             async move {
                 match bucket.head(&path).await {
-                    Err(blank) if blank.to_string().contains(FAULTY_ANSWER) => Ok(None),
+                    Err(blank) if matches!(source_of(&blank), Some(Flaw::Faulty(_))) => Ok(None),
                     about => about.map(|it| Some(it).filter(|it| it.size > 0)),
                 }
             }
@@ -137,6 +139,19 @@ impl Key {
 
     /// Reads a small object, or returns `None` if it is missing.
     pub fn read_small(&self) -> Result<Option<SmallObject>> {
+        self.get_small().map_err(|failure| self.explain(failure))
+    }
+
+    /// Like [`Self::read_small`], but a refusal is the inner error. To a reader who may not list, S3 gives
+    /// one for an object that is missing.
+    pub fn read_small_if_allowed(&self) -> Result<Result<Option<SmallObject>>> {
+        match self.get_small() {
+            Err(failure) if failure.cause != Cause::Refused => Err(self.explain(failure)),
+            answer => Ok(answer.map_err(|failure| self.explain(failure))),
+        }
+    }
+
+    fn get_small(&self) -> Result<Option<SmallObject>, Failure> {
         let answer = ask(|| {
             let (bucket, path) = (self.bucket.clone(), self.path.clone());
             async move {
@@ -151,9 +166,12 @@ impl Key {
                     format!("{} {}", about.e_tag.as_deref().unwrap_or(""), about.last_modified);
                 Ok(Some(SmallObject { bytes, stamp, e_tag: about.e_tag }))
             }
-            Ok(_) => Err(self.explain(Error::bad_input("it is too large to be rotamax's own"))),
+            Ok(_) => {
+                let error = Error::bad_input("it is too large to be rotamax's own");
+                Err(Failure { error, cause: Cause::Other })
+            }
             Err(Failure { cause: Cause::Missing, .. }) => Ok(None),
-            Err(failure) => Err(self.explain(failure)),
+            Err(failure) => Err(failure),
         }
     }
 
@@ -175,6 +193,15 @@ impl Key {
         self.settle(|| self.send_swap(&mode, &bytes).map(|()| true), read_back)
     }
 
+    /// Whether the store is seen to refuse a write whose condition fails. This small object must exist, and
+    /// is written again if the store ignores conditions.
+    pub fn has_conditional_writes(&self) -> bool {
+        let Ok(Some(object)) = self.read_small() else { return false };
+        let (bucket, path, mode) = (self.bucket.clone(), self.path.clone(), PutMode::Create);
+        let put = async move { Ok(bucket.put_opts(&path, object.bytes.into(), mode.into()).await) };
+        matches!(wait_for(put), Ok(Err(StoreError::AlreadyExists { .. })))
+    }
+
     /// Makes a write that is not safe to repeat blindly. A failure does not say whether the store has carried
     /// it out, so `read_back` looks. That returns `None` if nothing has changed.
     fn settle<T>(
@@ -188,7 +215,7 @@ impl Key {
                 Ok(outcome) => return Ok(outcome),
                 Err(failure) => failure,
             };
-            // `ask` has already waited for a store that is busy.
+            // `ask` has already waited for a failure that it knows to pass.
             let may_pass =
                 failure.cause == Cause::Other && failure.error.kind == ErrorKind::Unavailable;
             match (read_back(), pauses.next()) {
@@ -208,7 +235,7 @@ impl Key {
                     Err(StoreError::Precondition { .. } | StoreError::AlreadyExists { .. }) => {
                         Ok(false)
                     }
-                    Err(StoreError::NotImplemented { .. }) => {
+                    Err(error) if has_no_conditions(&error) => {
                         bucket.put(&path, bytes.into()).await.map(|_| true)
                     }
                     put => put.map(|_| true),
@@ -349,42 +376,43 @@ impl Key {
 
     /// If this fails, the upload's parts stay until the bucket's own rules remove them.
     fn abandon(&self, upload: String) {
-        let (bucket, path) = (self.bucket.clone(), self.path.clone());
-        let _ = wait_for(async move { bucket.abort_multipart(&path, &upload).await });
+        let _ = ask(|| {
+            let (bucket, path, upload) = (self.bucket.clone(), self.path.clone(), upload.clone());
+            async move { bucket.abort_multipart(&path, &upload).await }
+        });
     }
 
     /// Removes the object, if it exists.
     pub fn remove(&self) -> Result<()> {
-        let (bucket, path) = (self.bucket.clone(), self.path.clone());
-        match wait_for(async move { bucket.delete(&path).await }) {
-            Ok(()) | Err(Failure { cause: Cause::Missing, .. }) => Ok(()),
-            Err(failure) => Err(self.explain(failure)),
-        }
+        Self::remove_all(std::slice::from_ref(self))
     }
 
     /// Removes many objects, several at a time.
-    pub fn remove_all(keys: Vec<Self>) -> Result<()> {
-        use futures::{StreamExt, TryStreamExt, stream};
-        let Some(first) = keys.first() else { return Ok(()) };
+    pub fn remove_all(keys: &[Self]) -> Result<()> {
         let remove = |key: &Self| {
             let (bucket, path) = (key.bucket.clone(), key.path.clone());
             async move {
                 match bucket.delete(&path).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    Err(StoreError::NotFound { .. }) => Ok(()),
                     other => other,
                 }
             }
         };
-        let removals = stream::iter(Vec::from_iter(keys.iter().map(remove)));
-        wait_for(removals.buffer_unordered(32).try_collect()).map_err(|it| first.explain(it))
+        keys.chunks(REMOVALS_AT_ONCE).try_for_each(|keys| {
+            let removed = ask(|| try_join_all(keys.iter().map(remove)));
+            removed.map(drop).map_err(|failure| keys[0].explain(failure))
+        })
     }
 
     /// Has the store copy the object to another key of its bucket. Returns false if it is missing.
     pub fn copy_to(&self, other: &Self) -> Result<bool> {
-        let (bucket, from, to) = (self.bucket.clone(), self.path.clone(), other.path.clone());
-        match wait_for(async move { bucket.copy(&from, &to).await }) {
+        let copied = ask(|| {
+            let (bucket, from, to) = (self.bucket.clone(), self.path.clone(), other.path.clone());
+            async move { bucket.copy(&from, &to).await }
+        });
+        match copied {
             Ok(()) => Ok(true),
-            Err(_) if self.file().is_ok_and(|it| it.is_none()) => Ok(false),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok(false),
             Err(failure) => Err(other.explain(failure)),
         }
     }
@@ -407,6 +435,11 @@ impl Key {
         let result = write(&file)?;
         self.upload_once(&file).map(|()| result)
     }
+}
+
+/// Whether a conditional write has failed because the store, or its settings, have no such writes.
+fn has_no_conditions(error: &StoreError) -> bool {
+    matches!(error, StoreError::NotImplemented { .. }) || status_of(error) == Some(501)
 }
 
 /// The mode of a write that replaces only the object with this tag, if the store gives tags.

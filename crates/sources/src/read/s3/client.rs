@@ -1,15 +1,14 @@
-//! Makes requests to S3, repeats those that may yet succeed, and explains those that fail.
+//! Makes requests to S3, and repeats those that may yet succeed.
 
 use std::{
     collections::BTreeMap,
-    io, iter, process,
+    io, process,
     sync::{Arc, LazyLock, Mutex, OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use object_store::{
-    RetryError,
     aws::AmazonS3,
     path::{Path, PathPart},
 };
@@ -17,27 +16,18 @@ use rotamax_base::{Error, Result, address::S3};
 use tokio::runtime::Runtime;
 
 use super::{
-    answers::{FAULTY_ANSWER, text_in},
+    failure::{Cause, Failure},
     settings,
 };
 
-/// A store that asks for fewer requests, or is briefly out of service, is given this long.
-const PATIENCE_WITH_BUSY_STORE: Duration = Duration::from_secs(120);
-/// The pause before a busy store is asked again doubles from the first of these to the second.
-const BUSY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
-/// A request whose answer is faulty is made again this many times. Each wait is longer than the last
-/// by this much.
+/// A store that asks for fewer requests, is out of service or can no longer be reached is given this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// The pause before such a store is asked again doubles from the first of these to the second.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
+/// A request whose answer is faulty, or whose credentials have expired, is made again this many times.
+/// Each wait is longer than the last by this much.
 pub(super) const RETRIES: u32 = 10;
 const BACKOFF: Duration = Duration::from_millis(50);
-/// The client retries a request that fails, but not a listing that ends early, or an answer that lacks a
-/// header or ignores the range. Only these words of its errors tell them apart.
-const FAULTY_ANSWERS: [&str; 5] = [
-    FAULTY_ANSWER,
-    "list response",
-    "Header missing",
-    "non-partial response",
-    "Content-Range header",
-];
 /// The runtime has few threads with small stacks, because a node's memory limit counts stacks in
 /// full.
 const THREADS: usize = 2;
@@ -118,92 +108,26 @@ pub(super) fn path_of(key: &str) -> Result<Path> {
     })
 }
 
-/// Why a request has failed.
-pub(super) struct Failure {
-    pub error: Error,
-    pub cause: Cause,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cause {
-    /// There is no such object.
-    Missing,
-    /// The store will not answer this request, for lack of permission or another lasting reason.
-    Refused,
-    /// The store asks for fewer requests, or is out of service.
-    Busy,
-    /// The answer is one of the [`FAULTY_ANSWERS`].
-    Faulty,
-    Other,
-}
-
-impl From<Failure> for Error {
-    fn from(failure: Failure) -> Self {
-        failure.error
-    }
-}
-
-impl From<object_store::Error> for Failure {
-    fn from(error: object_store::Error) -> Self {
-        let mut sources =
-            iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
-        let answer = sources.find_map(|it| it.downcast_ref::<RetryError>());
-        let status = answer.and_then(RetryError::status).map(|status| status.as_u16());
-        let body = answer.and_then(RetryError::body).unwrap_or_default().as_bytes();
-        let [code, message] = ["Code", "Message"]
-            .map(|name| String::from_utf8_lossy(text_in(body, name).unwrap_or_default()));
-        let is_about_an_object = matches!(error, object_store::Error::NotFound { .. });
-        let (error, cause) = match (status, &*code) {
-            (_, "NoSuchBucket") => (Error::bad_input("no such bucket"), Cause::Other),
-            _ if is_about_an_object => (Error::bad_input("no such object"), Cause::Missing),
-            (Some(412), _) => (changed(), Cause::Other),
-            (Some(429 | 500 | 502..=504), _) | (_, "RequestTimeout") => {
-                (Error::unavailable(error), Cause::Busy)
-            }
-            (Some(400 | 401 | 403), _) => (refusal(&code, &message), Cause::Refused),
-            _ if FAULTY_ANSWERS.iter().any(|it| error.to_string().contains(it)) => {
-                (Error::unavailable(error), Cause::Faulty)
-            }
-            _ => (Error::unavailable(error), Cause::Other),
-        };
-        Self { error, cause }
-    }
-}
-
-/// Gives the store's own reason, if it has given one.
-fn refusal(code: &str, message: &str) -> Error {
-    let advice = match code {
-        "InvalidObjectState" => "; restore the object from its archive first",
-        "" | "AccessDenied" => "; check the credentials, and what their policy allows",
-        "InvalidAccessKeyId" | "SignatureDoesNotMatch" => {
-            "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-        }
-        _ => "",
-    };
-    Error::bad_input(match code {
-        "" => format!("access denied{advice}"),
-        _ => format!("the store refuses, with {code} ({}){advice}", message.trim_end_matches('.')),
-    })
-}
-
-/// Like [`wait_for`], and makes the request again if its answer is faulty or the store is busy. The
-/// library's own retries, which also cover broken connections, last only a few seconds.
+/// Like [`wait_for`], and makes the request again if its failure may pass. The library's own retries last
+/// only a few seconds. A write may therefore be carried out twice.
 pub(super) fn ask<
     T: Send + 'static,
     F: Future<Output = object_store::Result<T>> + Send + 'static,
 >(
     request: impl Fn() -> F,
 ) -> Result<T, Failure> {
-    let (began, mut faulty_answers, [mut pause, longest_pause]) = (Instant::now(), 0, BUSY_PAUSES);
+    let (mut failing_since, mut repeats, [mut pause, longest_pause]) = (None, 0, PAUSES);
     loop {
         let answer = wait_for(request());
         match answer.as_ref().err().map(|failure| failure.cause) {
-            Some(Cause::Faulty) if faulty_answers < RETRIES => {
-                faulty_answers += 1;
-                thread::sleep(BACKOFF * faulty_answers);
+            Some(Cause::Faulty | Cause::Expired) if repeats < RETRIES => {
+                repeats += 1;
+                thread::sleep(BACKOFF * repeats);
             }
-            Some(Cause::Busy) if began.elapsed() < PATIENCE_WITH_BUSY_STORE => {
-                thread::sleep(pause);
+            Some(Cause::Passing)
+                if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+            {
+                crate::read::reading_thread::while_waiting(|| thread::sleep(pause));
                 pause = longest_pause.min(2 * pause);
             }
             _ => return answer,
@@ -223,8 +147,4 @@ pub(super) fn wait_for<T: Send + 'static>(
     let stopped =
         |_| failure(Error::unavailable("the S3 client stopped before it answered a request"));
     Ok(crate::read::reading_thread::while_waiting(|| receiver.recv()).map_err(stopped)??)
-}
-
-pub(super) fn changed() -> Error {
-    Error::bad_input("the object changed while it was being read")
 }

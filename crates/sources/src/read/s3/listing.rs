@@ -10,7 +10,8 @@ use rotamax_base::{Error, Result, address::S3};
 
 use super::{
     answers::listed_key,
-    client::{Cause, Failure, ask, path_of, resolve},
+    client::{ask, path_of, resolve},
+    failure::{Cause, Failure},
     object::{describe, version_of},
 };
 use crate::{

@@ -3,6 +3,8 @@
 mod answers;
 pub mod bucket;
 mod client;
+mod failure;
+mod link;
 mod listing;
 mod object;
 mod settings;

@@ -11,7 +11,10 @@ use futures::{TryStreamExt, stream::BoxStream};
 use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, aws::AmazonS3};
 use rotamax_base::{Error, ErrorKind, Result};
 
-use super::client::{Cause, Failure, ask, changed, path_of, resolve, wait_for};
+use super::{
+    client::{ask, path_of, resolve, wait_for},
+    failure::{Cause, Failure, changed},
+};
 use crate::read::version::FileVersion;
 
 /// The first request is small, because often only the start of a file is wanted, to detect its

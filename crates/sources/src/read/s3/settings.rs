@@ -56,7 +56,8 @@ pub(super) fn connect(bucket: &str) -> Result<AmazonS3> {
     let plain = endpoints.iter().flatten().any(|endpoint| endpoint.starts_with("http://"));
     let builder =
         builder.with_allow_http(plain).with_http_connector(CheckingConnector { authorities });
-    builder.build().map_err(Error::bad_input)
+    // Objects are removed one by one anyway, and a request for several would hide its errors in a 200.
+    builder.with_disable_bulk_delete(true).build().map_err(Error::bad_input)
 }
 
 fn variable(name: &str) -> Option<String> {

@@ -14,7 +14,8 @@ use rotamax_base::{ErrorKind, Result};
 
 use super::{
     answers::CheckingConnector,
-    client::{Connections, RETRIES, changed},
+    client::{Connections, RETRIES},
+    failure::changed,
     *,
 };
 

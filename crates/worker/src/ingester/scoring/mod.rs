@@ -28,20 +28,21 @@ pub(super) async fn tend(cx: &StepContext<'_>, step: &TendAnswers) -> Result<(),
         let access = |name: &str| machine.writable(name);
         let open = || AnswerFolder::open(&place.name, place.tag, &access);
         match action {
-            FolderAction::Prepare(inputs) => {
-                AnswerFolder::prepare(&place.name, place.tag, &inputs, &access)
+            FolderAction::Prepare(inputs, mark) => {
+                AnswerFolder::prepare(&place.name, (place.tag, mark), &inputs, &access)
             }
+            FolderAction::Look(mark) => open()?.look(mark),
             FolderAction::Publish(parts, success) => open()?.publish(&parts, success.as_bytes()),
             FolderAction::Finish => open()?.finish(),
-            FolderAction::Abandon => open()?.abandon(),
+            FolderAction::Abandon => AnswerFolder::abandon(&place.name, place.tag, &access),
         }
     };
-    Ok(cx.read(Some(&step.place.name), tend).await?.map_err(unwritable)?)
+    cx.read(Some(&step.place.name), tend).await?.map_err(of_output)
 }
 
-/// Marks a full folder of answers as the user's to mend. The leader would take it for the node's own disk.
-fn unwritable(error: Error) -> Error {
-    if error.kind == ErrorKind::NoCapacity { Error::bad_input(error) } else { error }
+/// Keeps the leader from blaming the node's own disk, or the job's input.
+fn of_output(error: Error) -> Failure {
+    Failure { is_of_output: true, ..error.into() }
 }
 
 /// Runs `work` on the folder of a job's answers.
@@ -52,7 +53,7 @@ async fn in_folder<T: Send + 'static>(
 ) -> Result<T, Failure> {
     let (AnswerPlace { name, tag }, machine) = (place.clone(), cx.ingester.machine.clone());
     let work = move || work(AnswerFolder::open(&name, tag, &|name| machine.writable(name))?);
-    Ok(cx.read(Some(&place.name), work).await?.map_err(unwritable)?)
+    cx.read(Some(&place.name), work).await?.map_err(of_output)
 }
 
 /// Runs [`ScorePart`].
@@ -61,7 +62,11 @@ pub(super) async fn score(cx: &StepContext<'_>, step: &ScorePart) -> Result<Scor
         (Some(place), ScoringWork::Predict { .. }) => write_answers(cx, step, place).await,
         _ => score_rows(cx, step, None).await,
     };
-    let explain = |failure: Failure| Failure { error: unwritable(failure.error), ..failure };
+    // The answers are all that it writes.
+    let explain = |it: Failure| match it.error.kind {
+        ErrorKind::NoCapacity if step.answers.is_some() => of_output(it.error),
+        _ => it,
+    };
     let (summary, tally) = scored.map_err(|it| match it.memory_bytes {
         Some(_) => it,
         None => cx.permit.take_shortage().unwrap_or_else(|| explain(it)),
