@@ -1,5 +1,5 @@
-"""Each request of a training from a bucket into a bucket, of a query, and of a scoring job gets each
-kind of passing fault in turn.
+"""Each request of a training from a bucket into a bucket, of a query, and of a scoring job gets
+each kind of passing fault in turn.
 
 Right: every command succeeds, with the result and the objects that it gives with no fault."""
 
