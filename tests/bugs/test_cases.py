@@ -22,8 +22,6 @@ RACES = {
     "two-unreachable-nodes-stall-a-job",
     "small-leader-never-reads-its-local-parts",
     "archive-writer-passes-the-nodes-memory",
-    "drained-down-node-takes-last-copies",
-    "recent-restart-voids-a-notice",
     "slow-file-server-clock-gives-mixed-model",
     "full-node-never-saves-lost-blocks-again",
 }

@@ -54,7 +54,8 @@ pub(crate) fn has_ample_space(member: &Member, bytes: u64) -> bool {
 ///
 /// It walks the hash ring from `near`. It prefers healthy nodes outside the zone of `near`, then
 /// healthy nodes in any zone, and then the emptiest ones. Those that lack the space come last, but are
-/// not left out, because the object may turn out smaller. Nodes under notice come just before those.
+/// not left out, because the object may turn out smaller. Nodes with a fresh notice come just before those,
+/// and the later their notice the later they come.
 ///
 /// With `swaps_followers`, the first two nodes after `near` change places. Callers set it for half
 /// of their objects, so that one follower's link does not carry every second copy.
@@ -85,8 +86,17 @@ pub(crate) fn candidates<'a>(
             .chain(ring.clone().filter(is_healthy))
             .chain(std::iter::once_with(|| by_free_space(members, bytes)).flatten())
     };
-    let is_lasting = |it: &&Member| !members.is_under_notice(it) && !lacks_space(it, bytes);
+    let is_lasting = |it: &&Member| members.fresh_notice(it) == 0 && !lacks_space(it, bytes);
+    let by_notice = || {
+        let has_room = |it: &&Member| {
+            !lacks_space(it, bytes) && has_ample_space(it, bytes) && !members.is_crowded(it)
+        };
+        let mut nodes = Vec::from_iter(in_order().filter(has_room));
+        nodes.sort_by_key(|it| members.fresh_notice(it));
+        nodes
+    };
     let mut chosen: Vec<&Member> = (in_order().filter(is_lasting))
+        .chain(std::iter::once_with(by_notice).flatten())
         .chain(in_order())
         .filter(|member| taken_hosts.insert(&member.spec.host))
         .take(count)
@@ -95,7 +105,7 @@ pub(crate) fn candidates<'a>(
     if swaps_followers
         && let [first, second, ..] = &chosen[first_follower..]
         && is_preferred(second)
-        && members.is_under_notice(first) == members.is_under_notice(second)
+        && members.fresh_notice(first) == members.fresh_notice(second)
     {
         chosen.swap(first_follower, first_follower + 1);
     }

@@ -12,7 +12,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName,
+    AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName, Notice,
     record::{ClusterRecord, Key},
 };
 
@@ -40,6 +40,8 @@ struct Drain {
     /// afterwards goes on leading, because no other node has been able to.
     must_resign: bool,
     outcome: Option<Outcome>,
+    /// Whether the node has said that its folder is marked.
+    is_marked: bool,
 }
 
 /// What a node has been told of its drain.
@@ -85,6 +87,31 @@ fn set_leaving(cluster: &mut Cluster, node: &NodeName, leaving: Option<Leaving>)
     cluster.actions.push(command(cluster, node, Command::SetLeaving(leaving)));
 }
 
+/// Takes the notice of a node that has just joined, or gives it the one that it is owed. A node with an empty
+/// disk has only the name of the one that was drained.
+pub(crate) fn greet(
+    cluster: &mut Cluster,
+    record: &mut ClusterRecord,
+    node: &NodeName,
+    mut notice: Notice,
+    has_empty_disk: bool,
+) {
+    if has_empty_disk {
+        settle_owed_notice(cluster, record, node);
+    } else if record.owed_notice.contains(node) {
+        notice = cluster.members.notice_after(notice);
+        cluster.actions.push(command(cluster, node, Command::TakeNotice(notice.number)));
+    }
+    cluster.members.set_notice(node, notice, &mut cluster.actions);
+}
+
+fn settle_owed_notice(cluster: &mut Cluster, record: &mut ClusterRecord, node: &NodeName) {
+    if record.owed_notice.contains(node) {
+        record.owed_notice.retain(|other| other != node);
+        cluster.log.put(Key::Cluster, record);
+    }
+}
+
 impl Drains {
     /// Makes a node that has a session leave. It will be told the outcome, even if it has been before.
     pub fn begin(&mut self, cluster: &mut Cluster, node: &NodeName, leaving: Leaving) {
@@ -96,7 +123,13 @@ impl Drains {
         cluster.log.put(Key::Node(node.clone()), &member.spec);
         set_leaving(cluster, node, Some(leaving));
         let must_resign = is_new && node == cluster.members.leader();
-        let drain = Drain { request: None, moved_at: cluster.now, must_resign, outcome: None };
+        let drain = Drain {
+            request: None,
+            moved_at: cluster.now,
+            must_resign,
+            outcome: None,
+            is_marked: false,
+        };
         self.drains.entry(node.clone()).or_insert(drain).outcome = None;
         self.progress.0 = cluster.now;
     }
@@ -104,6 +137,17 @@ impl Drains {
     /// Forgets a node whose session has ended. If it joins again, it says whether it is leaving.
     pub fn end_session(&mut self, node: &NodeName) {
         self.drains.remove(node);
+    }
+
+    /// Notes that a node's folder now tells its next processes of its drain, so that no record need do so.
+    pub fn note_mark(
+        &mut self,
+        cluster: &mut Cluster,
+        record: &mut ClusterRecord,
+        node: &NodeName,
+    ) {
+        self.drains.entry(node.clone()).and_modify(|drain| drain.is_marked = true);
+        settle_owed_notice(cluster, record, node);
     }
 
     /// Has the nodes that are still leaving at the next review hand on their notes on ingest once more.
@@ -137,6 +181,8 @@ impl Drains {
             return Err(refusal.clone());
         }
         let (mut proposed, mut down, mut are_done) = (BTreeMap::new(), Vec::new(), true);
+        let is_unmarked = |node: &NodeName| self.drains.get(node).is_none_or(|it| !it.is_marked);
+        let unmarked = Vec::from_iter(nodes.iter().map(|it| it.0.clone()).filter(is_unmarked));
         for (node, incarnation) in nodes {
             let member = cluster.members.get(&node);
             if member.is_some_and(|it| it.spec.incarnation != incarnation) {
@@ -159,8 +205,12 @@ impl Drains {
         if !proposed.is_empty() {
             self.proposals.insert(nonce, Proposal { user: user.to_owned(), nodes: proposed });
         }
-        down.retain(|&incarnation| are_done && record.note_drained_while_down(incarnation));
-        if !down.is_empty() {
+        let mut is_news = false;
+        if are_done {
+            down.into_iter().for_each(|it| is_news |= record.note_drained_while_down(it));
+            unmarked.into_iter().for_each(|it| is_news |= record.note_owed_notice(it));
+        }
+        if is_news {
             cluster.log.put(Key::Cluster, record);
         }
         Ok(are_done)

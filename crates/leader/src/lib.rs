@@ -524,7 +524,7 @@ impl Leader {
         let is_drained = self.record.drained_while_down.contains(&spec.incarnation);
         let leaving = if is_drained { Some(Leaving::ForCertain) } else { leaving };
         cluster.members.join(session, spec, slice);
-        cluster.members.put_under_notice(&name, hello.under_notice_for);
+        drains::greet(cluster, &mut self.record, &name, hello.notice, hello.cluster.is_none());
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);
         }
@@ -604,6 +604,7 @@ impl Leader {
             Report::Resumed(token) => cluster.tasks.note_stall(session, token, None),
             Report::Abandoned(bytes) => cluster.tasks.note_abandoned(session, bytes),
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
+            Report::NoticeMarked => self.drains.note_mark(cluster, &mut self.record, &node),
             Report::News(token, news) => cluster.tasks.note_news(session, &node, token, *news),
             Report::Finished(token, result) => {
                 if let Err(failure) = &result {

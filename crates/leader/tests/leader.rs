@@ -136,7 +136,7 @@ fn joining(session: u64) -> [Event; 3] {
         epoch: None,
         crashed_by: None,
         leaving: None,
-        under_notice_for: Default::default(),
+        notice: Default::default(),
     };
     let copy =
         StoredCopy { number: 0, object: object(), durability: Durability::Fsynced, pin: Pin::None };

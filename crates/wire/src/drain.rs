@@ -3,6 +3,10 @@
 //! No record in etcd says that a node is leaving. Its process remembers that, and tells each new
 //! leader. So a drain outlasts a leader, and ends with the process. Only a process that was drained while
 //! it was out of reach is [recorded](crate::record::ClusterRecord::drained_while_down).
+//!
+//! The node's next process works at once, but has a [`Notice`].
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +19,21 @@ pub enum Leaving {
     IfPossible,
     /// The node has been given notice, or has been drained, so it may be switched off at any time.
     ForCertain,
+}
+
+/// Says that a node's machine may be taken away, because an earlier process of it was drained or got SIGTERM.
+///
+/// A supervisor may start such a node just before its machine goes, and nothing tells that from an operator's
+/// restart. But a later drain may have handed its copies to that node, and so overrules the earlier one. Notices
+/// are therefore numbered, and an object's last copy never moves to a node with a higher number. That holds
+/// until the operator ends the notice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// It is higher than that of every node which had come back from a notice by then. So nodes that were
+    /// stopped together have the same. It is 0 for a node without a notice.
+    pub number: u64,
+    /// For how much longer the notice is **fresh**, so that all copies avoid the node.
+    pub is_fresh_for: Duration,
 }
 
 /// How far a node that is leaving has got.

@@ -100,6 +100,10 @@ pub struct ClusterRecord {
     /// Such a process may only have been paused or cut off, and does not know that it is drained.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub drained_while_down: VecDeque<u64>,
+    /// The nodes that were most recently drained, and have not said that their folders are marked with a
+    /// [`Notice`](crate::Notice), oldest first.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub owed_notice: VecDeque<NodeName>,
 }
 
 impl ClusterRecord {
@@ -121,15 +125,25 @@ impl ClusterRecord {
             forgotten_nodes,
             names: NameRecord::default(),
             drained_while_down: VecDeque::new(),
+            owed_notice: VecDeque::new(),
         }
     }
 
     /// Remembers that a process which has no session has been drained. Returns whether that is news.
     pub fn note_drained_while_down(&mut self, incarnation: u64) -> bool {
-        let is_news = !self.drained_while_down.contains(&incarnation);
-        self.drained_while_down.extend(is_news.then_some(incarnation));
-        if self.drained_while_down.len() > Self::DRAINS_REMEMBERED {
-            self.drained_while_down.pop_front();
+        Self::note_drain(&mut self.drained_while_down, incarnation)
+    }
+
+    /// Remembers that a drained node's folder may not say so. Returns whether that is news.
+    pub fn note_owed_notice(&mut self, node: NodeName) -> bool {
+        Self::note_drain(&mut self.owed_notice, node)
+    }
+
+    fn note_drain<T: PartialEq>(drains: &mut VecDeque<T>, drain: T) -> bool {
+        let is_news = !drains.contains(&drain);
+        drains.extend(is_news.then_some(drain));
+        if drains.len() > Self::DRAINS_REMEMBERED {
+            drains.pop_front();
         }
         is_news
     }

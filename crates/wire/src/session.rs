@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockRun, DiskPositions, Failure, FencingToken, IngestNote, JobId, Leaving, LogPosition, News,
-    NodeName, NodeSpec, Orders, Outcome, Remembered, StoredCopy, Task, Term, Users,
+    NodeName, NodeSpec, Notice, Orders, Outcome, Remembered, StoredCopy, Task, Term, Users,
 };
 
 /// What a node tells the leader when it asks for a session.
@@ -42,9 +42,8 @@ pub struct Hello {
     pub crashed_by: Option<JobId>,
     /// How firmly the node is leaving, if it is.
     pub leaving: Option<Leaving>,
-    /// For how much longer its machine may be taken away, because an earlier process of the node was given
-    /// notice or was drained.
-    pub under_notice_for: Duration,
+    /// What the node's folder says of its earlier drains.
+    pub notice: Notice,
 }
 
 /// The leader's reply to a node that it has given a session.
@@ -98,6 +97,10 @@ pub enum Command {
     /// These members, in the order of their names, are down or leaving. If this node becomes the next
     /// leader, it need not wait for them to join. There are none when a session begins.
     MembersAreAway(Arc<[NodeName]>),
+    /// The highest [number](Notice::number) that any node has joined with. It is not sent while that is 0.
+    LatestNotice(u64),
+    /// This node was drained without its folder being marked. It has a fresh [`Notice`] with this number.
+    TakeNotice(u64),
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to
@@ -147,6 +150,8 @@ pub enum Report {
     HandedOn(JobId, Remembered),
     /// The node's disk has refused to remove a saved copy, which is about to be reported again.
     RemovalFailed,
+    /// The node's folder has been marked with a new [`Notice`].
+    NoticeMarked,
 }
 
 /// Why a copy has been set aside.

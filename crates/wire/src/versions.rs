@@ -7,7 +7,7 @@ use rotamax_base::FormatVersion;
 pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 8);
 
 /// The keys and values in etcd. [`crate::migration`] converts the earlier versions.
-pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 7).reading_from(3);
+pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 8).reading_from(3);
 
 /// A node's folder: the names of its files, their checksums, and the objects in them.
 /// `worker/src/store/format.rs` converts the earlier versions.

@@ -1,8 +1,7 @@
 //! Remembers whether this process is leaving the cluster, and waits for its drain to end.
 //!
-//! A supervisor may start a drained node again just before its machine goes, and nothing tells that from an
-//! operator's restart. So the node marks its folder, and its next processes are **under notice**: they work,
-//! but take only the copies that no other machine can. One that has run for `--forget-after` removes the mark.
+//! A node that leaves for certain marks its folder, so that its next processes have a [`Notice`]. That is fresh
+//! until one of them has run for `--forget-after`. Only the operator removes the mark.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -11,18 +10,21 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_runtime::Runtime;
-use rotamax_wire::{Leaving, Report, Timeouts};
+use rotamax_wire::{Leaving, Notice, Report, Timeouts};
 use tokio::sync::Notify;
 
-use crate::{reports::Reports, store::ObjectStore};
+use crate::{
+    reports::Reports,
+    store::{NoticeMark, ObjectStore},
+};
 
 /// This node's side of a drain. The follower tells it of sessions and of the leader's commands.
 pub(crate) struct Departure {
     runtime: Arc<dyn Runtime>,
     timeouts: Timeouts,
     state: Mutex<State>,
-    /// It is notified when the node begins to leave for certain.
-    certainty: Notify,
+    /// It is notified when the folder is to get a new mark.
+    mark_is_due: Notify,
 }
 
 #[derive(Default)]
@@ -30,10 +32,12 @@ struct State {
     leaving: Option<Leaving>,
     /// Whether the process has been told to end.
     has_notice: bool,
-    /// When the notice of an earlier process lapses.
-    under_notice_until: Duration,
-    /// Whether the folder is marked, or its disk has refused that.
-    has_tried_marking: bool,
+    /// The number of an earlier process's notice, and when it stops being fresh.
+    earlier_notice: (u64, Duration),
+    /// See [`rotamax_wire::Command::LatestNotice`].
+    latest_notice: u64,
+    /// The mark that is to be written, until the disk has taken or refused it.
+    due_mark: Option<NoticeMark>,
     session: Session,
     /// What the leader has said of the drain since the notice.
     outcome: Option<Result<()>>,
@@ -49,7 +53,7 @@ enum Session {
 
 impl Departure {
     pub fn new(runtime: Arc<dyn Runtime>, timeouts: Timeouts) -> Self {
-        Self { runtime, timeouts, state: Mutex::default(), certainty: Notify::new() }
+        Self { runtime, timeouts, state: Mutex::default(), mark_is_due: Notify::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -64,46 +68,90 @@ impl Departure {
     /// Takes the leader's word for whether this node is leaving, unless the node has been given notice.
     pub fn set_leaving(&self, leaving: Option<Leaving>) {
         let mut state = self.state();
-        if !state.has_notice {
-            state.leaving = leaving;
-        }
         if leaving == Some(Leaving::ForCertain) {
-            self.certainty.notify_one();
+            self.leave_for_certain(&mut state);
+        } else if !state.has_notice {
+            state.leaving = leaving;
         }
     }
 
-    /// See [`rotamax_wire::Hello::under_notice_for`].
-    pub fn under_notice_for(&self) -> Duration {
-        self.state().under_notice_until.saturating_sub(self.runtime.now())
+    fn leave_for_certain(&self, state: &mut State) {
+        if state.leaving.replace(Leaving::ForCertain) != Some(Leaving::ForCertain) {
+            let number = state.latest_notice.max(state.earlier_notice.0).saturating_add(1);
+            self.ask_for_mark(state, number);
+        }
+    }
+
+    fn ask_for_mark(&self, state: &mut State, number: u64) {
+        state.due_mark = state.due_mark.max(Some(NoticeMark { number, is_stale: false }));
+        self.mark_is_due.notify_one();
+    }
+
+    /// The notice that this process has from an earlier one.
+    pub fn notice(&self) -> Notice {
+        let (number, fresh_until) = self.state().earlier_notice;
+        Notice { number, is_fresh_for: fresh_until.saturating_sub(self.runtime.now()) }
+    }
+
+    /// Carries out [`rotamax_wire::Command::LatestNotice`].
+    pub fn note_latest_notice(&self, number: u64) {
+        let mut state = self.state();
+        state.latest_notice = state.latest_notice.max(number);
+    }
+
+    /// Carries out [`rotamax_wire::Command::TakeNotice`].
+    pub fn take_notice(&self, number: u64) {
+        let mut state = self.state();
+        state.earlier_notice = (number, self.end_of_freshness());
+        self.ask_for_mark(&mut state, number);
+    }
+
+    fn end_of_freshness(&self) -> Duration {
+        self.runtime.now().saturating_add(self.timeouts.forget)
     }
 
     /// Takes over the notice of an earlier process, if the folder has its mark. Returns the task that keeps
     /// the mark up to date.
     pub fn keep_mark(self: Arc<Self>, store: Arc<ObjectStore>) -> impl Future<Output = ()> {
-        if store.had_notice() {
-            let mut state = self.state();
-            state.under_notice_until = self.runtime.now().saturating_add(self.timeouts.forget);
-            state.has_tried_marking = true;
+        if let Some(NoticeMark { number, is_stale }) = store.notice_mark() {
+            let fresh_until = if is_stale { Duration::ZERO } else { self.end_of_freshness() };
+            self.state().earlier_notice = (number, fresh_until);
         }
         async move {
-            if store.had_notice() {
-                self.runtime.sleep(self.timeouts.forget).await;
-                if self.leaving() == Some(Leaving::ForCertain) {
-                    return;
+            loop {
+                let (mark, store) = (self.next_mark().await, store.clone());
+                let written = self.runtime.blocking(move || store.mark_notice(mark)).await;
+                let mut state = self.state();
+                let was_due = state.due_mark.take_if(|due| *due == mark).is_some();
+                match (written, &state.session) {
+                    (Ok(()), Session::Open(reports)) if was_due => {
+                        reports.send(Report::NoticeMarked)
+                    }
+                    (Ok(()), _) => {}
+                    (Err(error), _) => {
+                        tracing::warn!("cannot note the node's notice in its folder: {error}")
+                    }
                 }
-                self.state().has_tried_marking = false;
-                self.mark(&store, false).await;
             }
-            self.certainty.notified().await;
-            self.mark(&store, true).await;
-            self.state().has_tried_marking = true;
         }
     }
 
-    async fn mark(&self, store: &Arc<ObjectStore>, has_notice: bool) {
-        let store = store.clone();
-        if let Err(error) = self.runtime.blocking(move || store.mark_notice(has_notice)).await {
-            tracing::warn!("cannot note in the node's folder whether it has had notice: {error}");
+    /// Waits for a new notice, or until the earlier one stops being fresh.
+    async fn next_mark(&self) -> NoticeMark {
+        loop {
+            if let Some(mark) = self.state().due_mark {
+                return mark;
+            }
+            let Notice { number, is_fresh_for } = self.notice();
+            let may_go_stale =
+                !is_fresh_for.is_zero() && self.leaving() != Some(Leaving::ForCertain);
+            tokio::select! {
+                biased;
+                () = self.mark_is_due.notified() => {}
+                () = self.runtime.sleep(is_fresh_for), if may_go_stale => {
+                    return NoticeMark { number, is_stale: true };
+                }
+            }
         }
     }
 
@@ -134,16 +182,16 @@ impl Departure {
     pub async fn drain(&self) -> Result<()> {
         {
             let mut state = self.state();
-            (state.has_notice, state.leaving) = (true, Some(Leaving::ForCertain));
+            state.has_notice = true;
+            self.leave_for_certain(&mut state);
             if let Session::Open(reports) = &state.session {
                 reports.send(Report::Leaving);
             }
         }
-        self.certainty.notify_one();
         // A disk that hangs must not keep the process from ending.
         let deadline = self.runtime.now() + self.timeouts.failure_timeout;
         loop {
-            let may_end = self.state().has_tried_marking || self.runtime.now() >= deadline;
+            let may_end = self.state().due_mark.is_none() || self.runtime.now() >= deadline;
             if let Some(outcome) = self.outcome().filter(|_| may_end) {
                 return outcome;
             }

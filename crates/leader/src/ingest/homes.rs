@@ -115,7 +115,7 @@ impl Homes {
         let next = next.and_then(|it| members.get(&self.nodes[it]));
         let (Some(next), [first, second, ..]) = (next, &to.candidates[..]) else { return to };
         let is_as_lasting =
-            !members.is_under_notice(next) || members.is_under_notice(&members[&second.name]);
+            members.fresh_notice(next) <= members.fresh_notice(&members[&second.name]);
         let [first, second] = [first, second].map(|peer| &members[&peer.name].spec);
         let is_sound = next.up
             && !members.is_quarantined(next)

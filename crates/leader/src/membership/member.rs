@@ -24,8 +24,10 @@ pub(crate) struct Member {
     pub up: bool,
     /// How firmly the node is leaving, if it is in a session and is being drained.
     pub leaving: Option<Leaving>,
-    /// See [`Membership::is_under_notice`](super::Membership::is_under_notice).
-    pub(super) under_notice_until: Duration,
+    /// The number of its [notice](rotamax_wire::Notice). The higher it is, the likelier its machine is to go.
+    pub notice: u64,
+    /// See [`Membership::fresh_notice`](super::Membership::fresh_notice).
+    pub(super) notice_is_fresh_until: Duration,
     /// When the node's last session ended. It is meaningful only while the node is not up.
     pub down_since: Duration,
     /// The time since 1970 at which the leader's `now` was zero, by the clock of this node.
@@ -77,7 +79,8 @@ impl Member {
             replaced: None,
             up: false,
             leaving: None,
-            under_notice_until: Duration::ZERO,
+            notice: 0,
+            notice_is_fresh_until: Duration::ZERO,
             down_since: now,
             clock_origin: None,
             suspected_since: None,

@@ -18,6 +18,7 @@
 mod departures;
 mod heartbeats;
 mod member;
+mod notices;
 mod quarantine;
 mod resources;
 mod ring;
@@ -67,6 +68,8 @@ pub(crate) struct Membership {
     /// The members that are leaving.
     leaving: BTreeSet<NodeName>,
     departures: departures::Departures,
+    /// The highest number of any notice that a node has joined this leader with.
+    latest_notice: u64,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
     announced_suspects: BTreeSet<NodeName>,
     /// The nodes that are back, and whose peers are still to be told so.
@@ -109,6 +112,7 @@ impl Membership {
             hash_ring: ring::HashRing::default(),
             leaving: BTreeSet::new(),
             departures: Default::default(),
+            latest_notice: 0,
             announced_suspects: BTreeSet::new(),
             unannounced_returns: Vec::new(),
             next_announcement_of_returns: now,
@@ -205,19 +209,6 @@ impl Membership {
         self.get_mut(node).leaving = leaving;
         self.leaving.retain(|other| other != node);
         self.leaving.extend(leaving.map(|_| node.clone()));
-    }
-
-    pub fn put_under_notice(&mut self, node: &NodeName, time: Duration) {
-        if !time.is_zero() {
-            tracing::info!("{node} is back after a drain, so for {time:.0?} copies avoid it");
-        }
-        self.get_mut(node).under_notice_until = self.now.saturating_add(time);
-    }
-
-    /// Whether the member has lately been started again after a drain, so that its machine may still be
-    /// taken away. It gets only the copies that no other machine can take.
-    pub fn is_under_notice(&self, member: &Member) -> bool {
-        member.under_notice_until > self.now
     }
 
     pub fn up_count(&self) -> usize {

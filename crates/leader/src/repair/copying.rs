@@ -52,6 +52,7 @@ impl CopyQueues {
         let mut plan = Plan { loads: cluster.replicas.transfers_by_receiver(), ..Plan::default() };
         plan.repair(cluster, short, failed);
         plan.hand_on_temporary_files(cluster, objects);
+        plan.outlast_drained_machines(cluster, objects);
         plan.relieve_crowded_disks(cluster, objects);
         let in_one_zone = plan.spread_over_zones(cluster, objects);
         plan.gather(cluster, objects);
@@ -243,7 +244,7 @@ impl Plan {
         if tries_any {
             return candidates.get((turn / 2).checked_rem(candidates.len())?).copied();
         }
-        // A busy receiver is waited for, if the others are under notice, have failed to read a copy, are
+        // A busy receiver is waited for, if the others have a later notice, have failed to read a copy, are
         // short of space or would leave the object in one zone.
         let set_aside = replicas.set_aside().of(&object.digest);
         let rank = |it: &&Member| {
@@ -253,7 +254,7 @@ impl Plan {
             let is_full = members.spare_disk_bytes(it) <= bytes + object.file_bytes();
             let is_in_same_zone = it.name() != source && it.spec.zone == members[source].spec.zone;
             (
-                members.is_under_notice(it),
+                members.fresh_notice(it),
                 is_doubtful,
                 is_full,
                 is_in_same_zone,
@@ -274,6 +275,42 @@ impl Plan {
             it.room_for_caches() >= (self.load(it).1 + object.file_bytes()).into()
                 && self.can_take(cluster, it, object)
         })
+    }
+
+    /// Moves a copy of each finished model, and of all that cannot be replaced, to a node whose notice is earlier
+    /// than those of its holders, or that has none. It leaves a quarter of each disk free.
+    fn outlast_drained_machines(
+        &mut self,
+        cluster: &Cluster,
+        objects: &[(Object, DesiredReplicas)],
+    ) {
+        let has_room =
+            |it: &Member, bytes: u64| it.free_disk_bytes() > it.spec.disk_bytes / 4 + bytes;
+        let latest = cluster.members.staying().map(|it| it.notice).max().unwrap_or(0);
+        let mut receivers = receivers_of_moves(cluster);
+        receivers.retain(|it| it.notice < latest && it.leaving.is_none() && has_room(it, 0));
+        receivers.sort_by_key(|it| it.notice);
+        let is_precious = |it: &DesiredReplicas| match it.worth {
+            Worth::Cache => false,
+            Worth::Rebuildable => it.copyset.is_some(),
+            Worth::Irreplaceable => true,
+        };
+        if receivers.is_empty() {
+            return;
+        }
+        for &(object, desired) in objects.iter().filter(|(_, it)| is_precious(it)) {
+            let earliest = holders(cluster, object).map(|it| it.notice).min().unwrap_or(0);
+            let is_suitable = |it: &&&Member| {
+                has_room(it, self.load(it).1 + object.file_bytes())
+                    && self.can_take(cluster, it, object)
+            };
+            if let Some(receiver) =
+                receivers.iter().take_while(|it| it.notice < earliest).find(is_suitable)
+                && self.can_move(cluster, object, desired)
+            {
+                self.add(receiver, object, desired.replicas + 1);
+            }
+        }
     }
 
     /// Moves copies from crowded disks to the emptiest ones.
@@ -406,19 +443,19 @@ fn holders(cluster: &Cluster, object: Object) -> impl Iterator<Item = &Member> {
 
 /// Whether `receiver` is no more likely to be taken away than any node that has the object.
 fn is_as_safe(cluster: &Cluster, object: Object, receiver: &Member) -> bool {
-    let may_go = |it: &Member| cluster.members.is_under_notice(it);
-    !may_go(receiver) || holders(cluster, object).all(may_go)
+    let notice = |it: &Member| cluster.members.fresh_notice(it);
+    holders(cluster, object).all(|it| notice(receiver) <= notice(it))
 }
 
-/// Whether a copy on `receiver` would let one on a crowded disk go. The last copy on a machine that is not
-/// under notice gives way only to another such.
+/// Whether a copy on `receiver` would let one on a crowded disk go. The copy with the earliest notice gives way
+/// only to one whose notice is as early.
 fn would_relieve(cluster: &Cluster, object: Object, receiver: &Member) -> bool {
-    let may_go = |it: &Member| cluster.members.is_under_notice(it);
+    let notice = |it: &Member| (it.notice, cluster.members.fresh_notice(it));
     let gives_way = |it: &Member| {
-        let mut others = holders(cluster, object).filter(|other| other.spec.host != it.spec.host);
-        cluster.members.is_crowded(it) && (may_go(it) || !others.all(may_go))
+        let others = holders(cluster, object).filter(|other| other.spec.host != it.spec.host);
+        others.chain([receiver]).any(|other| notice(other) <= notice(it))
     };
-    !may_go(receiver) || holders(cluster, object).any(gives_way)
+    holders(cluster, object).any(|it| cluster.members.is_crowded(it) && gives_way(it))
 }
 
 /// The nodes that copies may be moved to, emptiest first.

@@ -38,12 +38,13 @@ impl Copyset {
         })
     }
 
-    /// Its nodes, each on another machine. The second is in another zone than the first, if there is one.
+    /// Its nodes, each on another machine. No node has an earlier notice than the first. The second is in
+    /// another zone than the first, if there is one.
     pub fn nodes(self, members: &Membership, copies: u8) -> Vec<&NodeName> {
         let ring = members.hash_ring();
         let place = ring.partition_point(|node| Digest::of(node.as_bytes()).0[..2] < self.0[..]);
         let ring = ring[place..].iter().chain(&ring[..place]).map(|node| &members[node]);
-        let first = ring.clone().next();
+        let first = ring.clone().min_by_key(|it| it.notice);
         let elsewhere =
             ring.clone().find(|it| first.is_some_and(|first| it.spec.zone != first.spec.zone));
         let mut chosen: Vec<&Member> = Vec::new();

@@ -385,15 +385,16 @@ fn excess_of(
         later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
     };
     // The nodes of its copyset keep the object, then a node in a second zone, and then those that have
-    // had it longest, unless their disks are crowded or they are under notice. Even on a crowded disk, one
-    // copy stays on a node that is not under notice.
+    // had it longest, unless their disks are crowded or they have a fresh notice. Even on a crowded disk, one
+    // copy stays on the node with the earliest notice, or with none.
     let copyset = desired.copyset.map(|it| it.nodes(&cluster.members, desired.replicas));
     let is_astray = |it: &Replica| copyset.as_ref().is_some_and(|all| !all.contains(&&it.node));
     let zone = |it: &Replica| &cluster.members[&it.node].spec.zone;
     let is_crowded = |it: &Replica| cluster.members.is_crowded(&cluster.members[&it.node]);
-    let may_go = |it: &Replica| cluster.members.is_under_notice(&cluster.members[&it.node]);
+    let may_go = |it: &Replica| cluster.members.fresh_notice(&cluster.members[&it.node]);
+    let notice = |it: &Replica| cluster.members[&it.node].notice;
     ranked.sort_by_key(|it| {
-        (!it.is_fsynced(), is_replaced(it), may_go(it), is_crowded(it), is_astray(it))
+        (!it.is_fsynced(), is_replaced(it), notice(it), may_go(it), is_crowded(it), is_astray(it))
     });
     let first_zone = zone(ranked[0]);
     ranked[1..].sort_by_key(|it| {

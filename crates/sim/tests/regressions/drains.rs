@@ -338,6 +338,71 @@ fn a_machine_that_has_long_outlived_its_notice_takes_copies_again() {
     });
 }
 
+/// The nodes that a finished job's model has been gathered on.
+async fn holders_of_the_model(job: JobId) -> Vec<usize> {
+    sleep(seconds(30)).await;
+    let block = records(job).unwrap().blocks(3).next().unwrap().object.digest;
+    Vec::from_iter(disk::saved_copies(block).iter().map(|it| it.node))
+}
+
+/// Starts drained nodes again, runs another job, and then takes their machines away.
+async fn assert_outlasts(cluster: &Cluster, first: JobId, going: &[usize]) {
+    going.iter().for_each(|&node| cluster.boot(node));
+    sleep(seconds(90)).await;
+    let plan = JobPlan { data_seed: 7, ..JobPlan::default() };
+    let second = cluster.submit(&plan.prepare()).await.unwrap();
+    assert_finishes(cluster, second).await;
+    sleep(seconds(30)).await;
+    let settled = saved_on(&Vec::from_iter(cluster.nodes()));
+    sleep(seconds(30)).await;
+    assert_eq!(saved_on(&Vec::from_iter(cluster.nodes())), settled);
+    assert!([first, second].iter().all(|&job| fewest_copies_outside(job, going) > 0));
+    going.iter().for_each(|&node| take_away(cluster, node));
+    assert_survives(cluster, first).await;
+    assert_survives(cluster, second).await;
+}
+
+async fn give_notice_after_restarts(at_once: usize) {
+    let (cluster, job) = finished_job(5).await;
+    for nodes in Vec::from_iter(cluster.nodes()).chunks(at_once) {
+        give_notice(&cluster, nodes, NOTICE).await;
+        nodes.iter().for_each(|&node| cluster.boot(node));
+        sleep(seconds(10)).await;
+    }
+    let going = holders_of_the_model(job).await;
+    assert_eq!(give_notice(&cluster, &going, NOTICE).await, [Ok(()), Ok(())]);
+    assert_outlasts(&cluster, job, &going).await;
+}
+
+#[test]
+fn a_notice_holds_after_all_nodes_were_restarted_together_or_in_turn() {
+    on_many_seeds(|| give_notice_after_restarts(5));
+    on_many_seeds(|| give_notice_after_restarts(1));
+}
+
+async fn drain_and_wait_long(are_down: bool) {
+    let timeouts = Timeouts { forget: seconds(60), ..Timeouts::default() };
+    let cluster = Cluster::start_with(NodePlan::large(5), timeouts).await;
+    let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+    assert_finishes(&cluster, job).await;
+    let going = holders_of_the_model(job).await;
+    for &node in &going {
+        if are_down {
+            cluster.crash(node);
+        }
+        cluster.drain(&[node]).await.unwrap();
+        cluster.crash(node);
+    }
+    sleep(seconds(90)).await;
+    assert_outlasts(&cluster, job, &going).await;
+}
+
+#[test]
+fn drained_nodes_take_no_last_copies_however_long_they_were_away_or_have_been_back() {
+    on_many_seeds(|| drain_and_wait_long(false));
+    on_many_seeds(|| drain_and_wait_long(true));
+}
+
 #[test]
 fn a_node_that_was_drained_while_it_was_paused_wakes_as_drained() {
     on_many_seeds(|| async {

@@ -27,7 +27,7 @@ impl Follower {
             epoch: self.slices.last_epoch(),
             crashed_by: self.machine.crashed_by(),
             leaving: self.departure.leaving(),
-            under_notice_for: self.departure.under_notice_for(),
+            notice: self.departure.notice(),
         };
         let mut connection = self.peers.dialer().connect(&leader.address).await?;
         let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
@@ -105,6 +105,8 @@ impl Follower {
                     self.tasks.ingest_notes().set_leaving(leaving.is_some(), reports);
                     self.departure.set_leaving(leaving)
                 }
+                Command::LatestNotice(number) => self.departure.note_latest_notice(number),
+                Command::TakeNotice(number) => self.departure.take_notice(number),
                 Command::Drained => self.departure.note_outcome(Ok(())),
                 Command::CannotDrain(why) => {
                     self.departure.note_outcome(Err(Error::no_capacity(why)))

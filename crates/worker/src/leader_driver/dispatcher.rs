@@ -160,6 +160,10 @@ impl Dispatcher {
                 self.replicator.set_leaving(*session, leaving.is_some());
                 false
             }
+            Action::Command(session, Command::TakeNotice(number)) => {
+                self.replicator.set_notice(*session, *number);
+                false
+            }
             Action::ClientResponse(..)
             | Action::Command(_, Command::Remove(_) | Command::Drained) => true,
             _ => false,

@@ -47,6 +47,8 @@ pub(crate) struct Update {
 /// A node in session, which may be chosen to hold a replica.
 struct Candidate {
     spec: NodeSpec,
+    /// The number of its [notice](rotamax_wire::Notice).
+    notice: u64,
     replica: Option<LogPosition>,
     needs_all: bool,
     is_sending: bool,
@@ -156,6 +158,7 @@ impl Replicator {
         }
         let candidate = Candidate {
             spec: hello.spec.clone(),
+            notice: hello.notice.number,
             replica: hello.records.replica,
             needs_all: false,
             is_sending: false,
@@ -186,9 +189,17 @@ impl Replicator {
         }
     }
 
+    /// Notes a notice that a node did not have when it joined.
+    pub fn set_notice(&mut self, session: SessionId, number: u64) {
+        self.candidates.entry(session).and_modify(|it| it.notice = number);
+    }
+
     /// Returns the updates to start now. Give each one's result to [`Self::finish`].
     pub fn next_updates(&mut self, now: Duration) -> Vec<Update> {
-        while let Some(session) = self.next_choice(now) {
+        if let Some(session) = self.replaceable(now) {
+            self.chosen.retain(|&chosen| chosen != session);
+        }
+        while let Some(session) = self.best_beside(&self.chosen, now) {
             self.chosen.push(session);
         }
         let mut updates = Vec::new();
@@ -209,21 +220,36 @@ impl Replicator {
         updates
     }
 
-    /// Chooses one more node to hold a replica, if too few machines that keep up have one.
-    fn next_choice(&self, now: Duration) -> Option<SessionId> {
-        let chosen = || self.chosen.iter().map(|session| &self.candidates[session]);
-        let keeping_up = || chosen().filter(|it| !it.is_overdue(now));
-        if keeping_up().count() >= REPLICAS || self.chosen.len() >= 2 * REPLICAS {
+    /// Returns a node that should hand its replica to one whose machine is less likely to be taken away. It
+    /// waits until every replica has all the records, so that they move one at a time.
+    fn replaceable(&self, now: Duration) -> Option<SessionId> {
+        let notice = |session: &SessionId| self.candidates[session].notice;
+        let latest = self.chosen.iter().copied().max_by_key(notice).filter(|it| notice(it) > 0)?;
+        let is_at_rest = |it: &Candidate| it.replica == Some(self.position()) || it.is_overdue(now);
+        if !self.chosen.iter().all(|session| is_at_rest(&self.candidates[session])) {
+            return None;
+        }
+        let others = Vec::from_iter(self.chosen.iter().copied().filter(|&it| it != latest));
+        let best = self.best_beside(&others, now)?;
+        (notice(&best) < notice(&latest)).then_some(latest)
+    }
+
+    /// Chooses one more node to hold a replica, if too few of these are on machines that keep up.
+    fn best_beside(&self, chosen: &[SessionId], now: Duration) -> Option<SessionId> {
+        let holders = || chosen.iter().map(|session| &self.candidates[session]);
+        let keeping_up = || holders().filter(|it| !it.is_overdue(now));
+        if keeping_up().count() >= REPLICAS || chosen.len() >= 2 * REPLICAS {
             return None;
         }
         let is_eligible = |(session, it): &(&SessionId, &Candidate)| {
             now >= it.retry_at
-                && !self.chosen.contains(session)
+                && !chosen.contains(session)
                 && keeping_up().all(|other| other.spec.host != it.spec.host)
         };
         let shares_zone =
             |it: &Candidate| keeping_up().any(|other| other.spec.zone == it.spec.zone);
-        let rank = |it: &Candidate| (it.due_at.is_some(), shares_zone(it), Reverse(it.replica));
+        let rank =
+            |it: &Candidate| (it.due_at.is_some(), it.notice, shares_zone(it), Reverse(it.replica));
         let best = self.candidates.iter().filter(is_eligible).min_by_key(|(_, it)| rank(it));
         best.map(|(&session, _)| session)
     }

@@ -250,6 +250,27 @@ fn a_history_does_not_win_in_silence_because_it_has_been_recovered() {
 }
 
 #[test]
+fn replicas_leave_drained_nodes_for_those_that_join_later() {
+    let mut replicator = replicator(&[]);
+    let mut sent_to = Vec::new();
+    for (session, notice) in (0..).zip([2, 3, 2, 1, 0]) {
+        let mut hello = hello(&format!("node-{session}"));
+        hello.notice.number = notice;
+        replicator.admit(session, &mut hello).unwrap();
+        for is_change in [false, true] {
+            if is_change {
+                replicator.begin(vec![(Key::Policy, Some(session.to_string().into()))]);
+                replicator.confirm();
+            }
+            let updates = replicator.next_updates(Default::default());
+            updates.iter().for_each(|it| replicator.finish(Default::default(), it, Ok(false)));
+            sent_to = Vec::from_iter(updates.iter().map(|it| it.session));
+        }
+    }
+    assert_eq!(sent_to, [0, 3, 4]);
+}
+
+#[test]
 fn compressed_records_are_the_same_records() {
     let list =
         |first: u64| Vec::from_iter((first..first + 1000).map(|it| Object::of(&it.to_le_bytes())));

@@ -18,6 +18,7 @@ mod group_commit;
 mod health;
 mod in_memory;
 mod inventory;
+mod notice_mark;
 mod pages;
 mod range_reader;
 #[cfg(test)]
@@ -43,16 +44,16 @@ pub use self::format::check_folder_format;
 pub(crate) use self::{
     access::{Reader, Unwritten, Writer},
     group_commit::{Batch, split_objects},
+    notice_mark::NoticeMark,
     range_reader::Ranges,
 };
 use self::{
-    group_commit::GroupCommit, in_memory::InMemory, inventory::Inventory, watchdog::Watchdog,
+    group_commit::GroupCommit, in_memory::InMemory, inventory::Inventory, notice_mark::NoticeFiles,
+    watchdog::Watchdog,
 };
 use crate::reports::Reports;
 
 const CLUSTER_FILE_PREFIX: &str = "cluster.";
-/// An empty file that says that the node has lately been given notice or been drained.
-const NOTICE_FILE: &str = "notice";
 
 /// The kinds of transfer to and from the disk. Each has its own permits, so that clients on slow
 /// links cannot hold up training, and two nodes that write to each other cannot deadlock on reads.
@@ -87,7 +88,7 @@ pub(crate) struct ObjectStore {
     cluster: Mutex<Option<u64>>,
     /// The files that give the folder's version.
     version_marks: Mutex<Vec<String>>,
-    had_notice: bool,
+    notice_files: Mutex<NoticeFiles>,
     damaged_copies: AtomicU64,
     /// The withdrawn scratch copies whose names could not be removed. The scrubber tries again.
     not_unlinked: Mutex<Vec<CopyFile>>,
@@ -111,7 +112,7 @@ impl ObjectStore {
         let is_mark = |name: &&String| format::is_mark(name);
         let version_marks = names.iter().map(|(name, _)| name).filter(is_mark).cloned().collect();
         let marked = names.iter().filter_map(|(name, _)| health::marked_by(name)).collect();
-        let had_notice = names.iter().any(|(name, _)| name == NOTICE_FILE);
+        let notice_files = NoticeFiles::among(names.iter().map(|(name, _)| name.as_str()));
         let mut cluster = None;
         // A scratch copy was never fsynced, so it may be torn. A damaged pack may have lost its end.
         let is_whole = |(file, bytes): &(CopyFile, u64)| {
@@ -140,7 +141,7 @@ impl ObjectStore {
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),
             version_marks: Mutex::new(version_marks),
-            had_notice,
+            notice_files: Mutex::new(notice_files),
             damaged_copies: AtomicU64::new(0),
             not_unlinked: Mutex::default(),
             marks: Mutex::default(),
@@ -203,17 +204,14 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// Returns whether an earlier process left the folder [marked](Self::mark_notice).
-    pub fn had_notice(&self) -> bool {
-        self.had_notice
+    /// Returns what the folder says of the node's notice, if it has had one.
+    pub fn notice_mark(&self) -> Option<NoticeMark> {
+        self.notice_files.lock().unwrap().mark()
     }
 
-    /// Durably marks the folder as one whose machine may be taken away, or removes that mark.
-    pub fn mark_notice(&self, has_notice: bool) -> Result<()> {
-        match has_notice {
-            true => self.disk.create()?.finish(NOTICE_FILE, true),
-            false => self.disk.remove(NOTICE_FILE),
-        }
+    /// Durably marks the folder as one whose machine may be taken away.
+    pub fn mark_notice(&self, mark: NoticeMark) -> Result<()> {
+        self.notice_files.lock().unwrap().write(&*self.disk, mark)
     }
 
     /// Returns how many copies this process has found to be damaged or unreadable.

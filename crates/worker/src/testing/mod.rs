@@ -202,7 +202,7 @@ pub fn hello(name: &str) -> Box<Hello> {
         epoch: None,
         crashed_by: None,
         leaving: None,
-        under_notice_for: Default::default(),
+        notice: Default::default(),
     })
 }
 
