@@ -25,6 +25,16 @@ def test_heavy_classes_do_not_starve_the_others(by_label: bool) -> None:
     assert quality(model, take(new, new["label"] >= 4)).top1 > 0.8
 
 
+@pytest.mark.parametrize(("share", "weight"), [(0.15, 1e-6), (0.5, 1e-3), (0.8, 1e-4), (0.8, 0)])
+def test_nearly_weightless_rows_do_not_spoil_the_others(share: float, weight: float) -> None:
+    labels = np.arange(9000) % 30
+    known, new = split({"label": labels, "vector": vectors(labels, 64, 0.35)}, 4000)
+    is_light = np.arange(4000) < 4000 * share
+    without = quality(train(take(known, ~is_light)), new).top1
+    weighted = known | {"weight": 70 * np.where(is_light, weight, 1.0)}
+    assert quality(train(weighted), new).top1 > without - 0.02
+
+
 @pytest.mark.parametrize(("filler", "share"), [(0, 0.002), (0, 0.05), (0, 0.3), (9999, 0.005)])
 def test_rows_without_a_year_do_not_hide_the_others_years(filler: int, share: float) -> None:
     draw = np.random.default_rng(0)

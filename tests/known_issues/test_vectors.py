@@ -9,7 +9,7 @@ import pytest
 from known_issues import known_issue, symptom
 
 from .clusters import run
-from .drawn import quality, split, texts, train, vectors
+from .drawn import quality, split, take, texts, train, vectors
 
 VECTOR = ["--vector-column", "photo"]
 
@@ -87,6 +87,16 @@ def test_lengths_that_tell_the_label_are_kept() -> None:
     grades = np.searchsorted([-4, -1, 1, 4], numbers.sum(axis=1))
     known, new = split({"label": grades, "vector": numbers}, 4000)
     assert quality(train(known), new).top1 > 0.9
+
+
+@pytest.mark.parametrize(("spread", "factor"), [(0.25, 5), (0.25, 0.2), (1, 500)])
+def test_a_rare_class_is_told_by_its_length_among_uneven_ones(spread: float, factor: float) -> None:
+    labels, is_rare = np.arange(30_000) % 10, np.arange(30_000) % 301 == 0
+    factors = np.random.default_rng(1).lognormal(0, spread, 30_000) * np.where(is_rare, factor, 1)
+    numbers = vectors(labels, 32, 0.6) * factors[:, None]
+    known, new = split({"label": np.where(is_rare, 10, labels), "vector": numbers}, 15_000)
+    assert quality(train(known), take(new, new["label"] == 10)).top1 > 0.6
+    assert quality("model", new).top1 > 0.9
 
 
 def test_finely_split_laps_do_not_spoil_a_vector() -> None:

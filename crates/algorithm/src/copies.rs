@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::WeightHistogram;
+
 /// What ingest has found out about the copies. All is zero or empty in a stored catalogue, and all but
 /// the repeats in data that release 0.6.0 has stored.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,8 +20,8 @@ pub struct Copies {
     pub distinct_rows: u64,
     /// For each vector column, how many rows have a vector, and about how many of those differ.
     pub vectors: Vec<[u64; 2]>,
-    /// The sample weight of the light rows, which stands for one copy.
-    pub light_weight: f32,
-    /// The mean sample weight, if the heavy rows count only as much as the next.
-    pub usual_weight: f32,
+    /// The light and the usual sample weight, which release 0.7.0 stored in the place of `weights`.
+    pub former_weights: [f32; 2],
+    /// The rows' sample weights.
+    pub weights: WeightHistogram,
 }

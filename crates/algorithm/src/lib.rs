@@ -57,6 +57,7 @@ mod vector_rows;
 mod vector_section;
 mod vector_state;
 mod warm_start;
+mod weight_histogram;
 
 pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
@@ -87,6 +88,7 @@ pub use row_vector::RowVector;
 pub use schedule::{LossSum, Schedule};
 pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};
 pub use vector_basis::VectorBasis;
+pub use weight_histogram::WeightHistogram;
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Column, ColumnSummary, Copies, Limit, MutedColumns, RowVector, SeenSpread, VectorBasis,
+    WeightHistogram,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -213,7 +214,7 @@ impl DataStats {
     /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack some of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 14]].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 15]].concat()).map_err(Error::damaged)
     }
 
     /// How many rows there are without their copies.
@@ -221,6 +222,20 @@ impl DataStats {
         match self.copies.distinct_rows {
             0 => self.shape.rows.div_ceil(self.copies.repeats.max(1).into()),
             rows => rows,
+        }
+    }
+
+    /// The mean of the rows' sample weights.
+    pub(crate) fn mean_sample_weight(&self) -> f64 {
+        self.classes.iter().map(|class| class.weight).sum::<f64>() / self.shape.rows as f64
+    }
+
+    /// The rows' sample weights, as far as the release that read them has recorded them.
+    pub(crate) fn sample_weights(&self) -> WeightHistogram {
+        match self.copies.former_weights {
+            _ if !self.copies.weights.is_empty() => self.copies.weights.clone(),
+            [0.0, _] => WeightHistogram::new([(self.mean_sample_weight() as f32, 1)]),
+            [light, usual] => WeightHistogram::new([(light, 1), (usual, 8)]),
         }
     }
 

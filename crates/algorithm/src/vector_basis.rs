@@ -8,11 +8,17 @@
 //! value[d] = (raw[d] − centre[d]) · factor[d]
 //! ```
 //!
-//! If the vectors' Euclidean lengths only get in the way, each is first scaled to a common one.
+//! If the vectors' Euclidean lengths, their *norms*, get in the way, each is first scaled to a common one. Some
+//! class may still be told by them, so such a column has one more value after its numbers:
+//!
+//! ```text
+//! value[last] = (ln ‖raw‖ − centre) · factor
+//! ```
 //!
 //! Only exactly rounded arithmetic is used, in a fixed order. See journal/vector-columns.md.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use rotamax_kernel::ln;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// When a dimension is measured, this share of its values at each end count only as much as the next.
 const OUTLYING_SHARE: f64 = 0.01;
@@ -25,6 +31,13 @@ const LEAST_SPREAD: f64 = 1.0 / 128.0;
 /// is changed, which would otherwise overflow the sums of training.
 const LARGEST_VALUE: f32 = 64.0;
 
+/// The spread of the logarithms of the norms counts as at least this, so that rounding is not magnified.
+const LEAST_NORM_SPREAD: f64 = 0.05;
+
+/// A vector's norm counts as at most this many spreads from the usual one. So a query that has been scaled
+/// in another way is still answered by its direction.
+const MOST_NORM_SPREADS: f32 = 6.0;
+
 /// The centre and the factor of each dimension of one vector column.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -34,16 +47,21 @@ pub struct VectorBasis {
     /// The Euclidean length to which every vector is first scaled, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     norm: Option<f32>,
+    /// The centre and the factor for the logarithm of each vector's own norm, if that is a value too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    log_norm: Option<[f32; 2]>,
 }
 
 /// The binary form cannot leave a field out, and saved models' fingerprints cover it. So there the
-/// `norm` is one factor more than there are centres.
+/// `norm` and the `log_norm` follow the factors of the centres.
 impl Serialize for VectorBasis {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
-        (&self.centres, [&self.factors[..], self.norm.as_slice()].concat()).serialize(to)
+        let log_norm = self.log_norm.as_slice().as_flattened();
+        let factors = [&self.factors[..], self.norm.as_slice(), log_norm];
+        (&self.centres, factors.concat()).serialize(to)
     }
 }
 
@@ -53,8 +71,13 @@ impl<'de> Deserialize<'de> for VectorBasis {
             return Self::deserialize(from);
         }
         let (centres, mut factors) = <(Vec<f32>, Vec<f32>)>::deserialize(from)?;
-        let norm = if factors.len() > centres.len() { factors.pop() } else { None };
-        Ok(Self { centres, factors, norm })
+        let (norm, log_norm) = match factors.split_off(centres.len().min(factors.len()))[..] {
+            [] => (None, None),
+            [norm] => (Some(norm), None),
+            [norm, centre, factor] => (Some(norm), Some([centre, factor])),
+            _ => return Err(D::Error::custom("a vector column has too many factors")),
+        };
+        Ok(Self { centres, factors, norm, log_norm })
     }
 }
 
@@ -63,7 +86,7 @@ impl VectorBasis {
     pub const SHORTEST_EMBEDDING: usize = 16;
 
     pub(crate) fn new(centres: Vec<f32>, factors: Vec<f32>) -> Self {
-        Self { centres, factors, norm: None }
+        Self { centres, factors, norm: None, log_norm: None }
     }
 
     /// Fits the basis to sampled vectors of `length` finite numbers each, of which there must be at
@@ -98,7 +121,17 @@ impl VectorBasis {
             centres: means.iter().map(|&mean| mean as f32).collect(),
             factors: spreads.iter().map(factor).collect(),
             norm,
+            log_norm: None,
         }
+    }
+
+    /// Adds the value for the norm, which is fitted to some vectors' `norms`, in ascending order.
+    #[must_use]
+    pub fn with_log_norm(self, norms: &[f64]) -> Self {
+        let logs = Vec::from_iter(norms.iter().map(|&norm| ln(norm)));
+        let (mean, spread) = mean_and_spread(&logs, (OUTLYING_SHARE * logs.len() as f64) as usize);
+        let factor = 1.0 / (spread.max(LEAST_NORM_SPREAD) * (self.length() as f64).sqrt());
+        Self { log_norm: Some([mean as f32, factor as f32]), ..self }
     }
 
     /// How many numbers each of the column's vectors has.
@@ -106,10 +139,25 @@ impl VectorBasis {
         self.centres.len()
     }
 
-    /// How many features the column has: one for each number, and then one that is 1 in every row
+    /// How many values [`Self::apply`] gives: one for each number, and perhaps one for the norm.
+    pub fn width(&self) -> usize {
+        self.length() + usize::from(self.log_norm.is_some())
+    }
+
+    /// How many features the column has: one for each of those values, and then one that is 1 in every row
     /// whose vector is not missing.
     pub fn features(&self) -> u32 {
-        self.length() as u32 + 1
+        self.width() as u32 + 1
+    }
+
+    /// The place among this column's features of the one that has this `place` among the `other`'s. Vectors
+    /// of another length come from another embedding model, and have no feature in common.
+    pub fn place_of(&self, other: &Self, place: u32) -> Option<u32> {
+        match place as usize {
+            _ if self.length() != other.length() => None,
+            last if last == other.width() => Some(self.width() as u32),
+            value => (value < self.width()).then_some(place),
+        }
     }
 
     /// Whether a vector counts as missing. Tables without nulls fill in zeros for an embedding, which may
@@ -119,14 +167,33 @@ impl VectorBasis {
         !(1..Self::SHORTEST_EMBEDDING).contains(&vector.len()) && vector.iter().all(|&it| it == 0.0)
     }
 
-    /// Turns one vector of finite numbers into the values of its features.
+    /// Turns the vector of finite numbers with which `values` ends into the values of its features.
     #[inline]
-    pub fn apply(&self, vector: &mut [f32]) {
-        assert_eq!(vector.len(), self.length());
+    pub fn apply(&self, values: &mut Vec<f32>) {
+        let start = values.len() - self.length();
+        let vector = &mut values[start..];
+        let norm_value = self.norm_value(vector);
         scale_to(self.norm, vector);
         for ((value, centre), factor) in vector.iter_mut().zip(&self.centres).zip(&self.factors) {
             *value = ((*value - centre) * factor).clamp(-LARGEST_VALUE, LARGEST_VALUE);
         }
+        let most = self.largest_norm_value();
+        values.extend(norm_value.map(|value| value.clamp(-most, most)));
+    }
+
+    /// The unclamped value for a vector's norm, if the column has one. Zero counts as the usual norm.
+    fn norm_value(&self, vector: &[f32]) -> Option<f32> {
+        let ([centre, factor], norm) = (self.log_norm?, Self::norm_of(vector));
+        Some(if norm > 0.0 { (ln(norm) as f32 - centre) * factor } else { 0.0 })
+    }
+
+    /// A vector's Euclidean length.
+    pub fn norm_of(vector: &[f32]) -> f64 {
+        vector.iter().map(|&it| f64::from(it) * f64::from(it)).sum::<f64>().sqrt()
+    }
+
+    fn largest_norm_value(&self) -> f32 {
+        MOST_NORM_SPREADS / (self.length() as f32).sqrt()
     }
 
     /// Like [`Self::apply`], for a vector that is given by its non-zeros. It overwrites `vector`.
@@ -145,8 +212,13 @@ impl VectorBasis {
     /// Returns the slope and the offset that turn a dimension's value in the `other` basis into its
     /// value in this one, or `None` if there is no such dimension.
     pub fn in_terms_of(&self, other: &Self, dimension: usize) -> Option<(f32, f32)> {
-        let (ours, theirs) = (self.factors.get(dimension)?, other.factors.get(dimension)?);
-        Some((ours / theirs, (other.centres[dimension] - self.centres[dimension]) * ours))
+        let units = |basis: &Self| match basis.centres.get(dimension) {
+            Some(&centre) => Some((centre, basis.factors[dimension])),
+            None if dimension == basis.length() => basis.log_norm.map(Into::into),
+            None => None,
+        };
+        let ((centre, factor), (other_centre, other_factor)) = (units(self)?, units(other)?);
+        Some((factor / other_factor, (other_centre - centre) * factor))
     }
 
     /// Whether a vector, before [`Self::apply`], is under half or over twice as far from the centre or from
@@ -161,16 +233,21 @@ impl VectorBasis {
             from_zero += square(number);
             typical_from_zero += square(*centre);
         }
-        !Self::is_missing(vector)
-            && [from_centre, from_zero / typical_from_zero]
-                .iter()
-                .any(|it| !(0.25..=4.0).contains(it))
+        let is_far = [from_centre, from_zero / typical_from_zero]
+            .iter()
+            .any(|it| !(0.25..=4.0).contains(it));
+        let has_far_norm =
+            self.norm_value(vector).is_some_and(|it| it.abs() > self.largest_norm_value());
+        !Self::is_missing(vector) && (is_far || has_far_norm)
     }
 
     /// Whether a basis that was read from bytes gives finite values.
     pub fn is_sound(&self) -> bool {
         self.centres.len() == self.factors.len()
             && self.norm.is_none_or(|norm| norm.is_finite() && norm > 0.0)
+            && self
+                .log_norm
+                .is_none_or(|[centre, factor]| (centre + factor).is_finite() && factor > 0.0)
             && self.centres.iter().all(|centre| centre.is_finite())
             && self.factors.iter().all(|&factor| factor.is_finite() && factor > 0.0)
     }
@@ -179,8 +256,8 @@ impl VectorBasis {
 /// The factor that gives a vector this Euclidean `norm`. It is 1 without one, or if the vector is zero.
 fn factor_for(norm: Option<f32>, vector: &[f32]) -> f64 {
     let Some(norm) = norm else { return 1.0 };
-    let squares: f64 = vector.iter().map(|&it| f64::from(it) * f64::from(it)).sum();
-    if squares > 0.0 { f64::from(norm) / squares.sqrt() } else { 1.0 }
+    let own = VectorBasis::norm_of(vector);
+    if own > 0.0 { f64::from(norm) / own } else { 1.0 }
 }
 
 #[inline]
@@ -210,7 +287,7 @@ mod tests {
     #[test]
     fn a_dead_dimension_is_not_magnified() {
         let rows = (0..4000).map(|i| (mix(i) % 100) as f32 * if i % 8 == 0 { 1e-30 } else { 0.01 });
-        let mut rounded = [1e-4; 8];
+        let mut rounded = vec![1e-4; 8];
         VectorBasis::fit(8, Vec::from_iter(rows), None).apply(&mut rounded);
         assert!(rounded[0] < 0.02, "{rounded:?}");
     }
@@ -218,12 +295,12 @@ mod tests {
     #[test]
     fn no_mean_unit_or_outlier_hides_a_dimension() {
         let noise = |seed: u64| (mix(seed) % 2001) as f32 / 1000.0 - 1.0;
-        let row = |i: u64| [1e4 + noise(4 * i), 0.01 * noise(4 * i + 1), noise(4 * i + 2), 7.0];
+        let row = |i: u64| vec![1e4 + noise(4 * i), 0.01 * noise(4 * i + 1), noise(4 * i + 2), 7.0];
         let mut rows = Vec::from_iter((0..1000).map(row));
         rows[0][2] = 1e30;
         let basis = VectorBasis::fit(4, rows.concat(), None);
         rows.iter_mut().for_each(|row| basis.apply(row));
-        assert!(basis.is_sound() && rows.as_flattened().iter().all(|it| it.abs() <= LARGEST_VALUE));
+        assert!(basis.is_sound() && rows.concat().iter().all(|it| it.abs() <= LARGEST_VALUE));
         for dimension in 0..3 {
             let square = rows[1..].iter().map(|row| row[dimension].powi(2)).sum::<f32>() / 999.0;
             assert!((0.2..0.4).contains(&square), "{square}");

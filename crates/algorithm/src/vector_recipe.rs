@@ -118,7 +118,7 @@ impl VectorRecipe {
             // Only the rows that have the vector count, and their copies count once.
             let worth = stats.share_with_vector(column) / copies;
             let rows_per_class = shape.rows as f64 * worth / f64::from(shape.classes);
-            let unit = weights.unit_for(rows_per_class, summary.whitener.length() as u32);
+            let unit = weights.unit_for(stats, rows_per_class, summary.whitener.length() as u32);
             let unit = unit.max(weights.unit);
             let unit_of_c = SHARE_OF_GIVEN_C * norm * unit;
             let c = config.c.map_or(DEFAULT_C, |c| (c * unit_of_c).clamp(1e-30, 1e30));

@@ -306,12 +306,12 @@ impl Counts {
         Ok(chosen)
     }
 
-    /// The features of each vector column.
-    fn vector_runs(&self) -> Vec<FeatureRun> {
+    /// The features of the vector columns, which have these `bases`.
+    fn vector_runs(&self, bases: &[VectorBasis]) -> Vec<FeatureRun> {
         let featuriser = Featuriser::new(&self.options);
-        let columns = featuriser.vector_inputs().iter().zip(&self.summary.vectors);
-        Vec::from_iter(columns.map(|(input, column)| FeatureRun {
-            features: column.length() + 1,
+        let columns = featuriser.vector_inputs().iter().zip(&self.summary.vectors).zip(bases);
+        Vec::from_iter(columns.map(|((input, column), basis)| FeatureRun {
+            features: basis.features(),
             group: input.groups.start as u16,
             rows: column.rows(),
             factor: 1.0,
@@ -348,7 +348,7 @@ impl Counts {
             }
         }
         for ((run, column), basis) in
-            self.vector_runs().iter().zip(&self.summary.vectors).zip(&stats.vectors)
+            self.vector_runs(&stats.vectors).iter().zip(&self.summary.vectors).zip(&stats.vectors)
         {
             counts.occurrences.insert(run.group, (run.rows, column.unusual_rows(basis)));
         }
@@ -398,10 +398,10 @@ impl Counts {
 
     fn check_no_column_is_empty(&self) -> Result<()> {
         let featuriser = Featuriser::new(&self.options);
-        let vector_runs = self.vector_runs();
+        let vectors = || featuriser.vector_inputs().iter().zip(&self.summary.vectors);
         let is_filled = |group: usize| {
             self.shards.iter().any(|shard| shard.occurrences.contains_key(&(group as u16)))
-                || vector_runs.iter().any(|run| usize::from(run.group) == group && run.rows > 0)
+                || vectors().any(|(input, column)| input.groups.start == group && column.rows() > 0)
         };
         let has_columns = self.options.has_feature_columns() || self.summary.has_tables;
         match featuriser.inputs().iter().find(|input| !input.groups.clone().any(is_filled)) {
@@ -524,18 +524,20 @@ impl NumberedFeatures {
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
         let copy_counts = counts.copies();
         let [repeats, fewest_repeats] = copy_counts.repeats();
-        let [light_weight, usual_weight] = summary.weights.light_and_usual(summary.rows());
         let copies = Copies {
             repeats,
             fewest_repeats,
             distinct_rows: copy_counts.distinct_rows(),
             vectors: summary.vectors.iter().map(|it| [it.rows(), it.distinct()]).collect(),
-            light_weight,
-            usual_weight,
+            former_weights: [0.0; 2],
+            weights: summary.weights.histogram(summary.rows()),
         };
         let stats = DataStats {
             shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32)
-                .with_vectors(summary.vector_features(), summary.vectors.len() as u32),
+                .with_vectors(
+                    vectors.iter().map(VectorBasis::features).sum(),
+                    vectors.len() as u32,
+                ),
             typical_norm: norms.typical,
             long_norm: norms.long,
             mean_norm_ratio: norms.mean / norms.typical,
@@ -556,7 +558,7 @@ impl NumberedFeatures {
 
         // The name of each of a vector's features is empty, and takes a byte.
         let vector_bytes = u64::from(stats.shape.vector_features);
-        chosen.runs.extend(counts.vector_runs());
+        chosen.runs.extend(counts.vector_runs(&stats.vectors));
         (chosen.features, chosen.page_bytes) =
             (stats.shape.features, chosen.page_bytes + vector_bytes);
         let (most_page_bytes, row_spread) =

@@ -195,9 +195,9 @@ impl Summary {
         Err(one_too_many(&reason.message, 0).at(self.lines.locate(place)))
     }
 
-    /// How many features the vector columns have together.
+    /// The most features that the vector columns can have together, whatever their bases.
     pub(crate) fn vector_features(&self) -> u32 {
-        self.vectors.iter().map(|column| column.length() + 1).sum()
+        self.vectors.iter().map(|column| column.length() + 2).sum()
     }
 
     /// The memory that the vector columns' samples take, now and once they are full.

@@ -2,7 +2,8 @@
 //!
 //! Many encoders give each vector a factor of its own, which says nothing of its label. A linear model
 //! is then too sure of the long vectors, and answers the short ones by its intercepts alone. But in a
-//! vector of measurements, the length may be just what matters. So the labels decide.
+//! vector of measurements, the length may be just what matters. So the labels decide. The sample
+//! cannot speak for rare classes, so a scaled vector keeps its norm as one more value.
 //! `journal/bugs/vectors-of-uneven-length.md` has the measurements.
 
 use std::{cmp::Reverse, collections::BTreeMap};
@@ -18,6 +19,7 @@ const TRIAL_STEP: f32 = 2.0;
 
 /// Fits the basis to sampled vectors of `length` numbers each, which have these `labels`.
 pub(crate) fn best_basis(length: usize, numbers: Vec<f32>, labels: &[u32]) -> VectorBasis {
+    let norm = VectorBasis::norm_of;
     let plain = VectorBasis::fit(length, numbers.clone(), None);
     let mut by_label = BTreeMap::<_, Vec<_>>::new();
     for (vector, label) in numbers.chunks(length).zip(labels).filter(|it| norm(it.0) > 0.0) {
@@ -27,9 +29,10 @@ pub(crate) fn best_basis(length: usize, numbers: Vec<f32>, labels: &[u32]) -> Ve
     if !have_idle_factors(&classes) {
         return plain;
     }
-    let mut norms = Vec::from_iter(classes.iter().flatten().map(|vector| norm(vector) as f32));
-    norms.sort_unstable_by(f32::total_cmp);
-    let scaled = VectorBasis::fit(length, numbers.clone(), Some(norms[norms.len() / 2]));
+    let mut norms = Vec::from_iter(classes.iter().flatten().map(|vector| norm(vector)));
+    norms.sort_unstable_by(f64::total_cmp);
+    let scaled = VectorBasis::fit(length, numbers.clone(), Some(norms[norms.len() / 2] as f32));
+    let scaled = scaled.with_log_norm(&norms);
     if !scaled.is_sound() {
         return plain;
     }
@@ -42,21 +45,18 @@ pub(crate) fn best_basis(length: usize, numbers: Vec<f32>, labels: &[u32]) -> Ve
         let gains = errors.iter().map(|(plain, scaled)| plain[kind] - scaled[kind]);
         gains.clone().sum::<f64>() / gains.map(|gain| gain * gain).sum::<f64>().sqrt().max(0.5)
     });
-    // Only an embedding is scaled in case of doubt.
+    // Only an embedding is scaled in case of doubt. It then keeps its norm, so little can be lost.
     let is_scaled = match length < VectorBasis::SHORTEST_EMBEDDING {
         true => squared > 2.0 && mistakes > -2.0,
-        false => squared.max(mistakes) > -2.0,
+        false => squared.max(mistakes) > -3.5,
     };
     if is_scaled { scaled } else { plain }
-}
-
-fn norm(numbers: &[f32]) -> f64 {
-    numbers.iter().map(|&it| f64::from(it) * f64::from(it)).sum::<f64>().sqrt()
 }
 
 /// Whether most of the variance of the norms' logarithms comes from factors on whole vectors, and lies
 /// within the `classes`. Only such a factor makes the norms of a vector's two halves vary together.
 fn have_idle_factors(classes: &[Vec<&[f32]>]) -> bool {
+    let norm = VectorBasis::norm_of;
     let log_norms = |vector: &&[f32]| {
         let (first, second) = vector.split_at(vector.len() / 2);
         [first, second, vector].map(|part| ln(norm(part).max(norm(vector) / 16.0)))
@@ -92,6 +92,8 @@ fn trial(basis: &VectorBasis, classes: &[Vec<&[f32]>]) -> Vec<[f64; 2]> {
         for (place, vector) in vectors.iter().enumerate() {
             let mut values = vector.to_vec();
             basis.apply(&mut values);
+            // The norm's value would hide that plain vectors are better, because it makes up for only part.
+            values.truncate(basis.length());
             // The last value serves the intercept.
             values.push(0.5);
             rows.push(((place as f64 + 0.5) / vectors.len() as f64, place % 2, class, values));

@@ -189,13 +189,12 @@ impl<'a> StoredVectors<'a> {
     pub fn apply(mut self, bases: &[VectorBasis], values: &mut Vec<f32>) {
         values.clear();
         for (column, basis) in bases.iter().enumerate().filter(|_| self.present != 0) {
-            let start = values.len();
             if self.present >> column & 1 == 0 {
-                values.resize(start + basis.length(), 0.0);
+                values.resize(values.len() + basis.width(), 0.0);
             } else {
                 let numbers = self.numbers.split_off(..basis.length()).expect("they were counted");
                 values.extend(numbers.iter().map(|&bytes| f32::from_le_bytes(bytes)));
-                basis.apply(&mut values[start..]);
+                basis.apply(values);
             }
         }
     }

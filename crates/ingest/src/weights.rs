@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use rotamax_algorithm::WeightHistogram;
 use serde::{Deserialize, Serialize};
 
 /// Weights share a bucket if they differ only in this many of their lowest bits, which is by under an eighth.
 const BITS_DROPPED: u32 = 20;
-
-/// One row in this many counts as light, and as many as heavy. So a few odd weights decide nothing.
-const ROWS_PER_ODD_ROW: u64 = 10;
 
 /// For each bucket, the number of rows in it and the bits of their least weight. Rows of weight 1 are not
 /// counted, so that most data costs nothing.
@@ -34,25 +32,11 @@ impl WeightCounts {
         (*count, *least) = (count.saturating_add(rows), bits.min(*least));
     }
 
-    /// Works out [`rotamax_algorithm::Copies::light_weight`] and `usual_weight`, for this many `rows` in all.
-    pub fn light_and_usual(&self, rows: u64) -> [f32; 2] {
-        let mut all = self.clone();
+    /// The histogram of all the data set's rows, of which there are this many.
+    pub fn histogram(&self, rows: u64) -> WeightHistogram {
         let counted = self.0.values().map(|it| it.0).fold(0, u64::saturating_add);
-        if rows > counted {
-            all.add_rows(rows - counted, 1_f32.to_bits());
-        }
-        let rows = rows.saturating_sub(all.0.remove(&0).map_or(0, |(weightless, _)| weightless));
-        let weights = || all.0.values().map(|&(rows, least)| (rows, f32::from_bits(least)));
-        let [light, heavy] =
-            [rows / ROWS_PER_ODD_ROW, rows - rows / ROWS_PER_ODD_ROW].map(|mut left| {
-                let found = weights().find(|&(rows, _)| {
-                    left = left.saturating_sub(rows);
-                    left == 0
-                });
-                found.map_or(0.0, |(_, weight)| weight)
-            });
-        let sum: f64 = weights().map(|(rows, it)| rows as f64 * f64::from(it.min(heavy))).sum();
-        [light, (sum / rows.max(1) as f64) as f32]
+        let buckets = self.0.values().map(|&(rows, least)| (f32::from_bits(least), rows));
+        WeightHistogram::new(buckets.chain([(1.0, rows.saturating_sub(counted))]))
     }
 
     pub fn memory_bytes(&self) -> usize {

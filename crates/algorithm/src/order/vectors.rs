@@ -112,7 +112,7 @@ impl SampledColumn {
     /// The data's vector columns, or its matrix.
     pub fn all(stats: &DataStats) -> Vec<Self> {
         let matrix = matrix::basis(stats);
-        let lengths = || stats.vectors.iter().chain(&matrix).map(VectorBasis::length);
+        let lengths = || stats.vectors.iter().chain(&matrix).map(VectorBasis::width);
         let whole: usize = lengths().sum();
         let kept = whole.min(VectorSampling::new(stats.shape).mean_length as usize);
         let mut last = Self { distinct: 0, places: 0..0, mean_places: 0..0 };

@@ -1,14 +1,29 @@
 //! What the recipe needs to know of the rows' weights.
 
 use super::class_rule::rows_per_class;
-use crate::{Config, DataStats, Shape};
+use crate::{Config, DataStats, Shape, WeightHistogram};
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
 const CURVATURE_OF_A_ROW: f64 = 0.025;
 
-/// See [`RowWeights::unit_for`]. `journal/bugs/heavy-row-starves-the-others.md` has the measurements.
+/// For each row that one of the model's weights learns from, the light rows' step may be divided by the
+/// first of these, and the typical rows' by the second. `journal/bugs/heavy-row-starves-the-others.md` has
+/// the measurements.
 const STEPS_TO_SPARE_PER_ROW: [f64; 2] = [5.0, 0.2];
+
+/// This share of the rows may be lighter than what counts as the light weight.
+const LIGHT_SHARE: f64 = 0.1;
+
+/// Heavy rows can teach a model by themselves if their share of the rows is the first of these, or the second
+/// divided by the root of the rows that each of its weights learns from.
+/// `journal/bugs/light-rows-spoil-the-others.md` has the measurements for this and the next.
+const SUFFICIENT_SHARES: [f64; 2] = [1.0 / 3.0, 0.1];
+
+/// A row that is this much lighter than a typical one has no say in the step. Nor has a class that is, but
+/// its limit is lower, because no other rows can teach it.
+const NEGLIGIBLE_ROW: f64 = 1.0 / 128.0;
+const NEGLIGIBLE_CLASS: f64 = 1.0 / 512.0;
 
 /// Statistics of the rows' weights. A row's weight is its sample weight times its class's weight.
 #[derive(Clone, Copy, Debug)]
@@ -17,10 +32,10 @@ pub(crate) struct RowWeights {
     pub mean: f64,
     /// The weight that is learnt as one copy of a row. The default `C` is divided by it, so the units
     /// of the weights do not matter. Unlike the mean, it is not raised by some heavy rows, which would
-    /// leave all the others too small a step.
+    /// leave all the others too small a step, nor lowered by nearly weightless ones.
     pub unit: f64,
-    /// The weight of the light rows, and the mean without the excess of the heavy ones.
-    light_and_usual: [f64; 2],
+    /// The unit of the classes' factors, or `None` if the recipe is exact, and goes by the mean.
+    unit_of_factors: Option<f64>,
     /// The variance of the weights between classes, divided by the square of their mean.
     relative_variance: f64,
 }
@@ -35,12 +50,13 @@ impl RowWeights {
             let deviation = total / rows / mean - 1.0;
             rows * deviation * deviation
         });
-        let light_and_usual = light_and_usual(stats, factors)
-            .map(|it| if config.exact { mean } else { it.min(mean) });
+        // A label that the options do not name has a factor of 1, so that is their unit unless all are larger.
+        let lightest = factors.iter().copied().filter(|&it| it > 0.0).fold(f64::MAX, f64::min);
+        let unit_of_factors = (!config.exact).then_some(lightest.max(1.0));
         let relative_variance = squares.sum::<f64>() / all_rows;
-        let weights = Self { mean, light_and_usual, unit: mean, relative_variance };
+        let weights = Self { mean, unit_of_factors, unit: mean, relative_variance };
         Self {
-            unit: weights.unit_for(rows_per_class(stats.shape), stats.shape.features),
+            unit: weights.unit_for(stats, rows_per_class(stats.shape), stats.shape.features),
             ..weights
         }
     }
@@ -48,11 +64,17 @@ impl RowWeights {
     /// The [`Self::unit`] for a model of this many `features`. Heavy rows make it noisy, so the more rows
     /// each of its weights learns from, the less of a step the light ones get. A few heavy rows or labels
     /// add little noise, so those take far more rows to have that effect.
-    pub fn unit_for(self, rows_per_class: f64, features: u32) -> f64 {
+    pub fn unit_for(self, stats: &DataStats, rows_per_class: f64, features: u32) -> f64 {
+        let Some(unit_of_factors) = self.unit_of_factors else { return self.mean };
         let rows_per_weight = rows_per_class / f64::from(features.max(1));
-        let [light, usual] = self.light_and_usual;
-        let [to_usual, to_mean] = STEPS_TO_SPARE_PER_ROW.map(|it| (it * rows_per_weight).max(1.0));
-        ((light * to_usual).min(usual) * to_mean).min(self.mean)
+        let Some([light, typical]) = light_and_typical(stats, rows_per_weight) else {
+            return self.mean;
+        };
+        let [to_typical, to_mean] =
+            STEPS_TO_SPARE_PER_ROW.map(|it| (it * rows_per_weight).max(1.0));
+        // Light rows lower the mean, which must not give the others a larger step.
+        let most = self.mean * (typical / stats.mean_sample_weight()).max(1.0);
+        (unit_of_factors * (light * to_typical).min(typical) * to_mean).min(most)
     }
 
     /// Chooses [`super::Recipe::damping`], for a job whose first step times its number of epochs is
@@ -69,11 +91,17 @@ impl RowWeights {
     }
 }
 
-/// The light and the usual sample weight, times the unit of the classes' `factors`. A label that the options
-/// do not name has a factor of 1, so that is their unit unless all are larger.
-fn light_and_usual(stats: &DataStats, factors: &[f64]) -> [f64; 2] {
-    let mean = stats.classes.iter().map(|it| it.weight).sum::<f64>() / stats.shape.rows as f64;
-    let lightest = factors.iter().copied().filter(|&it| it > 0.0).fold(f64::MAX, f64::min);
-    let of_samples = [stats.copies.light_weight, stats.copies.usual_weight];
-    of_samples.map(|it| lightest.max(1.0) * if it > 0.0 { it.into() } else { mean })
+/// The sample weight of the lightest rows that must be learnt, and that of the rows which teach the most.
+fn light_and_typical(stats: &DataStats, rows_per_weight: f64) -> Option<[f64; 2]> {
+    let of_rows = stats.sample_weights();
+    let [always, by_rows] = SUFFICIENT_SHARES;
+    let typical = of_rows.typical(always.min(by_rows / rows_per_weight.sqrt()))?;
+    let light_row = of_rows.quantile(LIGHT_SHARE, NEGLIGIBLE_ROW * typical)?;
+
+    let least_total = NEGLIGIBLE_CLASS * typical * rows_per_class(stats.shape);
+    let classes = stats.classes.iter().filter(|class| class.weight >= least_total);
+    let means = classes.map(|class| ((class.weight / class.rows as f64) as f32, class.rows));
+    let light_class = WeightHistogram::new(means).quantile(LIGHT_SHARE, 0.0);
+    let overlooked = light_class.filter(|&it| it < NEGLIGIBLE_ROW * typical);
+    Some([overlooked.unwrap_or(light_row), typical])
 }

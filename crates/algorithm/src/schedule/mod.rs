@@ -208,7 +208,7 @@ impl Schedule {
                 .map(|f| ((f / weights.unit) as f32).min(f32::MAX))
                 .collect(),
             priors,
-            vector_lengths: stats.vectors.iter().map(|basis| basis.length() as u32).collect(),
+            vector_lengths: stats.vectors.iter().map(|basis| basis.width() as u32).collect(),
             vectors,
             blend_fit,
             class_rules,

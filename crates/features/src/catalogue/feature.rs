@@ -32,9 +32,12 @@ impl Feature<'_> {
         match &contents.groups {
             Some(groups) if groups.bins(group) > 0 => groups.bin_name(group, self.offset),
             Some(groups) if groups.is_vector(group) => {
-                let is_last = self.offset + 1 == contents.runs[self.run].features;
-                let which =
-                    if is_last { " is present".into() } else { format!("[{}]", self.offset) };
+                let basis = self.header.basis_of_run(self.run).expect("the header is sound");
+                let which = match self.offset as usize {
+                    place if place < basis.length() => format!("[{place}]"),
+                    place if place < basis.width() => " is long".into(),
+                    _ => " is present".into(),
+                };
                 groups.term_name(group, &which)
             }
             Some(groups) => groups.term_name(group, &String::from_utf8_lossy(self.stored)),

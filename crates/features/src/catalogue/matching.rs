@@ -17,7 +17,7 @@ use rotamax_base::{Error, Result};
 
 use super::{
     Catalogue, CatalogueHeader,
-    header::{FeatureRun, Inherited, damaged},
+    header::{Inherited, damaged},
     pages::{PageReader, Pages, index_named},
 };
 use crate::featuriser::cut_as_before;
@@ -185,15 +185,14 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
         let child_groups =
             groups.map(|(new, old)| new.matches_for(&child.options, (old, &parent.options)));
-        let counterpart = |old_run: &FeatureRun, offset: u32, name: &[u8]| match groups {
+        let counterpart = |old_run: usize, offset: u32, name: &[u8]| match groups {
             Some((new, old)) => {
-                let old_group = old_run.group;
+                let old_group = parent.contents.runs[old_run].group;
                 let group = child_groups.as_ref()?[usize::from(old_group)]?;
-                if old.is_vector(old_group) {
-                    // A vector of another length comes from another embedding model.
-                    let run = child.contents.runs.iter().rfind(|run| run.group == group)?;
-                    return feature_of(new.bin_key(group, offset))
-                        .filter(|_| run.features == old_run.features);
+                if let Some(old_basis) = parent.basis_of_run(old_run) {
+                    let run = child.contents.runs.iter().rposition(|run| run.group == group)?;
+                    let place = child.basis_of_run(run)?.place_of(old_basis, offset)?;
+                    return feature_of(new.bin_key(group, place));
                 }
                 if old.bins(old_group) == 0 {
                     return feature_of(new.term_key(group, name));
@@ -215,9 +214,8 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
                 self.matches.push(NO_MATCH);
             }
             if self.matches[self.matched] == NO_MATCH {
-                let run = &parent.contents.runs[run];
-                let found =
-                    counterpart(run, offset, &shared_spelling(parent, child, run.group, name));
+                let group = parent.contents.runs[run].group;
+                let found = counterpart(run, offset, &shared_spelling(parent, child, group, name));
                 self.matches[self.matched] = found.unwrap_or(NO_MATCH);
             }
             self.matched += 1;

@@ -1,5 +1,6 @@
 //! The features of vector columns. They are the catalogue's last, and each column's are one run: a
-//! feature for each of its numbers, and then one that is 1 whenever the vector is not missing.
+//! feature for each of its numbers, perhaps one for its norm, and then one that is 1 whenever the vector is
+//! not missing.
 
 use std::ops::Range;
 
@@ -61,10 +62,10 @@ impl Catalogue {
             // A model of release 0.5.0 has learnt zeros as an ordinary vector.
             let is_missing = self.shape().vectors > 0 && VectorBasis::is_missing(vector);
             if !vector.is_empty() && !is_missing {
-                let start = values.len();
                 features.extend(range);
-                values.extend(vector.iter().chain(&[1.0]));
-                basis.apply(&mut values[start..][..vector.len()]);
+                values.extend(vector);
+                basis.apply(values);
+                values.push(1.0);
             }
         }
     }

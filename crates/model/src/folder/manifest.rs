@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{TableSize, scoring::MAX_WIDTH};
 
 /// The version of the folder that this build writes.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// The oldest version that it still reads, which has a file of `f32` weights for each class block.
 const DENSE_FORMAT: u32 = 1;
