@@ -15,6 +15,20 @@ pub struct AnswerPlace {
     pub tag: u64,
 }
 
+/// Has a node fail if, by whatever links, a job's answers would be among other jobs' files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckOutside {
+    /// The folder of the answers.
+    pub out: String,
+    /// The paths that the other jobs read.
+    pub inputs: Vec<String>,
+}
+
+impl CheckOutside {
+    /// It stands for the [`crate::IngestStep::users_path`], so that a check which hangs holds up only other checks.
+    pub const PATH: &str = "other jobs' files";
+}
+
 /// Has a node do something to the folder of a job's answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TendAnswers {

@@ -13,8 +13,9 @@ use rotamax_sources::{Part, Piece, ReadOptions, Survey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule, MergeTallies, Object, Peer,
-    ScorePart, ScoredPart, StoredTally, SurveyFiles, TendAnswers, Validate, ValidatePart,
+    CheckOutside, Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule, MergeTallies,
+    Object, Peer, ScorePart, ScoredPart, StoredTally, SurveyFiles, TendAnswers, Validate,
+    ValidatePart,
 };
 
 request_enum! {
@@ -42,6 +43,7 @@ request_enum! {
         ScorePart -> ScoredPart,
         MergeTallies -> StoredTally,
         TendAnswers -> (),
+        CheckOutside -> (),
     }
 }
 
@@ -453,6 +455,7 @@ impl IngestStep {
             Self::SurveyFiles(it) => it.listing.users_path(),
             Self::Parse(it) => it.users_path(),
             Self::ScorePart(it) => it.pieces.first().map(|piece| &*piece.name),
+            Self::CheckOutside(_) => Some(CheckOutside::PATH),
             Self::TendAnswers(it) => Some(&it.place.name),
             _ => None,
         }

@@ -116,6 +116,11 @@ impl Job {
         }
     }
 
+    /// See [`Scoring::keep_out_of`].
+    pub fn keep_answers_out_of(&mut self, paths: Vec<String>) {
+        self.scoring_parts().0.keep_out_of(paths);
+    }
+
     /// Starts as many parts as the nodes have room for, if it `has_turn`.
     pub fn dispatch_parts(&mut self, cluster: &mut Cluster, has_turn: bool, of_others: &HeldBytes) {
         self.scoring.iter_mut().for_each(|it| it.has_turn = has_turn);

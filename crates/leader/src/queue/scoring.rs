@@ -1,6 +1,10 @@
 //! Shares the nodes' threads among the scoring jobs.
 
+use std::collections::BTreeSet;
+
 use rotamax_base::JobScope;
+use rotamax_sources::is_s3_address;
+use rotamax_wire::JobId;
 
 use super::JobQueue;
 use crate::{
@@ -12,6 +16,12 @@ use crate::{
 const MOST_SCORING_AT_ONCE: usize = 3;
 
 impl JobQueue {
+    /// The paths that some job may read again, each with that job.
+    pub fn inputs(&self) -> impl Iterator<Item = (JobId, &String)> {
+        let readers = self.iter().filter(|job| job.is_active() || job.data().is_some());
+        readers.flat_map(|job| job.submission().source.paths().iter().map(|path| (job.id(), path)))
+    }
+
     /// Lets the scoring jobs at the front of the queue start parts. They come after the steps of the jobs
     /// that train. Of those with the highest priority, the one that has the fewest parts running goes first.
     /// While a job has no room for its models, those of a lower priority pause, and so let theirs go.
@@ -23,6 +33,11 @@ impl JobQueue {
         });
         let mut priority_awaiting_room = None;
         for &(place, id) in &queue {
+            if self.jobs[&id].scoring().is_some_and(Scoring::lacks_other_inputs) {
+                let others = self.inputs().filter(|(job, path)| *job != id && !is_s3_address(path));
+                let paths = BTreeSet::from_iter(others.map(|it| it.1.clone()));
+                self.job_mut(id).keep_answers_out_of(paths.into_iter().collect());
+            }
             let priority = self.jobs[&id].submission().priority;
             let has_turn = place < MOST_SCORING_AT_ONCE
                 && priority_awaiting_room.is_none_or(|awaiting| awaiting == priority);

@@ -123,16 +123,11 @@ pub(super) fn check_scoring(
 /// Fails if answers in the folder `out` would become rows of a job that may read its files again. The
 /// nodes judge every other use of a folder by the files in it, but only the leader knows this one.
 fn check_outside_inputs(jobs: &JobQueue, out: &str) -> Result<()> {
-    for job in jobs.iter().filter(|job| job.is_active() || job.data().is_some()) {
-        let mut inputs = job.submission().source.paths().iter();
-        if let Some(input) = inputs.find(|it| std::path::Path::new(out).starts_with(it)) {
-            let job = job.id();
-            let problem =
-                format!("it is inside {input}, which job {job} reads; name another output");
-            return Err(Error::bad_input(problem).at(out));
-        }
-    }
-    Ok(())
+    let found = jobs.inputs().find(|(_, input)| std::path::Path::new(out).starts_with(input));
+    found.map_or(Ok(()), |(job, input)| {
+        let problem = format!("it is inside {input}, which job {job} reads; name another output");
+        Err(Error::bad_input(problem).at(out))
+    })
 }
 
 /// Returns the job that `--data-of` names, if the submission can use that job's stored data.

@@ -144,6 +144,7 @@ impl Ingester {
             IngestStep::HoldModels(it) => output_of(it, scoring::hold(cx, it)).await,
             IngestStep::ScorePart(it) => output_of(it, scoring::score(cx, it)).await,
             IngestStep::MergeTallies(it) => output_of(it, scoring::merge(cx, it)).await,
+            IngestStep::CheckOutside(it) => output_of(it, scoring::check_outside(cx, it)).await,
             IngestStep::TendAnswers(it) => output_of(it, scoring::tend(cx, it)).await,
             IngestStep::ValidatePart(it) => output_of(it, validate::score_part(cx, it)).await,
             IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,

@@ -13,6 +13,7 @@
 mod clearing;
 mod folder;
 mod id_types;
+mod other_inputs;
 mod parts;
 mod plan;
 mod tallies;
@@ -32,6 +33,7 @@ pub(super) use self::tallies::Tallies;
 use self::{
     clearing::Clearing,
     folder::Errands,
+    other_inputs::OtherInputs,
     parts::Parts,
     writers::{Readiness, Writers},
 };
@@ -68,6 +70,7 @@ pub(crate) struct Scoring {
     replacements: Replacements,
     parts: Option<Parts>,
     tallies: Tallies,
+    other_inputs: OtherInputs,
     writers: Writers,
     /// Whether the folder of answers is ready, or the job has none.
     may_score: bool,
@@ -91,6 +94,7 @@ impl Default for Scoring {
             parts,
             tallies,
             writers,
+            other_inputs: OtherInputs::default(),
             may_score: false,
             most_done: 0,
             publishing,
@@ -133,7 +137,7 @@ impl Scoring {
             let was_planned = progress.plan.is_some();
             self.parts = self.plan(cluster, job, progress)?;
             if !was_planned {
-                self.writers.is_new = true;
+                self.writers.is_new = job.place().is_some();
                 return Ok(None);
             }
         }
@@ -152,6 +156,11 @@ impl Scoring {
             self.writers.check_patience(cluster)?;
         }
         let readiness = job.place().map_or(Ok(Readiness::Ready), |place| {
+            if self.writers.is_new
+                && !self.other_inputs.advance(cluster, &mut self.steps, &place.name)?
+            {
+                return Ok(Readiness::NotYet);
+            }
             let inputs = job.submission.source.paths();
             self.writers.advance(cluster, &mut self.steps, (&place, inputs), parts.sites())
         })?;
@@ -276,6 +285,16 @@ impl Scoring {
             ));
         }
         Ok(Some(Parts::new(parts, needs)))
+    }
+
+    /// Gives a new job the paths that the other jobs read, once.
+    pub fn keep_out_of(&mut self, paths: Vec<String>) {
+        self.other_inputs.paths = Some(paths);
+    }
+
+    /// Whether it is waiting for [`Self::keep_out_of`].
+    pub fn lacks_other_inputs(&self) -> bool {
+        self.writers.is_new && self.other_inputs.paths.is_none()
     }
 
     /// Starts as many parts as the nodes have room for.

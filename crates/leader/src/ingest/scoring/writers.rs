@@ -180,7 +180,9 @@ impl Writers {
     pub fn check_patience(&self, cluster: &Cluster) -> Result<()> {
         let limit = TIMEOUTS_OF_TROUBLE * cluster.timeouts.failure_timeout;
         match (&self.trouble.last, self.trouble.since) {
-            (Some((node, error)), Some(since)) if cluster.now >= since + limit && self.trouble.tries >= FEWEST_TRIES => {
+            (Some((node, error)), Some(since))
+                if cluster.now >= since + limit && self.trouble.tries >= FEWEST_TRIES =>
+            {
                 let is_full = error.kind == ErrorKind::NoCapacity;
                 let problem = format!(
                     "no node could write the answers for {} s, most recently {node}: {error}",

@@ -13,13 +13,23 @@ use rotamax_model::{
 use rotamax_planner::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, VALIDATION_GROUP_BYTES};
 use rotamax_sources::Origin;
 use rotamax_wire::{
-    AnswerPlace, Destination, Failure, FolderAction, Located, MergeTallies, ModelObjects,
-    PartModels, ScorePart, ScoredPart, StoredTally, TendAnswers,
+    AnswerPlace, CheckOutside, Destination, Failure, FolderAction, Located, MergeTallies,
+    ModelObjects, PartModels, ScorePart, ScoredPart, StoredTally, TendAnswers,
 };
 
 pub(super) use self::held::{HeldModels, hold};
 use super::{StepContext, parse::unreadable};
 use crate::memory::Need;
+
+/// Runs [`CheckOutside`].
+pub(super) async fn check_outside(
+    cx: &StepContext<'_>,
+    step: &CheckOutside,
+) -> Result<(), Failure> {
+    let CheckOutside { out, inputs } = step.clone();
+    let check = move || rotamax_base::guard::check_not_input(out.as_ref(), &inputs);
+    Ok(cx.read(Some(CheckOutside::PATH), check).await??)
+}
 
 /// Runs [`TendAnswers`].
 pub(super) async fn tend(cx: &StepContext<'_>, step: &TendAnswers) -> Result<(), Failure> {
