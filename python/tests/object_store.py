@@ -2,31 +2,24 @@
 
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
 from pathlib import Path
 
 import boto3
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from ports import reserve_port
 
 SERVICES = "master", "volume", "filer", "s3"
-
-
-def free_ports(count: int) -> list[int]:
-    with ExitStack() as held:
-        sockets = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [it.getsockname()[1] for it in sockets]
 
 
 class ObjectStore:
     """Has the bucket `shop`. `variables` lead a client to it, and to nothing else."""
 
     def __init__(self, folder: Path) -> None:
-        ports = free_ports(2 * len(SERVICES))
+        ports = [reserve_port() for _ in range(2 * len(SERVICES))]
         endpoint = f"http://127.0.0.1:{ports[-1]}"
         keys = {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy"}
         self.variables = keys | {"AWS_ENDPOINT_URL": endpoint, "AWS_METADATA_ENDPOINT": endpoint}

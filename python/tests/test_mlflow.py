@@ -20,6 +20,7 @@ from conftest import COMMAND, command, eventually
 from mlflow.exceptions import MlflowException
 from mlflow.models import infer_signature
 from mlflow.pyfunc import scoring_server
+from ports import reserve_port
 
 import rotamax.mlflow
 from rotamax import Model
@@ -70,8 +71,7 @@ def test_mlflow_serves_a_model_of_a_table(tmp_path):
     command("train", tmp_path / "t.csv", *columns, "--out", tmp_path / "m")
     with mlflow.start_run():
         logged = rotamax.mlflow.log_model(Model.load(tmp_path / "m"))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = reserve_port()
 
     def invoke(request):
         is_csv = isinstance(request, str)

@@ -159,7 +159,11 @@ fn garbage_and_silent_crowds_harm_no_port() {
 #[test]
 fn a_node_started_by_hand_joins_and_keeps_its_page_behind_the_credentials() {
     let cluster = Cluster::start(TINY, 1, "--memory 64MiB");
-    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    // The port stays bound, so that no outgoing connection gets it before the node does.
+    let reserved = tokio::net::TcpSocket::new_v4().unwrap();
+    reserved.bind("0.0.0.0:0".parse().unwrap()).unwrap();
+    reserved.set_reuseaddr(true).unwrap();
+    let port = reserved.local_addr().unwrap().port();
     let mut node = cluster.command(&format!(
         "node --dir extra --name extra --host elsewhere --memory 64MiB --threads 1 --etcd {} \
          --credentials cluster/credentials --listen 127.0.0.1:0 --web 0.0.0.0:{port}",
