@@ -10,17 +10,25 @@ set -euo pipefail
 # listings.rmx, previous.rmx, served.log and renames/ in the working folder.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 maps=() number=0 own=0 newest=0 known map submitted job fingerprint report threshold
+    local week=$1 maps=() number=0 own=0 is_late=0 known map submitted job fingerprint report threshold
+    local in_use="" parent stem
     [[ $week == s3://* ]] || week=$(realpath "$week") || return
 
     # Keep each week's label map, whatever becomes of its model. renames/N.csv is that of the week
-    # on line N of renames/weeks, and renames/N.served says that its model has been served.
+    # on line N of renames/weeks, and renames/N.served has the checksum and the job of each model
+    # of it that has been served.
     mkdir -p renames && touch renames/weeks served.log || return
     grep -qFx -- "$week" renames/weeks || echo "$week" >>renames/weeks || return
+    stem=${week%"${week##*[!0-9]}"}
     while IFS= read -r known; do
         map=renames/$((++number)).csv
+        # Weeks that differ only in a final number are in its order, and others in that of their first calls.
+        if [[ -e renames/$number.served && $week != "$stem" && $known =~ ^"$stem"([0-9]+)$ ]]; then
+            if ((10#${BASH_REMATCH[1]} > 10#${week#"$stem"})); then is_late=1; fi
+        elif [[ -e renames/$number.served ]] && ((own)); then
+            is_late=1
+        fi
         if [[ $known == "$week" ]]; then own=$number; fi
-        if [[ -e renames/$number.served ]]; then newest=$number; fi
         if [[ $known == "$week" && ${2:-} ]]; then
             rm -f renames/new || return
             if [[ $2 == s3://* ]]; then ln -s "$2" renames/new; else cp -- "$2" renames/new; fi || return
@@ -34,10 +42,18 @@ retrain() {
         maps[-2]=--label-map
     fi
     echo "label maps: ${maps[*]:-none}" >&2
-    if ((own < newest)); then
+    if ((is_late)); then
         echo "error: a later week than $week has been served, so only its label map is kept" >&2
         return 5
     fi
+
+    # For a warm start, `parent` is the job of the model in use or, in a repeat, of the one that the week replaced.
+    if [ -e listings.rmx ]; then in_use=$(cksum <listings.rmx) || return; fi
+    if ! grep -qs "^$in_use " "renames/$own.served"; then
+        { grep -hs "^$in_use " renames/*.served || true; } | tail -n 1 >"renames/$own.parent" || return
+    fi
+    parent=$(cut -d ' ' -f 3 "renames/$own.parent") || return
+    echo "the job to replace: ${parent:-none}" >&2
 
     # 1. Train. The nodes read the table themselves.
     submitted=$(rotamax submit "$week/train" --shared --name listings --wait --json "${maps[@]}" \
@@ -69,7 +85,7 @@ retrain() {
     if [ -e listings.rmx ] && ! cmp --silent listings.rmx "candidate-$job.rmx"; then
         ln --force listings.rmx previous.rmx || return
     fi
-    touch "renames/$own.served" || return
+    echo "$(cksum <"candidate-$job.rmx") $job" >>"renames/$own.served" || return
     mv "candidate-$job.rmx" listings.rmx && echo "$fingerprint" >>served.log
 }
 

@@ -121,6 +121,7 @@ impl ReadArgs {
             earlier = read_label_map(path)?.after(&earlier);
         }
         options.inherit_label_map(&earlier);
+        options.label_map.check_one_meaning()?;
         options.validate().map(|()| options)
     }
 }

@@ -47,7 +47,7 @@ impl Client {
             job.options =
                 job.options.inheriting(&folder.catalogue().header().options_for_training());
         }
-        Ok(())
+        job.options.label_map.check_one_meaning()
     }
 
     async fn check_size(&self, job: &NewJob, sampled: LeastSize, upload_bytes: u64) -> Result<()> {

@@ -89,6 +89,7 @@ pub fn train(
     options.read.check_warm_start(parent.is_some())?;
     let inherited = parent.as_ref().map(|it| options.read.inheriting(it.options()));
     let read = inherited.as_ref().unwrap_or(&options.read);
+    read.label_map.check_one_meaning()?;
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
@@ -140,6 +141,7 @@ pub fn read_data(source: Source, options: &Options, progress: Progress) -> Resul
         Some(parent) => options.read.inheriting(parent.options()),
         None => options.read.clone(),
     };
+    read.label_map.check_one_meaning()?;
     let ingest =
         || source.ingest((&read, parent.as_ref()), options.bounds, &budget, &scratch, progress);
     options.machine.thread_pool()?.install(ingest).map(|(data, _)| data)

@@ -50,6 +50,7 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     read.inherit_label_map(
         &maps.iter().flatten().fold(LabelMap::default(), |all, it| it.after(&all)),
     );
+    read.label_map.check_one_meaning()?;
     Ok((config, read, from_json(&to_json(&bounds))?))
 }
 

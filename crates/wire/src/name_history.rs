@@ -153,6 +153,19 @@ pub struct NameView {
     pub archive: Option<ChosenArchive>,
     /// The jobs that have the name, oldest first.
     pub jobs: Vec<NamedJob>,
+    /// Those that have expired and may have been done, as far back as the audit events go.
+    pub expiries: Vec<Expiry>,
+}
+
+/// A job that has expired.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Expiry {
+    /// Its number.
+    pub job: JobId,
+    /// Its owner.
+    pub user: String,
+    /// Whether it is known to have been done, and to have left no model in the archive.
+    pub is_lost: bool,
 }
 
 /// What is needed of a job to find it by its name.

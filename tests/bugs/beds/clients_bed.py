@@ -70,8 +70,9 @@ def retrain(*arguments):
             " binary"
         )
     path = f"{Path(ROTAMAX).parent}:{os.environ['PATH']}"
+    code = function[0].replace("--wait", f"--wait {os.environ.get('WEEKLY_OPTIONS', '')}")
     return subprocess.run(
-        ["bash", "-c", f'set -euo pipefail\n{function[0]}\nretrain "$@"', "weekly", *arguments],
+        ["bash", "-c", f'set -euo pipefail\n{code}\nretrain "$@"', "weekly", *arguments],
         env=os.environ | {"PATH": path},
         capture_output=True,
         text=True,

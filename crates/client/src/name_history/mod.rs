@@ -63,7 +63,7 @@ enum Fate {
 enum Origin {
     /// A cluster that first archived its owner's name after this one had come to the archive.
     Beside(Other),
-    /// Its model has no note, as release 0.6.0 wrote none. Only its time is known.
+    /// Its model has no note, as release 0.6.0 wrote none, and no event says that it expired here. Only its time is known.
     Unknown(String),
     /// A cluster that had archived its owner's name when this one came.
     Before(Other),
@@ -86,6 +86,7 @@ pub(crate) fn needs_archive(view: &NameView, user: &str) -> bool {
     // A restored backup knows nothing of the jobs that came after it.
     let is_newest = |it: &NamedJob| {
         it.expired_namesake < Some(it.job)
+            && !view.expiries.iter().any(|later| later.user == user && later.job > it.job)
             && view.record.era_of(it.job) == view.record.present_era()
     };
     !view.jobs.iter().rfind(|it| it.user == user && it.is_done).is_some_and(is_newest)
@@ -107,6 +108,9 @@ impl NameHistory {
         let expired = view.jobs.iter().filter_map(|it| {
             Some(here(&it.user, it.expired_namesake?, Fate::Done, Remains::Nothing))
         });
+        let lost = view.expiries.iter().filter(|it| it.is_lost);
+        let expired =
+            expired.chain(lost.map(|it| here(&it.user, it.job, Fate::Done, Remains::Nothing)));
         // Of the entries for one job, the last is chosen.
         let entries = expired.chain(archived(view, archive)).chain(jobs).collect();
         Self { name: name.to_owned(), entries }
@@ -174,7 +178,7 @@ impl NameHistory {
         Error::not_found(match self.entries.iter().any(|it| it.remains == Remains::Job) {
             false => format!("there is no job called `{name}`; `rotamax jobs` lists them"),
             true => format!(
-                "your own `{name}` is only in the archive; give another user's job by its number"
+                "your own `{name}` has expired, or is only in the archive; give another user's job by its number"
             ),
         })
     }
@@ -257,6 +261,14 @@ fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
         let origins = match (deletion, noted.get(model)) {
             (Some(deletion), _) => vec![(Origin::Here(deletion.era.number), true)],
             (None, Some(notes)) => notes.values().map(|it| (origin(it.0), it.1)).collect(),
+            (None, None)
+                if view
+                    .expiries
+                    .iter()
+                    .any(|it| it.job == model.job && file_name(&it.user) == model.user) =>
+            {
+                vec![(Origin::Here(view.record.era_of(model.job).number), false)]
+            }
             (None, None) => vec![(Origin::Unknown(model.time.clone()), false)],
         };
         entries.extend(origins.into_iter().map(|(origin, is_deleted)| Entry {

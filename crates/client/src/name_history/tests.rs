@@ -1,5 +1,8 @@
 use rotamax_base::ErrorKind;
-use rotamax_wire::{archive::ArchivedModel, name_history::NewNote};
+use rotamax_wire::{
+    archive::ArchivedModel,
+    name_history::{Expiry, NewNote},
+};
 
 use super::*;
 
@@ -168,6 +171,21 @@ fn models_without_notes_come_first_in_the_order_of_their_times() {
     assert_eq!(world.meaning(own, "ann"), "0/4");
     world.archive.models.pop();
     assert_eq!(world.meaning(own, "ann"), "gone");
+}
+
+#[test]
+fn a_model_that_expired_before_there_were_notes_outranks_an_older_job_and_a_deleted_one() {
+    let mut world = World::default();
+    let own = world.new_cluster();
+    (1..=2).for_each(|job| world.finish(own, job, "ann"));
+    world.archive.notes.pop();
+    world.views[own].jobs.pop();
+    assert_eq!(world.meaning(own, "ann"), "0/1");
+    world.views[own].expiries.push(Expiry { job: 2, user: "ann".into(), is_lost: false });
+    assert_eq!(world.meaning(own, "ann"), "0/2");
+    world.finish(own, 3, "ann");
+    [1, 3].into_iter().for_each(|job| world.delete(own, job, true));
+    assert_eq!(world.meaning(own, "ann"), "0/2");
 }
 
 #[test]

@@ -68,6 +68,11 @@ impl AuditLog {
         events.into_iter().take(most).cloned().collect()
     }
 
+    /// The events of jobs that have expired.
+    pub fn expiries(&self) -> impl Iterator<Item = &AuditEvent> {
+        self.groups.get(&(None, AuditAction::Expire)).into_iter().flat_map(|it| &it.events)
+    }
+
     /// How many events are kept.
     pub fn len(&self) -> usize {
         self.count

@@ -86,6 +86,11 @@ impl Accounts {
         Ok(self.users.get(&certificate.name).is_some_and(|user| user.admin))
     }
 
+    /// The events of jobs that have expired.
+    pub fn expiries(&self) -> impl Iterator<Item = &AuditEvent> {
+        self.audit.expiries()
+    }
+
     /// What the users' records and the audit events take.
     pub fn metadata(&self) -> Metadata {
         self.metadata_with(self.audit.len(), self.audit.bytes())

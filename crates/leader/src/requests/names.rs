@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditAction, JobId, JobState,
-    name_history::{NameView, NamedJob, NewNote},
+    name_history::{Expiry, NameView, NamedJob, NewNote},
 };
 
 use super::RequestHandler;
@@ -11,6 +11,10 @@ use crate::job::Job;
 
 /// The list is bounded, because the cluster's record is written with every submission.
 const MOST_UNNOTED_DELETIONS: usize = 256;
+/// The event of an expiry ends with one of these, unless the job's model is in the archive. Events are
+/// stored, so these words must stay.
+const UNFINISHED: &str = "; it had not finished";
+const UNARCHIVED: &str = "; its model is in no archive";
 
 impl RequestHandler<'_> {
     pub(super) fn name_view(&self, name: &str) -> NameView {
@@ -29,7 +33,32 @@ impl RequestHandler<'_> {
             notes_fail: self.notes_fail,
             archive: self.accounts.policy().chosen_archive(),
             jobs: jobs.collect(),
+            expiries: self.expiries_of(name),
         }
+    }
+
+    /// Reads from the audit events which jobs of this name have expired, and may have been done.
+    fn expiries_of(&self, name: &str) -> Vec<Expiry> {
+        let expiries = self.accounts.expiries().filter(|it| !it.detail.ends_with(UNFINISHED));
+        let expiries = expiries.filter_map(|event| {
+            let (_, owner) = event.detail.rsplit_once(", owned by ").filter(|it| it.0 == name)?;
+            let (user, is_lost) = (owner.trim_end_matches(UNARCHIVED), owner.ends_with(UNARCHIVED));
+            Some(Expiry { job: event.job?, user: user.to_owned(), is_lost })
+        });
+        expiries.collect()
+    }
+
+    /// What the event of a job's removal says about it.
+    pub(super) fn removal_detail(&self, job: &Job, action: AuditAction) -> String {
+        let is_archived =
+            self.accounts.policy().archive.is_some() && job.progress().archive_address.is_some();
+        let ending = match job.state() {
+            _ if action != AuditAction::Expire || job.submission().name.is_none() => "",
+            JobState::Done if is_archived => "",
+            JobState::Done => UNARCHIVED,
+            _ => UNFINISHED,
+        };
+        job.description() + ending
     }
 
     /// Fails if the archive could never be told that a user has deleted this job.

@@ -64,7 +64,7 @@ impl RequestHandler<'_> {
     /// Deletes a job if it exists, and records who did that and why.
     fn delete(&mut self, id: JobId, user: Option<&str>, action: AuditAction) {
         let Some(job) = self.jobs.remove(id) else { return };
-        let (key, detail) = (job.key(JobKey::Submission), job.description());
+        let (key, detail) = (job.key(JobKey::Submission), self.removal_detail(&job, action));
         self.keep_name_of(&job, action);
         self.record.note_deleted(id, job.submission().nonce);
         self.cluster.log.put(Key::Cluster, self.record);

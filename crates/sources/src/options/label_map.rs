@@ -24,6 +24,9 @@ struct Renames {
     new_names: BTreeSet<String>,
     /// The labels that were paired with themselves. They matter only to [`LabelMap::after`], and are not stored.
     staying: BTreeSet<String>,
+    /// The retired names that a later map has given to another class, each with the name that had replaced it.
+    /// They are not stored either.
+    reused: BTreeMap<String, String>,
 }
 
 impl PartialEq for Renames {
@@ -60,13 +63,16 @@ impl LabelMap {
                 )));
             }
         }
-        Ok(Self::of_checked_pairs(new_by_old))
+        Ok(Self::of_checked_pairs(new_by_old, BTreeMap::new()))
     }
 
-    fn of_checked_pairs(mut new_by_old: BTreeMap<String, String>) -> Self {
+    fn of_checked_pairs(
+        mut new_by_old: BTreeMap<String, String>,
+        reused: BTreeMap<String, String>,
+    ) -> Self {
         let staying = new_by_old.extract_if(.., |old, new| old == new).map(|pair| pair.0).collect();
         let new_names = new_by_old.values().cloned().collect();
-        Self(Arc::new(Renames { new_by_old, new_names, staying }))
+        Self(Arc::new(Renames { new_by_old, new_names, staying, reused }))
     }
 
     /// The map that renames as the `earlier` one does, and then as this one does. A label that this one
@@ -76,7 +82,24 @@ impl LabelMap {
         let is_named = |label: &str| self.mentions(label) || self.0.staying.contains(label);
         let kept = earlier.pairs().filter(|(old, _)| !is_named(old));
         let pairs = kept.map(|(old, new)| (old, self.apply(new))).chain(self.pairs());
-        Self::of_checked_pairs(pairs.map(|(old, new)| (old.to_owned(), new.to_owned())).collect())
+        let owned = |(old, new): (&str, &str)| (old.to_owned(), new.to_owned());
+        let is_reused = |&(old, new): &_| self.0.new_names.contains(old) && self.apply(new) != old;
+        let mut reused = earlier.0.reused.clone();
+        reused.extend(earlier.pairs().filter(is_reused).map(owned));
+        reused.retain(|label, _| !self.0.staying.contains(label));
+        Self::of_checked_pairs(pairs.map(owned).collect(), reused)
+    }
+
+    /// Fails if, in the maps that it was [made of](Self::after), one class has got a name that another has
+    /// given up. Rows with that label could then be of either.
+    pub fn check_one_meaning(&self) -> Result<()> {
+        self.0.reused.first_key_value().map_or(Ok(()), |(label, new)| {
+            Err(Error::bad_input(format!(
+                "an earlier label map renames `{label}` to `{new}`, and a later one gives another class the \
+                 name `{label}`, so it has two meanings; choose another name or, if no row of `{new}` is \
+                 still labelled `{label}`, add the pair `{label},{label}`"
+            )))
+        })
     }
 
     /// The pairs that it was made from, with those that say that a label stays.

@@ -1,0 +1,14 @@
+# A late week replaced a later one
+
+**How it showed.** A first run of `week-2` after `week-3` replaced the later model, and `week-3` could not be run again.
+
+**Cause.** The script ordered weeks by their first calls.
+
+**Fix.** Weeks that differ only in a final number are in its order. Sorting all names was considered, but dates with the day first
+would then have stopped the script for good.
+
+**Test.** `tests/bugs/cases/late-week-replaces-a-later-one.py`.
+
+**Cost.** None is known.
+
+**Found by:** a tester.
