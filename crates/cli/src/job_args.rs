@@ -54,14 +54,21 @@ pub struct JobArgs {
 
 impl JobArgs {
     /// Returns the options in the job file, without the flags.
-    pub fn file(&self) -> Result<(Config, ReadOptions)> {
+    pub fn file(&self) -> Result<job_file::JobFile> {
         Ok(self.config.as_deref().map(job_file::read).transpose()?.unwrap_or_default())
     }
 
     /// Returns the job's configuration from the file and the flags, and the reading options in the
     /// file.
     pub fn config(&self) -> Result<(Config, ReadOptions)> {
-        let (mut file, read) = self.file()?;
+        self.config_over(self.file()?.options)
+    }
+
+    /// Like [`Self::config`], for a file that has been read.
+    pub fn config_over(
+        &self,
+        (mut file, read): (Config, ReadOptions),
+    ) -> Result<(Config, ReadOptions)> {
         let weights = std::mem::take(&mut file.label_weights).into_iter();
         let weights = weights.chain(self.label_weight.iter().cloned());
         file.label_weights = weights.map(|(label, it)| (standard_label(&label), it)).collect();

@@ -5,10 +5,19 @@ use std::{collections::BTreeMap, fs, path::Path};
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_sources::ReadOptions;
+use rotamax_wire::PINNED_RECIPE;
 use toml::{Spanned, Table, Value};
 
+/// What a job file says.
+#[derive(Default)]
+pub struct JobFile {
+    pub options: (Config, ReadOptions),
+    /// Whether it has the key `recipe`.
+    pub pins_recipe: bool,
+}
+
 /// Reads the file. An error names the line.
-pub fn read(path: &Path) -> Result<(Config, ReadOptions)> {
+pub fn read(path: &Path) -> Result<JobFile> {
     let text = fs::read_to_string(path).map_err(|e| Error::bad_input(e).at(path.display()))?;
     let at_byte = |offset: usize, message: &str| {
         let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
@@ -38,5 +47,5 @@ pub fn read(path: &Path) -> Result<(Config, ReadOptions)> {
             options.0 = job_keys.clone().try_into().map_err(at_key)?;
         }
     }
-    Ok(options)
+    Ok(JobFile { options, pins_recipe: job_keys.contains_key(PINNED_RECIPE) })
 }

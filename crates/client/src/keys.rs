@@ -179,7 +179,9 @@ pub(crate) fn given_options(options: &ReadOptions) -> Vec<String> {
 /// Fails if the repeat of a warm start whose parent is gone leaves out an option that the key's job was
 /// given. It would have taken the parent's value, which can no longer be compared.
 pub(crate) fn check_none_is_left_out(job: &NewJob, holder: &KeyedJob) -> Result<()> {
-    match holder.submission.given_options.iter().find(|it| !job.given_options.contains(it)) {
+    let mut given =
+        holder.submission.given_options.iter().filter(|it| *it != rotamax_wire::PINNED_RECIPE);
+    match given.find(|it| !job.given_options.contains(it)) {
         Some(option) => Err(taken_key(holder.job, &format!("that job was given `{option}`"))),
         None => Ok(()),
     }

@@ -47,6 +47,8 @@ pub struct NewJob {
     pub options: ReadOptions,
     /// See [`Submission::given_options`]. [`crate::Client::inherit_options`] sets it.
     pub given_options: Vec<String>,
+    /// Whether the user has named the recipe, so that no upgrade may train the job with another.
+    pub pins_recipe: bool,
     /// The declared limits on the data's size. See [`Submission::bounds`].
     pub bounds: Bounds,
     /// How many nodes hold each slice in memory. If it is `None`, the planner chooses.
@@ -80,6 +82,7 @@ impl NewJob {
             config,
             options: ReadOptions::default(),
             given_options: Vec::new(),
+            pins_recipe: false,
             bounds: Bounds::default(),
             replicas_per_slice: None,
             replicas: 2,
@@ -132,8 +135,10 @@ impl NewJob {
             parent_folder: _,
             validation: _,
             validation_format: _,
-            given_options,
+            mut given_options,
+            pins_recipe,
         } = self.clone();
+        given_options.extend(pins_recipe.then(|| rotamax_wire::PINNED_RECIPE.to_owned()));
         Box::new(Submission {
             key,
             nonce,
@@ -154,7 +159,7 @@ impl NewJob {
             validation: Vec::new(),
             validation_needs: Default::default(),
             validation_format: self.held_out_format(),
-            given_options: given_options.clone(),
+            given_options,
         })
     }
 }

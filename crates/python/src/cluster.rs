@@ -67,6 +67,8 @@ struct Submission {
 impl Submission {
     /// Builds the job. `options` is the JSON of the job's other keywords.
     fn job(&self, options: &str, cluster: &Blocking) -> Result<NewJob> {
+        let pins_recipe =
+            from_json::<serde_json::Value>(options)?.get(rotamax_wire::PINNED_RECIPE).is_some();
         let (config, options, bounds) = parse_options(options)?;
         let user = self.user.as_deref().unwrap_or(cluster.user());
         let max_model_size =
@@ -87,6 +89,7 @@ impl Submission {
             keep_epochs: self.keep_epochs,
             max_model_bytes: max_model_size.transpose()?.map(|size| size.0),
             options,
+            pins_recipe,
             bounds,
             ..NewJob::new(user, config)
         };

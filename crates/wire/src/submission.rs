@@ -11,6 +11,9 @@ use serde_json::Value;
 
 use crate::{JobId, Object, Priority};
 
+/// The option by which a user names the only recipe that may train a job.
+pub const PINNED_RECIPE: &str = "recipe";
+
 /// This limit and the next two keep a job's description under 1 KB, so that the list of all jobs
 /// fits in one message.
 const LONGEST_TEXT_BYTES: usize = 100;
@@ -130,7 +133,8 @@ pub struct Submission {
     pub uploaded_from: Vec<rotamax_sources::DataSource>,
     /// How to read the data.
     pub options: ReadOptions,
-    /// In a warm start, the names of the `options` that were given and not inherited.
+    /// In a warm start, the names of the `options` that were given and not inherited. Any job may also
+    /// have [`PINNED_RECIPE`] here.
     #[serde(default)]
     pub given_options: Vec<String>,
     /// The limits on the data's size that the user has declared. The job is refused if data of that

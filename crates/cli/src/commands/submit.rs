@@ -104,7 +104,8 @@ pub struct PlacementArgs {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let until = if args.wait { Until::Ended } else { Until::Admitted };
-    let (config, read) = args.job.config()?;
+    let file = args.job.file()?;
+    let (config, read) = args.job.config_over(file.options)?;
     let cluster = global.connect()?;
     let user = args.user.as_deref().unwrap_or(cluster.user());
     let key = args.key.as_deref().map(|words| NewJob::key_of(user, words));
@@ -119,6 +120,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         parent,
         parent_folder,
         options: args.read.over(read)?,
+        pins_recipe: file.pins_recipe,
         bounds: args.bounds.into(),
         replicas_per_slice: args.placement.replicas_per_slice,
         replicas: args.placement.replicas,

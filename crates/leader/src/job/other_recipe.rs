@@ -5,7 +5,10 @@
 
 use rotamax_algorithm::{RECIPE, program_with_recipe};
 use rotamax_base::Error;
-use rotamax_wire::record::{JobKey, Progress};
+use rotamax_wire::{
+    PINNED_RECIPE,
+    record::{JobKey, Progress},
+};
 
 use super::Job;
 use crate::{cluster::Cluster, write_log::put};
@@ -41,8 +44,8 @@ impl Job {
     }
 
     /// Sees to an unfinished job of another recipe, which a new leader has just restored. It starts
-    /// afresh with this build's recipe if it has no committed epoch, and is stopped otherwise. A scoring
-    /// job goes on, and the nodes score its staged parts again.
+    /// afresh with this build's recipe if it has no committed epoch and has not named its recipe, and is
+    /// stopped otherwise. A scoring job goes on, and the nodes score its staged parts again.
     pub fn leave_other_recipe(&mut self, cluster: &mut Cluster) {
         if !self.has_other_recipe() || !self.is_active() || self.is_damaged() || self.is_scoring() {
             return;
@@ -50,7 +53,11 @@ impl Job {
         let (id, recipe) = (self.id, self.submission.config.recipe);
         let (epoch, planned) = (self.progress.committed_epoch, self.planned_epochs());
         if epoch == 0 {
-            return self.start_afresh(cluster);
+            let is_pinned = self.submission.given_options.iter().any(|it| it == PINNED_RECIPE);
+            return match self.submission.config.validate() {
+                Err(refusal) if is_pinned => self.fail(cluster, refusal),
+                _ => self.start_afresh(cluster),
+            };
         }
         let error = Error::bad_input(format!(
             "the job was stopped after epoch {epoch} of {planned}, because {} trained it with recipe \
@@ -80,5 +87,27 @@ impl Job {
             (self.key(JobKey::Schedule), None),
         ]);
         cluster.log.announce(format!("job {} starts afresh with recipe {RECIPE}", self.id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        job::JobRecords,
+        testing::{cluster_of, spec, submission},
+    };
+
+    #[test]
+    fn a_waiting_job_takes_the_new_recipe_unless_it_has_named_its_own() {
+        for (given, recipe) in [(None, RECIPE), (Some(PINNED_RECIPE), RECIPE - 1)] {
+            let (cluster, mut submission) = (&mut cluster_of([spec(0)]), submission());
+            submission.config.recipe = RECIPE - 1;
+            submission.given_options.extend(given.map(str::to_owned));
+            let mut job =
+                Job::restored(1, JobRecords::new(submission, Progress::default()), cluster);
+            job.leave_other_recipe(cluster);
+            assert_eq!((job.submission.config.recipe, job.is_active()), (recipe, given.is_none()));
+        }
     }
 }

@@ -72,7 +72,7 @@ pub enum Clue {
     UnknownLaterLabel,
     /// In a query, a line has one of the model's labels.
     KnownLabel,
-    /// The label map has renamed a row's label.
+    /// The job's own label map has renamed a row's label.
     RenamedLabel,
 
     /// A quoted value that is read has kept two backslashes, which is how Spark writes one.

@@ -253,6 +253,8 @@ pub struct PieceReader<'a> {
     uncomposed_text: bool,
     missing_labels: MissingLabels,
     label_map: LabelMap,
+    /// The pairs that are not inherited, if some are.
+    own_label_map: Option<LabelMap>,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
     /// See [`Self::dialect`] and [`Self::take_warning`].
@@ -333,6 +335,7 @@ impl<'a> PieceReader<'a> {
             uncomposed_text: options.uncomposed_text,
             missing_labels: MissingLabels::of(options),
             label_map: options.label_map.clone(),
+            own_label_map: options.own_label_map.clone(),
             memory_limit: None,
             decoder,
             dialect,
@@ -385,8 +388,11 @@ impl<'a> PieceReader<'a> {
             if self.missing_labels.contains(&row.label) {
                 row.label.clear();
             } else if let Some(new) = self.label_map.new_name(&row.label) {
+                let is_own = self.own_label_map.iter().all(|it| it.new_name(&row.label).is_some());
                 new.clone_into(&mut row.label);
-                self.note_all(Clues::of(Clue::RenamedLabel));
+                if is_own {
+                    self.note_all(Clues::of(Clue::RenamedLabel));
+                }
             }
             row.tidy().map_err(ReadError::BadRow)?;
         } else if let Some(change) = change_of(&self.file) {

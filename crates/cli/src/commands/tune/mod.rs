@@ -129,7 +129,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     ModelWriter::check_destination(&args.out)?;
     global.check_output(&args.out, &[&args.data[..], &args.validation].concat(), &[])?;
     let (config, read) = args.job.config()?;
-    let in_file = args.job.file()?;
+    let in_file = args.job.file()?.options;
     let mut read = args.read.over(read)?;
     if args.warm_start.is_some() && args.validation.is_empty() {
         return Err(Error::bad_input(
