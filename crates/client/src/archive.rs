@@ -11,6 +11,7 @@ use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_s3, guard};
 use rotamax_model::{Folder, Parts};
 use rotamax_sources::bucket::{Key, names_under};
 use rotamax_wire::{
+    JobId,
     archive::{ArchivedModel, ChosenArchive, MARK, PARENTS, file_name},
     name_history::{CLUSTERS, NOTES, NewNote, Note},
 };
@@ -75,6 +76,15 @@ impl Archive {
         let Some(last) = found.pop() else { return failure.map_or(Ok(None), Err) };
         let is_whole = |it: &PathBuf| Folder::check_whole(it, Parts::WithoutNormalizers).is_ok();
         Ok(Some(found.into_iter().find(is_whole).unwrap_or(last)))
+    }
+
+    /// Returns the model that has this fingerprint, if a job of this number has trained it.
+    pub(crate) fn find_of_job(&self, fingerprint: Digest, job: JobId) -> Result<Option<PathBuf>> {
+        let models = models_among(self.entries(None).map_err(unreadable)?);
+        match models.iter().any(|(it, _)| it.job == job && it.fingerprint == fingerprint.short()) {
+            true => self.find(fingerprint, None),
+            false => Ok(None),
+        }
     }
 
     /// Lists all that a cluster's archive has of a name.

@@ -193,8 +193,12 @@ impl Blocking {
         }
         if let Some(holder) = holder.filter(|it| it.submission.parent.is_none())
             && let Some((uploaded, archive)) = holder.submission.config.parent.zip(self.archive()?)
-            && let Some(path) =
-                archive.find(uploaded, Some(split_epoch(text).map_or(text, |it| it.0)))?
+            && let Some(path) = match text.parse::<ModelName>() {
+                Ok(numbered) => archive.find_of_job(uploaded, numbered.job)?,
+                Err(_) => {
+                    archive.find(uploaded, Some(split_epoch(text).map_or(text, |it| it.0)))?
+                }
+            }
         {
             return Ok(FoundModel::Folder { path, job: None });
         }
