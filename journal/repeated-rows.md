@@ -61,3 +61,33 @@ At first each copy counted in the fit. The oversampled classes then decided it, 
 **Two kinds of data need opposite rules here.** A log of queries has copies because some queries are popular, and new rows will be copies too. A join with the same
 counts gives the very same file. We drew 40,000 rows of WordNet by popularity, and tested on further draws. The log-loss rose from 0.905 by 5%, and from 0.246 by 34% with a
 steeper popularity. Top-1 stayed, and the mean probability fell 9 points under it. We chose the rule that errs towards doubt.
+
+## Rows that recur
+
+That choice was far worse than WordNet had shown. If nothing predicts the label of an unseen product, the fit on unseen products flattens every answer.
+
+Most joins can be told from draws after all, by the bound on the counts above. Recipe 10 applies it to all data, after dividing the counts by their common divisor.
+If it is broken, groups are held out whole, as before. Otherwise a share `r` of the groups is held out row by row, where `r` is the share of the distinct rows that occur more than once.
+The counts are those of a sample of 1,024 distinct rows, without labels and weights. Where groups consist of variants, they are those of 1,024 distinct texts and vectors.
+
+Geometric and Poisson counts keep the bound, and both a join and a log can give them. No rule is right for both, so we looked for the least harm. Cells have
+the mean probability less the top-1, and the log-loss, on new rows from one run. Joins are of 15,000 rows of WordNet, and are tested on other rows. Orders are tested on further draws.
+
+| Data | 0.6.0, all alone | 0.7.0, `r` = 0 | `r` as counted | **Halved if features outnumber distinct rows** |
+|---|---|---|---|---|
+| Join, one to six copies | +27.3, 2.646 | +8.0, 2.175 | +8.0, 2.175 | +8.0, 2.175 |
+| Join, 1 + Poisson(2) | +26.2, 2.578 | +6.8, 2.162 | +6.8, 2.162 | +6.8, 2.162 |
+| Join, geometric with mean 3 | +22.0, 2.461 | +7.0, 2.171 | +14.4, 2.267 | +10.7, 2.211 |
+| Join, 1 + Poisson(5) | +33.5, 3.046 | +8.2, 2.198 | +30.2, 2.829 | +16.8, 2.312 |
+| Small classes oversampled | +27.4, 2.723 | −5.7, 2.192 | +9.9, 2.221 | +2.2, 2.178 |
+| Orders, four categories, random labels, 10 a product | −0.4, 0.004 | −86.0, 1.973 | −0.4, 0.004 | −0.4, 0.004 |
+| The same, 3 a product | −9.1, 0.460 | −80.4, 2.045 | −20.6, 0.551 | −20.6, 0.551 |
+| The same, by Zipf's law | −3.2, 0.144 | −83.5, 1.965 | −6.7, 0.173 | −6.7, 0.173 |
+| Orders, WordNet by Zipf's law | −0.3, 0.556 | −14.4, 0.681 | −2.7, 0.566 | −4.9, 0.585 |
+| Orders, texts with random labels, a shop and a day | −0.8, 0.149 | −85.7, 2.223 | −1.9, 0.149 | −11.2, 0.241 |
+| Orders, 600 vectors | −59.3, 0.966 | −83.0, 1.893 | −3.1, 0.080 | −3.1, 0.080 |
+
+Halving `r` for all data failed: the four categories were then at −38.6, and the vectors at −45.4. With few features, learnt and unseen rows get scores of the same size, so no
+calibration suits both. With many, the learnt rows have the larger scores.
+
+The worst cases that are left, +16.8 and −20.6, both have Poisson-like counts, and want opposite rules.

@@ -11,4 +11,5 @@
 
 **The test.** `test_uneven_copies_are_held_out_together` and `test_hundreds_of_copies`.
 
-**The cost.** If new rows are mostly copies of old ones, their probabilities are now too low. That entry has the figures.
+**The cost.** If new rows are mostly copies of old ones, their probabilities are now too low. That entry has the figures, and
+[recipe 10 mends most of it](recurring-rows-get-too-unsure-answers.md).

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from .clusters import run, synth
-from .drawn import quality, repeated, split, texts, train, vectors
+from .drawn import quality, repeated, split, take, texts, train, vectors
 
 
 def test_hundreds_of_copies() -> None:
@@ -33,6 +33,25 @@ def test_variants_of_a_row_are_held_out_together() -> None:
     table = repeated(texts(7000, 20, 0.2), 3)
     known, new = split(table | {"size": np.resize(["S", "M", "L"], 21_000)}, 12_000)
     assert abs(quality(train(known), new).excess) < 0.08
+
+
+@pytest.mark.parametrize("other", [None, "size", "weight"])
+@pytest.mark.parametrize("subject", ["text", "vector"])
+def test_orders_of_known_products_get_sure_answers(subject: str, other: str | None) -> None:
+    """Nothing predicts the label of a product that the model has not learnt."""
+    draw = np.random.default_rng(0)
+    labels = draw.integers(10, size=400)
+    columns = texts(400, 10, 0.2) | {"vector": vectors(labels, 200, 0.0)}
+    orders = take({"label": labels, subject: columns[subject]}, draw.integers(400, size=8000))
+    others = {"size": draw.integers(8, size=8000).astype(str), "weight": draw.uniform(1, 2, 8000)}
+    known, new = split(orders | ({other: others[other]} if other else {}), 4000)
+    assert abs(quality(train(known), new).excess) < 0.15
+
+
+def test_a_join_with_counts_like_those_of_chance_is_not_far_too_sure() -> None:
+    known, new = split(texts(9000, 20, 0.2), 4000)
+    counts = np.random.default_rng(0).geometric(1 / 3, 4000)
+    assert abs(quality(train(repeated(known, counts)), new).excess) < 0.12
 
 
 def test_copies_of_vectors_do_no_harm() -> None:

@@ -24,4 +24,16 @@ pub struct Copies {
     pub former_weights: [f32; 2],
     /// The rows' sample weights.
     pub weights: WeightHistogram,
+    /// It is zero in data that a release before 0.8.0 has stored.
+    pub recurrence: Recurrence,
+}
+
+/// How far rows recur by themselves, so that new rows will be like old ones. Each number is the share of
+/// the distinct ones that are expected again. It is zero if their counts show that they were repeated on purpose.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recurrence {
+    /// The share for whole rows, without their labels and weights.
+    pub of_rows: f32,
+    /// The share for the rows' *subjects*, which are their texts and vectors.
+    pub of_subjects: f32,
 }

@@ -68,7 +68,7 @@ pub use columns::{
 };
 pub use combine::Combiner;
 pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
-pub use copies::Copies;
+pub use copies::{Copies, Recurrence};
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use lap::{LapPart, LapRunner, MassList};
 pub use layout::{BlockLayout, Layout};

@@ -11,6 +11,9 @@
 //! learnt ones too, so each is held out alone. The labels tell the two apart, because rows that were
 //! repeated agree on theirs. No key covers the label: to hold out only those of some equal rows that have
 //! one label would teach the model that they never have it. `journal/repeated-rows.md` has the measurements.
+//!
+//! Orders of known products agree on their labels too. One block cannot tell them from repeated rows, so
+//! ingest does that: see [`crate::Recurrence`].
 
 use rotamax_kernel::mix;
 
@@ -28,13 +31,21 @@ const TELLING_FEATURES: usize = 5;
 const MOST_MIXED: f64 = 1.0 / 3.0;
 const MOST_MIXED_IF_SHORT: f64 = 1.0 / 8.0;
 
-/// Returns the key of each row's group, or `None` if the block's rows are equal only by chance.
+/// The groups of one example block's rows.
+pub(crate) struct Groups {
+    /// The key of each row's group.
+    pub keys: Vec<u64>,
+    /// Whether the rows of a group are mostly variants of each other, and not copies.
+    pub are_variants: bool,
+}
+
+/// Returns the rows' groups, or `None` if the block's rows are equal only by chance.
 /// `frequency_steps` are the data's, and `share_of` gives the share of its `all_rows` that a class has.
-pub(crate) fn keys(
+pub(crate) fn find(
     block: &ExampleBlock,
     (frequency_steps, all_rows): (&[u32], u64),
     share_of: impl Fn(u32) -> f64,
-) -> Option<Vec<u64>> {
+) -> Option<Groups> {
     let [mut whole, mut by_rare_features, mut by_vectors] = [const { Vec::new() }; 3];
     let (mut classes, mut features, mut values) = (Vec::new(), Vec::new(), Vec::new());
     let (mut has_weights, mut has_vectors) = (false, false);
@@ -55,15 +66,20 @@ pub(crate) fn keys(
     let judge = |keys: Vec<u64>| (Agreement::of(&keys, &classes, &share_of), keys);
     let looser = [by_rare_features, by_vectors].into_iter().filter(|keys| *keys != whole);
     let looser = looser.map(judge).filter(|(it, _)| it.shows_repeats(MOST_MIXED));
-    if let Some((_, keys)) = looser.max_by_key(|(agreement, _)| agreement.further_rows) {
-        return Some(keys);
-    }
+    let loosest = looser.max_by_key(|(agreement, _)| agreement.further_rows);
     let (agreement, keys) = judge(whole);
+    if let Some((loose, keys)) = loosest {
+        return Some(Groups {
+            keys,
+            are_variants: loose.further_rows > 2 * agreement.further_rows,
+        });
+    }
     // A weight may be the count of all the equal rows that have one label.
     let are_counted = has_weights && agreement.further_rows == 0;
     let are_short = !has_vectors && block.nonzeros() < (TELLING_FEATURES * block.rows()) as u64;
     let most_mixed = if are_short { MOST_MIXED_IF_SHORT } else { MOST_MIXED };
-    (agreement.shows_repeats(most_mixed) || are_counted).then_some(keys)
+    (agreement.shows_repeats(most_mixed) || are_counted)
+        .then_some(Groups { keys, are_variants: false })
 }
 
 /// A hash that does not depend on the order of the `members`.

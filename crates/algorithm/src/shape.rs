@@ -214,7 +214,8 @@ impl DataStats {
     /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack some of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + 15]].concat()).map_err(Error::damaged)
+        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + size_of::<Copies>()]].concat())
+            .map_err(Error::damaged)
     }
 
     /// How many rows there are without their copies.

@@ -137,24 +137,47 @@ impl CopyCounts {
         self.several.values().copied().fold(self.single, u64::saturating_add)
     }
 
-    /// Works out [`rotamax_algorithm::Copies::repeats`] and `fewest_repeats`.
-    ///
-    /// Let `n(k)` distinct rows have exactly `k` copies. If rows are drawn independently, from whatever
-    /// distribution, then `k·n(k)² ≤ (k + 1)·n(k − 1)·n(k + 1)` in expectation. New rows will then be
-    /// copies as often as these are. The rows count as repeated if nine in ten have copies, and the counts
-    /// clearly break that rule. The counts must also have only one peak. With several, as at 2, 4 and 6,
-    /// many rows were equal even before they were repeated.
-    pub fn repeats(&self) -> [u32; 2] {
-        /// Three standard deviations of the square root of a count.
-        const NOISE: f64 = 1.5;
+    /// For each number of copies, how many distinct rows have it.
+    fn histogram(&self) -> BTreeMap<u32, u64> {
         let mut exactly = self.several.clone();
         exactly.extend((self.single > 0).then_some((1, self.single)));
-        let root = |k: u32| exactly.get(&k).map_or(0.0, |&rows| (rows as f64).sqrt());
-        let breaks_rule = |&k: &u32| {
-            let (least, factor) = ((root(k) - NOISE).max(0.0), (1.0 + 1.0 / f64::from(k)).sqrt());
-            let [below, above] = [k.wrapping_sub(1), k.wrapping_add(1)].map(root);
-            least * least > factor * (below + NOISE) * (above + NOISE)
-        };
+        exactly
+    }
+
+    /// The histogram as it was before all the data was repeated, if it was.
+    fn lowest_terms(&self) -> BTreeMap<u32, u64> {
+        let histogram = self.histogram();
+        let divisor = histogram.keys().fold(0, |mut a, &(mut b)| {
+            while b > 0 {
+                (a, b) = (b, a % b);
+            }
+            a
+        });
+        histogram.into_iter().map(|(copies, rows)| (copies / divisor, rows)).collect()
+    }
+
+    /// Whether the rows may have been drawn independently, and then perhaps all repeated equally often.
+    pub fn may_be_by_chance(&self) -> bool {
+        !is_beyond_chance(&self.lowest_terms())
+    }
+
+    /// The share of the distinct rows that have been drawn more than once, or zero unless they
+    /// [`Self::may_be_by_chance`].
+    pub fn recurring_share(&self) -> f32 {
+        let recurring: u64 = self.lowest_terms().range(2..).map(|it| it.1).sum();
+        if self.may_be_by_chance() {
+            recurring as f32 / self.distinct_rows().max(1) as f32
+        } else {
+            0.0
+        }
+    }
+
+    /// Works out [`rotamax_algorithm::Copies::repeats`] and `fewest_repeats`.
+    ///
+    /// The rows count as repeated if nine in ten have copies, and their histogram [`is_beyond_chance`]. It must
+    /// also have only one peak. With several, as at 2, 4 and 6, many rows were equal even before they were repeated.
+    pub fn repeats(&self) -> [u32; 2] {
+        let exactly = self.histogram();
         let quarter = exactly.values().max().map_or(0, |most| most / 4);
         let common = Vec::from_iter(exactly.iter().filter(|it| *it.1 > quarter).map(|it| *it.0));
         let has_one_peak = common.windows(2).all(|pair| pair[0] + 1 == pair[1]);
@@ -164,14 +187,39 @@ impl CopyCounts {
             (rows_so_far > tenth).then_some(copies)
         });
         match least.zip(exactly.keys().next()) {
-            Some((least @ 2.., &fewest))
-                if has_one_peak && self.several.keys().any(breaks_rule) =>
-            {
+            Some((least @ 2.., &fewest)) if has_one_peak && is_beyond_chance(&exactly) => {
                 [least, fewest]
             }
             _ => [0; 2],
         }
     }
+}
+
+/// Takes each distinct row's number of copies.
+impl FromIterator<u32> for CopyCounts {
+    fn from_iter<I: IntoIterator<Item = u32>>(rows: I) -> Self {
+        let mut counts = Self::default();
+        for copies in rows {
+            match copies {
+                ..2 => counts.single += 1,
+                _ => *counts.several.entry(copies).or_default() += 1,
+            }
+        }
+        counts
+    }
+}
+
+/// Whether rows clearly were not drawn independently, if `n(k)` distinct ones have `exactly` `k` copies.
+/// Draws from any distribution give `k·n(k)² ≤ (k + 1)·n(k − 1)·n(k + 1)` in expectation.
+fn is_beyond_chance(exactly: &BTreeMap<u32, u64>) -> bool {
+    /// Three standard deviations of the square root of a count.
+    const NOISE: f64 = 1.5;
+    let root = |k: u32| exactly.get(&k).map_or(0.0, |&rows| (rows as f64).sqrt());
+    exactly.range(2..).any(|(&k, _)| {
+        let (least, factor) = ((root(k) - NOISE).max(0.0), (1.0 + 1.0 / f64::from(k)).sqrt());
+        let [below, above] = [k - 1, k.wrapping_add(1)].map(root);
+        least * least > factor * (below + NOISE) * (above + NOISE)
+    })
 }
 
 #[cfg(test)]

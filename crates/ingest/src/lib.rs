@@ -39,6 +39,7 @@ mod packed_ranks;
 mod parser;
 mod pipeline;
 mod radix;
+mod recurrence;
 mod rescaler;
 mod rows_hash;
 mod sample;

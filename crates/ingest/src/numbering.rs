@@ -527,6 +527,7 @@ impl NumberedFeatures {
         let copies = Copies {
             repeats,
             fewest_repeats,
+            recurrence: summary.recurrence.recurrence(&copy_counts, chosen.features),
             distinct_rows: copy_counts.distinct_rows(),
             vectors: summary.vectors.iter().map(|it| [it.rows(), it.distinct()]).collect(),
             former_weights: [0.0; 2],

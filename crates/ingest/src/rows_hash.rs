@@ -15,6 +15,8 @@ pub(crate) struct RowHash {
     pub label: LabelHash,
     /// A hash of all but the label, which stays the same if the class is renamed.
     pub unlabelled: u64,
+    /// A hash of all but the label and the weight.
+    pub features: u64,
 }
 
 impl RowHash {
@@ -31,12 +33,13 @@ impl RowHash {
         };
         let values = xxh3_128_with_seed(cast_slice(&row.values[ones..]), seed);
         let keys = xxh3_128(cast_slice(&row.keys));
-        let seed = row.vectors.hash_with(keys as u64 ^ weight);
-        Self {
-            row: keys ^ values,
-            label,
-            unlabelled: xxh3_64_with_seed(cast_slice(&row.values[ones..]), seed),
-        }
+        let with_weight = |weight: f32| {
+            let seed = row.vectors.hash_with(keys as u64 ^ u64::from(weight.to_bits()));
+            xxh3_64_with_seed(cast_slice(&row.values[ones..]), seed)
+        };
+        let unlabelled = with_weight(row.weight);
+        let features = if row.weight == 1.0 { unlabelled } else { with_weight(1.0) };
+        Self { row: keys ^ values, label, unlabelled, features }
     }
 
     pub fn halves(self) -> (u64, u64) {

@@ -10,6 +10,7 @@ use rotamax_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::Summary;
+use crate::recurrence::RecurrenceSample;
 
 /// With this many hashes, the number of labels has a standard error of a fifth.
 const HASHES: usize = 32;
@@ -55,11 +56,12 @@ impl SummarySketch {
     pub fn of(summary: &Summary) -> Self {
         let mut sketch = Self::default();
         summary.labels.keys().for_each(|label| sketch.note_label(label));
-        let Summary { labels, numbers, by_class, row_sample, .. } = summary;
+        let Summary { labels, numbers, by_class, row_sample, recurrence, .. } = summary;
         let other_bytes = summary.memory_bytes() - labels.memory_bytes();
         let (vector_bytes, full_vector_bytes) = summary.vector_sample_bytes();
         let growth = full_vector_bytes.saturating_sub(vector_bytes)
             + (RowSample::bytes_for(u64::MAX) as usize).saturating_sub(row_sample.memory_bytes())
+            + (RecurrenceSample::FULL_BYTES - recurrence.memory_bytes())
             + numbers.full_bytes().saturating_sub(numbers.memory_bytes())
             + by_class.full_bytes().saturating_sub(by_class.memory_bytes());
         Self {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     labels::Labels,
+    recurrence::RecurrenceSample,
     sample::Sample,
     suspects::{Mark, Suspect},
     vectors::VectorSummary,
@@ -55,6 +56,7 @@ pub struct Summary {
     pub(crate) lists: Option<Lists>,
     pub(crate) labels: Labels,
     pub(crate) row_sample: RowSample,
+    pub(crate) recurrence: RecurrenceSample,
     pub(crate) weights: WeightCounts,
     /// The sum of the squares of the rows' lengths. See [`crate::Numbered::row_spread`].
     pub(crate) squared_lengths: u64,
@@ -123,6 +125,7 @@ impl Summary {
         self.lists = Lists::common(self.lists, other.lists);
         self.labels.merge(&other.labels);
         self.row_sample.merge(&other.row_sample);
+        self.recurrence.merge(other.recurrence);
         self.weights.merge(other.weights);
         for (bucket, rows) in other.norms {
             let total = self.norms.entry(bucket).or_default();
@@ -243,6 +246,7 @@ impl Summary {
     pub fn memory_bytes(&self) -> usize {
         self.labels.memory_bytes()
             + self.row_sample.memory_bytes()
+            + self.recurrence.memory_bytes()
             + self.weights.memory_bytes()
             + self.norms.len() * 24
             + self.index_names.memory_bytes()

@@ -10,6 +10,7 @@ use rotamax_base::Result;
 use crate::{
     Summary,
     labels::LabelTotal,
+    recurrence::RecurrenceSample,
     rows_hash::RowHash,
     summary::{is_unit_length, may_have_tiny_column, norm_bucket},
     suspects::{Mark, Suspect},
@@ -100,7 +101,7 @@ impl SummaryBuilder {
 
     /// How large the builder is after the rows so far, and how it has been growing.
     pub fn growth(&self) -> SummaryGrowth {
-        let Summary { numbers, by_class, row_sample, .. } = &self.summary;
+        let Summary { numbers, by_class, row_sample, recurrence, .. } = &self.summary;
         let rows = self.summary.rows().max(1);
         let has_many =
             self.label_names.len() >= MANY_LABELS || self.label_bytes() >= MANY_LABEL_BYTES;
@@ -111,6 +112,7 @@ impl SummaryBuilder {
             (by_class.memory_bytes(), by_class.full_bytes()),
             self.summary.vector_sample_bytes(),
             (row_sample.memory_bytes(), RowSample::bytes_for(u64::MAX) as usize),
+            (recurrence.memory_bytes(), RecurrenceSample::FULL_BYTES),
         ];
         let parts = parts.map(|(bytes, most_bytes)| (bytes as u64, most_bytes as u64));
         SummaryGrowth { rows, bytes: self.memory_bytes() as u64, parts }
@@ -122,6 +124,7 @@ impl SummaryBuilder {
     pub fn add(&mut self, row: &RawRow, hash: RowHash, place: impl Fn() -> Place) -> u64 {
         let key = self.add_label(row, hash, &place);
         self.summary.row_sample.offer(hash.unlabelled, key);
+        self.summary.recurrence.offer(row, hash);
         self.summary.weights.add(row.weight);
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
@@ -270,7 +273,7 @@ pub(crate) struct SummaryGrowth {
     rows: u64,
     bytes: u64,
     /// The size of each part that grows with the rows, and the size at which it stops.
-    parts: [(u64, u64); 5],
+    parts: [(u64, u64); 6],
 }
 
 impl SummaryGrowth {

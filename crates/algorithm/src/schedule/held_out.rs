@@ -12,10 +12,13 @@ const MOST_WEIGHT: f32 = 12.0;
 /// Goes through the rows of one example block.
 pub(super) struct HeldOutRows<'a> {
     schedule: &'a Schedule,
-    /// The seed of the draws.
-    seed: u64,
-    /// The [`row_groups::keys`], unless each row is drawn alone.
+    /// The seed of the draws for single rows.
+    seed_of_rows: u64,
+    /// The keys of the [`row_groups`], unless each row is drawn alone.
     keys: Option<Vec<u64>>,
+    /// The share of those groups whose rows are drawn alone all the same. They stand for the new rows that
+    /// will be like old ones.
+    recurring_share: f64,
     /// How many rows a group has on average.
     copies: f32,
     measured: Vec<BlendRow>,
@@ -29,20 +32,25 @@ pub(super) struct HeldOutRows<'a> {
 impl<'a> HeldOutRows<'a> {
     /// Starts on the `block` that has this `index`.
     pub fn new(schedule: &'a Schedule, index: u32, block: &ExampleBlock) -> Self {
-        let Schedule { recipe, layout, seed, .. } = schedule;
+        let Schedule { recipe, layout, seed, recurrence, .. } = schedule;
         let rows = layout.shape.rows;
         let share_of = |class: u32| {
             let rule = schedule.class_rules.get(class as usize);
             rule.map_or(0.0, |rule| f64::from(rule.rows()) / rows as f64)
         };
         let copies = schedule.mean_copies.filter(|_| recipe.hold_out.share > 0.0);
-        let keys =
-            copies.and_then(|_| row_groups::keys(block, (&recipe.frequency_steps, rows), share_of));
+        let groups =
+            copies.and_then(|_| row_groups::find(block, (&recipe.frequency_steps, rows), share_of));
+        let are_variants = groups.as_ref().is_some_and(|it| it.are_variants);
+        let recurring_share =
+            if are_variants { recurrence.of_subjects } else { recurrence.of_rows };
+        let keys = groups.map(|it| it.keys);
         let copies = copies.filter(|_| keys.is_some()).unwrap_or(1.0);
         let most_measured = layout.blend_rows(block.rows() as u64) as usize;
         Self {
             schedule,
-            seed: if keys.is_some() { mix(*seed) } else { hash_words(&[*seed, index.into()]) },
+            seed_of_rows: hash_words(&[*seed, index.into()]),
+            recurring_share: recurring_share.into(),
             keys,
             copies,
             measured: Vec::new(),
@@ -55,12 +63,11 @@ impl<'a> HeldOutRows<'a> {
     /// Returns whether the `row` that has this `number` and this `weight` is held out.
     pub fn consider(&mut self, number: usize, row: Row, weight: f32) -> bool {
         let Some(fit) = &self.schedule.blend_fit else { return false };
-        let key = self.keys.as_ref().map_or(number as u64, |keys| keys[number]);
-        let (draw, rule) =
-            (mix(self.seed.wrapping_add(key)), &self.schedule.class_rules[row.class as usize]);
-        let is_held_out = (draw as f64 / u64::MAX as f64) < self.share_for(row)
+        let (draw, copies) = self.draw(number);
+        let rule = &self.schedule.class_rules[row.class as usize];
+        let is_held_out = as_share(draw) < self.share_for(row)
             && rule.may_hold_out
-            && (rule.rows() / self.copies).round() >= FEWEST_ROWS_TO_SPARE_ONE as f32;
+            && (rule.rows() / copies).round() >= FEWEST_ROWS_TO_SPARE_ONE as f32;
         if weight == 0.0 || (fit.on_held_out_rows && !is_held_out) {
             return is_held_out;
         }
@@ -72,6 +79,15 @@ impl<'a> HeldOutRows<'a> {
             self.measured.push(BlendRow { row: number as u32, weight: weight.min(MOST_WEIGHT) });
         }
         is_held_out
+    }
+
+    /// Returns the random number of the row with this `number`, and how many rows share one on average.
+    fn draw(&self, number: usize) -> (u64, f32) {
+        let seed = mix(self.schedule.seed);
+        match self.keys.as_ref().map(|keys| mix(seed.wrapping_add(keys[number]))) {
+            Some(draw) if as_share(mix(draw)) >= self.recurring_share => (draw, self.copies),
+            _ => (mix(self.seed_of_rows.wrapping_add(number as u64)), 1.0),
+        }
     }
 
     /// The share that is held out of the rows which have this one's vectors.
@@ -97,4 +113,9 @@ impl<'a> HeldOutRows<'a> {
         self.measured.iter_mut().for_each(|row| row.weight = row.weight / total * count);
         self.measured
     }
+}
+
+/// Turns a random number into one from 0 to 1.
+fn as_share(draw: u64) -> f64 {
+    draw as f64 / u64::MAX as f64
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::normalizers::LossSum;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, DataStats, InheritedColumns, Layout, Limit,
-    Novelty, ParentBlock, RECIPE, Shape,
+    Novelty, ParentBlock, RECIPE, Recurrence, Shape,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
@@ -90,6 +90,8 @@ pub struct Schedule {
     /// See [`mean_copies`].
     #[serde(skip)]
     mean_copies: Option<f32>,
+    #[serde(skip)]
+    recurrence: Recurrence,
     /// How many copies a row is learnt as, on average, because of its weight.
     #[serde(skip)]
     mean_weight: f64,
@@ -190,6 +192,7 @@ impl Schedule {
             repeats: 0,
             vector_facts,
             mean_copies: mean_copies(stats),
+            recurrence: stats.copies.recurrence,
             mean_weight: weights.mean / weights.unit,
             balancing: balancing(config, stats),
             warm_steps: steps.of_inherited_classes(novelty),

@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 
 use super::Schedule;
-use crate::{config::check_stored_recipe, recipe::WarmSteps};
+use crate::{Recurrence, config::check_stored_recipe, recipe::WarmSteps};
 
 /// [`Schedule::stand_in_bytes`] start with this, which is no recipe's number.
 const STAND_IN: u32 = 0;
@@ -19,6 +19,9 @@ impl Schedule {
         if self.recipe_number >= 9 {
             let since_recipe_9 = (self.mean_copies, self.mean_weight, &self.vector_facts);
             front = front.and_then(|bytes| postcard::to_extend(&since_recipe_9, bytes));
+        }
+        if self.recipe_number >= 10 {
+            front = front.and_then(|bytes| postcard::to_extend(&self.recurrence, bytes));
         }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
@@ -53,6 +56,10 @@ impl Schedule {
             ..9 => ((None, 1.0, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
+        let (recurrence, rest) = match recipe_number {
+            ..10 => (Recurrence::default(), rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         let mut schedule = Self {
             limits,
@@ -61,6 +68,7 @@ impl Schedule {
             repeats,
             balancing,
             mean_copies,
+            recurrence,
             mean_weight,
             vector_facts,
             ..schedule
