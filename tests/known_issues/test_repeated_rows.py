@@ -72,3 +72,21 @@ def test_copies_of_every_row_do_not_change_the_features() -> None:
         return sorted(json.loads(Path("model/words.json").read_text()))
 
     assert terms(3) == terms(1001)
+
+
+def test_terms_with_one_key_stay_apart() -> None:
+    """Rows that differ only in these two words must not pass for copies."""
+    twins = ["fjhndpjnjncclhej", "kmncgnbnpfjbhhbj"]
+    lines = [f"c{row % 3}\tred {twin} w{row % 5}\n" for twin in twins for row in range(40)]
+
+    def fingerprint(*files: list[str]) -> str:
+        paths = [Path(f"part-{number}.tsv") for number in range(len(files))]
+        for path, its_lines in zip(paths, files, strict=True):
+            path.write_text("".join(its_lines))
+        return str(
+            run("train", *paths, "--ngrams", 2, "--threads", 2, "--out", "model")["fingerprint"]
+        )
+
+    assert fingerprint(lines) == fingerprint(lines[::-1]) == fingerprint(lines[40:], lines[:40])
+    terms = Path("model/words.json").read_text()
+    assert all(f"red {twin}" in terms and f"{twin} w0" in terms for twin in twins)

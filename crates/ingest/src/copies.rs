@@ -27,6 +27,7 @@ pub(crate) struct ListedRows {
     marked_check: u32,
     /// How many rows it stands for. A chunk that has more of them has several entries.
     pub copies: u8,
+    padding: u16,
 }
 
 impl ListedRows {
@@ -86,7 +87,7 @@ pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
     let equal_rows = rows.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
     let entry = |equal: &[(u64, u32, u32)]| {
         let (hash, marked_check, _) = equal[0];
-        ListedRows { hash, marked_check, copies: equal.len() as u8 }
+        ListedRows { hash, marked_check, copies: equal.len() as u8, padding: 0 }
     };
     let mut entries = Vec::with_capacity(rows.len());
     entries.extend(equal_rows.flat_map(|equal| equal.chunks(u8::MAX.into())).map(entry));

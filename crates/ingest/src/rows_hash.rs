@@ -39,7 +39,10 @@ impl RowHash {
         };
         let unlabelled = with_weight(row.weight);
         let features = if row.weight == 1.0 { unlabelled } else { with_weight(1.0) };
-        Self { row: keys ^ values, label, unlabelled, features }
+        let places = row.text.iter().flat_map(|terms| &terms.places);
+        let checks =
+            places.fold(0_u32, |all, it| all.wrapping_mul(5).wrapping_add(it.check.into()));
+        Self { row: keys ^ values ^ u128::from(checks) << 64, label, unlabelled, features }
     }
 
     pub fn halves(self) -> (u64, u64) {

@@ -111,7 +111,7 @@ struct Total {
 /// Adds up the entries of one bucket after another.
 #[derive(Default)]
 struct BucketCounter {
-    /// For each term, one more than its place in `totals`.
+    /// For each term, its check, above one more than its place in `totals`.
     places: Table<u64, 20>,
     terms: usize,
     /// It is longer than there are terms, so that a total can be written before it is known to be new.
@@ -136,12 +136,14 @@ impl BucketCounter {
             listed.iter().for_each(|term| places.prefetch(term.hash()));
             let mut places = places.finder();
             reply.extend(listed.iter().map(|&term| {
-                let (slot, serial) = (places.find(term.hash()), first_serial + terms as u32);
+                let check = u64::from(term.check());
+                let slot = places.find(term.hash(), |value| value >> 32 == check);
+                let serial = first_serial + terms as u32;
                 let new = u32::from(slot.is_free());
                 totals[terms] = Total { term, rows: 0, largest: term.largest(), serial };
                 terms += new as usize;
-                slot.value |= u64::from(new * terms as u32);
-                prefetch(totals.as_ptr().wrapping_add(slot.value as usize - 1), 1);
+                slot.value |= check << 32 | u64::from(new * terms as u32);
+                prefetch(totals.as_ptr().wrapping_add(slot.value as u32 as usize - 1), 1);
                 (first_serial + slot.value as u32 - 1) | (new * Rank::IS_FIRST)
             }));
             for (term, serial) in listed.iter().zip(&reply[start..]) {
@@ -296,13 +298,13 @@ fn frequency(total: &Total) -> (Reverse<u64>, u16) {
 }
 
 /// The places of the terms in the order of their ranks, each after a number that it was sorted by. Terms
-/// are ranked by [`frequency`] and then by hash, which is a permutation of the keys, so none tie.
+/// are ranked by [`frequency`] and then by hash and check, so none tie.
 fn ranked(kept: &[Total]) -> Vec<(u32, u32)> {
     let hash = |place: u32| kept[place as usize].term.hash();
     let mut order = Vec::from_iter((0..kept.len() as u32).map(|it| ((hash(it) >> 40) as u32, it)));
     radix::sort_by_number(&mut order, |it| it.0);
     for tied in order.chunk_by_mut(|a, b| a.0 == b.0) {
-        tied.sort_unstable_by_key(|it| hash(it.1));
+        tied.sort_unstable_by_key(|it| (hash(it.1), kept[it.1 as usize].term.check()));
     }
     // Both parts of a frequency are cut off at 12 bits, and the few terms that then tie are compared.
     for (number, place) in &mut order {

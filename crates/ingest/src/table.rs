@@ -130,18 +130,22 @@ impl<const ROTATION: u32> Table<u64, ROTATION> {
 pub(crate) struct Finder<'a, const ROTATION: u32>(&'a mut [[Slot<u64>; LINE]]);
 
 impl<const ROTATION: u32> Finder<'_, ROTATION> {
-    /// Like [`Table::find_by`], for a key that has no further bits.
+    /// Like [`Table::find_by`], for keys whose further bits nearly always agree.
     #[inline(always)]
-    pub fn find(&mut self, key: u64) -> &mut Slot<u64> {
+    pub fn find(&mut self, key: u64, has_rest: impl Fn(u64) -> bool) -> &mut Slot<u64> {
         let mut line = scale_hash(key.rotate_left(ROTATION), self.0.len() as u64) as usize;
-        loop {
+        let mut at = loop {
             if let Some(place) = place_in_line(&self.0[line], key) {
-                let slot = &mut self.0[line][place];
-                slot.key = key;
-                return slot;
+                break LINE * line + place;
             }
             line = (line + 1) & (self.0.len() - 1);
+        };
+        let slots = self.0.as_flattened_mut();
+        while !(slots[at].is_free() | (slots[at].key == key) & has_rest(slots[at].value)) {
+            at = (at + 1) & (slots.len() - 1);
         }
+        slots[at].key = key;
+        &mut slots[at]
     }
 }
 

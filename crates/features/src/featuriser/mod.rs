@@ -290,8 +290,9 @@ impl Featuriser {
         let (places, length, group) = (&mut terms.places, &mut terms.lengths[group], group as u16);
         let mut emit = |all: &[u8], span: Range<usize>| {
             let (start, bytes) = (span.start as u32, span.len() as u32);
+            let check = xxh3_64_with_seed(&all[span.clone()], !seed) as u16;
             keys.push(xxh3_64_with_seed(&all[span], seed));
-            places.push(TermPlace { start, bytes, group, is_run: false });
+            places.push(TermPlace { start, bytes, group, check, is_run: false });
         };
         let out = &mut terms.text;
         match kind {
@@ -300,7 +301,13 @@ impl Featuriser {
                 word_runs::add_places(starts, longest, group, places);
                 match self.merger {
                     Some(_) => word_runs::add_catalogue_keys(out, &places[first..], seed, keys),
-                    None => word_runs::add_counting_keys(out, starts, longest, seed, keys),
+                    None => word_runs::add_counting_keys(
+                        out,
+                        starts,
+                        longest,
+                        seed,
+                        (keys, &mut places[first..]),
+                    ),
                 }
                 *length = starts.len() as u32 - 1;
                 if self.measures_texts {

@@ -19,6 +19,7 @@ pub(super) fn add_places(
             start: start as u32,
             bytes: (next - 1 - start) as u32,
             group,
+            check: 0,
             is_run: words > 1,
         }));
     }
@@ -36,7 +37,8 @@ pub(super) fn add_catalogue_keys(
     keys.extend(places.iter().map(|place| xxh3_64_with_seed(name(place), seed)));
 }
 
-/// Appends keys that only serve to tell terms apart during ingest, in the order of [`add_places`].
+/// Appends keys that only serve to tell terms apart during ingest, in the order of [`add_places`]. It also gives
+/// those `places` their checks.
 ///
 /// A catalogue makes its keys from the names, so these can be cheaper. XXH3 branches on a term's
 /// length, which the processor cannot predict. Here a word takes one multiplication, and a run one
@@ -47,22 +49,29 @@ pub(super) fn add_counting_keys(
     starts: &[usize],
     longest: usize,
     seed: u64,
-    keys: &mut Vec<u64>,
+    (keys, places): (&mut Vec<u64>, &mut [TermPlace]),
 ) {
     let (first, words, end) = (keys.len(), starts.len() - 1, text.len());
     text.extend_from_slice(&[0; WORD_STEP_BYTES]);
     let padded = &text[..];
-    let key_of = |(&start, &next)| word_key(&padded[start..], next - 1 - start, seed);
-    keys.extend(starts.iter().zip(&starts[1..]).map(key_of));
+    keys.extend(places[..words].iter_mut().map(|place| {
+        let key;
+        (key, place.check) = word_key(&padded[place.start as usize..], place.bytes as usize, seed);
+        key
+    }));
     text.truncate(end);
 
     let mut shorter = first;
     for earlier_words in 1..longest.min(words) {
         let start = keys.len();
         keys.extend_from_within(first + earlier_words..first + words);
-        let (known, new) = keys.split_at_mut(start);
-        for (last_word, &earlier) in new.iter_mut().zip(&known[shorter..]) {
-            *last_word = folded_product(earlier ^ SALTS[2], *last_word ^ SALTS[3]);
+        for run in 0..words - earlier_words {
+            let (key, check) =
+                folded_product(keys[shorter + run] ^ SALTS[2], keys[start + run] ^ SALTS[3]);
+            let of_parts =
+                chained(places[shorter - first + run].check, places[earlier_words + run].check);
+            (keys[start + run], places[start - first + run].check) =
+                (key, chained(of_parts, check));
         }
         shorter = start;
     }
@@ -72,27 +81,36 @@ pub(super) fn add_counting_keys(
 const SALTS: [u64; 4] =
     [0x243f_6a88_85a3_08d3, 0xbe54_66cf_34e9_0c6d, 0xa409_3822_299f_31d0, 0xc0ac_29b7_c97c_50dd];
 
-/// Hashes the first `bytes` of `padded`, which must be at least one.
+/// Hashes the first `bytes` of `padded`, which must be at least one, into a key and a check.
 #[inline(always)]
-fn word_key(mut padded: &[u8], mut bytes: usize, mut key: u64) -> u64 {
+fn word_key(mut padded: &[u8], mut bytes: usize, mut key: u64) -> (u64, u16) {
+    let mut check = 0;
     loop {
         let step = u128::from_le_bytes(*padded.first_chunk().expect("the text is padded"));
         let step = step & u128::MAX >> (8 * WORD_STEP_BYTES.saturating_sub(bytes));
-        key = folded_product(
+        let product = folded_product(
             step as u64 ^ key ^ SALTS[0],
             (step >> 64) as u64 ^ key.rotate_left(23) ^ SALTS[1],
         );
+        (key, check) = (product.0, chained(check, product.1));
         if bytes <= WORD_STEP_BYTES {
-            return key;
+            return (key, check);
         }
         (padded, bytes) = (&padded[WORD_STEP_BYTES..], bytes - WORD_STEP_BYTES);
     }
 }
 
+/// Folds the product into a key. The check has some of the bits that the folding loses.
 #[inline(always)]
-fn folded_product(a: u64, b: u64) -> u64 {
+fn folded_product(a: u64, b: u64) -> (u64, u16) {
     let product = u128::from(a) * u128::from(b);
-    product as u64 ^ (product >> 64) as u64
+    (product as u64 ^ (product >> 64) as u64, (product >> 64) as u16)
+}
+
+/// Joins two checks, so that a change of either changes the result.
+#[inline(always)]
+fn chained(earlier: u16, later: u16) -> u16 {
+    earlier.wrapping_mul(0x9e37).wrapping_add(later)
 }
 
 #[cfg(test)]
@@ -112,7 +130,7 @@ mod tests {
                 (Tokeniser::new(WordRule::Present), Vec::new(), Vec::new());
             let starts = tokeniser.words(text.as_bytes(), &mut out);
             add_places(starts, 3, 0, &mut places);
-            add_counting_keys(&mut out, starts, 3, seed, &mut counting);
+            add_counting_keys(&mut out, starts, 3, seed, (&mut counting, &mut places));
             add_catalogue_keys(&out, &places, seed, &mut catalogue);
         }
         assert_eq!(counting.len(), catalogue.len());

@@ -7,7 +7,9 @@ use rotamax_kernel::mix;
 use rotamax_sources::{RawRow, Terms, record};
 
 use super::{
-    dictionary::{Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES, TERMS_AT_ONCE},
+    dictionary::{
+        ABOUT_BYTES, Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES, TERMS_AT_ONCE,
+    },
     reader::{Chunk, Footer, pack},
     term_list::ListedTerm,
 };
@@ -18,7 +20,7 @@ use crate::{
 };
 
 /// The memory that a term takes in addition to its name, when the hash table is at its emptiest.
-const TERM_BYTES: usize = 68;
+const TERM_BYTES: usize = 64 + ABOUT_BYTES;
 /// What [`Chunk::unpacked_bytes`] counts for each row beside its record, for each occurrence, and for
 /// each term beside its name.
 const UNPACKED_ROW_BYTES: usize = 40;
@@ -113,7 +115,7 @@ impl ChunkBuilder {
         let (terms, name_bytes) = (terms + more, name_bytes + NAME_HEADER_BYTES * more);
         let entries = if terms > about.len() { 2 * terms } else { about.len() };
         let growth = table.growth_bytes(terms)
-            + 4 * (entries - about.len())
+            + ABOUT_BYTES * (entries - about.len())
             + growth_bytes(names, name_bytes);
         if terms >= MOST_TERMS {
             return Err(Error::bad_input(format!(
@@ -125,7 +127,7 @@ impl ChunkBuilder {
             let Dictionary { table, about, names, .. } = &mut self.dictionary;
             table.reserve(terms);
             about.reserve_exact(entries - about.len());
-            about.resize(entries, (0, 0));
+            about.resize(entries, (0, 0, 0));
             names.reserve(name_bytes);
         }
         Ok(())

@@ -23,14 +23,17 @@ pub(super) const NAME_HEADER_BYTES: usize = 10;
 /// that the dictionary does not grow for those that turn out to be repeats.
 pub(crate) const TERMS_AT_ONCE: usize = 256;
 
+type About = (u16, u8, u16);
+pub(super) const ABOUT_BYTES: usize = size_of::<About>();
+
 /// Gives each term its local number, and counts the rows that have it.
 #[derive(Default)]
 pub(super) struct Dictionary {
     pub table: Table<u64>,
     pub terms: usize,
-    /// For each local number, the term's group and the `size` of its [`ListedTerm`]. Its owner keeps
+    /// For each local number, the term's group, and the `size` and the `check` of its [`ListedTerm`]. Its owner keeps
     /// it longer than there are terms, so that an entry can be written before it is known to be new.
-    pub about: Vec<(u16, u8)>,
+    pub about: Vec<About>,
     /// The name of each term that is not a run of words, after the step from the last such term's
     /// local number to its own.
     pub names: Vec<u8>,
@@ -67,49 +70,55 @@ impl Dictionary {
         let (start, keys) = (occurrences.len(), &row.keys[range.clone()]);
         occurrences.resize(start + keys.len(), 0);
         let (added, first_new) = (&mut occurrences[start..], self.terms);
-        match row.is_text() {
-            true => self.count(keys.iter().copied(), row_number, added),
-            false => self.count(keys.iter().copied().map(mix), row_number, added),
+        match &row.text {
+            Some(text) => {
+                let checks = text.places[range.clone()].iter().map(|place| place.check);
+                self.count(keys.iter().copied().zip(checks), row_number, added);
+            }
+            None => self.count(keys.iter().map(|&key| (mix(key), 0)), row_number, added),
         }
         let Self { about, names, last_named, name_bytes, first_places, .. } = self;
         for (term, about) in (first_new..).zip(&mut about[first_new..self.terms]) {
             let at = range.start + usize::from(first_places.0[term % TERMS_AT_ONCE]);
             if let Some(text) = &row.text {
                 let place = text.places[at];
-                *about = (place.group, ListedTerm::size_of_name(place.bytes));
+                *about = (place.group, ListedTerm::size_of_name(place.bytes), place.check);
                 *name_bytes += place.bytes as usize;
                 if !place.is_run {
                     add_name(names, last_named, term, text.name(place));
                 }
             } else {
                 let index = row.keys[at].to_le_bytes();
-                (*about, *name_bytes) = ((NUMBERED, 0), *name_bytes + index_name(&index).len());
+                (*about, *name_bytes) = ((NUMBERED, 0, 0), *name_bytes + index_name(&index).len());
                 add_name(names, last_named, term, index_name(&index));
             }
         }
         if !row.is_text() {
             for (&occurrence, &value) in added.iter().zip(&row.values[range]) {
-                let (_, largest) = &mut about[occurrence as usize / 2];
+                let (_, largest, _) = &mut about[occurrence as usize / 2];
                 *largest = Magnitude::of(value).0.max(*largest);
             }
         }
         keys.len() - added.iter().map(|occurrence| occurrence % 2).sum::<u32>() as usize
     }
 
-    /// Counts the terms that have these hashes, numbers the new ones, and writes their occurrences. No
+    /// Counts the terms that have these hashes and checks, numbers the new ones, and writes their occurrences. No
     /// processor can predict which terms are new, so the loop has no branch on that.
     #[inline(never)]
     fn count(
         &mut self,
-        hashes: impl Iterator<Item = u64>,
+        hashes: impl Iterator<Item = (u64, u16)>,
         row_number: usize,
         occurrences: &mut [u32],
     ) {
         const LAST_ROW: u64 = (MOST_ROWS as u64) << ROW_BITS;
         let (mut finder, mut terms) = (self.table.finder(), self.terms);
+        let about = &mut self.about[..];
         let this_row = (row_number as u64) << ROW_BITS;
-        for (place, (occurrence, hash)) in occurrences.iter_mut().zip(hashes).enumerate() {
-            let slot = finder.find(hash);
+        for (place, (occurrence, (hash, check))) in occurrences.iter_mut().zip(hashes).enumerate() {
+            let slot =
+                finder.find(hash, |value| about[(value >> (2 * ROW_BITS)) as usize].2 == check);
+            about[terms].2 = check;
             let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
             let value = select_unpredictable(is_new, (terms as u64) << (2 * ROW_BITS), slot.value);
             slot.value = (value & !LAST_ROW | this_row) + u64::from(!is_repeat);
@@ -143,9 +152,9 @@ impl Dictionary {
         let entries: &mut [ListedTerm] = bytemuck::cast_slice_mut(&mut list[index_bytes..]);
         for slot in used {
             let (term, rows) = (slot.value >> (2 * ROW_BITS), slot.value & MOST_ROWS as u64);
-            let (group, size) = self.about[term as usize];
+            let (group, size, check) = self.about[term as usize];
             let free = &mut next_free[bucket_of(slot.key, buckets)];
-            entries[*free] = ListedTerm::new(slot.key, group, rows as u32, size);
+            entries[*free] = ListedTerm::new((slot.key, check), group, rows as u32, size);
             local_numbers[*free] = 2 * term as u32;
             *free += 1;
         }
@@ -168,7 +177,7 @@ impl Dictionary {
 
     /// The memory that the dictionary takes.
     pub fn memory_bytes(&self) -> usize {
-        self.table.memory_bytes() + 4 * self.about.capacity() + self.names.capacity()
+        self.table.memory_bytes() + ABOUT_BYTES * self.about.capacity() + self.names.capacity()
     }
 }
 

@@ -63,12 +63,14 @@ pub(crate) struct ListedTerm {
     /// largest value. For any other term it is the length of its name, if that is under
     /// [`LONG_NAME`], and otherwise [`LONG_NAME`] plus the number of bits in the length.
     size: u8,
+    /// See [`rotamax_sources::TermPlace::check`]. It is zero for a numbered feature.
+    check: u16,
 }
 
 impl ListedTerm {
     #[inline]
-    pub(super) fn new(hash: u64, group: u16, rows: u32, size: u8) -> Self {
-        Self { hash, group_and_rows: u32::from(group) << ROW_COUNT_BITS | rows, size }
+    pub(super) fn new((hash, check): (u64, u16), group: u16, rows: u32, size: u8) -> Self {
+        Self { hash, group_and_rows: u32::from(group) << ROW_COUNT_BITS | rows, size, check }
     }
 
     /// The `size` of a term whose name has this length.
@@ -108,6 +110,11 @@ impl ListedTerm {
     /// does not depend on how the buckets are shared out.
     pub fn hash(self) -> u64 {
         self.hash
+    }
+
+    /// What tells it from another term that has the same [`Self::hash`].
+    pub fn check(self) -> u16 {
+        self.check
     }
 
     pub fn key(self) -> u64 {

@@ -107,6 +107,8 @@ pub struct TermPlace {
     pub bytes: u32,
     /// The term's feature group.
     pub group: u16,
+    /// More bits of the term's hash, beside its key. Among a billion terms, two may well have one key.
+    pub check: u16,
     /// Whether the term is a run of several words, each of which is also a term of the row.
     pub is_run: bool,
 }
