@@ -19,7 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub struct Column {
     /// The feature's number.
     pub feature: u32,
-    /// The value that is subtracted first. It is zero unless nearly every row has the column.
+    /// The value that is subtracted first. It is zero unless nearly every row has the column, or zeros are missing values.
     pub centre: f32,
     /// The factor that is applied next. It is a power of two, so that converting weights is exact.
     pub factor: f32,
@@ -61,26 +61,31 @@ pub struct Limit {
     /// A value that stands for a missing one, and counts as the middle of the range. In the user's units
     /// it can only be zero.
     pub missing: Option<f32>,
+    /// The feature that is 1 in a row whose value is missing. Release 0.7.0's limits have none.
+    pub absence: Option<u32>,
 }
 
 /// Saved models' fingerprints cover the binary form, which had no `missing`. So the complement of its
-/// bits is the upper half of the feature's varint.
+/// bits follows the feature's in one varint, and so do those of the `absence`, which is never the first feature.
 impl Serialize for Limit {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let missing = self.missing.map_or(0, |value| !value.to_bits());
-        (u64::from(missing) << 32 | u64::from(self.feature), self.low, self.high).serialize(to)
+        let parts = [self.absence.unwrap_or(0), missing, self.feature];
+        (parts.into_iter().fold(0, |all, part| all << 32 | u128::from(part)), self.low, self.high)
+            .serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Limit {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (first, low, high) = <(u64, _, _)>::deserialize(from)?;
+        let (first, low, high) = <(u128, _, _)>::deserialize(from)?;
         let missing = Some((first >> 32) as u32).filter(|&bits| bits != 0);
         Ok(Self {
             feature: first as u32,
             low,
             high,
             missing: missing.map(|it| f32::from_bits(!it)),
+            absence: Some((first >> 64) as u32).filter(|&feature| feature != 0),
         })
     }
 }
@@ -103,6 +108,7 @@ impl Limit {
     /// Whether these could be the limits of a data set with this many features.
     pub fn are_sound(limits: &[Self], features: u32) -> bool {
         limits.iter().all(|limit| limit.feature < features && limit.low <= limit.high)
+            && limits.iter().filter_map(|limit| limit.absence).all(|it| it < features)
             && limits.is_sorted_by(|a, b| a.feature < b.feature)
     }
 

@@ -79,9 +79,11 @@ fn rescaled_block<'a>(
     rows: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
 ) -> Result<ExampleBlock> {
     const AHEAD_ROWS: usize = 6;
-    let (mut block, rescaler) =
-        (ExampleBlockBuilder::new(stats.shape.features), Rescaler::new(&stats.columns));
-    block.reserve(8 * (nonzeros + rows.len() * (2 + rescaler.filled().len())));
+    let (mut block, rescaler) = (
+        ExampleBlockBuilder::new(stats.shape.features),
+        Rescaler::new(&stats.columns, &stats.limits),
+    );
+    block.reserve(8 * (nonzeros + rows.len() * (2 + rescaler.most_gained())));
     let (mut features, mut values, mut ahead) =
         (Vec::new(), Vec::new(), rows.clone().skip(AHEAD_ROWS));
     for mut bytes in rows {

@@ -38,6 +38,8 @@ const INDICES_AT_ONCE: usize = 1 << 18;
 pub struct Numbering {
     pub(crate) stats: DataStats,
     pub(crate) groups: Option<FeatureGroups>,
+    /// Each [`Limit::absence`], with the index of its column, which is its name.
+    pub(crate) absences: Vec<(u32, u64)>,
     /// For each shard, its ranks that are kept, in ascending order.
     #[serde(with = "crate::packed_ranks")]
     shards: Vec<Vec<KeptRanks>>,
@@ -67,6 +69,7 @@ impl Numbering {
             it.groups.as_ref().is_none_or(FeatureGroups::is_sound)
                 && it.stats.columns.iter().all(|column| column.is_sound(it.stats.shape.features))
                 && Limit::are_sound(&it.stats.limits, it.stats.shape.features)
+                && it.absences.iter().all(|&(feature, _)| feature < it.stats.shape.features)
                 && it.stats.has_sound_vectors()
                 && it.stats.classes.len() == it.stats.shape.classes as usize
                 && it.shards.iter().flatten().all(|ranks| {
@@ -500,20 +503,29 @@ impl NumberedFeatures {
         check_label_keys(&classes)?;
         let sketches = labels.iter().map(|(_, total)| total.sketch).collect();
         let (rescaling, ColumnFacts { summaries, seen_spreads }) = search.finish();
-        let Rescaling { columns, norms, filled_nonzeros, muted, limits, unclamped_ratios, warning } =
-            rescaling.unwrap_or_else(|| Rescaling {
-                columns: Vec::new(),
-                // Most rows of text and of tables are scaled to much the same length.
-                norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
-                    let norm = groups.typical_norm().into();
-                    RowNorms { typical: norm, long: groups.long_norm().into(), mean: norm }
-                }),
-                filled_nonzeros: 0,
-                muted: None,
-                limits: Vec::new(),
-                unclamped_ratios: Vec::new(),
-                warning: None,
-            });
+        let Rescaling {
+            columns,
+            norms,
+            filled_nonzeros,
+            muted,
+            limits,
+            unclamped_ratios,
+            warning,
+            absences,
+        } = rescaling.map(|it| it.number_absences(chosen.features)).unwrap_or_else(|| Rescaling {
+            columns: Vec::new(),
+            // Most rows of text and of tables are scaled to much the same length.
+            norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
+                let norm = groups.typical_norm().into();
+                RowNorms { typical: norm, long: groups.long_norm().into(), mean: norm }
+            }),
+            filled_nonzeros: 0,
+            muted: None,
+            limits: Vec::new(),
+            unclamped_ratios: Vec::new(),
+            warning: None,
+            absences: Vec::new(),
+        });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
         let is_uncounted =
             |group| groups.as_ref().is_some_and(|it| it.is_characters(group) || it.bins(group) > 0);
@@ -534,11 +546,13 @@ impl NumberedFeatures {
             weights: summary.weights.histogram(summary.rows()),
         };
         let stats = DataStats {
-            shape: Shape::new(summary.rows(), nonzeros, chosen.features, classes.len() as u32)
-                .with_vectors(
-                    vectors.iter().map(VectorBasis::features).sum(),
-                    vectors.len() as u32,
-                ),
+            shape: Shape::new(
+                summary.rows(),
+                nonzeros,
+                chosen.features + absences.len() as u32,
+                classes.len() as u32,
+            )
+            .with_vectors(vectors.iter().map(VectorBasis::features).sum(), vectors.len() as u32),
             typical_norm: norms.typical,
             long_norm: norms.long,
             mean_norm_ratio: norms.mean / norms.typical,
@@ -557,13 +571,15 @@ impl NumberedFeatures {
             frequency_steps: frequency_steps(&chosen.runs),
         };
 
-        // The name of each of a vector's features is empty, and takes a byte.
-        let vector_bytes = u64::from(stats.shape.vector_features);
+        // The name of each of a vector's features is empty, and takes a byte. An absence's takes up to nine.
+        let added_bytes = u64::from(stats.shape.vector_features) + 9 * absences.len() as u64;
+        chosen.runs.extend(absences.iter().map(|absence| FeatureRun::of_absence(absence.rows)));
+        let absences = (chosen.features..).zip(absences.iter().map(|it| it.index)).collect();
         chosen.runs.extend(counts.vector_runs(&stats.vectors));
         (chosen.features, chosen.page_bytes) =
-            (stats.shape.features, chosen.page_bytes + vector_bytes);
+            (stats.shape.features, chosen.page_bytes + added_bytes);
         let (most_page_bytes, row_spread) =
-            (chosen.most_page_bytes() + vector_bytes, summary.squared_lengths.isqrt());
+            (chosen.most_page_bytes() + added_bytes, summary.squared_lengths.isqrt());
         let terms_per_kib = rotamax_features::ReadingNeeds::terms_per_kib(options);
         let mut report = summary.report(options);
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
@@ -604,7 +620,7 @@ impl NumberedFeatures {
             // A number column's place among the features is not its place among the ranks.
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);
         }
-        let numbering = Numbering { stats, groups, shards: chosen.shards };
+        let numbering = Numbering { stats, groups, absences, shards: chosen.shards };
         Ok(Numbered {
             header,
             page_bytes: chosen.page_bytes,

@@ -1,6 +1,6 @@
 //! Centres and rescales the columns that are out of scale, before rows go into their example block.
 
-use rotamax_algorithm::Column;
+use rotamax_algorithm::{Column, Limit};
 
 use rotamax_features::KeyMap;
 
@@ -13,13 +13,25 @@ pub(crate) struct Rescaler {
     /// How many of the first columns are added to every row that lacks them, because a zero is no
     /// longer zero once it is centred.
     filled: usize,
+    /// Each feature that has a [`Limit::absence`], with that.
+    absences: Vec<(u32, u32)>,
 }
 
 impl Rescaler {
-    pub fn new(columns: &[Column]) -> Self {
-        let places = KeyMap::new(columns.iter().map(|column| column.feature.into()));
-        let filled = columns.iter().rposition(|column| column.centre != 0.0).map_or(0, |i| i + 1);
-        Self { columns: columns.into(), places, filled }
+    pub fn new(columns: &[Column], limits: &[Limit]) -> Self {
+        let mut columns = columns.to_vec();
+        columns.sort_by_key(|column| column.centre == 0.0);
+        Self {
+            places: KeyMap::new(columns.iter().map(|column| column.feature.into())),
+            filled: columns.partition_point(|column| column.centre != 0.0),
+            absences: limits.iter().filter_map(|it| Some((it.feature, it.absence?))).collect(),
+            columns,
+        }
+    }
+
+    /// The most non-zeros that a row can gain.
+    pub fn most_gained(&self) -> usize {
+        self.filled + self.absences.len()
     }
 
     /// The columns that every row is given.
@@ -32,6 +44,12 @@ impl Rescaler {
         let columns = &self.columns;
         if columns.is_empty() {
             return;
+        }
+        for (feature, absence) in &self.absences {
+            if !features.contains(feature) {
+                features.push(*absence);
+                values.push(1.0);
+            }
         }
         let (given, mut kept) = (features.len(), 0);
         features.extend(self.filled().iter().map(|column| column.feature));

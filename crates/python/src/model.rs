@@ -128,7 +128,7 @@ impl Model {
 
     /// Returns the index of each feature, for a model of numbered features.
     fn feature_indices(&self) -> Vec<u64> {
-        self.catalogue().feature_keys().to_vec()
+        self.catalogue().indices().to_vec()
     }
 
     fn feature_names(&self) -> Vec<String> {
@@ -226,12 +226,13 @@ impl Model {
     /// for text and tables, for each feature.
     fn weights(&self, py: Python, mut table: PyReadwriteArray2<f32>) -> PyResult<()> {
         let (table, classes) = (table.as_slice_mut()?, self.labels().len());
-        let (keys, is_text) = (self.catalogue().feature_keys(), self.catalogue().is_text());
+        let (keys, is_text) = (self.catalogue().indices(), self.catalogue().is_text());
         Task::run(py, 0, None, |_| {
             self.local()?.read_blocks(|block| {
                 block.each_row(|row| {
-                    let place =
-                        if is_text { row.feature.into() } else { keys[row.feature as usize] };
+                    // The absence of a column is not itself a column of the data.
+                    let Some(&index) = keys.get(row.feature as usize) else { return };
+                    let place = if is_text { row.feature.into() } else { index };
                     let start = place as usize * classes;
                     for (lane, weight) in row.nonzeros() {
                         table[start + block.classes()[lane] as usize] = weight;

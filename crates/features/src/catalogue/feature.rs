@@ -41,10 +41,15 @@ impl Feature<'_> {
                 groups.term_name(group, &which)
             }
             Some(groups) => groups.term_name(group, &String::from_utf8_lossy(self.stored)),
-            None => match index_named(self.stored) {
-                index if index < index_names.len() as u64 => index_names.get(index as usize).into(),
-                index => index.to_string(),
-            },
+            None => {
+                let column = match index_named(self.stored) {
+                    index if index < index_names.len() as u64 => {
+                        index_names.get(index as usize).into()
+                    }
+                    index => index.to_string(),
+                };
+                column + if self.header.is_absence(self.run) { " is missing" } else { "" }
+            }
         }
     }
 

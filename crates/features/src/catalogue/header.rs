@@ -116,13 +116,20 @@ struct StoredStats {
 pub struct FeatureRun {
     /// The number of features in the run.
     pub features: u32,
-    /// The features' group, which is 0 for numbered features.
+    /// The features' group, which is 0 for numbered features, and 1 for their absences.
     pub group: u16,
     /// The number of rows that have each feature. For the bins of a number column it is an
     /// estimate. Version 1 did not record it, and has 0.
     pub rows: u64,
     /// The features' [`FeatureGroups::term_factor`].
     pub factor: f32,
+}
+
+impl FeatureRun {
+    /// The run of one [`Limit::absence`], which this many `rows` have.
+    pub fn of_absence(rows: u64) -> Self {
+        Self { features: 1, group: 1, rows, factor: 1.0 }
+    }
 }
 
 /// How many terms the training data had. Catalogues before version 3 have zeros.
@@ -188,6 +195,11 @@ impl CatalogueHeader {
     /// See [`crate::Catalogue::is_text`].
     pub fn is_text(&self) -> bool {
         self.contents.groups.is_some()
+    }
+
+    /// Whether the run with this number is a [`Limit::absence`]. Those come last, and have their columns' names.
+    pub(super) fn is_absence(&self, run: usize) -> bool {
+        !self.is_text() && self.contents.runs[run].group != 0
     }
 
     /// See [`crate::Catalogue::has_index_names`].
@@ -274,7 +286,7 @@ impl CatalogueHeader {
                 [0, run.features].contains(&groups.bins(run.group))
             }
             Some(_) => false,
-            None => run.group == 0,
+            None => run.group == 0 || *run == FeatureRun::of_absence(run.rows),
         };
         [labels.len(), stats.classes.len()] == [shape.classes as usize; 2]
             && stats.columns.iter().all(|column| column.is_sound(shape.features))

@@ -85,6 +85,7 @@ impl IndexShares {
     pub fn with_page(mut self, header: &CatalogueHeader, page: &[u8]) -> Result<Self> {
         self.pages.read(header, page, |run, _, name| {
             match self.shares.get_mut(index_named(name) as usize) {
+                _ if header.is_absence(run) => {}
                 Some(share) => *share = (header.contents.runs[run].rows as f64 / self.rows) as f32,
                 None => self.is_wider = true,
             }

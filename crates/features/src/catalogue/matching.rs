@@ -201,12 +201,15 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
                 Some(feature_of(new.bin_key(group, 0))? + bin)
             }
             None if child.is_text() || parent.is_text() => None,
-            None if self.child_indices.is_empty() => feature_of(index_named(name)),
+            None if self.child_indices.is_empty() => {
+                feature_of(parent.key_of(old_run, offset, name))
+            }
             None => {
                 let names = &parent.index_names;
                 let index = Some(index_named(name) as usize).filter(|&it| it < names.len())?;
                 let has_name = |&it: &u32| child.index_names.get(it as usize) == names.get(index);
-                feature_of(u64::from(*self.child_indices.find(hash(names.get(index)), has_name)?))
+                let index = *self.child_indices.find(hash(names.get(index)), has_name)?;
+                feature_of(parent.key_of_index(old_run, index.into()))
             }
         };
         self.parent_pages.read(parent, page, |run, offset, name| {

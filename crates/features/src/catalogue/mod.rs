@@ -242,6 +242,12 @@ impl Catalogue {
         &self.keys
     }
 
+    /// The index in the data of each numbered feature. Any [absences](Limit::absence) follow those features.
+    pub fn indices(&self) -> &[u64] {
+        let runs = (0..self.run_ends.len()).rev();
+        &self.keys[..self.keys.len() - runs.take_while(|&run| self.header.is_absence(run)).count()]
+    }
+
     /// The number of the feature that has this key.
     #[inline]
     pub fn feature_of(&self, key: u64) -> Option<u32> {
@@ -416,9 +422,17 @@ impl Catalogue {
         let limits = &self.stats().limits;
         // A feature that the row lacks is zero, which may be beyond its limit too.
         for limit in limits.iter().filter(|limit| limit.excludes_zero()) {
-            if !features.contains(&limit.feature) {
+            let place = features.iter().position(|&it| it == limit.feature);
+            if place.is_none() {
                 features.push(limit.feature);
                 values.push(0.0);
+            }
+            if let Some(absence) = limit.absence
+                && place.is_none_or(|place| values[place] == 0.0)
+                && !features.contains(&absence)
+            {
+                features.push(absence);
+                values.push(1.0);
             }
         }
         Limit::clamp(limits, features, values);
@@ -430,7 +444,8 @@ impl Catalogue {
         nonzeros.iter().all(|&(feature, value)| {
             let mut zero = [0.0];
             Limit::clamp(limits, &[feature], &mut zero);
-            zero[0] != 0.0 && zero[0] == value
+            (zero[0] != 0.0 && zero[0] == value)
+                || limits.iter().any(|it| it.absence == Some(feature))
         })
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rotamax_algorithm::varint;
 use rotamax_base::Result;
+use rotamax_kernel::mix;
 
 use super::header::{CatalogueHeader, damaged};
 
@@ -80,8 +81,13 @@ impl CatalogueHeader {
         match &self.contents.groups {
             Some(groups) if groups.is_by_place(group) => groups.bin_key(group, offset),
             Some(groups) => groups.term_key(group, name),
-            None => index_named(name),
+            None => self.key_of_index(run, index_named(name)),
         }
+    }
+
+    /// The key of a numbered feature in the run with this number. An absence's is a hash of the index.
+    pub(super) fn key_of_index(&self, run: usize, index: u64) -> u64 {
+        if self.is_absence(run) { mix(index ^ u64::from_le_bytes(*b"\0absence")) } else { index }
     }
 }
 

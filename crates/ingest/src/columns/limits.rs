@@ -50,6 +50,7 @@ pub(super) fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
             low,
             high,
             missing: profile.has_missing_values().then_some(0.0),
+            absence: None,
         }
     };
     limited.into_iter().map(limit_of).collect()

@@ -3,12 +3,13 @@
 //!
 //! [`scan`] gives each sampled column a [`profile`], and [`noise`] says which tiny ones matter. [`scale`]
 //! chooses the size that they are brought to, and [`rescaling`] whether that is worthwhile. [`limits`]
-//! and [`muting`] keep tiny columns from doing harm.
+//! and [`muting`] keep tiny columns from doing harm, and [`gaps`] missing values.
 //!
 //! Only exactly rounded arithmetic is used, in a fixed order. The constants are measured in
 //! journal/columns.md.
 
 mod cells;
+mod gaps;
 mod guesser;
 mod limits;
 mod muting;

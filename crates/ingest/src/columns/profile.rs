@@ -173,10 +173,10 @@ impl Profile {
         }
     }
 
-    /// Measures a column as if every row had it, if most do and the others' zeros lie beyond any limit of
+    /// Measures a column as if every row had it, if some do not and their zeros lie beyond any limit of
     /// its values, as they do in a column of years. The arguments are those of [`Self::new`].
     pub fn without_far_zeros(kept: &KeptIndex, all_rows: u64, values: &[f64]) -> Option<Self> {
-        if !(all_rows / 2..all_rows).contains(&kept.rows) {
+        if kept.rows >= all_rows || values.len() < LEAST_SMALL_VALUES as usize {
             return None;
         }
         let kept = &KeptIndex { rows: all_rows, ..*kept };

@@ -3,6 +3,7 @@
 use rotamax_algorithm::{Column, Limit, MutedColumns};
 
 use super::{
+    gaps::Absence,
     limits::{limits, spike_warning},
     muting::{add_unchanged, mute},
     noise::Verdict,
@@ -15,6 +16,9 @@ use crate::{rescaler::Rescaler, summary::RowNorms};
 /// Nothing is rescaled unless that halves `‖x‖²` in this share of the rows.
 const WORTHWHILE_SHARE: f64 = 0.005;
 
+/// A job without limits takes zeros as they are. It multiplies absences by this, so it learns nothing of them.
+const UNUSED_RATIO: f32 = 1.0 / (1_u64 << 40) as f32;
+
 /// The columns that have been chosen for rescaling.
 pub(crate) struct Rescaling {
     pub columns: Vec<Column>,
@@ -26,6 +30,21 @@ pub(crate) struct Rescaling {
     pub limits: Vec<Limit>,
     pub unclamped_ratios: Vec<(u32, f32)>,
     pub warning: Option<String>,
+    pub absences: Vec<Absence>,
+}
+
+impl Rescaling {
+    /// Gives the absences their features, from the number `first` on, and adds them to the other lists.
+    pub fn number_absences(mut self, first: u32) -> Self {
+        for (feature, absence) in (first..).zip(&self.absences) {
+            let place = self.limits.partition_point(|limit| limit.feature < absence.column);
+            self.limits[place].absence = Some(feature);
+            self.columns.push(Column { feature, centre: 0.0, factor: absence.factor });
+            self.unclamped_ratios.push((feature, UNUSED_RATIO));
+            self.filled_nonzeros = self.filled_nonzeros.saturating_add(absence.rows);
+        }
+        self
+    }
 }
 
 /// Chooses the columns to rescale, from the plain rows. Returns `None` if that is not worthwhile. It
@@ -79,7 +98,7 @@ pub(super) fn choose_tiny(mut scan: ColumnScan) -> Option<Rescaling> {
 /// Rescales every column that the scan has a profile of.
 fn rescale(mut scan: ColumnScan, scale: &Scale) -> Rescaling {
     let mut columns = scale.columns(scan.profiles.iter());
-    let rescaler = Rescaler::new(&columns);
+    let rescaler = Rescaler::new(&columns, &[]);
     scan.limits = limits(&scan, scale);
     add_unchanged(&mut columns, scan.limits.iter().map(|limit| limit.feature));
     let muted = mute(&scan, scale, &mut columns);
@@ -91,7 +110,13 @@ fn rescale(mut scan: ColumnScan, scale: &Scale) -> Rescaling {
         let ratio = (with.factor / without.factor).max(f32::MIN_POSITIVE);
         (ratio < 1.0).then_some((profile.feature, ratio))
     };
+    let absence = |profile: &Profile| {
+        let rows = scan.summary.rows().saturating_sub(scan.rows_with(profile.feature));
+        let factor = scale.flag(rows as f64 / scan.summary.rows() as f64);
+        Absence { index: profile.index, column: profile.feature, rows, factor }
+    };
     Rescaling {
+        absences: scan.profiles.iter().filter(|it| it.has_missing_values()).map(absence).collect(),
         norms: scan.row_norms(&columns),
         filled_nonzeros: rescaler.filled().iter().map(missing).fold(0, u64::saturating_add),
         columns,

@@ -13,6 +13,8 @@ const SHARE_OF_EACH: f64 = 0.05;
 const SHARE_OF_ALL: f64 = 0.5;
 /// A factor is an `f32`, and must be a normal one.
 pub(super) const LEAST_FACTOR: f64 = f32::MIN_POSITIVE as f64;
+/// A flag's value is within this and its inverse, so that a job can lower it further.
+const LEAST_FLAG: f64 = 1e-20;
 /// Scaling a column up may take its sampled values to at most this many times the usual one. Rare
 /// large values would otherwise multiply the noise in the column's weights.
 pub(super) const LARGEST_RAISED_VALUE: f64 = 8.0;
@@ -91,6 +93,12 @@ impl Scale {
     pub fn columns<'a>(&self, profiles: impl Iterator<Item = &'a Profile>) -> Vec<Column> {
         let all = profiles.map(|profile| self.column(profile));
         all.filter(|column| column.factor != 1.0 || column.centre != 0.0).collect()
+    }
+
+    /// The value for a flag that this `share` of the rows have.
+    pub fn flag(&self, share: f64) -> f32 {
+        let size = self.usual_value.min((self.most_energy / share).sqrt());
+        nearest_power_of_two(size.clamp(LEAST_FLAG, 1.0 / LEAST_FLAG))
     }
 
     /// Chooses the centre and the factor of one column.

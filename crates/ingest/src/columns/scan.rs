@@ -4,6 +4,7 @@ use rotamax_algorithm::{Column, ColumnSummary, Limit, SeenSpread};
 
 use super::{
     cells::SampleColumns,
+    gaps::leave_out_far_zeros,
     noise::{SampledLabels, Verdict},
     profile::{
         DENSE_SHARE, KeptIndex, LEAST_SMALL_VALUES, LEAST_SPREAD, LEAST_USEFUL_SPREAD, Profile,
@@ -108,9 +109,16 @@ impl<'a> ColumnScan<'a> {
             limits: Vec::new(),
         };
         scan.ordinary_size = scan.judge();
-        let (mut has_changed, mut without_zero) = (false, 0);
         let labels = SampledLabels::new(scan.cells.labels(), summary.rows(), summary.labels.len());
         let labels = labels.filter(|_| kind == RowKind::Plain);
+        let (sample, rows) = ((&scan.cells, sampled), (summary.rows(), scan.row_weight()));
+        let mut without_zero = match kind {
+            RowKind::Plain => {
+                leave_out_far_zeros(&mut scan.profiles, sample, labels.as_ref(), rows)
+            }
+            RowKind::Unit => 0,
+        };
+        let mut has_changed = without_zero > 0;
         // Whether a column says more of the labels as this profile has it than it does as it stands.
         let says_more = |profile: &Profile| {
             let cells = scan.cells.of(profile.index);
@@ -118,20 +126,8 @@ impl<'a> ColumnScan<'a> {
             let share = |values: &[_]| labels.as_ref().map_or(0.0, |it| it.clear_share(values));
             share(&profile.centred(cells)) > share(&whole)
         };
-        for profile in &mut scan.profiles {
-            let kept = &sampled[sampled.partition_point(|it| it.feature < profile.feature)];
+        for profile in scan.profiles.iter_mut().filter(|it| !it.has_missing_values()) {
             let is_tiny = profile.spikes.is_some() && profile.verdict == Verdict::Useful;
-            let values = scan.cells.of(kept.index).iter().map(|it| f64::from(it.value));
-            if !is_tiny
-                && without_zero < Limit::MOST_WITHOUT_ZERO
-                && let Some(core) =
-                    Profile::without_far_zeros(kept, summary.rows(), &Vec::from_iter(values))
-                && says_more(&core)
-            {
-                profile.leave_out_zeros(core);
-                (has_changed, without_zero) = (true, without_zero + 1);
-                continue;
-            }
             // Unless a column is useful without its spikes, they may be what matters in it.
             // But those that would shift it are too few to learn from.
             let would_shift = kind == RowKind::Plain
@@ -241,7 +237,7 @@ impl<'a> ColumnScan<'a> {
 
     /// The `‖x‖²` that each sampled row would have if these columns were rescaled.
     pub fn norms(&self, columns: &[Column]) -> impl Iterator<Item = f64> + use<'_, 'a> {
-        let rescaler = Rescaler::new(columns);
+        let rescaler = Rescaler::new(columns, &[]);
         let limits = Vec::from_iter(self.limits.iter().map(|limit| limit.rescaled(columns)));
         self.sample.rows.keys().map(move |row| {
             let known = row.nonzeros().filter_map(|(key, x)| Some((self.feature_of(key)?, x)));

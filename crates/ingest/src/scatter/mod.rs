@@ -10,7 +10,7 @@ mod text_rows;
 use foldhash::HashMap;
 use rotamax_algorithm::{Limit, PaddedRow, Row, RowVector, Sampler, Shape, example_block_of};
 use rotamax_base::Result;
-use rotamax_features::Pages;
+use rotamax_features::{Pages, index_name, write_name};
 use rotamax_kernel::prefetch;
 use rotamax_sources::Record;
 
@@ -62,6 +62,8 @@ pub struct Scatterer {
     class_by_label_key: HashMap<u64, u32>,
     sampler: Sampler,
     rescaler: Rescaler,
+    /// The limits of the rescaled values.
+    limits: Vec<Limit>,
 }
 
 impl Scatterer {
@@ -72,7 +74,8 @@ impl Scatterer {
         Self {
             class_by_label_key: stats.classes.iter().map(|it| it.label_key).zip(0..).collect(),
             sampler: Sampler::new(stats),
-            rescaler: Rescaler::new(&stats.columns),
+            rescaler: Rescaler::new(&stats.columns, &stats.limits),
+            limits: stats.limits.iter().map(|limit| limit.rescaled(&stats.columns)).collect(),
             shards,
             numbering,
         }
@@ -98,7 +101,12 @@ impl Scatterer {
             #[inline(always)]
             || self.store_rows(&chunk, &mut replies),
         )?;
-        let names = replies.into_pages();
+        let mut names = replies.into_pages();
+        for &(feature, index) in &self.numbering.absences {
+            let page = &mut names[Pages::new(shape.features).page_of(feature) as usize];
+            page.extend_from_slice(&feature.to_le_bytes());
+            write_name(page, index_name(&index.to_le_bytes()));
+        }
         radix::sort_by_number(&mut places, |&(example_block, ..)| example_block);
 
         let sections = Run::first_sample_section(shape) + self.sampler.ranges();
@@ -165,8 +173,8 @@ impl Scatterer {
             if is_sampled {
                 row.nonzeros().0.clone_into(&mut features);
                 row.nonzeros().1.clone_into(&mut values);
-                Limit::clamp(&stats.limits, &features, &mut values);
                 self.rescaler.apply(&mut features, &mut values);
+                Limit::clamp(&self.limits, &features, &mut values);
                 self.sampler.add(class, &features, &values, &mut samples);
             }
         }

@@ -36,7 +36,7 @@ pub(super) fn why_old_is_hidden(
 
 /// Each of a model's features, with its index in the data.
 fn indices(model: &Catalogue) -> impl Iterator<Item = (u32, u64)> {
-    (0..).zip(model.feature_keys().iter().copied())
+    (0..).zip(model.indices().iter().copied())
 }
 
 /// The rows have exactly the new model's columns, so any other name is lost.
@@ -57,7 +57,7 @@ fn lost_by_index(old: &Catalogue, new: &Catalogue, seen: &SeenFeatures) -> Vec<u
         old.rows_with(feature).map_or(1.0, |rows| (rows - 1) as f64 / old.shape().rows as f64)
     };
     let is_dense = |feature| old.rows_with(feature).is_some() && share(feature) >= 0.5;
-    let last_index = new.feature_keys().iter().copied().max().max(seen.last_index);
+    let last_index = new.indices().iter().copied().max().max(seen.last_index);
     let is_lost = |&(feature, index): &(u32, u64)| {
         !seen.has(feature)
             && (Some(index) > last_index || (is_dense(feature) && new.feature_of(index).is_none()))

@@ -66,6 +66,11 @@ impl CatalogueCopy {
                     Dtype::U32,
                     &filled_shape[..],
                 )));
+                let absences = limits.iter().filter_map(|it| Some([it.feature, it.absence?]));
+                let absences_shape = [absences.clone().count(), 2];
+                if absences_shape[0] > 0 {
+                    specs.push(("absences", Dtype::U32, &absences_shape));
+                }
                 write(&tensors::header(&specs))?;
                 catalogue.visit_features(&mut |feature| write(&feature.key().to_le_bytes()))?;
                 if header.is_text() {
@@ -74,7 +79,8 @@ impl CatalogueCopy {
                 limits.iter().try_for_each(|limit| write(&limit.feature.to_le_bytes()))?;
                 let mut ends = limits.iter().flat_map(|limit| [limit.low, limit.high]);
                 ends.try_for_each(|end| write(&end.to_le_bytes()))?;
-                filled.clone().try_for_each(|limit| write(&limit.feature.to_le_bytes()))
+                filled.clone().try_for_each(|limit| write(&limit.feature.to_le_bytes()))?;
+                absences.flatten().try_for_each(|feature| write(&feature.to_le_bytes()))
             }
             Self::Vectors => {
                 let columns = header.vector_names().into_iter().zip(&header.stats().vectors);

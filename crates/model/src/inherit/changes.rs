@@ -161,8 +161,9 @@ impl ColumnChanges {
                 }
             }
             let old = find(&self.parent_limits, parent_feature, |limit| limit.feature);
-            limit.missing =
-                own.iter().chain(&old).find_map(|it| it.missing).filter(|_| limit.excludes_zero());
+            let of_parent = old.and_then(|it| it.missing).filter(|_| limit.excludes_zero());
+            limit.missing = own.and_then(|it| it.missing).or(of_parent);
+            limit.absence = own.and_then(|it| it.absence);
             inherited.limits.push(limit);
         }
         inherited
@@ -280,7 +281,7 @@ impl ColumnChanges {
             low = low.min(centre - reach).max(f32::MIN);
             high = high.max(centre + reach).min(f32::MAX);
         }
-        Some(Limit { feature, low, high, missing: None })
+        Some(Limit { feature, low, high, missing: None, absence: None })
     }
 
     /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,

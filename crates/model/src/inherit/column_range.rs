@@ -94,6 +94,6 @@ impl ColumnRange {
     pub fn limit(&self, feature: u32, own: Option<Limit>) -> Limit {
         let [low, high] = [self.low, self.high].map(|it| (it as f32).clamp(f32::MIN, f32::MAX));
         let (low, high) = own.map_or((low, high), |own| (low.min(own.low), high.max(own.high)));
-        Limit { feature, low, high, missing: None }
+        Limit { feature, low, high, missing: None, absence: None }
     }
 }
