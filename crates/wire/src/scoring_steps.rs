@@ -133,6 +133,17 @@ pub struct StoredTally {
 pub struct MergeTallies {
     /// Each tally, with the memory that it takes. There is at least one.
     pub tallies: Vec<(Located, u64)>,
+    /// The parts that they count.
+    pub parts: Vec<u32>,
     /// Where their sum goes.
     pub to: Destination,
+}
+
+/// A saved tally, and the parts that it counts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergedTally {
+    /// The tally.
+    pub stored: StoredTally,
+    /// The parts' numbers.
+    pub parts: Vec<u32>,
 }

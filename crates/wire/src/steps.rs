@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CheckOutside, Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule, MergeTallies,
-    Object, Peer, ScorePart, ScoredPart, StoredTally, SurveyFiles, TendAnswers, Validate,
+    MergedTally, Object, Peer, ScorePart, ScoredPart, SurveyFiles, TendAnswers, Validate,
     ValidatePart,
 };
 
@@ -41,7 +41,7 @@ request_enum! {
         ValidatePart -> ScoredPart,
         HoldModels -> (),
         ScorePart -> ScoredPart,
-        MergeTallies -> StoredTally,
+        MergeTallies -> MergedTally,
         TendAnswers -> (),
         CheckOutside -> (),
     }

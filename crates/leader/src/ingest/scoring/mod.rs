@@ -10,6 +10,7 @@
 //! finds a part's answers staged replies at once. `rotamax_model::AnswerFolder` says why a step that
 //! runs twice, or late, does no harm.
 
+mod adoption;
 mod clearing;
 mod folder;
 mod id_types;
@@ -31,6 +32,7 @@ use rotamax_wire::{
 pub(crate) use self::parts::HeldBytes;
 pub(super) use self::tallies::Tallies;
 use self::{
+    adoption::Adoption,
     clearing::Clearing,
     folder::Errands,
     other_inputs::OtherInputs,
@@ -70,6 +72,7 @@ pub(crate) struct Scoring {
     replacements: Replacements,
     parts: Option<Parts>,
     tallies: Tallies,
+    adoption: Adoption,
     other_inputs: OtherInputs,
     writers: Writers,
     /// Whether the folder of answers is ready, or the job has none.
@@ -95,6 +98,7 @@ impl Default for Scoring {
             tallies,
             writers,
             other_inputs: OtherInputs::default(),
+            adoption: Adoption::default(),
             may_score: false,
             most_done: 0,
             publishing,
@@ -133,6 +137,7 @@ impl Scoring {
             )?;
             return Ok(None);
         }
+        cluster.ingest_notes.note_ingesting();
         if self.parts.is_none() {
             let was_planned = progress.plan.is_some();
             self.parts = self.plan(cluster, job, progress)?;
@@ -146,6 +151,10 @@ impl Scoring {
             return self.advance(cluster, job, progress);
         }
         let Some(parts) = &mut self.parts else { return Ok(None) };
+        if let Some(plan) = progress.plan.as_ref().filter(|_| job.place().is_none()) {
+            (parts.inputs, self.tallies.inputs) = (Some(plan.files), Some(plan.files));
+            self.adoption.advance(cluster, plan.files, parts, &mut self.tallies);
+        }
         parts.collect(cluster, &mut self.steps, &mut self.tallies)?;
         if parts.done() > self.most_done {
             self.most_done = parts.done();

@@ -5,11 +5,12 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_model::{PartScoring, PartSummary};
 use rotamax_planner::ScoringNeeds;
 use rotamax_wire::{
-    HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, record::ParentRecord,
+    HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, StepName,
+    record::ParentRecord,
 };
 
 use super::{
@@ -71,6 +72,8 @@ pub(super) struct Parts {
     summarised: BTreeSet<u32>,
     summary: PartSummary,
     id_types: IdTypes,
+    /// If it is set, the nodes keep receipts of the steps under it.
+    pub inputs: Option<Digest>,
 }
 
 impl Parts {
@@ -92,6 +95,7 @@ impl Parts {
             summarised,
             summary,
             id_types: IdTypes::default(),
+            inputs: None,
         }
     }
 
@@ -152,6 +156,13 @@ impl Parts {
     /// Has a part that was done scored again.
     pub fn repeat(&mut self, part: u32) {
         self.site_of(part).waiting.insert(part);
+    }
+
+    /// Takes a part for done, unless it has been started. A tally must count it already.
+    pub fn adopt(&mut self, part: u32, summary: PartSummary) {
+        if self.site_of(part).waiting.remove(&part) && self.summarised.insert(part) {
+            self.summary.merge(summary);
+        }
     }
 
     fn site_of(&mut self, part: u32) -> &mut SiteParts {
@@ -389,7 +400,9 @@ impl Parts {
         };
         waiting.remove(&part);
         let slot = self.failed.remove(&part).unwrap_or_default();
-        steps.start(cluster, worker.running.entry(part).or_insert(slot), on, step);
+        let name =
+            self.inputs.map(|it| StepName::of::<ScorePart>(it, part as usize, self.parts.len()));
+        steps.start_named(cluster, worker.running.entry(part).or_insert(slot), on, step, name);
         true
     }
 }

@@ -1,9 +1,9 @@
 //! Has the nodes add up the tallies of an evaluation's or a comparison's parts, as those come in.
 
-use std::mem::take;
+use std::{collections::BTreeSet, mem::take};
 
-use rotamax_base::Result;
-use rotamax_wire::{Durability, MergeTallies, Object, StoredTally};
+use rotamax_base::{Digest, Result};
+use rotamax_wire::{Durability, MergeTallies, MergedTally, Object, StepName, StoredTally};
 
 use crate::{
     cluster::Cluster,
@@ -15,25 +15,35 @@ use crate::{
 /// One step adds up this many tallies.
 const MERGED_AT_ONCE: usize = 8;
 
-/// A saved tally, and the parts that it counts.
-struct Tally {
-    stored: StoredTally,
-    parts: Vec<u32>,
-}
-
 /// The tallies of one job. Each part that is done is counted in exactly one.
 #[derive(Default)]
 pub(in crate::ingest) struct Tallies {
-    idle: Vec<Tally>,
+    idle: Vec<MergedTally>,
     /// Each running step, with its inputs.
-    merges: Vec<(Slot<MergeTallies>, Vec<Tally>)>,
+    merges: Vec<(Slot<MergeTallies>, Vec<MergedTally>)>,
     /// The only tally, once it counts every part.
     whole: Option<Object>,
+    /// The parts of all those tallies.
+    counted: BTreeSet<u32>,
+    /// If it is set, the nodes keep receipts of the steps under it.
+    pub inputs: Option<Digest>,
 }
 
 impl Tallies {
     pub fn add(&mut self, part: u32, stored: StoredTally) {
-        self.idle.push(Tally { stored, parts: vec![part] });
+        self.add_unless_counted(MergedTally { stored, parts: vec![part] });
+    }
+
+    /// Adds a tally, unless another counts one of its parts.
+    pub fn add_unless_counted(&mut self, tally: MergedTally) {
+        if !tally.parts.iter().any(|&part| self.counts(part)) {
+            self.counted.extend(&tally.parts);
+            self.idle.push(tally);
+        }
+    }
+
+    pub fn counts(&self, part: u32) -> bool {
+        self.counted.contains(&part)
     }
 
     /// Takes in the steps that have ended. Returns the parts whose tallies are out of reach, and which
@@ -46,16 +56,13 @@ impl Tallies {
         for (mut slot, inputs) in take(&mut self.merges) {
             steps.collect(cluster, &mut slot)?;
             match slot.take_output() {
-                Some(stored) => self.idle.push(Tally {
-                    stored,
-                    parts: inputs.into_iter().flat_map(|it| it.parts).collect(),
-                }),
+                Some(merged) => self.idle.push(merged),
                 None if slot.is_idle() => self.idle.extend(inputs),
                 None => self.merges.push((slot, inputs)),
             }
         }
         let lost = self.idle.extract_if(.., |it| !cluster.replicas.has(&it.stored.object));
-        Ok(lost.flat_map(|it| it.parts).collect())
+        Ok(lost.flat_map(|it| it.parts).inspect(|part| _ = self.counted.remove(part)).collect())
     }
 
     /// Starts the steps that are due. Returns the tally of all the parts, once it has enough copies.
@@ -91,7 +98,11 @@ impl Tallies {
                 .iter()
                 .map(|it| (cluster.locate(it.stored.object), it.stored.memory_bytes))
                 .collect();
-            steps.start(cluster, &mut slot, on, MergeTallies { tallies, to });
+            let parts = Vec::from_iter(inputs.iter().flat_map(|it| &it.parts).copied());
+            let name = self
+                .inputs
+                .map(|it| StepName::of::<MergeTallies>(it, parts[0] as usize, parts.len()));
+            steps.start_named(cluster, &mut slot, on, MergeTallies { tallies, parts, to }, name);
             self.merges.push((slot, inputs));
         }
         self.whole = (is_last(self) && self.idle.len() == 1).then(|| self.idle[0].stored.object);

@@ -14,7 +14,7 @@ use rotamax_planner::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, VALIDATION_GROU
 use rotamax_sources::Origin;
 use rotamax_wire::{
     AnswerPlace, CheckOutside, Destination, Failure, FolderAction, Located, MergeTallies,
-    ModelObjects, PartModels, ScorePart, ScoredPart, StoredTally, TendAnswers,
+    MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StoredTally, TendAnswers,
 };
 
 pub(super) use self::held::{HeldModels, hold};
@@ -253,7 +253,7 @@ pub(super) fn total_bytes(objects: &[Located]) -> u64 {
 pub(super) async fn merge(
     cx: &StepContext<'_>,
     step: &MergeTallies,
-) -> Result<StoredTally, Failure> {
+) -> Result<MergedTally, Failure> {
     let (mut total, mut total_bytes) = (None::<Tally>, 0);
     for (tally, memory_bytes) in &step.tallies {
         cx.reserve(total_bytes + memory_bytes + 2 * tally.object.bytes)?;
@@ -268,7 +268,8 @@ pub(super) async fn merge(
         };
         (total_bytes, total) = cx.compute(add).await?;
     }
-    save_tally(cx, total.expect("there is at least one"), &step.to).await
+    let stored = save_tally(cx, total.expect("there is at least one"), &step.to).await?;
+    Ok(MergedTally { stored, parts: step.parts.clone() })
 }
 
 pub(super) async fn save_tally(
