@@ -86,6 +86,15 @@ impl ChanceTest {
             > DEVIATIONS * variance.max(0.0).sqrt() + 1e-9 * self.rows
     }
 
+    /// Whether the model is no better than chance, although it is sure of most answers. The squares are what
+    /// the rows' own labels would get if its probabilities were true.
+    pub fn is_sure_in_vain(&self) -> bool {
+        let expected: f64 = self.by_class.values().map(|it| it.squares.value()).sum();
+        !self.beats_chance()
+            && 2.0 * expected > self.rows
+            && 2.0 * self.of_own_labels.value() < expected
+    }
+
     /// How many rows have one of the model's labels other than the commonest. With few of those,
     /// not even a good model need beat chance.
     pub fn telling_rows(&self) -> u64 {

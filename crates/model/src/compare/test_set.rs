@@ -15,7 +15,9 @@ use super::{
     estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
-    unmapped::{why_a_map_may_be_lost, why_a_map_may_be_missing, why_a_merge_may_hold},
+    unmapped::{
+        MOVED_LABELS, why_a_map_may_be_lost, why_a_map_may_be_missing, why_a_merge_may_hold,
+    },
 };
 use crate::{Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
 
@@ -218,6 +220,14 @@ impl Counts {
         }
     }
 
+    /// If the old model seems to know the classes by other labels than the rows do, says so.
+    fn why_labels_may_have_moved(&self) -> Option<String> {
+        let old = &self.chance[0];
+        (old.telling_rows() >= ENOUGH_TELLING_ROWS && old.is_sure_in_vain()).then(|| {
+            format!("the old model is sure of its answers, but does no better than by chance; {MOVED_LABELS}")
+        })
+    }
+
     /// If the rows would find no model worse than another, returns a sentence that says why.
     fn why_too_weak(&self) -> Option<String> {
         let rows = self.top1.count();
@@ -275,6 +285,7 @@ impl Counts {
             why_a_merge_may_hold(&self, old, models.label_map, limits.margin(true))
                 .filter(|_| !models.is_map_given)
         });
+        let why_unmapped = why_unmapped.or_else(|| self.why_labels_may_have_moved());
         let ranked = |classes: &[ClassChange], sign: i64| {
             let mut moved: Vec<_> =
                 classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();

@@ -13,6 +13,12 @@ use crate::renaming::RenamedClasses;
 use rotamax_features::Catalogue;
 use rotamax_sources::LabelMap;
 
+/// No label map can say that labels have passed from one class to another.
+pub(super) const MOVED_LABELS: &str =
+    "if the classes have been numbered afresh, train on labels that stay the same";
+/// A class that both models have is taken to have another label only on the evidence of this many rows.
+const ROWS_OF_A_MOVE: u64 = 10;
+
 /// If the rows have a label that the old model's map has retired, and the new model answers that and
 /// never its new name, says so. The map may have been forgotten, or the rename undone.
 pub(super) fn why_a_map_may_be_lost(
@@ -60,7 +66,8 @@ pub(super) fn why_a_merge_may_hold(
 }
 
 /// If the new model would be worse, had each class that it lacks been renamed to the label that most of
-/// that class's answers have, says so. `fates` are those of the labels in `counts`.
+/// that class's answers have, says so. So it does for a class that is nearly never right, and is the answer
+/// to most rows of another label. `fates` are those of the labels in `counts`.
 pub(super) fn why_a_map_may_be_missing(
     counts: &Counts,
     mut fates: Vec<Fate>,
@@ -75,25 +82,36 @@ pub(super) fn why_a_map_may_be_missing(
     let mut heirs = BTreeMap::<u32, (u64, u64, usize)>::new();
     for (place, label) in counts.by_label.values().enumerate() {
         let classes = label.fixed.0.keys().chain(label.both_wrong.0.keys());
-        for &class in classes.filter(|&&class| is_gone(name_of(class))) {
+        for &class in classes {
             let [fixed, wrong] =
                 [&label.fixed, &label.both_wrong].map(|by| by.0.get(&class).map_or(0, |it| *it));
             let heir = heirs.entry(class).or_default();
             *heir = (*heir).max((fixed + wrong, fixed, place));
         }
     }
-    heirs.retain(|&class, &mut (rows, ..)| {
-        counts.by_label.get(name_of(class)).is_none_or(|it| it.both_right + it.broken.rows() < rows)
+    heirs.retain(|&class, &mut (rows, _, place)| {
+        let right =
+            counts.by_label.get(name_of(class)).map_or(0, |it| it.both_right + it.broken.rows());
+        let has_moved =
+            rows >= ROWS_OF_A_MOVE * right.max(1) && 2 * rows > fates[place].outcomes.rows;
+        has_moved || (right < rows && is_gone(name_of(class)))
     });
     for (class, &(rows, fixed, place)) in &heirs {
         let Fate { outcomes, freed_rows, .. } = &mut fates[place];
         outcomes.fixed -= fixed;
         outcomes.both_right += fixed;
         outcomes.broken += rows - fixed;
-        *freed_rows += counts.freed_rows.0.get(class).map_or(0, |all| all - fixed);
+        *freed_rows += counts.freed_rows.0.get(class).map_or(0, |all| all.saturating_sub(fixed));
     }
     let (&class, &(.., place)) = heirs.iter().max_by_key(|it| it.1)?;
     let label = counts.by_label.keys().nth(place).filter(|_| is_worse(&fates, margin))?;
+    if !is_gone(name_of(class)) {
+        return Some(format!(
+            "the old model answers `{}` for most rows of `{label}`, and the new one is worse if those are one \
+             class; {MOVED_LABELS}",
+            name_of(class)
+        ));
+    }
     Some(format!(
         "the new model lacks classes of the old one, and is worse if they were renamed, as `{}` \
          may have been to `{label}`; give the renames with --label-map",
