@@ -71,7 +71,7 @@ retrain() {
         fi
     fi
     if [ -e listings.rmx ]; then
-        rotamax compare listings.rmx "candidate-$job.rmx" "$week/test.csv" \
+        rotamax compare listings.rmx "candidate-$job.rmx" "$week/test.csv" "${maps[@]}" \
             --html "$week/report.html" --fail-if-worse || return
     fi
 

@@ -108,6 +108,30 @@ def test_a_forgotten_merge_lets_no_worse_model_pass() -> None:
     assert merged.compare(worse, *rows, label_map={"a": "a"})["test"]["passes"]
 
 
+@pytest.mark.filterwarnings("ignore:cannot tell")
+@pytest.mark.parametrize("given", [None, {"k9": "k9 renamed"}])
+def test_a_forgotten_merge_is_judged_as_if_its_map_were_given(given: dict[str, str] | None) -> None:
+    merges = {"k0": "k5", "k1": "k5", "k2": "k7"}
+    merged = rotamax.train(TRAIN, label_map=merges)
+    reasons = set()
+    for rows in np.geomspace(40, 3000, 24, dtype=int):
+        new = rotamax.train(TRAIN[:rows])
+        expected = merged.compare(new, TEST, label_map=merges | (given or {}))["test"]
+        assert merged.compare(new, TEST, label_map=given)["test"]["passes"] == expected["passes"]
+        reasons.add(tuple(expected["worse"]))
+    assert reasons >= {(), ("log_loss",)}
+
+
+def test_the_nodes_also_judge_under_the_old_map(files: None, tidy_cluster: Path) -> None:
+    labels = list("aaaabbbbcccccccccc")
+    rotamax.train(np.eye(18), labels, label_map={"a": "b"}, C=2, out="merged")
+    rotamax.train(np.eye(18), [*labels[:-1], "b"], C=10, out="new")
+    Path("test.svm").write_text("".join(f"{it} {n}:1\n" for n, it in enumerate(labels)) * 100)
+    compare = "compare", "./merged", "./new", Path("test.svm").resolve()
+    found = command(*compare, "--shared", "--cluster", tidy_cluster)["test"]
+    assert found == command(*compare)["test"] and "if that still holds" in found["cannot_tell"]
+
+
 def test_a_rename_without_a_map_lets_no_worse_model_pass(old: rotamax.Model) -> None:
     assert old.compare(rotamax.train(renamed(TRAIN)), renamed(TEST))["test"]["passes"]
     for rows in TRAIN[:40], TRAIN[TRAIN.label != "k0"]:

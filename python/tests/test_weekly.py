@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import subprocess
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -174,3 +175,51 @@ def test_a_year_of_drawn_weeks_serves_by_plain_accuracy(run: Callable[[str], int
             seen["rolled back"] += 1
         delete_jobs()
     assert min(seen.values()) >= 3, seen
+
+
+def test_a_year_with_forgotten_and_undone_merges_is_judged_by_the_true_categories(
+    run: Callable[[str], int],
+) -> None:
+    """The rows keep their first names, so only the maps say which categories are merged."""
+    shop, seen = Shop(seed=2), Counter[tuple[str, int]]()
+    merges: dict[str, str] = {}
+
+    def write_map(pairs: dict[str, str]) -> str:
+        Path("map.csv").write_text("".join(f"{old},{new}\n" for old, new in pairs.items()))
+        return "map.csv" if pairs else ""
+
+    def accuracy(model: Model, test: pd.DataFrame) -> float:
+        answers = pd.Series(model.predict(test).labels[:, 0])
+        return float((answers.replace(merges) == test.category.replace(merges)).mean())
+
+    for week in range(52):
+        folder = Path(f"week-{week}")
+        event = shop.draw.choice(["undo", "forget", "forget"]) if merges else "merge"
+        is_faulty = event != "merge" and shop.draw.random() < 0.7
+        shop.write(folder / "train/part.csv", *((600, 0.43) if is_faulty else (3000, 0.7)))
+        shop.write(folder / "unlabelled.csv", 20)
+        test = shop.write(folder / "test.csv", 1500)
+        pairs: dict[str, str] = {}
+        if event == "merge":
+            names = shop.draw.sample(shop.categories, 6)
+            merges = pairs = dict(zip(names[:3], names[3:], strict=True))
+        elif event == "undo":
+            merges, pairs = {}, {it: it for it in merges}
+        call = f"retrain {folder} {write_map(pairs)}"
+        if event == "forget":
+            call = f"mv renames kept; trap 'rm -r renames; mv kept renames' EXIT; {call}"
+        if week == 0:
+            assert run(call) == 0
+            continue
+        old = Model.load(shutil.copy("listings.rmx", folder))
+        status, new = run(call), Client().model("listings")
+        gain = accuracy(new, test) - accuracy(old, test)
+        assert status in ([2, 5] if gain < -0.04 else [0, 2, 5]), (week, gain)
+        if event == "forget":
+            is_sound = old.compare(new, test, label_map=merges)["test"]["passes"]
+            assert (status == 0) == is_sound, week
+        else:
+            assert status in ([0, 5] if is_faulty or gain < 0 else [0]), (week, gain)
+        seen[event, status] += 1
+        delete_jobs()
+    assert seen["forget", 2] >= 3 and seen["forget", 0] and seen["undo", 0] >= 3, seen

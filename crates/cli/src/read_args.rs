@@ -116,12 +116,15 @@ impl ReadArgs {
             same_indices: self.same_indices || file.same_indices,
             ..ReadOptions::default()
         };
-        let mut earlier = LabelMap::default();
-        for path in &self.earlier_label_map {
-            earlier = read_label_map(path)?.after(&earlier);
-        }
-        options.inherit_label_map(&earlier);
+        options.inherit_label_map(&read_label_maps(&self.earlier_label_map)?.unwrap_or_default());
         options.label_map.check_one_meaning()?;
         options.validate().map(|()| options)
     }
+}
+
+/// Reads label maps, oldest first, and adds each to those before it.
+pub fn read_label_maps(paths: &[PathBuf]) -> Result<Option<LabelMap>> {
+    paths.iter().try_fold(None, |earlier, path| {
+        Ok(Some(read_label_map(path)?.after(&earlier.unwrap_or_default())))
+    })
 }

@@ -2,7 +2,7 @@
 
 use rotamax_base::Result;
 use rotamax_features::{Catalogue, UnseenValues};
-use rotamax_sources::ValueCounts;
+use rotamax_sources::{LabelMap, ValueCounts};
 
 use crate::{
     Batch, Batches, Partial, Query, Scorer,
@@ -23,12 +23,29 @@ pub struct Answer {
     pub partial: Partial,
     /// The other classes that a label map has merged into the label, each with its loss.
     merged: Vec<(u32, f64)>,
+    /// The further classes of [`RenamedClasses::under_old_map`], each with its loss.
+    merged_by_old_map: Vec<(u32, f64)>,
 }
 
 impl Answer {
     /// Makes the answer to a row with this label and class.
     pub fn new(label: String, class: Option<u32>, has_features: bool, partial: Partial) -> Self {
-        Self { label, class, has_features, partial, merged: Vec::new() }
+        Self {
+            label,
+            class,
+            has_features,
+            partial,
+            merged: Vec::new(),
+            merged_by_old_map: Vec::new(),
+        }
+    }
+
+    /// Returns the answer as it would be judged if the `dropped` renames of a comparison still held.
+    pub(crate) fn under_old_map(mut self, dropped: &LabelMap) -> Self {
+        self.label = dropped.apply(&self.label).to_owned();
+        self.class = self.class.or(self.merged_by_old_map.first().map(|it| it.0));
+        self.merged.append(&mut self.merged_by_old_map);
+        self
     }
 
     /// Returns `−ln p` of the row's label, if the model has it.
@@ -72,8 +89,15 @@ pub(crate) struct Answering {
     top: u32,
     rounds: usize,
     answers: Vec<Answer>,
-    /// The row and the class of each query of a later round.
-    asked: Vec<(usize, u32)>,
+    asked: Vec<FurtherClass>,
+}
+
+/// One query of a round after the first.
+struct FurtherClass {
+    row: usize,
+    class: u32,
+    /// Whether it is one of [`RenamedClasses::under_old_map`].
+    is_of_old_map: bool,
 }
 
 impl Answering {
@@ -88,10 +112,13 @@ impl Answering {
         if self.rounds == 0 {
             return Some(Round { others: None, top: self.top });
         }
-        let class_of =
-            |(row, label): (usize, &String)| Some((row, *renamed.of(label).get(self.rounds)?));
+        let class_of = |(row, label): (usize, &String)| {
+            let merged = renamed.of(label).get(1..).unwrap_or_default();
+            let class = *merged.iter().chain(renamed.under_old_map(label)).nth(self.rounds - 1)?;
+            Some(FurtherClass { row, class, is_of_old_map: self.rounds > merged.len() })
+        };
         self.asked = batch.labels.iter().enumerate().filter_map(class_of).collect();
-        let again = |&(row, class): &(usize, u32)| Query {
+        let again = |&FurtherClass { row, class, .. }: &FurtherClass| Query {
             class: Some(class),
             ..batch.queries[row].clone()
         };
@@ -111,8 +138,14 @@ impl Answering {
             };
             self.answers = batch.queries.iter().zip(partials).map(answer).collect();
         } else {
-            for (&(row, class), partial) in self.asked.iter().zip(partials) {
-                self.answers[row].merged.extend(partial.loss().map(|loss| (class, loss)));
+            for (asked, partial) in self.asked.iter().zip(partials) {
+                let answer = &mut self.answers[asked.row];
+                let scored = partial.loss().map(|loss| (asked.class, loss));
+                if !asked.is_of_old_map {
+                    answer.merged.extend(scored);
+                } else if !answer.is_right(asked.class) {
+                    answer.merged_by_old_map.extend(scored);
+                }
             }
         }
         self.rounds += 1;
@@ -156,6 +189,13 @@ impl<'a> Answers<'a> {
             scored_rows: 0,
             counts: ValueCounts::default(),
         }
+    }
+
+    /// Also scores what a comparison with the `old` model needs for [`Answer::under_old_map`].
+    pub(crate) fn compared_with(mut self, old: &Catalogue) -> Self {
+        let (catalogue, map) = (self.model.catalogue(), self.batches.label_map());
+        self.renamed = RenamedClasses::compared_with(old, catalogue, map);
+        self
     }
 
     /// Returns how much of each column the model has never seen, in the rows so far.

@@ -15,25 +15,57 @@ pub(crate) fn check_label_map(map: &LabelMap, models: &[&Catalogue]) -> Result<(
     }
 }
 
+/// Returns the renames of the `old` model's own map that a comparison's `map` leaves out. They may have been
+/// undone, or only forgotten. They apply to labels that `map` has already renamed.
+pub(crate) fn dropped_renames(old: &Catalogue, map: &LabelMap) -> LabelMap {
+    let pairs = old.options().label_map.pairs();
+    let dropped = pairs.filter(|(label, name)| label != name && !map.mentions(label));
+    LabelMap::new(dropped.map(|(label, name)| (label.into(), map.apply(name).into())))
+        .expect("no new name of either map is among the labels")
+}
+
 /// The classes of one model that each new name stands for.
 #[derive(Debug, Default)]
-pub(crate) struct RenamedClasses(BTreeMap<String, Vec<u32>>);
+pub(crate) struct RenamedClasses {
+    by_name: BTreeMap<String, Vec<u32>>,
+    /// In a comparison, its [`dropped_renames`].
+    dropped: LabelMap,
+    /// The classes that each new name of `dropped` would stand for.
+    by_dropped_name: BTreeMap<String, Vec<u32>>,
+}
 
 impl RenamedClasses {
     pub fn new(catalogue: &Catalogue, map: &LabelMap) -> Self {
-        let mut classes = BTreeMap::<_, Vec<_>>::new();
+        let mut by_name = BTreeMap::<_, Vec<_>>::new();
         for (class, label) in (0..).zip(catalogue.labels()) {
             if let Some(new) = map.new_name(label) {
                 let own = || Vec::from_iter(catalogue.class_of(new));
-                classes.entry(new.to_owned()).or_insert_with(own).push(class);
+                by_name.entry(new.to_owned()).or_insert_with(own).push(class);
             }
         }
-        Self(classes)
+        Self { by_name, ..Self::default() }
+    }
+
+    /// Like [`Self::new`], for either model of a comparison with `old`.
+    pub fn compared_with(old: &Catalogue, catalogue: &Catalogue, map: &LabelMap) -> Self {
+        let dropped = dropped_renames(old, map);
+        let mut by_dropped_name = BTreeMap::<_, Vec<_>>::new();
+        let names = (0..).zip(catalogue.labels().iter().map(|label| map.apply(label)));
+        for (class, name) in names.filter(|(_, name)| dropped.mentions(name)) {
+            by_dropped_name.entry(dropped.apply(name).to_owned()).or_default().push(class);
+        }
+        Self { dropped, by_dropped_name, ..Self::new(catalogue, map) }
     }
 
     /// The classes that now have this label. There are none unless one of them was renamed.
     pub fn of(&self, label: &str) -> &[u32] {
-        self.0.get(label).map_or(&[], Vec::as_slice)
+        self.by_name.get(label).map_or(&[], Vec::as_slice)
+    }
+
+    /// The classes that would share this label's name if the dropped renames held. There are none unless
+    /// those mention it.
+    pub fn under_old_map(&self, label: &str) -> &[u32] {
+        self.by_dropped_name.get(self.dropped.apply(label)).map_or(&[], Vec::as_slice)
     }
 }
 

@@ -4,9 +4,9 @@ use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_model::compare::{CompareOptions, Comparison, Limits, compare};
-use rotamax_sources::{Format, read_label_map};
+use rotamax_sources::Format;
 
-use crate::{Global, models::ScoreArgs, on_nodes::NodeArgs, output};
+use crate::{Global, models::ScoreArgs, on_nodes::NodeArgs, output, read_args::read_label_maps};
 
 /// The exit status when `--fail-if-worse` or `--max-churn` rejects the new model.
 const WORSE_STATUS: u8 = 5;
@@ -51,6 +51,9 @@ pub struct Args {
     /// [default: those that the models were trained with, which rename no class of NEW]
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
+    /// An earlier --label-map, to which the later ones are added as in training. Repeat it, oldest first
+    #[arg(long, value_name = "FILE")]
+    earlier_label_map: Vec<PathBuf>,
     #[command(flatten)]
     scoring: ScoreArgs,
     #[command(flatten)]
@@ -65,14 +68,15 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     if args.data.is_empty() && args.scoring.max_bad_rows.is_some() {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }
+    let maps = [&args.earlier_label_map, args.label_map.as_slice()].concat();
     let options = CompareOptions {
         reading: args.scoring.reading(),
         old_data: args.old_data.clone(),
-        label_map: args.label_map.as_deref().map(read_label_map).transpose()?,
+        label_map: read_label_maps(&maps)?,
         limits: Limits::new(args.tolerance, args.max_churn)?,
     };
     let check_page = |models: &[&dyn rotamax_model::Scorer]| {
-        let inputs = [&args.data[..], &args.old_data, args.label_map.as_slice()].concat();
+        let inputs = [&args.data[..], &args.old_data, &maps].concat();
         args.html.iter().try_for_each(|path| {
             global.check_output(path, &inputs, models).and_then(|()| output::check_store(path))
         })

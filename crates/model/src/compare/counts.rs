@@ -35,6 +35,8 @@ pub struct Counts {
     pub(super) by_label: BTreeMap<String, LabelCounts>,
     /// For each class of the old model, how many of its wrong answers the new one has put right.
     pub(super) freed_rows: GivenClasses,
+    /// The same rows as they count if all of the old model's own map still holds, where that differs.
+    pub(super) under_old_map: Option<Box<Counts>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,13 +51,6 @@ pub(super) struct LabelCounts {
     pub(super) broken: GivenClasses,
     /// For the rows that both get wrong, how often the old one gave each class that the new one lacks.
     pub(super) both_wrong: GivenClasses,
-    /// The rows by whether the old model is right and whether the new one is, under [`by_old_map`].
-    pub(super) by_old_map: [[u64; 2]; 2],
-}
-
-/// Returns the name that a label would have if all of the old model's own map still held.
-pub(super) fn by_old_map<'a>(label: &'a str, old: &'a Catalogue, map: &'a LabelMap) -> &'a str {
-    old.options().label_map.new_name(label).map_or(label, |name| map.apply(name))
 }
 
 impl Counts {
@@ -72,7 +67,7 @@ impl Counts {
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
             curve.add(answer.best_probability(), answer.is_in_top(1));
         }
-        let [(old_model, old), (new_model, new)] = answers;
+        let [(_, old), (new_model, new)] = answers;
         self.chance[0].add(old);
         self.chance[1].add(new);
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
@@ -98,10 +93,6 @@ impl Counts {
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
-        let [truth, answers @ ..] = [new.label.as_str(), old_label, new_label]
-            .map(|it| by_old_map(it, old_model, label_map));
-        let [old_is_right, new_is_right] = answers.map(|it| usize::from(it == truth));
-        label.by_old_map[old_is_right][new_is_right] += 1;
         match (old.is_in_top(1), new.is_in_top(1)) {
             (true, true) => label.both_right += 1,
             (false, true) => {
@@ -138,8 +129,9 @@ impl Counts {
             own.fixed.merge(more.fixed);
             own.broken.merge(more.broken);
             own.both_wrong.merge(more.both_wrong);
-            let sums = own.by_old_map.as_flattened_mut().iter_mut();
-            sums.zip(more.by_old_map.as_flattened()).for_each(|(sum, rows)| *sum += rows);
+        }
+        if let Some(more) = other.under_old_map {
+            self.under_old_map.get_or_insert_default().merge(*more);
         }
     }
 
@@ -162,12 +154,13 @@ impl Counts {
     pub(crate) fn memory_bytes(&self) -> u64 {
         let label_bytes = |(label, it): (&String, &LabelCounts)| {
             let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
-            352 + label.len() as u64 + given.iter().sum::<u64>()
+            320 + label.len() as u64 + given.iter().sum::<u64>()
         };
         self.by_label
             .iter()
             .map(label_bytes)
             .chain(self.chance.iter().map(ChanceTest::memory_bytes))
+            .chain(self.under_old_map.iter().map(|it| it.memory_bytes()))
             .sum()
     }
 }

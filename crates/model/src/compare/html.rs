@@ -75,6 +75,9 @@ fn test_set(test: &TestSet) -> Markup {
             }
         }
         p { (test.churn()) }
+        @if let Some(other_reading) = &test.under_old_map {
+            p { (other_reading.to_string()) }
+        }
         @if let Some(collapse) = test.collapse() {
             p { "The new model is worse: " (collapse) "." }
         }

@@ -93,9 +93,8 @@ pub fn compare(
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let options: CompareOptions = options.into();
     let map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
-    let labels = (map, options.label_map.is_some());
     let CompareOptions { reading, old_data, limits, .. } = options;
-    let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, labels, limits);
+    let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, map, limits);
     let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })
 }
@@ -110,12 +109,8 @@ pub fn of_counts(
     let own = new.1.catalogue().options();
     let label_map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
     let most_bad_rows = options.reading.max_bad_rows.or(own.max_bad_rows).unwrap_or(0);
-    let models = test_set::Models {
-        catalogues: [old.1.catalogue(), new.1.catalogue()],
-        label_map,
-        is_map_given: options.label_map.is_some(),
-        values,
-    };
+    let models =
+        test_set::Models { catalogues: [old.1.catalogue(), new.1.catalogue()], label_map, values };
     let test = Some(counts.finish(&models, most_bad_rows, options.limits, true)?);
     Ok(Comparison { identity: Identity::of(old, new, label_map), test })
 }

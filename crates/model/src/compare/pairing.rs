@@ -8,7 +8,10 @@ use rotamax_features::Catalogue;
 use rotamax_sources::LabelMap;
 
 use super::Counts;
-use crate::{Answer, renaming::RenamedClasses};
+use crate::{
+    Answer,
+    renaming::{RenamedClasses, dropped_renames},
+};
 
 /// Pairs the answers of the old model, which is number 0, with those of the new one, and counts them.
 #[derive(Default)]
@@ -18,9 +21,33 @@ pub(crate) struct Pairing {
     has_ended: [bool; 2],
     /// Whether the old model reads files of its own.
     has_old_data: bool,
-    /// Whether the old model lacks each class of the new one. It is filled in at the first row.
-    is_new: Option<Vec<bool>>,
+    /// It is filled in at the first row.
+    labels: Option<Labels>,
     counts: Counts,
+}
+
+/// What follows from the two models' labels and the comparison's map.
+struct Labels {
+    /// Whether the old model lacks each class of the new one.
+    is_new: Vec<bool>,
+    /// See [`dropped_renames`].
+    dropped: LabelMap,
+    /// The comparison's map with those renames.
+    with_old_map: LabelMap,
+    is_new_under_old_map: Vec<bool>,
+}
+
+impl Labels {
+    fn new(catalogues: [&Catalogue; 2], map: &LabelMap) -> Self {
+        let dropped = dropped_renames(catalogues[0], map);
+        let with_old_map = dropped.after(map);
+        Self {
+            is_new: new_classes(catalogues, map),
+            is_new_under_old_map: new_classes(catalogues, &with_old_map),
+            dropped,
+            with_old_map,
+        }
+    }
 }
 
 fn new_classes([old, new]: [&Catalogue; 2], map: &LabelMap) -> Vec<bool> {
@@ -50,19 +77,28 @@ impl Pairing {
         if !self.has_ended[1 - model] {
             self.waiting[model].extend(answers);
         }
-        while let [Some((old_row, old)), Some((new_row, new))] =
+        while let [Some(&(old_row, _)), Some(&(new_row, _))] =
             self.waiting.each_ref().map(VecDeque::front)
         {
-            let rows = [*old_row, *new_row];
-            if old_row == new_row {
-                if !catalogues[0].is_same_label(&old.label, catalogues[1], &new.label) {
-                    return Err(self.disagreement());
-                }
-                let is_new = self.is_new.get_or_insert_with(|| new_classes(catalogues, label_map));
-                self.counts.add([(catalogues[0], old), (catalogues[1], new)], label_map, is_new);
+            let row = old_row.min(new_row);
+            let answers = self.waiting.each_mut().map(|it| it.pop_front_if(|next| next.0 == row));
+            let [Some((_, old)), Some((_, new))] = answers else { continue };
+            if !catalogues[0].is_same_label(&old.label, catalogues[1], &new.label) {
+                return Err(self.disagreement());
             }
-            for model in (0..2).filter(|&model| rows[model] <= rows[1 - model]) {
-                self.waiting[model].pop_front();
+            let labels = self.labels.get_or_insert_with(|| Labels::new(catalogues, label_map));
+            self.counts.add(
+                [(catalogues[0], &old), (catalogues[1], &new)],
+                label_map,
+                &labels.is_new,
+            );
+            if !labels.dropped.is_empty() {
+                let [old, new] = [old, new].map(|it| it.under_old_map(&labels.dropped));
+                self.counts.under_old_map.get_or_insert_default().add(
+                    [(catalogues[0], &old), (catalogues[1], &new)],
+                    &labels.with_old_map,
+                    &labels.is_new_under_old_map,
+                );
             }
         }
         Ok(())
@@ -79,7 +115,7 @@ impl Pairing {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.counts.memory_bytes() + self.is_new.as_ref().map_or(0, |it| it.len() as u64)
+        self.counts.memory_bytes() + self.labels.as_ref().map_or(0, |it| 2 * it.is_new.len() as u64)
     }
 
     /// Returns the counts, given how many rows each model has read, including the bad ones.

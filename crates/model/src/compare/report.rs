@@ -9,6 +9,7 @@ use serde_json::Value;
 use super::{
     ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired, TestSet,
     gate::{FEWEST_ROWS_TO_PASS, Verdict},
+    test_set::UnderOldMap,
 };
 use crate::Coverage;
 
@@ -218,6 +219,31 @@ impl TestSet {
     }
 }
 
+impl UnderOldMap {
+    /// If the new model would not pass under the old model's map, says so, and what to do.
+    pub(super) fn why_in_doubt(&self) -> Option<String> {
+        let (label, name) = &self.example;
+        let Some(worse) = self.test.why_worse() else { return self.test.cannot_tell.clone() };
+        Some(format!(
+            "the old model's label map renames `{label}` to `{name}`, and if that still holds, \
+             {worse}; train it with that map or, if its merges were undone, give compare a \
+             --label-map that pairs each such label with itself, as in `{label},{label}`"
+        ))
+    }
+}
+
+impl fmt::Display for UnderOldMap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ((label, name), Paired { old, new, .. }) = (&self.example, self.test.top1);
+        let [old, new] = [old, new].map(|it| 100.0 * it.value);
+        write!(
+            f,
+            "The old model's label map renames `{label}` to `{name}`. If that map still holds, \
+             top-1 goes from {old:.2}% to {new:.2}%."
+        )
+    }
+}
+
 impl Comparison {
     /// Returns a sentence for each column in which the test rows are unlike a model's training
     /// rows, and one if they give no verdict for a reason other than being few.
@@ -282,6 +308,9 @@ impl fmt::Display for TestSet {
         writeln!(f)?;
         f.write_str(&text_table(["values never seen", "old", "new"], &[], self.unseen_cells()))?;
         writeln!(f, "\n{}", self.churn())?;
+        if let Some(other_reading) = &self.under_old_map {
+            writeln!(f, "{other_reading}")?;
+        }
         if let Some(collapse) = self.collapse() {
             writeln!(f, "The new model is worse: {collapse}.")?;
         }

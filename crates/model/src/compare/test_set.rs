@@ -15,11 +15,12 @@ use super::{
     estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
-    unmapped::{
-        MOVED_LABELS, why_a_map_may_be_lost, why_a_map_may_be_missing, why_a_merge_may_hold,
-    },
+    unmapped::{MOVED_LABELS, why_a_map_may_be_lost, why_a_map_may_be_missing},
 };
-use crate::{Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe};
+use crate::{
+    Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe,
+    renaming::dropped_renames,
+};
 
 /// If most test rows say nothing about the models, at least this many must.
 const ENOUGH_ROWS: u64 = 200;
@@ -67,6 +68,9 @@ pub struct TestSet {
     /// See [`Counts::cost_of_new_labels`].
     #[serde(skip)]
     pub(super) cost_of_new_labels: f64,
+    /// The second reading of the rows, if it is not known whether the old model's own map still holds.
+    #[serde(skip)]
+    pub(super) under_old_map: Option<Box<UnderOldMap>>,
     /// The share of rows whose best label changed, which is called the churn.
     pub changed: Estimate,
     /// How many rows went from wrong to right.
@@ -80,6 +84,16 @@ pub struct TestSet {
     /// Those of `lost` that are gone, or have lost nearly all their right answers, and are too large
     /// for that to be luck.
     pub collapsed: Vec<ClassChange>,
+}
+
+/// The comparison as it would be if all of the old model's own map still held. That model is wrong on every
+/// row of a label that it has merged away, which is fair only if the merge was undone. If the map was merely
+/// forgotten, this is the fair comparison, so a gate needs both to pass.
+#[derive(Clone, Debug)]
+pub(super) struct UnderOldMap {
+    /// One label of the renames that are in doubt, and its new name.
+    pub example: (String, String),
+    pub test: TestSet,
 }
 
 /// The same figures for each of the two models.
@@ -122,7 +136,7 @@ impl TestSet {
         data: &[PathBuf],
         old_data: &[PathBuf],
         mut options: QueryOptions,
-        (label_map, is_map_given): (&LabelMap, bool),
+        label_map: &LabelMap,
         limits: Limits,
     ) -> Result<Self> {
         if data.iter().chain(old_data).any(is_pipe) {
@@ -143,8 +157,10 @@ impl TestSet {
             [] => rows(old, data)?.numbered_for(new.catalogue())?,
             _ => rows(old, old_data)?,
         };
-        let mut answers = [(old, old_rows.without_warnings()), (new, rows(new, data)?)]
-            .map(|(model, rows)| Answers::new(model, Batches::new(rows), EVALUATED_TOP));
+        let mut answers =
+            [(old, old_rows.without_warnings()), (new, rows(new, data)?)].map(|(model, rows)| {
+                Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])
+            });
         let mut pairing = Pairing::new(!old_data.is_empty());
         while let Some(model) = pairing.wanted() {
             let next = answers[model].next_batch(|batch| {
@@ -158,12 +174,8 @@ impl TestSet {
             }
         }
         let counts = pairing.finish(answers.each_ref().map(Answers::rows))?;
-        let models = Models {
-            catalogues,
-            label_map,
-            is_map_given,
-            values: answers.each_ref().map(Answers::values),
-        };
+        let models =
+            Models { catalogues, label_map, values: answers.each_ref().map(Answers::values) };
         counts.finish(&models, most_bad_rows, limits, old_data.is_empty())
     }
 }
@@ -172,8 +184,6 @@ impl TestSet {
 pub(super) struct Models<'a> {
     pub catalogues: [&'a Catalogue; 2],
     pub label_map: &'a LabelMap,
-    /// Whether the user gave that map, so that the models' own maps have no say.
-    pub is_map_given: bool,
     pub values: [&'a ValueCounts; 2],
 }
 
@@ -245,9 +255,20 @@ impl Counts {
         })
     }
 
+    /// Judges the counts of [`Counts::under_old_map`], unless the user's map undoes each rename that it drops.
+    fn judge_under_old_map(mut self, models: &Models, limits: Limits) -> Option<Box<UnderOldMap>> {
+        let dropped = dropped_renames(models.catalogues[0], models.label_map);
+        let (label, name) = dropped.pairs().find(|(label, _)| !models.label_map.keeps(label))?;
+        // The first reading reports bad rows, and rows that say nothing about the models.
+        self.all_rows = self.top1.count();
+        let models = Models { label_map: &dropped.after(models.label_map), ..*models };
+        let test = self.finish(&models, 0, limits, false).ok()?;
+        Some(Box::new(UnderOldMap { example: (label.into(), name.into()), test }))
+    }
+
     /// Judges the counts. If the models `share_data`, it may lack features of the old one.
     pub(super) fn finish(
-        self,
+        mut self,
         models: &Models,
         most_bad_rows: u64,
         limits: Limits,
@@ -281,10 +302,9 @@ impl Counts {
             let labels = (models.catalogues, models.label_map);
             why_a_map_may_be_missing(&self, fates, labels, limits.margin(true))
         });
-        let why_unmapped = why_unmapped.or_else(|| {
-            why_a_merge_may_hold(&self, old, models.label_map, limits.margin(true))
-                .filter(|_| !models.is_map_given)
-        });
+        let under_old_map =
+            self.under_old_map.take().and_then(|it| it.judge_under_old_map(models, limits));
+        let why_unmapped = why_unmapped.or_else(|| under_old_map.as_ref()?.why_in_doubt());
         let why_unmapped = why_unmapped.or_else(|| self.why_labels_may_have_moved());
         let ranked = |classes: &[ClassChange], sign: i64| {
             let mut moved: Vec<_> =
@@ -310,6 +330,7 @@ impl Counts {
             passes: false,
             worse: Vec::new(),
             hides_old_model: why_hidden.is_some(),
+            under_old_map,
             cost_of_new_labels: self.cost_of_new_labels(),
             cannot_tell: why_hidden.or_else(|| self.why_too_weak()),
             coverage: OldAndNew { old, new },

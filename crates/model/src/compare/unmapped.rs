@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::{
     collapse::{Fate, lost_classes},
-    counts::{Counts, by_old_map},
+    counts::Counts,
     estimate::{Outcomes, Paired},
     gate::Verdict,
 };
@@ -33,36 +33,6 @@ pub(super) fn why_a_map_may_be_lost(
         "the old model's label map renames `{retired}` to `{name}`, but the new model answers \
          `{retired}`; train it with that map or, if the rename was undone, with `{name},{retired}`"
     ))
-}
-
-/// If the new model would be worse, had it kept the merges of the old model's map, says so. The old model
-/// is wrong on every row of a class that it has merged away, which is fair only if the merge was undone.
-pub(super) fn why_a_merge_may_hold(
-    counts: &Counts,
-    old: &Catalogue,
-    map: &LabelMap,
-    margin: f64,
-) -> Option<String> {
-    let retired = counts.by_label.keys().find(|&it| by_old_map(it, old, map) != it.as_str())?;
-    let mut fates = BTreeMap::new();
-    for (name, label) in &counts.by_label {
-        let outcomes = Outcomes { rows: 0, both_right: 0, fixed: 0, broken: 0 };
-        let empty = Fate { outcomes, is_gone: false, freed_rows: 0 };
-        let sum = &mut fates.entry(by_old_map(name, old, map)).or_insert(empty).outcomes;
-        let [[_, fixed], [broken, both_right]] = label.by_old_map;
-        sum.rows += label.rows;
-        sum.both_right += both_right;
-        sum.fixed += fixed;
-        sum.broken += broken;
-    }
-    is_worse(&Vec::from_iter(fates.into_values()), margin).then(|| {
-        format!(
-            "the old model's label map renames `{retired}` to `{}`, and the new model is worse if \
-             that still holds; train it with that map or, if the merge was undone, give compare a \
-             --label-map with `{retired},{retired}`",
-            by_old_map(retired, old, map)
-        )
-    })
 }
 
 /// If the new model would be worse, had each class that it lacks been renamed to the label that most of

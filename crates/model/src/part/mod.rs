@@ -124,19 +124,19 @@ impl PartScoring {
         table: Option<AnswerTable>,
         (batch_bytes, table_bytes): (u64, u64),
     ) -> Result<Self> {
-        let newest = models[models.len() - 1].1.clone();
+        let (oldest, newest) = (models[0].1.clone(), models[models.len() - 1].1.clone());
         let side = |(mut reader, catalogue, loaded): (RowReader<'static>, Arc<Catalogue>, _)| {
             if !Arc::ptr_eq(&catalogue, &newest) {
                 reader = reader.with_names_of(&newest);
             }
             let rows = Batches::new(if table.is_some() { reader } else { reader.labelled() });
-            Side {
-                renamed: RenamedClasses::new(&catalogue, rows.label_map()),
-                rows,
-                catalogue,
-                loaded,
-                scored_rows: 0,
-            }
+            let renamed = match work {
+                ScoringWork::Compare => {
+                    RenamedClasses::compared_with(&oldest, &catalogue, rows.label_map())
+                }
+                _ => RenamedClasses::new(&catalogue, rows.label_map()),
+            };
+            Side { renamed, rows, catalogue, loaded, scored_rows: 0 }
         };
         let sides = Vec::from_iter(models.into_iter().map(side));
         let output = match work {

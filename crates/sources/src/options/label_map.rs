@@ -22,7 +22,7 @@ pub struct LabelMap(Arc<Renames>);
 struct Renames {
     new_by_old: BTreeMap<String, String>,
     new_names: BTreeSet<String>,
-    /// The labels that were paired with themselves. They matter only to [`LabelMap::after`], and are not stored.
+    /// The labels that were paired with themselves. They rename nothing, and are not stored.
     staying: BTreeSet<String>,
     /// The retired names that a later map has given to another class, each with the name that had replaced it.
     /// They are not stored either.
@@ -79,8 +79,7 @@ impl LabelMap {
     /// names in any way is in use again, so its earlier pair is dropped.
     #[must_use]
     pub fn after(&self, earlier: &Self) -> Self {
-        let is_named = |label: &str| self.mentions(label) || self.0.staying.contains(label);
-        let kept = earlier.pairs().filter(|(old, _)| !is_named(old));
+        let kept = earlier.pairs().filter(|(old, _)| !self.mentions(old) && !self.keeps(old));
         let pairs = kept.map(|(old, new)| (old, self.apply(new))).chain(self.pairs());
         let owned = |(old, new): (&str, &str)| (old.to_owned(), new.to_owned());
         let is_reused = |&(old, new): &_| self.0.new_names.contains(old) && self.apply(new) != old;
@@ -127,6 +126,11 @@ impl LabelMap {
     /// Whether the label is an old name or a new one.
     pub fn mentions(&self, label: &str) -> bool {
         self.0.new_by_old.contains_key(label) || self.0.new_names.contains(label)
+    }
+
+    /// Whether the label was paired with itself, which undoes an earlier rename.
+    pub fn keeps(&self, label: &str) -> bool {
+        self.0.staying.contains(label)
     }
 
     /// Fails if the map cannot have been meant for a model or for data with these labels.
