@@ -101,7 +101,6 @@ impl Summary {
                 self.lines.locate(&mark.place)
             ));
         }
-        warnings.extend(self.evidence.warning(&self.lines));
         warnings.extend(self.header_warning());
         if let count @ 1.. = self.rows_not_utf8 {
             warnings

@@ -169,9 +169,13 @@ proptest! {
         let folder = Folder::new();
         let path = folder.write("a.csv", format!("label,x\nc,a\nd,\"a\nb\"\n{}", lines.join("\n")));
         let options = options(json!({"category_column": "x", "min_count": 1, "max_bad_rows": 99}));
-        let whole = load_with(&path, &options).unwrap();
-        prop_assert!(rows_of(&whole).len() >= 2);
-        prop_assert_eq!(shared_report(&path, piece_bytes, &options), Ok(whole.report().clone()));
-        prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
+        let whole = load_with(&path, &options);
+        match &whole {
+            Ok(whole) => prop_assert!(rows_of(whole).len() >= 2),
+            Err(error) => prop_assert!(error.message.contains("takes in lines that are whole rows")),
+        }
+        let report = whole.as_ref().map(|it| it.report().clone()).map_err(Clone::clone);
+        prop_assert_eq!(shared_report(&path, piece_bytes, &options), report);
+        prop_assert_eq!(upload(&path, piece_bytes, 1, &options), whole.map(|it| it.hash()));
     }
 }

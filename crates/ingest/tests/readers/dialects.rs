@@ -183,23 +183,31 @@ fn backslashes_with_two_meanings_need_the_format() {
 }
 
 #[test]
-fn a_quoted_value_of_whole_rows_is_refused_unless_other_values_show_a_csv_library() {
-    for between in ["", "a,red cup\n", "c, I paid\n\nd,red\n"] {
+fn a_quoted_value_of_whole_rows_is_refused_unless_other_values_span_lines() {
+    for between in ["", "b,red cup\n", "c, I paid\n\nd,red\n"] {
         for last in ["b,nail 5", "new, he said hello"] {
             let value = format!("big\n{between}{last}");
             let table = format!("label,text\nb,5\" red\na,\"{value}\"\n");
             let rows = [["b", "5\" red"], ["a", &value]];
             needs_format("a.csv", &table, json!({}), 3, "multiline-csv", &texts(&rows));
-            for other in ["red\nblue", "red, blue"] {
-                let clean = texts(&[rows[0], rows[1], ["b", other]]);
-                same("a.csv", format!("{table}b,\"{other}\"\n"), json!({}), &clean);
-            }
+            let [of_lines, with_comma] = ["red\nblue", "red, blue"].map(|other| {
+                (format!("{table}b,\"{other}\"\n"), texts(&[rows[0], rows[1], ["b", other]]))
+            });
+            same("a.csv", of_lines.0, json!({}), &of_lines.1);
+            needs_format("a.csv", &with_comma.0, json!({}), 3, "multiline-csv", &with_comma.1);
         }
     }
+    // Other values explain a row's commas, but not its label.
+    for (table, value) in [
+        ("label,text\nb,\"red\nblue\"\na,\"big\na,cup\nb,nail 5\"\n", "big\na,cup\nb,nail 5"),
+        ("text,label\n\"red\nblue\",b\n\"big,b\ncup,a\nnail 5\",a\n", "big,b\ncup,a\nnail 5"),
+    ] {
+        let clean = texts(&[["b", "red\nblue"], ["a", value]]);
+        needs_format("a.csv", table, json!({}), 4, "multiline-csv", &clean);
+    }
     let folder = Folder::new();
-    let edited = folder.write("a.csv", "label,text\nb,\"red, blue\"\na,\"big\nb,nail 5\"\n");
-    let model = load_with(edited, &reading(json!({}))).unwrap();
-    assert!(model.report().warnings[0].contains("a.csv:3: a quote opens in this row"));
+    let sound = folder.write("a.csv", "label,text\nb,\"red, blue\"\na,big\n");
+    let model = load_with(sound, &reading(json!({}))).unwrap();
     let one_column = folder.write("q.csv", "text\n\"big\nnail 5\"\n");
     assert!(folder.refusal(answers(&model, &one_column, Format::Auto)).starts_with("q.csv:2: "));
 

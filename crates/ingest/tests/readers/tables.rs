@@ -382,7 +382,7 @@ proptest! {
         };
         let rows = cells.iter().enumerate().map(|(i, (x, y))| format!("{},{i},{}\n", quoted(x), quoted(y)));
         let folder = Folder::new();
-        let path = folder.write("a.csv", format!("x,label,y\na,first,\"b,\"\n{}", String::from_iter(rows)));
+        let path = folder.write("a.csv", format!("x,label,y\na,first,\"b\nb\"\n{}", String::from_iter(rows)));
         let options = options(json!({"category_column": ["x", "y"], "min_count": 1}));
         let whole = load_with(&path, &options).unwrap();
         prop_assert_eq!(rows_of(&whole).len(), cells.len() + 1);

@@ -79,6 +79,10 @@ pub enum Clue {
     DoubledBackslash,
     /// A quoted value has a backslash that escapes nothing, which Spark would have doubled.
     LoneBackslash,
+    /// One of the lines of a [`Clue::RowsAsOneValue`] has the label of the row that took it in.
+    OwnLabelInValue,
+    /// A text that is not on a first line has no more words than a column's name may.
+    ShortText,
 }
 
 /// A set of clues.
@@ -86,7 +90,7 @@ pub enum Clue {
 pub(crate) struct Clues(u32);
 
 impl Clues {
-    const ALL: [Clue; 28] = [
+    const ALL: [Clue; 30] = [
         Clue::RowsAsOneValue,
         Clue::ValueOfLines,
         Clue::NeededQuotes,
@@ -115,6 +119,8 @@ impl Clues {
         Clue::RenamedLabel,
         Clue::DoubledBackslash,
         Clue::LoneBackslash,
+        Clue::OwnLabelInValue,
+        Clue::ShortText,
     ];
 
     pub fn of(clue: Clue) -> Self {
@@ -212,7 +218,9 @@ impl Evidence {
         let decimals = "pass --format decimal-comma-csv if commas mark the fractions, or --format \
                         decimal-point-csv if points do";
         Some(match clue {
-            Clue::RowsAsOneValue if !has(Clue::ValueOfLines) && !has(Clue::NeededQuotes) => {
+            // Where values span lines, some of those lines have a row's commas by chance.
+            Clue::RowsAsOneValue if has(Clue::ValueOfLines) => return None,
+            Clue::RowsAsOneValue | Clue::OwnLabelInValue => {
                 format!(
                     "{ROWS_OR_VALUE}; if that is a mistake, put the value in quotes and write each \
                  quote in it as \"\", and if the lines are one value, pass --format multiline-csv"
@@ -274,16 +282,6 @@ impl Evidence {
                 "; if a backslash escapes a quote in this file, pass --format spark-csv";
         }
         error
-    }
-
-    /// A warning of the only value of several lines, if those are whole rows. The file is valid only by
-    /// RFC 4180, but someone may have added a stray quote to it by hand.
-    pub fn warning(&self, lines: &LineCounts) -> Option<String> {
-        let place = self.first(Clue::RowsAsOneValue).filter(|_| !self.has(Clue::ValueOfLines))?;
-        Some(format!(
-            "{}: {ROWS_OR_VALUE}; they are read as one value, as other values are quoted too",
-            lines.locate(place)
-        ))
     }
 
     /// The traits of the dialect that only its rows could show.

@@ -27,7 +27,6 @@ impl Findings {
     pub fn judge(&self, options: &ReadOptions) -> Result<(BadRows, Option<String>)> {
         self.bad_rows.check(options.bad_row_limit(), &self.lines)?;
         self.evidence.check(options, &self.lines)?;
-        let warning = self.warning.clone().or_else(|| self.evidence.warning(&self.lines));
-        Ok((self.bad_rows.report(&self.lines), warning))
+        Ok((self.bad_rows.report(&self.lines), self.warning.clone()))
     }
 }

@@ -291,11 +291,9 @@ impl<'a> RowReader<'a> {
     }
 
     /// Fails at the end of the data if a row may have been read in the wrong dialect.
-    fn check_evidence(&mut self) -> Result<()> {
+    fn check_evidence(&self) -> Result<()> {
         if self.open.is_none() {
-            let lines = LineCounts::default();
-            self.evidence.check(&self.options, &lines)?;
-            warn_once(&mut self.format_warning, self.evidence.warning(&lines), self.warns);
+            self.evidence.check(&self.options, &LineCounts::default())?;
         }
         Ok(())
     }

@@ -150,6 +150,9 @@ impl Decoder for Table<'_> {
                 self.records.note_read_fields(
                     self.layout.roles.all().filter_map(ColumnIn::in_file).copied(),
                 );
+                if let Some(&ColumnIn::File(field)) = self.layout.roles.label.as_ref() {
+                    self.records.note_label_field(field);
+                }
                 return self.decode(row).map(|()| true).map_err(ReadError::BadRow);
             }
         }

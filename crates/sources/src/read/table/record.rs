@@ -143,6 +143,7 @@ impl Record {
     }
 
     /// The lines, until the record is split, and afterwards too if it [is plain](Self::is_plain).
+    /// Otherwise they have then lost their quotes and escapes.
     pub fn text(&self) -> &[u8] {
         &self.text
     }

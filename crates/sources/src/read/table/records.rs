@@ -255,6 +255,18 @@ impl<'a> Records<'a> {
         }
     }
 
+    /// Notes whether the last record has taken in a row with its own label, which is in this field.
+    pub fn note_label_field(&mut self, field: usize) {
+        if self.clues.has(Clue::RowsAsOneValue) && field < self.record.len() {
+            let (label, separator) = (self.record.field(field), self.rules.separator);
+            let has_label =
+                |line: &&[u8]| line.split(|&it| it == separator).nth(field) == Some(label);
+            let lines = self.record.text().split(|&byte| byte == b'\n');
+            let is_repeated = !label.is_empty() && lines.filter(has_label).nth(1).is_some();
+            self.clues.add_if(is_repeated, Clue::OwnLabelInValue);
+        }
+    }
+
     fn split_plainly(&mut self) -> Result<(), ReadError> {
         if self.rules.width == Width::RawText {
             self.record.split_plainly(2);
