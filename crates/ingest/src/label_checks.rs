@@ -70,12 +70,13 @@ impl Summary {
         is_joined.then(|| (joined_label(), place))
     }
 
-    /// A warning of a first line that has passed for a row only because its text is long.
+    /// A warning of a first line that has passed for a row only because of its text.
     pub(crate) fn header_warning(&self) -> Option<String> {
-        let long = self.suspects.iter().filter(|(label, it)| {
-            it.first_line == Some(FirstLine::Sentence) && !is_number_label(label)
-        });
-        let (label, rarest) = long.min_by_key(|(_, it)| (it.rows, &it.place))?;
+        let first_lines = self
+            .suspects
+            .iter()
+            .filter(|(label, it)| it.first_line.is_some() && !is_number_label(label));
+        let (label, rarest) = first_lines.min_by_key(|(_, it)| (it.rows, &it.place))?;
         let is_rarest =
             self.labels.iter().filter(|(_, total)| total.rows <= rarest.rows).count() == 1;
         is_rarest.then(|| {
@@ -100,7 +101,7 @@ impl Summary {
             kinds.any(|kind| label.contains(kind) && !others().any(|(it, _)| it.contains(kind)))
         };
         let reason = |label: &str, it: &Suspect| match it.first_line {
-            Some(line) if may_be_names(label, line) && fewest_rows > it.rows => {
+            Some(line) if self.may_be_names(label, line) && fewest_rows > it.rows => {
                 Some("every other label has more rows")
             }
             _ if it.rows > 1 && it.content_hash.is_some() => Some("several files start with it"),
@@ -123,14 +124,16 @@ impl Summary {
         );
         Some((Error::bad_input(problem), place))
     }
-}
 
-/// Whether a first line may have the names of two columns. A number is a name only beside another single
-/// word, as in the header `0<TAB>1` that pandas writes.
-fn may_be_names(label: &str, line: FirstLine) -> bool {
-    match line {
-        FirstLine::Sentence => false,
-        FirstLine::Ordinary => !is_number_label(label),
-        FirstLine::OneWord | FirstLine::OfTable => true,
+    /// Whether a first line may have the names of two columns. Any row may come first, so a few ordinary
+    /// words may not, if other rows are as short. A number is a name only beside another single word, as in
+    /// the header `0<TAB>1` that pandas writes.
+    fn may_be_names(&self, label: &str, line: FirstLine) -> bool {
+        match line {
+            FirstLine::Sentence => false,
+            FirstLine::Ordinary if self.evidence.has(Clue::ShortText) => false,
+            FirstLine::Ordinary | FirstLine::WithOneName => !is_number_label(label),
+            FirstLine::OneWord | FirstLine::OfTable => true,
+        }
     }
 }

@@ -27,11 +27,13 @@ fn a_first_line_whose_label_stands_out_is_refused_as_a_header() {
     let words = lines(|row| format!("c{}\tw{row}\n", row % 7));
     for (first, rows, reason) in [
         ("Aisle number\tWording (short)", &even, "every other label has more rows"),
-        ("\"catégorie\"\t\"libellé\"", &sentences, "no other text is one word"),
+        ("\"rayon\"\t\"libellé\"", &sentences, "no other text is one word"),
         ("Aisle number\tWording (short)", &numbers, "the other labels are numbers"),
         ("aisle\twording\tshop", &words, "those of a table"),
         ("Aisle\tWhat did you look for today?", &even, "capitals or spaces"),
         ("aisle\ttext", &words, "those of a table"),
+        ("category\ttitle", &words, "those of a table"),
+        ("aisle\tproduct title", &even, "every other label has more rows"),
     ] {
         let text = format!("{first}\n{rows}");
         refused_in_training("a.tsv", &text, json!({}), 1, reason);
@@ -44,6 +46,8 @@ fn a_first_line_whose_label_stands_out_is_refused_as_a_header() {
         ("c0\tlid", &even),
         ("rare\ta lid for a red cup", &even),
         ("17\tred lid", &even),
+        ("rare\tred lid", &even),
+        ("rare\tname tag", &words),
     ] {
         let (folder, text) = (Folder::new(), format!("{first}\n{rows}"));
         let expected = loaded("a.tsv", &text, json!({"format": "tsv"}));

@@ -16,6 +16,7 @@ mod delta;
 mod dialect;
 pub(crate) mod evidence;
 pub(crate) mod fasttext;
+mod header_words;
 pub(crate) mod json_lines;
 pub(crate) mod label_map_file;
 mod lacking_columns;

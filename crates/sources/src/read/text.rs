@@ -8,6 +8,7 @@ use super::{
     Decoder, LineProgress, Position, Purpose, ReadError,
     evidence::{Clue, Clues},
     fasttext,
+    header_words::fields_with_names,
     lines::{Lines, check_line_ends, without_ending},
     number::any_value,
     table::{Quotes, Record, Records, Rules, Width, repeated_header, without_quotes},
@@ -26,6 +27,8 @@ const FEWEST_ROWS_IN_A_STATED_LINE: usize = 32;
 
 /// A first line whose text has more words than this is a row, however rare its label is.
 const MOST_WORDS_IN_A_NAME: usize = 4;
+/// Only this much of a first line's text is searched for a column's name.
+const MOST_BYTES_IN_A_NAME: usize = 256;
 
 /// The decoder of raw text.
 pub(super) struct Text<'a> {
@@ -98,7 +101,10 @@ impl<'a> Text<'a> {
             }
             match number {
                 Some(1) => row.first_line = Some(first_line(&label, text)),
-                _ => self.clues.add_if(is_one_word(text), Clue::OneWordText),
+                _ => {
+                    self.clues.add_if(is_one_word(text), Clue::OneWordText);
+                    self.clues.add_if(!text.is_empty() && !is_sentence(text), Clue::ShortText);
+                }
             }
         }
         Cell::Text(&label).write_label(&mut row.label).map_err(ReadError::BadRow)?;
@@ -160,15 +166,22 @@ fn is_one_word(text: &[u8]) -> bool {
     !text.is_empty() && !text.contains(&b' ')
 }
 
+fn is_sentence(text: &[u8]) -> bool {
+    memchr::memchr_iter(b' ', text).nth(MOST_WORDS_IN_A_NAME - 1).is_some()
+}
+
 fn first_line(label: &[u8], text: &[u8]) -> FirstLine {
     let names_a_column = is_name(label, DEFAULT_LABEL_COLUMN) || is_name(text, DEFAULT_TEXT_COLUMN);
-    match names_a_column || text.contains(&b'\t') {
-        true => FirstLine::OfTable,
-        false if is_one_word(text) => FirstLine::OneWord,
-        false if text.split(|&byte| byte == b' ').nth(MOST_WORDS_IN_A_NAME).is_some() => {
-            FirstLine::Sentence
-        }
-        false => FirstLine::Ordinary,
+    if names_a_column || text.contains(&b'\t') {
+        return FirstLine::OfTable;
+    } else if is_sentence(text) {
+        return FirstLine::Sentence;
+    }
+    match fields_with_names(label, &text[..text.len().min(MOST_BYTES_IN_A_NAME)]) {
+        2 => FirstLine::OfTable,
+        _ if is_one_word(text) => FirstLine::OneWord,
+        1 => FirstLine::WithOneName,
+        _ => FirstLine::Ordinary,
     }
 }
 

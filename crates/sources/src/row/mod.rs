@@ -62,17 +62,21 @@ pub struct RawRow {
     pub term_memory: TermMemory,
 }
 
-/// What the first line of raw text has in common with a header, from least to most.
+/// What the first line of raw text has in common with a header. A greater one has more. The variants are
+/// stored by their places, and ordered by their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FirstLine {
     /// Its text is too long to be a column's name.
-    Sentence,
+    Sentence = 0,
     /// It is a label and a few words.
-    Ordinary,
+    Ordinary = 1,
     /// Its text is one word.
-    OneWord,
-    /// It has more than two fields, or its label is `label`, or its text is `text`.
-    OfTable,
+    OneWord = 3,
+    /// It has more than two fields, its label is `label`, its text is `text`, or both have a word such as
+    /// `category` or `title`.
+    OfTable = 4,
+    /// It is a label and a few words, and one of the two has such a word.
+    WithOneName = 2,
 }
 
 /// What a row of text or of a table has in addition to its keys and values.

@@ -68,7 +68,7 @@ pub(super) fn check_label(
         }
         // Test rows often have a new class, so only a line that is unlike the others is a header.
         (Some(FirstLine::OneWord), None) => reader.note(Clue::UnknownFirstLabelOfWord),
-        (Some(FirstLine::Sentence | FirstLine::Ordinary), None) => {}
+        (Some(FirstLine::Sentence | FirstLine::Ordinary | FirstLine::WithOneName), None) => {}
     }
     Ok(())
 }
