@@ -4,6 +4,7 @@ mod folder;
 mod in_use;
 mod parquet_file;
 mod table;
+mod waiting_groups;
 
 pub use self::{
     folder::{AnswerFolder, Draft, WriteAccess},

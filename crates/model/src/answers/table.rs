@@ -16,7 +16,10 @@ use rotamax_base::{Error, Result};
 use rotamax_sources::RowId;
 use serde::{Deserialize, Serialize};
 
-use super::parquet_file::{ParquetFile, parquet_failure};
+use super::{
+    parquet_file::{ParquetFile, parquet_failure},
+    waiting_groups::WaitingGroups,
+};
 use crate::{Batch, Predictions};
 
 /// A row group is held in memory until it has this many labels and ids, or this much of their text.
@@ -157,6 +160,8 @@ impl AnswerTable {
                 ],
                 writer: None,
                 text_bytes: 0,
+                waits_for_types: true,
+                waiting: None,
                 given_types: None,
                 found_types: vec![None; columns.ids.len()],
                 ids: vec![Vec::new(); columns.ids.len()],
@@ -171,10 +176,11 @@ impl AnswerTable {
         Ok(Self { columns, format })
     }
 
-    /// Has Parquet give the ids these types, and not those of the first rows.
+    /// Has Parquet give the ids these types or, without any, those of its first row group. It then needs no
+    /// temporary file for leading nulls, and the caller must write it again if [`WrittenIds`] shows a misfit.
     pub fn set_id_types(&mut self, types: Option<Vec<IdType>>) {
         if let Writer::Parquet(parquet) = &mut self.format {
-            parquet.given_types = types;
+            (parquet.given_types, parquet.waits_for_types) = (types, false);
         }
     }
 
@@ -211,6 +217,7 @@ impl AnswerTable {
         match self.format {
             Writer::Csv(mut csv) => Ok(csv.flush().map(|()| Vec::new())?),
             Writer::Parquet(mut parquet) => {
+                parquet.waits_for_types = false;
                 parquet.write_group(&self.columns)?;
                 let (writer, types) = parquet.writer.expect("a group has been written");
                 let types = types.into_iter().zip(parquet.found_types);
@@ -224,8 +231,11 @@ impl AnswerTable {
 struct Parquet {
     file: Option<File>,
     notes: Vec<KeyValue>,
-    /// The writer takes the file with the first row group, whose ids decide their columns' types.
+    /// The writer takes the file once the ids' types have been decided.
     writer: Option<(ParquetFile, Vec<IdType>)>,
+    /// Whether row groups are kept `waiting` for as long as an id column has had only nulls.
+    waits_for_types: bool,
+    waiting: Option<WaitingGroups>,
     given_types: Option<Vec<IdType>>,
     found_types: Vec<Option<IdType>>,
     /// The columns of the next row group.
@@ -235,7 +245,7 @@ struct Parquet {
 }
 
 /// A column of labels and that of their probabilities.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Pairs {
     /// The labels, end to end.
     text: Vec<u8>,
@@ -292,6 +302,14 @@ impl Parquet {
                 *found = Some(IdType::of(ids));
             }
         }
+        self.text_bytes = 0;
+        if self.waits_for_types && self.found_types.contains(&None) {
+            let waiting = self.waiting.take().map_or_else(WaitingGroups::new, Ok)?;
+            self.waiting.insert(waiting).push(&(&self.ids, &self.pairs))?;
+            self.ids.iter_mut().for_each(Vec::clear);
+            self.pairs.fill_with(Pairs::default);
+            return Ok(());
+        }
         if let Some(file) = self.file.take() {
             let found = self.found_types.iter().map(|it| it.unwrap_or(IdType::Text));
             let types = self.given_types.take().unwrap_or_else(|| found.collect());
@@ -300,10 +318,14 @@ impl Parquet {
             self.writer = Some((ParquetFile::new(file, schema, notes)?, types));
         }
         let (writer, types) = self.writer.as_mut().expect("it has been started");
+        if let Some(waiting) = self.waiting.take() {
+            waiting.drain(|(mut ids, mut pairs): (Vec<Vec<RowId>>, Vec<Pairs>)| {
+                writer.add_group(|group| Self::write_columns(group, (&mut ids, types), &mut pairs))
+            })?;
+        }
         if self.pairs[0].rows.is_empty() {
             return Ok(());
         }
-        self.text_bytes = 0;
         writer
             .add_group(|group| Self::write_columns(group, (&mut self.ids, types), &mut self.pairs))
     }

@@ -147,7 +147,7 @@ impl Terms {
 
 /// The value that identifies a row in the user's table. It keeps its type, so that predictions can
 /// be joined to the table.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowId {
     /// The cell is null, in a column that is not known to have integers.
     #[default]
