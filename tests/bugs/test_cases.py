@@ -22,7 +22,6 @@ RACES = {
     "two-unreachable-nodes-stall-a-job",
     "small-leader-never-reads-its-local-parts",
     "archive-writer-passes-the-nodes-memory",
-    "slow-file-server-clock-gives-mixed-model",
     "full-node-never-saves-lost-blocks-again",
 }
 

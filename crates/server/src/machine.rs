@@ -338,7 +338,7 @@ mod tests {
                 checked
             };
             let piece = Piece::whole(at("root/ann/rows").to_str().unwrap(), 3);
-            let file = piece.open_file_through(&check_and_swap).unwrap();
+            let file = piece.open_file_through(&check_and_swap, &[]).unwrap();
             assert_eq!(std::io::read_to_string(file.stream_from(0)).unwrap(), "own");
             // The swap may also come between the resolving of the path and its opening.
             let real = scratch.path().canonicalize().unwrap().join("root/ann/rows");

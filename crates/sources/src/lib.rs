@@ -46,7 +46,7 @@ pub use read::{
     store::{OpenFile, is_pipe},
     survey::Survey,
     text::split_line,
-    version::FileVersion,
+    version::{FileVersion, OwnCopies},
 };
 pub use row::{
     EncodedRow, FirstLine, LabelHash, RawRow, RowId, TermPlace, Terms, TextSize,

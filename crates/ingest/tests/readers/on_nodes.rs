@@ -4,7 +4,7 @@ use std::{fs, io::Read, os::unix::fs::symlink, path::Path, sync::Arc, time::Dura
 
 use rotamax_features::{Catalogue, CatalogueHeader, RowReader};
 use rotamax_ingest::{Dataset, Parser, Summary};
-use rotamax_sources::{Origin, Piece, ReadOptions, any_file, cut_pieces, list_parts};
+use rotamax_sources::{Origin, OwnCopies, Piece, ReadOptions, any_file, cut_pieces, list_parts};
 use serde_json::json;
 
 use crate::{
@@ -21,8 +21,12 @@ fn a_node_may_have_its_own_copy_of_a_file_but_not_a_newer_one() {
     write_old(&listed, &rows_with("x"));
     fs::write(&copy, rows_with("x")).unwrap();
     fs::write(&other, rows_with("x").replace('b', "c")).unwrap();
+    let unseen = folder.write("d.csv", rows_with("y"));
     let piece = cut_pieces(&list_parts(&[&listed]).unwrap(), 50_000).remove(0);
-    let open = |path: &Path| piece.open_file_through(&|_| any_file(path.to_str().unwrap()));
+    let seen =
+        [OwnCopies::of(list_parts(&[&copy, &other]).unwrap().iter().filter_map(|it| it.version))];
+    let open = |path: &Path| piece.open_file_through(&|_| any_file(path.to_str().unwrap()), &seen);
+    assert!(folder.refusal(open(&unseen)).contains(CHANGED));
     assert!(open(&listed).is_ok() && open(&copy).is_ok());
     assert!(folder.refusal(open(&other)).contains(CHANGED));
 
@@ -48,7 +52,7 @@ fn a_node_does_not_take_an_older_file_to_which_the_path_was_switched_for_its_own
         std::thread::sleep(Duration::from_millis(50));
         fs::rename(at("current"), at("former")).unwrap();
         make_current("new");
-        assert!(folder.refusal(piece.open_file_through(&any_file)).contains(CHANGED));
+        assert!(folder.refusal(piece.open_file_through(&any_file, &[])).contains(CHANGED));
     }
 }
 

@@ -324,7 +324,8 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
 
 fn hash_contents(part: &Part, buffer: &mut [u8], access: FileAccess) -> Result<Digest> {
     let piece = Piece { version: part.version, ..Piece::whole(&part.name, part.bytes) };
-    let (file, at_file) = (piece.open_file_through(access)?, |error: Error| error.at(&part.name));
+    let (file, at_file) =
+        (piece.open_file_through(access, &[])?, |error: Error| error.at(&part.name));
     let (mut stream, mut hasher) = (file.stream_from(0), Hasher::default());
     while let count @ 1.. = stream.read(buffer).map_err(read_error).map_err(at_file)? {
         hasher.update(&buffer[..count]);

@@ -9,7 +9,8 @@ use rotamax_base::Result;
 
 use super::{parquet, read_error, table};
 use crate::{
-    CheckedPath, FileAccess, Format, OpenFile, Piece, ReadingThread, any_file, is_s3_address,
+    CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadingThread, any_file,
+    is_s3_address,
     read::store::{self, Handle, Stream},
 };
 
@@ -25,12 +26,16 @@ impl Piece {
 
     /// Opens the piece's file, in the process that listed it.
     pub(crate) fn open_file(&self) -> Result<OpenFile> {
-        self.open_version(&any_file, false)
+        self.open_file_through(&any_file, &[])
     }
 
     /// Opens the piece's file on a node, which need not be the one that listed it.
-    pub fn open_file_through(&self, access: FileAccess) -> Result<OpenFile> {
-        self.open_version(access, true)
+    pub fn open_file_through(&self, access: FileAccess, copies: &[OwnCopies]) -> Result<OpenFile> {
+        let mut file = OpenFile::open_with_log(&self.name, access, self.reads.clone())?;
+        if let Some(listed) = &self.version {
+            file.require(listed, copies).map_err(|error| error.at(&self.name))?;
+        }
+        Ok(file)
     }
 
     /// Like [`open_file_through`](Self::open_file_through), but `thread` opens the file and makes
@@ -39,24 +44,17 @@ impl Piece {
         &self,
         thread: &Arc<ReadingThread>,
         access: impl Fn(&str) -> Result<CheckedPath> + Send + Sync + 'static,
+        copies: &[OwnCopies],
     ) -> Result<OpenFile> {
         if is_s3_address(&self.name) {
-            return self.open_file_through(&access);
+            return self.open_file_through(&access, copies);
         }
-        let piece = self.clone();
-        let open = thread.run(move || piece.open_file_through(&access))??;
+        let (piece, copies) = (self.clone(), copies.to_vec());
+        let open = thread.run(move || piece.open_file_through(&access, &copies))??;
         if let Handle::File(file) = &open.handle {
             file.read_on(thread);
         }
         Ok(open)
-    }
-
-    fn open_version(&self, access: FileAccess, may_be_copy: bool) -> Result<OpenFile> {
-        let mut file = OpenFile::open_with_log(&self.name, access, self.reads.clone())?;
-        if let Some(listed) = &self.version {
-            file.require(listed, may_be_copy).map_err(|error| error.at(&self.name))?;
-        }
-        Ok(file)
     }
 
     /// Finds the bytes that [`open`](Self::open) describes, in the piece's open file.

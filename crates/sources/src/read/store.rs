@@ -22,7 +22,7 @@ use crate::{
         search::Search,
         snapshot::{DataFile, Snapshot},
         spark_stream,
-        version::FileVersion,
+        version::{FileVersion, OwnCopies},
     },
     support::file_name::is_bookkeeping,
 };
@@ -286,7 +286,6 @@ pub fn is_pipe(name: &str) -> bool {
 /// looked up only once.
 #[derive(Clone)]
 pub struct OpenFile {
-    name: Arc<str>,
     pub(super) handle: Handle,
     /// The version that the file had when it was opened, if it must keep that version.
     version: Option<FileVersion>,
@@ -322,7 +321,7 @@ impl OpenFile {
                 false => Handle::Pipe(Arc::new(file)),
             }
         };
-        Ok(Self { name: name.into(), handle, version: None, was_touched: false })
+        Ok(Self { handle, version: None, was_touched: false })
     }
 
     /// Returns the file's size and its version. A pipe has neither.
@@ -337,15 +336,14 @@ impl OpenFile {
         })
     }
 
-    /// Fails unless the file has the version that was listed. For `may_be_copy`, see
-    /// [`FileVersion::matches`].
-    pub(super) fn require(&mut self, listed: &FileVersion, may_be_copy: bool) -> Result<()> {
+    /// Fails unless the file has the version that was listed, or is one of the `copies`.
+    pub(super) fn require(&mut self, listed: &FileVersion, copies: &[OwnCopies]) -> Result<()> {
         let (_, found) = self.describe()?;
         let is_same = match (&self.handle, &found) {
-            (Handle::File(file), Some(found)) => {
+            (Handle::File(_), Some(found)) => {
                 self.was_touched = listed.was_touched_before(found);
-                let metadata = file.unlogged().metadata()?;
-                listed.matches(found, Path::new(&*self.name), &metadata, may_be_copy)
+                listed.matches(found)
+                    || (listed.looks_like(found) && copies.iter().any(|it| it.contains(found)))
             }
             (Handle::Object(_), _) => found.is_none_or(|found| listed.looks_like(&found)),
             _ => false,
@@ -359,7 +357,7 @@ impl OpenFile {
     pub(super) fn check_unchanged(&self) -> Result<()> {
         self.on_its_thread(|open| match (&open.handle, &open.version) {
             (Handle::File(file), Some(version)) => {
-                open.clone().require(version, false)?;
+                open.clone().require(version, &[])?;
                 if file.still_has_what_was_read()? { Ok(()) } else { Err(changed()) }
             }
             _ => Ok(()),

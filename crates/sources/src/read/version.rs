@@ -1,13 +1,14 @@
 //! Tells whether a file that has been opened is still the one that was listed.
 //!
 //! The pieces of a file are opened at different times, and perhaps on different machines. If the
-//! file were replaced meanwhile, the rows would be a mix of two versions.
+//! file were replaced meanwhile, the rows would be a mix of two versions. Times are only ever tested
+//! for equality here, so it does not matter whose clock has set them.
 
 use std::{
     fs::{File, Metadata},
     io,
     os::unix::fs::{FileExt, MetadataExt},
-    path::Path,
+    sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -35,8 +36,6 @@ pub struct FileVersion {
     /// There is no device number beside it, because that differs between the machines that mount
     /// one file system.
     inode: [u8; 8],
-    /// When the version was taken, in nanoseconds since 1970.
-    seen_at: [u8; 8],
 }
 
 impl FileVersion {
@@ -59,7 +58,6 @@ impl FileVersion {
             modified: modified_at(metadata).to_le_bytes(),
             changed: changed_at(metadata).to_le_bytes(),
             inode: metadata.ino().to_le_bytes(),
-            seen_at: now().to_le_bytes(),
         })
     }
 
@@ -85,36 +83,48 @@ impl FileVersion {
         self.inode == later.inode && self.changed != later.changed
     }
 
-    /// Whether `found`, which is the version of the file at `path` with this `metadata`, is this
-    /// version.
-    ///
-    /// Some file systems number their inodes afresh, and `may_be_copy` says that this machine may
-    /// have its own copy of the file, with its own time. Neither can be the result of a change if
-    /// the system has noted none since this version was taken.
-    pub(super) fn matches(
-        &self,
-        found: &Self,
-        path: &Path,
-        metadata: &Metadata,
-        may_be_copy: bool,
-    ) -> bool {
-        let seen_at = i64::from_le_bytes(self.seen_at);
-        let is_older = || changed_at(metadata) < seen_at && !was_switched(path, seen_at);
+    /// Whether `found` is this version. Some file systems number their inodes afresh, and then the
+    /// `ctime` shows that it is the same file.
+    pub(super) fn matches(&self, found: &Self) -> bool {
         self.looks_like(found)
-            && (self.modified == found.modified || (may_be_copy && is_older()))
-            && (self.inode == found.inode || is_older())
+            && self.modified == found.modified
+            && (self.inode == found.inode || self.changed == found.changed)
+    }
+
+    /// A hash of all but the `ctime`, and then that.
+    fn key(&self) -> [u64; 2] {
+        let file = xxh3_64_with_seed([self.sample, self.modified, self.inode].as_flattened(), 0);
+        [file, u64::from_le_bytes(self.changed)]
     }
 }
 
-/// Whether a link on the path was made, or a folder on it was renamed, at or after `time`. The path
-/// may then lead to other files, however old they are.
-fn was_switched(path: &Path, time: i64) -> bool {
-    // The links under `/proc` get their times when they are first looked at.
-    let steps = path.ancestors().filter(|step| !step.starts_with("/proc"));
-    steps.filter_map(|step| step.symlink_metadata().ok()).any(|step| {
-        // A new entry gives a folder both times alike, and renaming the folder changes only one.
-        changed_at(&step) >= time && (step.is_symlink() || changed_at(&step) != modified_at(&step))
-    })
+/// The versions that one machine found when it looked at a job's files. If it has copies of its own, those
+/// have other times and inodes than the listed files. It may read them in their place, for as long as
+/// they are the very ones whose bytes were compared.
+#[derive(Clone)]
+pub struct OwnCopies(Arc<[[u64; 2]]>);
+
+impl OwnCopies {
+    /// Remembers these versions.
+    pub fn of(versions: impl IntoIterator<Item = FileVersion>) -> Self {
+        let mut keys = Vec::from_iter(versions.into_iter().map(|it| it.key()));
+        keys.sort_unstable();
+        Self(keys.into())
+    }
+
+    pub(super) fn contains(&self, found: &FileVersion) -> bool {
+        self.0.binary_search(&found.key()).is_ok()
+    }
+
+    /// Whether each file is one of the `earlier` ones, though perhaps with other permissions or links.
+    pub fn are_among(&self, earlier: &Self) -> bool {
+        self.0.iter().all(|[file, _]| earlier.0.binary_search_by_key(file, |it| it[0]).is_ok())
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        size_of_val(&*self.0) as u64
+    }
 }
 
 /// Returns the file's `ctime`, unless it is so recent that another write could get the same one.

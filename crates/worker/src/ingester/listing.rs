@@ -10,7 +10,7 @@ use rotamax_runtime::{MAX_FRAME_BYTES, check_message_size};
 use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with};
 use rotamax_wire::{Failure, ListParts, SurveyFiles};
 
-use super::{StepContext, parse::unreadable};
+use super::{StepContext, notes::current_job, parse::unreadable};
 use crate::memory::Need;
 
 /// A listing only estimates its size. It is stopped at this much, and a shorter one is measured at its end.
@@ -43,8 +43,9 @@ async fn with_parts<T: Send + 'static>(
     finish: fn(Vec<Part>) -> Result<T>,
 ) -> Result<T, Failure> {
     let (machine, permit) = (cx.ingester.machine.clone(), Arc::clone(&cx.permit));
-    let ListParts { paths, rules, only, most_memory_bytes } = step.clone();
+    let (seen, job, listing) = (cx.ingester.seen_files.clone(), current_job(), step.clone());
     let work = move || {
+        let ListParts { paths, rules, only, most_memory_bytes } = &listing;
         let was_barred = AtomicBool::new(false);
         let access =
             |name: &str| machine.readable(name).inspect_err(|_| was_barred.store(true, Relaxed));
@@ -53,8 +54,9 @@ async fn with_parts<T: Send + 'static>(
             Some(most) => Err(too_many_files(most)),
             None => permit.set(Need::Fixed, bytes),
         };
-        let search = Search::new(rules).through(&access).only(&is_wanted);
-        let listed = list_parts_with(&paths, &search.within(&reserve, HOPELESS_LIST_BYTES));
+        let search = Search::new(rules.clone()).through(&access).only(&is_wanted);
+        let listed = list_parts_with(paths, &search.within(&reserve, HOPELESS_LIST_BYTES));
+        let listed = listed.and_then(|parts| seen.note(job, &listing, &parts).map(|()| parts));
         finish(listed.map_err(unreadable).map_err(|mut error| {
             if error.kind == ErrorKind::BadInput
                 && (was_barred.load(Relaxed) || is_out_of_sight(&error))

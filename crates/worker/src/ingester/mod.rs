@@ -13,6 +13,7 @@ mod parse;
 mod preload;
 mod schedule;
 mod scoring;
+mod seen_files;
 mod shuffle;
 mod source_threads;
 mod sources;
@@ -29,7 +30,7 @@ use rotamax_algorithm::Schedule;
 use rotamax_base::{Buffer, Digest, Variant};
 use rotamax_ingest::{Scatterer, Summary, SummarySketch};
 use rotamax_runtime::Runtime;
-use rotamax_sources::ReadingThread;
+use rotamax_sources::{OwnCopies, ReadingThread};
 use rotamax_wire::{
     Destination, Durability, Failure, FencingToken, Ingest, IngestStep, Located, Object, Pin,
     Receipt, Sources, StepOutput, StoredSummary, Timeouts,
@@ -38,6 +39,8 @@ use rotamax_wire::{
 pub(crate) use self::notes::IngestNotes;
 use self::{
     gathered::Gathered,
+    notes::current_job,
+    seen_files::SeenFiles,
     source_threads::{SourceThreads, StallReports},
     sources::{Indexes, SPARE_READS, SourceReader},
 };
@@ -49,8 +52,8 @@ use crate::{
     store::{ObjectStore, Unwritten},
 };
 
-/// Runs the steps of ingest. Between steps it remembers only its [`IngestNotes`], and
-/// which files have not answered.
+/// Runs the steps of ingest. Between steps it remembers only its [`IngestNotes`], which
+/// files it has seen, and which have not answered.
 pub(crate) struct Ingester {
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
@@ -59,6 +62,7 @@ pub(crate) struct Ingester {
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     notes: IngestNotes,
+    seen_files: Arc<SeenFiles>,
     /// The hash of a numbering, and its scatterer for as long as a step is using that.
     latest_scatterer: tokio::sync::Mutex<(Digest, Weak<Scatterer>)>,
     /// Limits the reads of sections that are under way, over all the steps.
@@ -78,6 +82,7 @@ impl Ingester {
             store: store.clone(),
             peers: peers.clone(),
             notes: IngestNotes::default(),
+            seen_files: Arc::new(SeenFiles::new(shared.spec.memory_bytes)),
             latest_scatterer: Default::default(),
             read_turns: tokio::sync::Semaphore::new(shared.spec.threads as usize + SPARE_READS),
             source_threads: SourceThreads::new(shared),
@@ -113,6 +118,8 @@ impl Ingester {
         memory_bytes: u64,
         reports: Reports,
     ) -> Result<StepOutput, Failure> {
+        // A survey that ends while this step waits may be of other files.
+        let copies = self.seen_files.of(current_job());
         let stalls = StallReports { token, reports };
         if let Some(path) = step.users_path() {
             self.source_threads.await_turn(path, &stalls).await?;
@@ -121,7 +128,7 @@ impl Ingester {
         let is_parsing_files = matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_))
             && step.users_path().is_some();
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
-        let cx = &StepContext { ingester: self, token, permit, stalls, reading };
+        let cx = &StepContext { ingester: self, token, permit, stalls, reading, copies };
         match &step {
             IngestStep::ListParts(it) => output_of(it, listing::list(cx, it)).await,
             IngestStep::SurveyFiles(it) => output_of(it, listing::survey(cx, it)).await,
@@ -169,6 +176,8 @@ struct StepContext<'a> {
     stalls: StallReports,
     /// The thread through which the step's parser reads the user's files, if those may hang.
     reading: Option<Arc<ReadingThread>>,
+    /// What this node may read in the place of the files that were listed.
+    copies: Vec<OwnCopies>,
 }
 
 impl StepContext<'_> {

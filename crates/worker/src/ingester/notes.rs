@@ -133,6 +133,6 @@ impl IngestNotes {
     }
 }
 
-fn current_job() -> JobId {
+pub(super) fn current_job() -> JobId {
     JobScope::current().job().unwrap_or_default()
 }

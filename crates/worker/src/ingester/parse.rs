@@ -9,7 +9,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_ingest::{
     Chunk, ExcessSearch, FeatureChoice, Parser, PieceSize, SHORT_NAME_BYTES, listed_terms,
 };
-use rotamax_sources::{Holding, Piece, ReadingThread, StoredBytes};
+use rotamax_sources::{Holding, OwnCopies, Piece, ReadingThread, StoredBytes};
 use rotamax_wire::{
     Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, StoredChunk,
     StoredCopy, StoredSummary,
@@ -52,6 +52,7 @@ struct Parsing {
     opened: AtomicUsize,
     permit: Arc<GrowingPermit>,
     reading: Option<Arc<ReadingThread>>,
+    copies: Vec<OwnCopies>,
 }
 
 /// Marks a missing file as the user's mistake, so that the leader does not try the step again.
@@ -82,6 +83,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         opened: AtomicUsize::new(0),
         permit: cx.permit.clone(),
         reading: cx.reading.clone(),
+        copies: cx.copies.clone(),
     });
     let opening = work.clone();
     let open = move || opening.open().map_err(|error| opening.explain(error));
@@ -208,8 +210,8 @@ impl Parsing {
         let machine = self.machine.clone();
         let access = move |name: &str| machine.readable(name);
         let file = match &self.reading {
-            Some(thread) => piece.open_file_on(thread, access),
-            None => piece.open_file_through(&access),
+            Some(thread) => piece.open_file_on(thread, access, &self.copies),
+            None => piece.open_file_through(&access, &self.copies),
         };
         let file = file.map_err(unreadable)?;
         // Opening may hang, and until then nothing has been allocated.

@@ -35,7 +35,14 @@ async fn gather(
     let permit = GrowingPermit::new(ingester.memory.permit(0).await?);
     let stalls = StallReports { token: token(1), reports: unread() };
     let (cx, sources) = (
-        StepContext { ingester, token: token(1), permit, stalls, reading: None },
+        StepContext {
+            ingester,
+            token: token(1),
+            permit,
+            stalls,
+            reading: None,
+            copies: Vec::new(),
+        },
         Sources { list: 7, positions: 0..2, band_start: None, may_wait },
     );
     ingester.notes.note(0, IngestNote::Sources(7, nodes.into()));

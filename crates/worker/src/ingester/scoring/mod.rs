@@ -169,12 +169,13 @@ async fn score_rows(
 /// Opens the user's files, as far as clients may have this node read them.
 fn opener(cx: &StepContext<'_>) -> OpenPiece {
     let (machine, reading) = (cx.ingester.machine.clone(), cx.reading.clone());
+    let copies = cx.copies.clone();
     Box::new(move |piece| {
         let machine = machine.clone();
         let access = move |name: &str| machine.readable(name);
         let file = match &reading {
-            Some(thread) => piece.open_file_on(thread, access),
-            None => piece.open_file_through(&access),
+            Some(thread) => piece.open_file_on(thread, access, &copies),
+            None => piece.open_file_through(&access, &copies),
         };
         file.map(Origin::File).map_err(unreadable)
     })
