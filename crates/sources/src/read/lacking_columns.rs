@@ -1,56 +1,35 @@
 //! Finds the columns of a Delta table that its files lack. By Delta's protocol, their values are null.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::BTreeSet;
 
 use rotamax_base::{ErrorKind, Result};
 
-use super::{parquet, s3, search::Search, snapshot::Snapshot};
-use crate::{LocalLimit, MemoryLimit, OpenFile};
+use super::{parquet, s3, snapshot::Snapshot};
+use crate::{FileAccess, LocalLimit, OpenFile};
 
 /// A footer that takes more memory than this is not looked at.
-const MOST_FOOTER_BYTES: usize = 4 << 20;
+pub(super) const MOST_FOOTER_BYTES: usize = 4 << 20;
+/// In S3 a footer costs several requests. They are saved if naming all of the table's columns takes no more
+/// than this for one file, or than this for all.
+const SMALL_LIST_BYTES: usize = 128;
+const SMALL_TOTAL_BYTES: usize = 128 << 10;
 
-/// What the oldest and the newest file of each table lack, by the table's address.
-#[derive(Default)]
-pub(super) struct LackingColumns(BTreeMap<String, Vec<String>>);
-
-impl LackingColumns {
-    /// The columns of `table` that its file `name` may lack. In S3 each footer costs several requests, so
-    /// the table's oldest and newest files answer for all. A file that lacks another column is refused.
-    pub fn of(&mut self, name: &str, table: &Snapshot, search: &Search) -> Result<Vec<String>> {
-        if table.stored_columns.is_empty() {
-            return Ok(Vec::new());
-        } else if !s3::is_address(name) {
-            search.hold_item(MOST_FOOTER_BYTES)?;
-            let own =
-                lacking_in(name, table, search, Some(LocalLimit::new(MOST_FOOTER_BYTES as u64)));
-            search.release_item(MOST_FOOTER_BYTES);
-            if !own.as_ref().is_err_and(|error| error.kind == ErrorKind::NoCapacity) {
-                return own;
-            }
-        }
-        let address = table.identity().0;
-        if !self.0.contains_key(address) {
-            let mut columns = Vec::new();
-            for file in table.oldest_and_newest_files() {
-                columns.extend(lacking_in(&file, table, search, None)?);
-            }
-            self.0.insert(address.to_owned(), columns);
-        }
-        Ok(self.0[address].clone())
-    }
+/// The bytes that these names add to a file's description.
+pub(super) fn list_bytes(columns: &[String]) -> usize {
+    columns.iter().map(|name| name.len() + 8).sum()
 }
 
-fn lacking_in(
-    name: &str,
-    table: &Snapshot,
-    search: &Search,
-    limit: Option<Arc<dyn MemoryLimit>>,
-) -> Result<Vec<String>> {
-    match OpenFile::open(name, search.access).and_then(|file| parquet::column_names(&file, limit)) {
+/// The columns of `table` that its file `name` may lack. A file's own columns come first when it is read, so
+/// naming too many costs only room.
+pub(super) fn of(name: &str, table: &Snapshot, access: FileAccess) -> Result<Vec<String>> {
+    let bytes = list_bytes(&table.stored_columns);
+    let is_small = bytes <= SMALL_LIST_BYTES.max(SMALL_TOTAL_BYTES / table.file_count().max(1));
+    if bytes == 0 || (s3::is_address(name) && is_small) {
+        return Ok(table.stored_columns.clone());
+    }
+    let names_in =
+        |file| parquet::column_names(&file, Some(LocalLimit::new(MOST_FOOTER_BYTES as u64)));
+    match OpenFile::open(name, access).and_then(names_in) {
         Ok(present) => {
             let present = BTreeSet::from_iter(present.iter().map(|it| it.to_ascii_lowercase()));
             let lacking = table
@@ -59,6 +38,7 @@ fn lacking_in(
                 .filter(|it| !present.contains(&it.to_ascii_lowercase()));
             Ok(lacking.cloned().collect())
         }
+        Err(error) if error.kind == ErrorKind::NoCapacity => Ok(table.stored_columns.clone()),
         // If that file is needed, its parser will report this.
         Err(error) if error.kind == ErrorKind::BadInput => Ok(Vec::new()),
         Err(error) => Err(error.at(name)),

@@ -11,7 +11,7 @@ use crate::{
     Piece, ReadLog, ReadOptions, Search, compare_names,
     read::{
         commit_marks::CommitMarks,
-        lacking_columns::LackingColumns,
+        lacking_columns::{self, MOST_FOOTER_BYTES},
         named_files, read_error, s3,
         snapshot::Snapshot,
         sniff::{self, Detected},
@@ -26,6 +26,8 @@ const MOST_UNPACKING_BYTES: u64 = 8 << 20;
 
 /// A file is hashed this much at a time.
 const HASHING_BYTES: usize = 256 << 10;
+/// This many files are described side by side.
+const FILES_AT_ONCE: usize = 256;
 
 /// One file of a data set, with all that was decided about it when it was listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,22 +183,7 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
     if let Some(twins) = entries.windows(2).find(are_twins) {
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
-    let mut lacking = LackingColumns::default();
-    let lacking_in = |(_, entry): &(String, Entry)| {
-        let Some((table, _)) = &entry.table else { return Ok(Vec::new()) };
-        let columns = lacking.of(&entry.name, table, search)?;
-        search.hold_files(0, columns.iter().map(|name| name.len() + 8).sum()).map(|()| columns)
-    };
-    let lacking = entries.iter().map(lacking_in).collect::<Result<Vec<_>>>()?;
-    let describe =
-        |((_, entry), added_columns)| Ok(Part { added_columns, ..describe(entry, access)? });
-    // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
-    // stacks of one.
-    let parts: Vec<_> = match rayon::current_thread_index() {
-        Some(_) => entries.into_par_iter().zip(lacking).map(describe).collect(),
-        None => entries.into_iter().zip(lacking).map(describe).collect(),
-    };
-    let mut parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
+    let mut parts = describe_all(entries.into_iter().map(|(_, entry)| entry), search)?;
     look_into_compressed(&mut parts, access)?;
     share_format(&mut parts);
     if search.rules.reads_contents {
@@ -206,6 +193,37 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
             part.contents = Some(hash_contents(part, &mut buffer, access)?);
         }
         search.release_item(HASHING_BYTES);
+    }
+    Ok(parts)
+}
+
+/// Describes the files a few at a time, so that the columns which they lack are counted as they come.
+fn describe_all(
+    mut entries: impl ExactSizeIterator<Item = Entry>,
+    search: &Search,
+) -> Result<Vec<Part>> {
+    let (access, mut parts) = (search.access, Vec::with_capacity(entries.len()));
+    while entries.len() > 0 {
+        let next = Vec::from_iter(entries.by_ref().take(FILES_AT_ONCE));
+        let mut tables = next.iter().filter_map(|it| it.table.as_ref());
+        let has_footers = tables.any(|(table, _)| !table.stored_columns.is_empty());
+        if has_footers {
+            search.hold_item(MOST_FOOTER_BYTES)?;
+        }
+        // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
+        // stacks of one.
+        let described: Vec<_> = match rayon::current_thread_index() {
+            Some(_) => next.into_par_iter().map(|it| describe(it, access)).collect(),
+            None => next.into_iter().map(|it| describe(it, access)).collect(),
+        };
+        if has_footers {
+            search.release_item(MOST_FOOTER_BYTES);
+        }
+        for part in described {
+            let part = part?;
+            search.hold_files(0, lacking_columns::list_bytes(&part.added_columns))?;
+            parts.push(part);
+        }
     }
     Ok(parts)
 }
@@ -307,6 +325,7 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         Format::Csv => Cutting::Table,
         _ => Cutting::Lines,
     };
+    let lacking = table.as_ref().map(|(table, _)| lacking_columns::of(&name, table, access));
     let (table, partition_values) = table.map(|(it, values)| (identity_of(&it), values)).unzip();
     Ok(Part {
         name,
@@ -317,7 +336,7 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         is_format_sure: is_sure,
         cutting,
         table,
-        added_columns: Vec::new(),
+        added_columns: lacking.transpose()?.unwrap_or_default(),
         partition_values: partition_values.unwrap_or_default(),
     })
 }

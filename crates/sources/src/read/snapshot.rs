@@ -1,9 +1,6 @@
 //! One version of a table whose log says which of its folder's files are its rows.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Display,
-};
+use std::{collections::BTreeMap, fmt::Display};
 
 use rotamax_base::{Error, Result};
 
@@ -25,7 +22,6 @@ pub(super) struct Snapshot {
 /// What a log says of one file.
 #[derive(Default)]
 pub(super) struct DataFile {
-    pub written_at: Option<i64>,
     pub partition_values: PartitionValues,
     /// The feature, if there is one, for which this file cannot be read by itself.
     pub needs: Option<&'static str>,
@@ -61,12 +57,8 @@ impl Snapshot {
         (&self.table, self.version)
     }
 
-    /// The addresses of the present files that were written first and last.
-    pub fn oldest_and_newest_files(&self) -> BTreeSet<String> {
-        let readable = self.files.iter().filter(|(_, file)| file.needs.is_none());
-        let by_age = readable.map(|(path, file)| (file.written_at, path));
-        let ends = [by_age.clone().min(), by_age.max()].into_iter().flatten();
-        ends.map(|(_, path)| format!("{}{path}", self.table)).collect()
+    pub fn file_count(&self) -> usize {
+        self.files.len()
     }
 
     /// Returns each file whose path starts with `folder`, with the rest of that path.

@@ -24,7 +24,7 @@ use crate::{
 
 /// The fields of a checkpoint that [`Action`] needs. A checkpoint's removals are of absent files.
 const CHECKPOINT_FIELDS: [(&str, &[&str]); 3] = [
-    ("add", &["path", "modificationTime", "partitionValues", "deletionVector"]),
+    ("add", &["path", "partitionValues", "deletionVector"]),
     ("metaData", &["id", "schemaString", "partitionColumns", "configuration"]),
     ("protocol", &["minReaderVersion", "readerFeatures"]),
 ];
@@ -52,7 +52,6 @@ impl Action {
 pub(super) struct FileAction {
     /// A URI, which is usually relative to the table's folder.
     pub path: String,
-    pub modification_time: Option<i64>,
     #[serde(default, deserialize_with = "partition_values")]
     pub partition_values: PartitionValues,
     pub deletion_vector: Option<IgnoredAny>,

@@ -82,7 +82,6 @@ impl Replay {
             (is_outside(&add.path), ABSOLUTE_ADDRESS),
         ];
         let file = DataFile {
-            written_at: add.modification_time,
             partition_values: add.partition_values,
             needs: needs.into_iter().find_map(|(is_used, name)| is_used.then_some(name)),
         };
