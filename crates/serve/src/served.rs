@@ -54,9 +54,13 @@ type SharedScorer = Box<dyn Scorer + Send + Sync>;
 pub enum Source {
     /// A compact file or a model's folder. The server notices when it is replaced.
     Path(PathBuf),
-    /// Any other model, such as a cluster's. The function opens it, and is called at the start and
-    /// for each `POST /reload`.
-    Other(Box<dyn Fn() -> Result<SharedScorer> + Send + Sync>),
+    /// Any other model, such as a cluster's.
+    Other {
+        /// Opens it, at the start and for each `POST /reload`.
+        open: Box<dyn Fn() -> Result<SharedScorer> + Send + Sync>,
+        /// Opens a stored copy of the model with this fingerprint, if that has to take its place.
+        open_copy: Box<dyn Fn(Digest) -> Result<Option<SharedScorer>> + Send + Sync>,
+    },
 }
 
 /// A model that is ready to answer.
@@ -89,11 +93,14 @@ pub(crate) struct Predictions<'a> {
 
 impl Model {
     fn open(source: &Source) -> Result<Self> {
-        let scorer: SharedScorer = match source {
+        Self::of(match source {
             Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
-            Source::Other(open) => open()?,
-        };
+            Source::Other { open, .. } => open()?,
+        })
+    }
+
+    fn of(scorer: SharedScorer) -> Result<Self> {
         // A model that is damaged, or cannot answer, is never made current.
         scorer.load_weights()?;
         score_all_classes(&*scorer, &[Query::default()], 1)?;
@@ -324,14 +331,16 @@ impl Served {
     pub async fn watch(self: Arc<Self>) {
         match *self.source {
             Source::Path(_) => self.reload_on_change().await,
-            Source::Other(_) => self.keep_probing().await,
+            Source::Other { .. } => self.keep_probing().await,
         }
     }
 
     /// Probes the model regularly. A model in memory cannot stop answering, but one that is scored
     /// elsewhere can. Health checks need no token, so they only read the result, and cannot make
     /// work for a cluster.
-    async fn keep_probing(&self) {
+    async fn keep_probing(self: Arc<Self>) {
+        let [first_pause, longest_pause] = RETRY_PAUSES;
+        let (mut pause, mut search_at) = (first_pause, Instant::now());
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let model = self.model();
@@ -339,7 +348,33 @@ impl Served {
             if tokio::task::spawn_blocking(move || probed.probe()).await.is_err() {
                 model.is_answering.store(false, Relaxed);
             }
+            if model.is_answering() {
+                pause = first_pause;
+            } else if Instant::now() >= search_at {
+                let this = self.clone();
+                let search = tokio::task::spawn_blocking(move || this.replace_by_copy(&model));
+                if let Ok(Err(error)) = search.await {
+                    tracing::warn!("no stored copy can take the model's place: {error}");
+                }
+                (search_at, pause) = (Instant::now() + pause, longest_pause.min(2 * pause));
+            }
         }
+    }
+
+    /// Puts a stored copy with the same bits in the place of a model that has stopped answering.
+    fn replace_by_copy(&self, failed: &Arc<Model>) -> Result<()> {
+        let fingerprint = failed.identity.fingerprint;
+        let Source::Other { open_copy, .. } = &*self.source else { return Ok(()) };
+        let Some(scorer) = open_copy(fingerprint)? else { return Ok(()) };
+        let copy = self.pool.install(move || Model::of(scorer))?;
+        let mut current = self.current.write().unwrap();
+        // A reload may have replaced the model meanwhile.
+        if Arc::ptr_eq(&current, failed) && copy.identity.fingerprint == fingerprint {
+            *current = copy.into();
+            drop(current);
+            tracing::info!("now serving a stored copy of {fingerprint}");
+        }
+        Ok(())
     }
 
     /// Reloads whenever the source has changed and then stayed the same for one interval, and
@@ -385,11 +420,12 @@ mod tests {
     #[tokio::test]
     async fn a_reload_that_panics_does_not_stop_the_next() {
         let reads = std::sync::atomic::AtomicU32::new(0);
-        let source = Source::Other(Box::new(move || {
+        let open = move || -> Result<SharedScorer> {
             assert_ne!(reads.fetch_add(1, Relaxed), 1, "a bug in the first reload");
             let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/format-2/numbers.rmx");
             Ok(Box::new(CompactModel::load(Path::new(path))?))
-        }));
+        };
+        let source = Source::Other { open: Box::new(open), open_copy: Box::new(|_| Ok(None)) };
         let pool = Arc::new(Pool::for_batches(1).unwrap());
         let served = Served::new(source, pool, Arc::new(Metrics::new())).unwrap();
         assert_eq!(served.clone().reload().await.err().unwrap().kind, ErrorKind::Internal);

@@ -8,8 +8,8 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_client::FoundModel;
-use rotamax_model::LocalModel;
+use rotamax_client::{Blocking, FoundModel};
+use rotamax_model::{LocalModel, Scorer};
 use rotamax_serve::{Options, Source, TlsFiles, serve};
 use serde_json::json;
 
@@ -56,19 +56,29 @@ fn resolve(address: &str) -> Result<SocketAddr> {
     found.next().ok_or_else(|| Error::bad_input("the host has no address"))
 }
 
+/// A name is looked up at each reload, so it always means its newest job. Between reloads the model stays
+/// the same, even if the nodes give it up and only the archive has it.
+fn job_source(cluster: Blocking, job: PathBuf) -> Source {
+    fn open(cluster: &Blocking, found: FoundModel) -> Result<Box<dyn Scorer + Send + Sync>> {
+        Ok(match found {
+            FoundModel::Job(job) => Box::new(cluster.open_model(job)?),
+            FoundModel::Folder { path, .. } => Box::new(LocalModel::open(&path, None)?),
+        })
+    }
+    let same_cluster = cluster.clone();
+    Source::Other {
+        open: Box::new(move || open(&cluster, crate::models::find_model(&cluster, &job)?)),
+        open_copy: Box::new(move |fingerprint| {
+            let found = same_cluster.find_by_fingerprint(fingerprint)?;
+            found.map(|it| open(&same_cluster, it)).transpose()
+        }),
+    }
+}
+
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let source = match global.names_job(&args.model) {
         false => Source::Path(args.model),
-        true => {
-            let cluster = global.connect()?;
-            // A name is looked up at each reload, so it always means its newest job.
-            Source::Other(Box::new(move || {
-                Ok(match crate::models::find_model(&cluster, &args.model)? {
-                    FoundModel::Job(job) => Box::new(cluster.open_model(job)?),
-                    FoundModel::Folder { path, .. } => Box::new(LocalModel::open(&path, None)?),
-                })
-            }))
-        }
+        true => job_source(global.connect()?, args.model),
     };
     let threads = args.threads.or_else(|| thread::available_parallelism().ok());
     let options = Options {
