@@ -23,7 +23,7 @@ use rotamax_model::{
     Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
     score_all_classes, version_in_bucket,
 };
-use rotamax_sources::{EncodedRow, ValueCounts};
+use rotamax_sources::{EncodedRow, ValueCounts, version_of_objects};
 
 use crate::{
     budget::Reservation, identity::Identity, metrics::Metrics, pools::Pool, refusal::Refusal,
@@ -205,8 +205,13 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
 #[derive(Clone, PartialEq)]
 enum Stamp {
     Local(FileStamps),
-    /// The model's version, unless the store could not give it.
-    InBucket(Option<Digest>),
+    /// Either is `None` if the store could not give it.
+    InBucket {
+        /// The model's version. In a folder that is its list of checksums, which other programs may upload first.
+        version: Option<Digest>,
+        /// The version of all its objects. It is not asked for while `version` is that of the model in use.
+        objects: Option<Digest>,
+    },
 }
 
 /// The device, inode, size and change time of the model's path and of every file in it. A folder's
@@ -241,8 +246,9 @@ impl LastRead {
     fn record(&mut self, stamp: Stamp, error: Option<&Error>, now: Instant) {
         let [first, longest] = RETRY_PAUSES;
         let last_pause = self.failure.filter(|_| self.stamp == stamp).map(|(_, pause)| pause);
+        let shows_repairs = !matches!(stamp, Stamp::InBucket { objects: None, .. });
         let pause = error.map(|error| match error.kind {
-            ErrorKind::Damaged | ErrorKind::BadInput => DAMAGED_PAUSE,
+            ErrorKind::Damaged | ErrorKind::BadInput if shows_repairs => DAMAGED_PAUSE,
             _ => last_pause.map_or(first, |pause| longest.min(2 * pause)),
         });
         *self = Self { stamp, failure: pause.map(|pause| (now, pause)) };
@@ -260,22 +266,27 @@ pub(crate) struct Served {
 }
 
 impl Source {
-    fn stamp(&self) -> Stamp {
+    /// `in_use` is the stamp of the last reading, if that succeeded.
+    fn stamp(&self, in_use: Option<Stamp>) -> Stamp {
         let mut files = BTreeSet::new();
-        if let Self::Path(path) = self {
-            match in_s3(path).map(version_in_bucket) {
-                Some(version) => return Stamp::InBucket(version.ok()),
-                None => add_to_stamp(path, FOLDER_DEPTH, &mut files),
-            }
-        }
-        Stamp::Local(files)
+        let Self::Path(path) = self else { return Stamp::Local(files) };
+        let Some(address) = in_s3(path) else {
+            add_to_stamp(path, FOLDER_DEPTH, &mut files);
+            return Stamp::Local(files);
+        };
+        let version = version_in_bucket(address).ok();
+        let objects = match in_use {
+            Some(Stamp::InBucket { version: used, objects }) if used == version => objects,
+            _ => version_of_objects(address).ok(),
+        };
+        Stamp::InBucket { version, objects }
     }
 }
 
 impl Served {
     /// Reads the first model. All models are read on the threads of `pool`.
     pub fn new(source: Source, pool: Arc<Pool>, metrics: Arc<Metrics>) -> Result<Arc<Self>> {
-        let last_read = Mutex::new(LastRead { stamp: source.stamp(), failure: None });
+        let last_read = Mutex::new(LastRead { stamp: source.stamp(None), failure: None });
         let source = Arc::new(source);
         let model = open_on(&pool, source.clone())?;
         metrics.set_model(model.identity);
@@ -301,7 +312,7 @@ impl Served {
             let Some(mut last_read) = self.last_read() else {
                 return Err(Error::unavailable("a model is being read already; try again"));
             };
-            let stamp = self.source.stamp();
+            let stamp = self.source.stamp(None);
             let open = AssertUnwindSafe(|| open_on(&self.pool, self.source.clone()));
             let model = catch_unwind(open)
                 .unwrap_or_else(|_| Err(Error::internal("reading the model panicked")));
@@ -382,10 +393,13 @@ impl Served {
     async fn reload_on_change(self: Arc<Self>) {
         let mut seen = Stamp::Local(FileStamps::new());
         loop {
-            let is_in_bucket = matches!(seen, Stamp::InBucket(_));
+            let is_in_bucket = matches!(seen, Stamp::InBucket { .. });
             tokio::time::sleep(if is_in_bucket { BUCKET_INTERVAL } else { WATCH_INTERVAL }).await;
             let this = self.clone();
-            let Ok(now) = tokio::task::spawn_blocking(move || this.source.stamp()).await else {
+            let in_use =
+                self.last_read().filter(|it| it.failure.is_none()).map(|it| it.stamp.clone());
+            let Ok(now) = tokio::task::spawn_blocking(move || this.source.stamp(in_use)).await
+            else {
                 continue;
             };
             let is_due = self.last_read().is_some_and(|it| it.is_due(&now, Instant::now()));

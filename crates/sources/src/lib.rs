@@ -43,7 +43,7 @@ pub use read::{
     search::{ListingRules, Search},
     sniff::detect_plain,
     store::is_out_of_sight,
-    store::{OpenFile, is_pipe},
+    store::{OpenFile, is_pipe, version_of_objects},
     survey::Survey,
     text::split_line,
     version::{FileVersion, OwnCopies},

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, Result, address};
+use rotamax_base::{Digest, Error, Hasher, Result, address};
 
 use crate::{
     read::{
@@ -88,6 +88,17 @@ pub fn list(name: &str, search: &Search) -> Result<Vec<Entry>> {
         walk(name, 0, search, &mut entries)?;
     }
     Ok(entries)
+}
+
+/// Returns a value that changes when any object under this address in S3 is written or removed.
+pub fn version_of_objects(address: &str) -> Result<Digest> {
+    let mut hasher = Hasher::default();
+    for (name, listed) in s3::list(address, &Search::new(Default::default()))?.objects {
+        hasher
+            .update(name.as_bytes())
+            .update(listed.version.unwrap_or_default().stamp().as_flattened());
+    }
+    Ok(hasher.finish())
 }
 
 fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Result<()> {
