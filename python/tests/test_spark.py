@@ -15,6 +15,8 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import command
 
+import rotamax
+
 ROWS = "label,text\n" + "cup,red cup\nmug,blue mug\n" * 5
 UUID = "f4496267-1239-44b5-93e3-4bf4d7e0729d"
 COLOUR = ["--text-column", "text", "--category-column", "attrs.look.colour"]
@@ -157,6 +159,15 @@ def test_decimals_of_any_width_mean_the_same(tmp_path: Path) -> None:
         )
 
     assert fingerprint(pa.decimal256(76, 38)) == fingerprint(pa.decimal128(38, 9))
+
+
+def test_a_decimal_label_is_spelt_alike_at_any_width(tmp_path: Path) -> None:
+    labels = [Decimal(it) for it in ("1.10", "2.00", "-0.25")] * 10
+    for kind in pa.decimal128(9, 2), pa.decimal256(50, 2):
+        table = pa.table({"label": pa.array(labels, kind), "text": ["a b", "c d", "e f"] * 10})
+        pq.write_table(table, tmp_path / "rows.parquet")
+        for rows in table, tmp_path / "rows.parquet":
+            assert set(map(str, rotamax.train(rows).labels)) == {"1.10", "2", "-0.25"}
 
 
 def test_the_values_of_sparse_rows_are_not_read_as_dense_ones(tmp_path: Path) -> None:

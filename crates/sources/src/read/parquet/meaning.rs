@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// An `i128` holds every decimal of this precision.
-const MOST_NARROW_DIGITS: i32 = 38;
+pub(super) const MOST_NARROW_DIGITS: i32 = 38;
 
 /// What is needed, in addition to the schema, to interpret the values of a file's columns.
 pub struct Meanings {
