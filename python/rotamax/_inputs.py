@@ -20,7 +20,13 @@ from ._addresses import is_data_address, local_path
 from ._data import Matrix
 from ._missing import with_nulls_plain
 from ._numbers import Features
-from ._records import check_keys, with_numbers_by_name, with_rows_as_dictionaries
+from ._records import (
+    check_is_no_row,
+    check_keys,
+    check_training_keys,
+    with_numbers_by_name,
+    with_rows_as_dictionaries,
+)
 from ._table import (
     FEATURE_KEYS,
     CheckPeriods,
@@ -220,6 +226,7 @@ def _add_labels_and_weights(
     features = features or ["text"]
     table.vector_names = _listed(options.get("vector_column", []))
     table.require(features)
+    check_training_keys(table.records or (), features, [label, weight or label])
     if y is not None:
         while label in features:
             label += "_"
@@ -393,6 +400,7 @@ def _takes_names_as_own(training: Prepared, width: int) -> bool:
 
 
 def _table_for(X: Any, model: Reading) -> Table:
+    check_is_no_row(X)
     X = with_rows_as_dictionaries(X, model.columns)
     table = as_table(X)
     if table is None:
@@ -406,7 +414,8 @@ def _table_for(X: Any, model: Reading) -> Table:
     label, weight = model.options["label_column"] or "label", model.options["weight_column"]
     others = [label, weight] if weight else [label]
     table.match_names(model.columns, others)
-    if isinstance(X, list | tuple) and any(name in table.columns for name in model.columns):
+    has_a_column = any(name in table.columns for name in model.columns)
+    if isinstance(X, list | tuple) and (has_a_column or table.columns.keys() <= set(others)):
         check_keys(table.records or (), model.columns, others)
         table = Table({name: [None] * len(X) for name in model.columns} | table.columns)
     else:

@@ -1,11 +1,15 @@
 """Rows that name their cells: dictionaries, a frame's rows, named tuples and Spark's rows."""
 
 from collections.abc import Mapping, Sequence
+from difflib import get_close_matches
 from typing import Any
 
 from ._missing import is_missing
 from ._table import matched_names
 from .errors import BadInputError
+
+# `titel` and `title` are 0.8 alike, and `txet` and `text` 0.75.
+_LIKENESS_OF_A_MISSPELLING = 0.75
 
 
 def with_rows_as_dictionaries(data: Any, columns: Sequence[str]) -> Any:
@@ -82,14 +86,51 @@ def check_keys(
 ) -> None:
     """Refuses each dictionary that `serve` would, whatever the other rows have.
 
-    A key that is left out is a missing value, unless all are, or an unknown key may stand for it.
+    A key that is left out is a missing value, unless an unknown key may stand for it.
     """
+    for keys, row in _first_rows(records).items():
+        absent = [name for name in columns if name not in keys]
+        if absent and set(keys) - {*columns, *others}:
+            raise _lacks_column(row, absent[0], keys)
+
+
+def check_training_keys(
+    records: Sequence[Mapping[Any, Any]], columns: Sequence[str], others: Sequence[str]
+) -> None:
+    """Refuses a key that is spelt nearly like a column, and is only in rows that lack that column.
+
+    Training rows often have keys that are not read, so not every unknown key is suspect.
+    """
+    layouts = _first_rows(records)
+    unread = {key for keys in layouts for key in keys} - {*columns, *others}
+    for name in columns:
+        apart = unread.difference(*(keys for keys in layouts if name in keys))
+        for suspect in get_close_matches(name, apart, 1, _LIKENESS_OF_A_MISSPELLING):
+            keys = next(keys for keys in layouts if suspect in keys)
+            raise _lacks_column(layouts[keys], name, keys)
+
+
+def check_is_no_row(data: Any) -> None:
+    """Refuses a plain tuple of texts and other values, which is how Polars and SQL give a row."""
+    if type(data) is not tuple or not any(isinstance(it, str) for it in data):
+        return
+    if not all(isinstance(it, str) or is_missing(it) for it in data):
+        raise BadInputError(
+            "the tuple seems to be one row, but does not name its cells; give a list of "
+            "dictionaries, such as Polars' `[frame.row(0, named=True)]`, or a list of texts"
+        )
+
+
+def _first_rows(records: Sequence[Mapping[Any, Any]]) -> dict[tuple[str, ...], int]:
+    """Returns the first row that has each list of keys."""
     first_rows: dict[tuple[Any, ...], int] = {}
     for row, record in enumerate(records):
         first_rows.setdefault(tuple(record), row)
-    for layout, row in first_rows.items():
-        keys = list(map(str, layout))
-        absent = [name for name in columns if name not in keys]
-        if absent and (len(absent) == len(columns) or set(keys) - {*columns, *others}):
-            shown = ", ".join(map(repr, keys)) or "no keys"
-            raise BadInputError(f"row {row} has no column {absent[0]!r}; it has {shown}")
+    return {tuple(map(str, keys)): row for keys, row in first_rows.items()}
+
+
+def _lacks_column(row: int, name: str, keys: Sequence[str]) -> BadInputError:
+    return BadInputError(
+        f"row {row} has no column {name!r}; it has {', '.join(map(repr, keys))}. Correct the key, "
+        f"or give {name!r} as None if it is missing"
+    )

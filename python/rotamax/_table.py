@@ -301,6 +301,9 @@ def _texts(name: str, column: Any, start: int) -> list[str]:
 
 def _vector_texts(name: str, column: Any, start: int) -> list[str]:
     part = getattr(column, "iloc", column)[start : start + _ROWS_AT_ONCE]
+    if type(part) is np.ndarray and part.ndim == 2 and part.dtype.kind == "f":
+        # A matrix has no nulls, so a row of NaN is a missing vector, as in `serve`'s tensors.
+        part = [None if np.isnan(vector).all() else vector for vector in part]
     texts = []
     for row, value in enumerate(part, start):
         if hasattr(value, "as_py"):

@@ -163,7 +163,7 @@ def test_every_interface_gives_a_row_the_same_answer(
             assert answer([rows[it] for it in places]) == wanted, (name, places)
 
 
-@pytest.mark.parametrize("bad", [{"titel": "wört1", "price": 3}, {}, {"price": "dear"}])
+@pytest.mark.parametrize("bad", [{"titel": "wört1", "price": 3}, {"sku": 7}, {"price": "dear"}])
 def test_a_sound_row_does_not_let_a_bad_one_pass(
     of_objects: dict[str, Callable[[Rows], Answers]], bad: dict[str, Any]
 ) -> None:
@@ -173,6 +173,37 @@ def test_a_sound_row_does_not_let_a_bad_one_pass(
         for rows in [bad], [sound, bad], [bad, sound]:
             with pytest.raises((BadInputError, MlflowException)):
                 answer(rows)
+
+
+def test_an_object_without_keys_is_a_row_of_missing_values(
+    of_objects: dict[str, Callable[[Rows], Answers]],
+) -> None:
+    for name, answer in of_objects.items():
+        for before in [], [{"price": 3}]:
+            assert answer([*before, {}]) == answer([*before, {"price": None}]), name
+
+
+def test_training_refuses_a_misspelt_key_but_not_one_that_is_unused() -> None:
+    rows = [{"label": n % 2, "title": f"w{n % 2}", "titles": n} for n in range(20)]
+    rotamax.train([*rows, {"label": 0, "sku": 7, "titles": 1}], text_column="title")
+    with pytest.raises(BadInputError, match="row 20 has no column 'title'"):
+        rotamax.train([*rows, {"label": 0, "titel": "w0"}], text_column="title")
+
+
+def test_a_row_of_polars_is_not_answered_cell_by_cell() -> None:
+    frame = pl.DataFrame({"sku": ["soup"], "text": ["dog"], "price": [5]})
+    model = rotamax.train(["dog", "soup"] * 9, ["pet", "food"] * 9)
+    with pytest.raises(BadInputError, match="named=True"):
+        model.predict(frame.row(0))
+    for rows in [frame.row(0, named=True)], frame[0], ("dog",):
+        assert model.predict(rows).labels[:, 0].tolist() == ["pet"]
+
+
+def test_a_row_of_nan_in_a_matrix_is_a_missing_vector() -> None:
+    vectors = np.random.default_rng(0).normal(size=(40, 3))
+    model = rotamax.train({"photo": vectors}, vectors[:, 0] > 0, vector_column="photo")
+    found, expected = (model.predict({"photo": it}) for it in (np.full((1, 3), np.nan), [None]))
+    assert np.array_equal(found.probabilities, expected.probabilities)
 
 
 def test_a_model_of_one_text_gives_a_frames_row_one_answer() -> None:

@@ -11,6 +11,7 @@ from typing import Any
 from urllib.parse import quote
 
 import pyarrow as pa
+import pyarrow.json
 import pyarrow.parquet as pq
 import pytest
 from conftest import command
@@ -177,3 +178,18 @@ def test_the_values_of_sparse_rows_are_not_read_as_dense_ones(tmp_path: Path) ->
     assert train(file, "--indices-column", "places")["features"] == 3
     pq.write_table(pa.table(columns | {"tags": [[7], [3]]}), file)
     assert train(file)["features"] == 2
+    columns["values"] = [[0.5, 1.0], [0.5, 2.0]]
+    pq.write_table(pa.table(columns | {"term_indices": [[7, 8], [3, 9]]}), file)
+    assert "`term_indices`" in refusal("train", file, "--no-save")
+    pq.write_table(pa.table(columns | {"token_ids": [[7, 8], [3, 9]]}), file)
+    assert train(file)["features"] == 2
+
+
+def test_a_key_that_changes_within_a_file_gives_the_rows_that_arrow_reads(tmp_path: Path) -> None:
+    rows = [{"label": n % 3, "price" if n < 60 else "no_price": n % 7} for n in range(90)]
+    file = write_json(tmp_path / "rows.jsonl", rows)
+    pq.write_table(pyarrow.json.read_json(file), tmp_path / "rows.parquet")
+    found, expected = (
+        train(it, "--number-column", "price") for it in (file, tmp_path / "rows.parquet")
+    )
+    assert found["fingerprint"] == expected["fingerprint"]

@@ -100,13 +100,14 @@ impl Catalogue {
         let respelt =
             self.check_spelling(cells).is_err().then(|| self.respelt(cells)).transpose()?;
         let (cells, inputs) = (respelt.as_ref().unwrap_or(cells), self.featuriser.inputs());
-        if !inputs.iter().any(|input| cells.contains_key(&input.name)) {
+        let spelling = respelt.iter().try_for_each(|cells| self.check_spelling(cells));
+        if spelling.is_err() && !inputs.iter().any(|input| cells.contains_key(&input.name)) {
             return Err(Error::bad_input(format!(
                 "the row has none of the model's columns, which are {}",
                 self.featuriser.columns().name_list()
             )));
         }
-        respelt.iter().try_for_each(|cells| self.check_spelling(cells))?;
+        spelling?;
         let mut featuriser = self.featuriser.clone();
         let mut row = RawRow::default();
         featuriser.begin(&mut row);

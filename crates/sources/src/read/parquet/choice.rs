@@ -256,6 +256,18 @@ impl Role {
     }
 }
 
+/// Fails if the name of the [`unread_indices`] says that they are indices. If all rows have one length, nothing
+/// else tells them from, say, the token ids beside an embedding.
+pub(super) fn check_not_called_indices(name: &str) -> Result<()> {
+    match ["indices", "index", "idx"].iter().any(|it| name.to_ascii_lowercase().contains(it)) {
+        false => Ok(()),
+        true => Err(Error::bad_input(format!(
+            "`{name}` has an index for each of the values, so they are not dense rows; name it with \
+             --indices-column"
+        ))),
+    }
+}
+
 /// The name of a list of integers that is not read, and has exactly as many items as the `values` in
 /// every row group. It may hold their indices.
 pub(super) fn unread_indices(metadata: &ParquetMetaData, values: usize) -> Option<String> {

@@ -29,7 +29,7 @@ use parquet::{
 use rotamax_base::{Error, Result};
 
 use self::{
-    choice::{Columns, Input, lacks_list, unread_indices},
+    choice::{Columns, Input, check_not_called_indices, lacks_list, unread_indices},
     column::Column,
     meaning::Meanings,
 };
@@ -133,8 +133,10 @@ pub(super) fn decoder(
         }
         let dense_values =
             chosen.values.filter(|_| chosen.indices.is_none() && purpose == Purpose::Training);
+        let unread_indices = dense_values.and_then(|values| unread_indices(metadata, values));
+        unread_indices.as_deref().map_or(Ok(()), check_not_called_indices)?;
         Ok(Box::new(Parquet {
-            unread_indices: dense_values.and_then(|values| unread_indices(metadata, values)),
+            unread_indices,
             meanings,
             purpose,
             least_dense_width: if chosen.indices.is_none() { options.indexed_width } else { 0 },
