@@ -24,7 +24,7 @@ from mlflow.types.schema import AnyType
 from ._addresses import local_path
 from ._data import StrPath
 from ._model import Model
-from ._native import __version__
+from ._native import __version__, check_output_place
 from ._records import index_of
 from ._table import FEATURE_KEYS, matched_names
 
@@ -56,6 +56,7 @@ def log_model(model: Model, name: str = "model", *, compact: bool = True, **more
 def save_model(model: Model, path: StrPath, *, compact: bool = True, **more: Any) -> None:
     """Like `log_model`, but writes MLflow's format to a folder and needs no tracking store."""
     folder = local_path(path)
+    check_output_place(str(Path(folder, "MLmodel")))
     with _arguments(model, compact, more) as arguments:
         mlflow.pyfunc.save_model(str(folder), **arguments)
 
@@ -72,11 +73,23 @@ def _arguments(model: Model, compact: bool, more: dict[str, Any]) -> Iterator[di
         yield {
             "loader_module": __name__,
             "data_path": str(data),
-            "pip_requirements": [f"rotamax[mlflow]=={__version__}"],
-            **more,
+            **_with_requirements(more),
             "signature": _with_parameters(more.get("signature")),
             "metadata": {**identity, **(more.get("metadata") or {})},
         }
+
+
+def _with_requirements(more: dict[str, Any]) -> dict[str, Any]:
+    """Requires this release and the user's extras, unless they give the whole environment.
+
+    MLflow takes only one of its three ways to say that.
+    """
+    if any(more.get(key) is not None for key in ("pip_requirements", "conda_env")):
+        return more
+    extras = more.get("extra_pip_requirements") or []
+    extras = [f"-r {extras}"] if isinstance(extras, str) else extras
+    requirements = [f"rotamax[mlflow]=={__version__}", *extras]
+    return more | {"pip_requirements": requirements, "extra_pip_requirements": None}
 
 
 def _with_parameters(given: ModelSignature | None) -> ModelSignature:

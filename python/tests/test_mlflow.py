@@ -192,3 +192,12 @@ def test_an_unsure_row_beside_sure_ones_has_a_null_label(tmp_path: Path, labels:
     for more in {"top": 1}, {"top": 3}:
         request = {"inputs": ["unheard", "saw"], "params": {"min_probability": 0.8, **more}}
         assert [answer["label"] for answer in answers(request)] == [None, str(labels[2])]
+
+
+def test_extra_requirements_are_added_to_rotamaxs_own(tmp_path: Path) -> None:
+    model = rotamax.train(["dog", "soup"] * 9, ["pet", "food"] * 9)
+    (tmp_path / "extras.txt").write_text("boto3\n")
+    for name, extras in ("list", ["boto3"]), ("file", str(tmp_path / "extras.txt")):
+        rotamax.mlflow.save_model(model, tmp_path / name, extra_pip_requirements=extras)
+        required = (tmp_path / name / "requirements.txt").read_text().split()
+        assert {"boto3", f"rotamax[mlflow]=={rotamax.__version__}"} <= set(required)

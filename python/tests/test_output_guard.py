@@ -10,6 +10,7 @@ from object_store import ObjectStore
 
 from rotamax import Client, Model
 from rotamax.errors import BadInputError
+from rotamax.mlflow import save_model
 
 
 @pytest.fixture(params=["disk", "bucket"])
@@ -68,6 +69,11 @@ def test_no_output_goes_into_what_is_kept(
         check_refused("export", "weekly", "--out", out)
         check_refused("train", rows, "--out", out)
         check_refused("train", rows, "--out", "model", "--keep-epochs", folder)
+        if is_on_disk:
+            check_refused("credentials", "--out", out, "--etcd=127.0.0.1:1", "--nodes=127.0.0.1:2")
+            check_refused("user", "add", "ann", "--credentials=cluster", "--out", f"{folder}/ann")
+            with pytest.raises(BadInputError, match="it is inside"):
+                save_model(Model.load(catalogue.model), out)
         for model in Model.load(catalogue.model), Client().model("weekly"):
             with pytest.raises(BadInputError, match="it is inside"):
                 model.save(out)

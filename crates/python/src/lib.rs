@@ -26,6 +26,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
     module.add_function(wrap_pyfunction!(check_address, module)?)?;
+    module.add_function(wrap_pyfunction!(check_output_place, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_function(wrap_pyfunction!(standard_label, module)?)?;
     module.add_function(wrap_pyfunction!(period_text, module)?)?;
@@ -42,6 +43,12 @@ fn check_address(name: std::path::PathBuf, may_be_in_s3: bool) -> PyResult<bool>
     let checked =
         if may_be_in_s3 { address::check_supported(&name) } else { address::check_local(&name) };
     checked.map(|()| address::is_address(&name)).map_err(exception)
+}
+
+/// Fails if `path` is inside a model, or another folder that rotamax keeps.
+#[pyfunction]
+fn check_output_place(py: Python, path: PathBuf) -> PyResult<()> {
+    py.detach(|| rotamax_model::check_output_place(&path)).map_err(exception)
 }
 
 #[pyfunction]

@@ -29,6 +29,7 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let hosts: Vec<_> = args.etcd.iter().chain(&args.nodes).map(|at| at.host.clone()).collect();
     let path = args.out.join(ConnectionFile::NAME);
+    rotamax_model::check_output_place(&path)?;
     // A whole set of credentials is refused below, with a message of its own.
     if !Credentials::at(&args.out).exist() {
         check_absent(&path)?;

@@ -95,6 +95,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     if args.valid_for > LONGEST_VALIDITY {
         return Err(Error::bad_input("--valid-for may be at most 100 years"));
     }
+    rotamax_model::check_output_place(&args.out)?;
     if args.out.symlink_metadata().is_ok() {
         return Err(Error::bad_input("it exists already; name a new file").at(args.out.display()));
     }
