@@ -15,8 +15,24 @@ archive=$(absolute "${1:?give the archive}")
 data=$(absolute "${2:?give the data}")
 shift 2
 
+# A table's log is above the folders of its partitions, such as week=1/, and the nodes must read it too.
+root=$data
+while [[ $root =~ ^(.+)/[^/]*=[^/]*(/[^/=]*)?$ ]]; do root=${BASH_REMATCH[1]}; done
+
+on() { srun --overlap --quiet --nodes=1 --ntasks=1 --nodelist="$1" "${@:2}"; }
+
+# Prints those of the given hosts that can run a command, in their order.
+answering() {
+    local host
+    for host; do if on "$host" --immediate=30 true </dev/null >&2; then echo "$host"; fi; done
+}
+
+# The first three hosts get the members of etcd, which can only be founded by all of them.
 mapfile -t hosts < <(scontrol show hostnames)
-((${#hosts[@]} >= 3)) || { echo "ask for at least three nodes" >&2; exit 2; }
+while ((${#hosts[@]} >= 3)) && mapfile -t founders < <(answering "${hosts[@]::3}") && ((${#founders[@]} < 3)); do
+    hosts=("${founders[@]}" "${hosts[@]:3}")
+done
+((${#hosts[@]} >= 3)) || { echo "it needs at least three nodes that are up" >&2; exit 2; }
 declare -A address memory_mib
 while read -r host at mib; do
     address[$host]=$at memory_mib[$host]=$mib
@@ -31,8 +47,6 @@ keys=$PWD/$run
 folder=${TMPDIR:-/tmp}/$run
 common=(--credentials "$keys" --etcd "$etcd")
 export ROTAMAX_CLUSTER=$keys/connection.toml
-
-on() { srun --overlap --quiet --nodes=1 --ntasks=1 --nodelist="$1" "${@:2}"; }
 
 # A node that has drained exits with status 0, and is not started again.
 keep_running() {
@@ -56,12 +70,20 @@ for i in "${!hosts[@]}"; do
         --advertise "$(member_at "$i")" --listen 0.0.0.0 &
     keep_running "$host" rotamax node --dir "$folder-$host/node" "${common[@]}" --name "$host" --host "$host" \
         --advertise "$(node_at "$i")" --listen "0.0.0.0:$((7470 + i))" \
-        --memory "$((${memory_mib[$host]} * 3 / 4))MiB" --data-root "$data" &
+        --memory "$((${memory_mib[$host]} * 3 / 4))MiB" --data-root "$root" &
 done >"$run.log" 2>&1
 
 # Wait for every node, but go on without those that are not up within two minutes.
 nodes_up() { rotamax cluster status --json 2>/dev/null | jq '[.nodes[]? | select(.state == "up")] | length'; }
-until [ "$(nodes_up)" = ${#hosts[@]} ] || ((SECONDS > 120)); do sleep 1; done
+SECONDS=0
+until [ "$(nodes_up)" = ${#hosts[@]} ] || ((SECONDS > 120)); do
+    # If a founder has been lost before the cluster could start, begin again without it.
+    if ((SECONDS > 20)) && [[ $(nodes_up) -eq 0 && $(answering "${founders[@]}" | wc -l) -lt 3 ]]; then
+        clean_up
+        exec bash "$0" "$archive" "$data" "$@"
+    fi
+    sleep 1
+done
 
 rotamax policy --archive "$archive" >&2
 rotamax submit "$data" --shared --wait --json "$@" | jq --raw-output --exit-status .archive_address
