@@ -246,3 +246,18 @@ def test_a_key_of_the_release_gives_its_job_only_for_the_same_submission(
     assert run("submit", "data/train.csv", *options)["job"] == old_jobs()["uploaded"]["job"]
     other = attempt("submit", "data/later.csv", *options)
     assert other.status == 2 and "other data" in other.error
+
+
+def test_an_old_warm_start_takes_its_parent_into_the_archive(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    cluster.run("delete", "uploaded")
+    cluster.run("policy", "--archive", Path("archive").absolute())
+    for name in "warm", "adopted":
+        assert cluster.run("wait", name)["archive_address"]
+
+    parent = Path("archive/@parents", old_jobs()["uploaded"]["fingerprint"])
+    check_answers(parent, "job-uploaded", "data/test.csv")
+    assert json.loads((parent / "manifest.json").read_text())["epoch"] == 3
+    folder, rows = "models/libsvm", "data/test.svm"
+    parent = Path("archive/@parents", run("evaluate", folder, rows)["fingerprint"])
+    assert predictions(parent, rows) == predictions(folder, rows)

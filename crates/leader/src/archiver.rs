@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use rotamax_base::Error;
+use rotamax_base::{Error, ErrorKind};
 use rotamax_wire::{Archive, JobId, NodeName, archive::ChosenArchive, record::ClusterRecord};
 
 use crate::{cluster::Cluster, job::Job, membership::Member, queue::JobQueue, tasks::TaskHandle};
@@ -194,6 +194,14 @@ impl Attempts {
                 nodes.failed_at.retain(|it, _| it != node && it != writer);
                 job.note_archived(cluster, address.clone());
                 return Ok(true);
+            }
+            Some(false) if self.writer.is_none() => {
+                job.note_miss_in_archive();
+                let problem = format!(
+                    "the nodes have dropped the model, and {address} is missing or damaged; put it back, \
+                     or train it again"
+                );
+                return Err((Error::new(ErrorKind::Io, problem), node.clone()));
             }
             Some(false) => {
                 let problem = format!(

@@ -220,6 +220,7 @@ pub(crate) fn restore(
         job.leave_other_recipe(cluster);
         jobs.insert(job);
     }
+    complete_parents(cluster, &mut jobs);
     if jobs.iter().any(Job::is_damaged) {
         // The pages that no record refers to may be those of a damaged one.
         records.0.retain(|key, _| !matches!(key, Key::Page(..)));
@@ -227,4 +228,16 @@ pub(crate) fn restore(
     // The stale records include the last term's placements, which the election has fenced off.
     records.0.into_keys().for_each(|key| cluster.log.delete(key));
     Ok(Restored { record, jobs, memory, accounts: Accounts::restored(users, policy, events) })
+}
+
+/// Releases before 0.7.0 did not record how a warm start's parent was trained. Its own job may still know.
+fn complete_parents(cluster: &mut Cluster, jobs: &mut JobQueue) {
+    let origin_for = |child: &Job| {
+        let fingerprint = child.parent_without_origin()?;
+        let parent = jobs.get(child.submission().parent?)?;
+        Some((child.id(), parent.model_as_parent(cluster, fingerprint).ok()?.origin?))
+    };
+    for (id, origin) in Vec::from_iter(jobs.iter().filter_map(origin_for)) {
+        jobs.get_mut(id).expect("it has just been listed").set_origin_of_parent(cluster, origin);
+    }
 }

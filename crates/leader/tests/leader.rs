@@ -211,7 +211,9 @@ fn tell_at(
                 }
                 Action::Command(session, Command::Start(token, _, task)) => {
                     let archived = matches!(*task, Task::Archive(_)).then(|| Archive::wrap(true));
-                    if let Some(outcome) = read_schedule(&task).or(archived) {
+                    if let Some(outcome) =
+                        read_schedule(&task).or(archived).or_else(|| caches::list_files(&task))
+                    {
                         let report = Report::Finished(token, Ok(outcome));
                         leader.handle(now, Event::Reported(session, report));
                         is_writing = true;

@@ -9,7 +9,10 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_transport::ConnectionFile;
 use rotamax_wire::Archive;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{io::AsyncWriteExt, process::Command};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::Command,
+};
 
 /// The hidden subcommand that reads an [`ArchiveOrder`] from one line of stdin, and prints a
 /// `Result<bool>`, both as JSON. It ends when stdin is closed, and so never outlives its node.
@@ -45,9 +48,13 @@ pub(crate) async fn run_writer<T: DeserializeOwned>(
     let mut stdin = writer.stdin.take().expect("it is a pipe");
     let order = serde_json::to_string(&order).expect("it is plain data") + "\n";
     stdin.write_all(order.as_bytes()).await?;
-    let output = writer.wait_with_output().await?;
-    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
-        let problem = format!("the writer ended with {}; see the node's log", output.status);
-        Err(Error::new(ErrorKind::Io, problem))
-    })
+    // A writer that has a thread in a hung mount may be unable to end, so its answer is enough.
+    let (mut stdout, mut answer) =
+        (BufReader::new(writer.stdout.take().expect("it is a pipe")), Vec::new());
+    stdout.read_until(b'\n', &mut answer).await?;
+    if let Ok(result) = serde_json::from_slice(&answer) {
+        return result;
+    }
+    let problem = format!("the writer ended with {}; see the node's log", writer.wait().await?);
+    Err(Error::new(ErrorKind::Io, problem))
 }

@@ -79,7 +79,8 @@ pub struct NewNote {
     pub name: String,
     /// The model's folder.
     pub model: ArchivedModel,
-    /// The era in which the job was submitted.
+    /// The number of the era in which the job was submitted, and the id of the present one. So what a restored
+    /// copy of a cluster archives is not taken for the cluster's own, even if the job is from before the backup.
     pub era: Era,
     /// The id of the era in which a user deleted the job, if one has.
     pub deleted_in: Option<u64>,
@@ -103,7 +104,7 @@ pub struct Note {
     pub model: ArchivedModel,
     /// The identity of the cluster that trained it.
     pub cluster: u64,
-    /// The era in which its job was submitted.
+    /// See [`NewNote::era`].
     pub era: Era,
     /// How many clusters had come to the archive before that one.
     pub arrival: u64,

@@ -520,7 +520,7 @@ pub struct ParentRecord {
     /// Whether `catalogue` is its data's, and has limits that the model itself does not.
     #[serde(default)]
     pub ignores_limits: bool,
-    /// With this, the model can be written as a folder again. It is missing for a scoring job's models, for a
+    /// What the model's manifest needs when it is written as a folder again. It is missing for a scoring job's models, for a
     /// folder that is too old for that, and in the records of releases before 0.7.0.
     #[serde(default)]
     pub origin: Option<Box<ParentOrigin>>,

@@ -48,8 +48,12 @@ pub struct Archive {
     pub archive: crate::archive::ChosenArchive,
     /// The model's address, which is inside that.
     pub address: String,
+    /// Where a former archive has it, if the nodes can no longer write it to this one.
+    pub former_address: Option<String>,
     /// The fingerprint of its parent, if that must be in the archive too.
     pub parent: Option<Digest>,
+    /// If not, the parent may be in a form from which no folder can be written, and is then left out.
+    pub knows_parents_origin: bool,
     /// Whether to write the model first, if it is missing or damaged.
     pub may_write: bool,
     /// The cluster's identity.

@@ -6,10 +6,13 @@ use std::{
     hash::{BuildHasher, RandomState},
     io::{self, Write},
     path::Path,
-    process, thread,
+    process,
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 
-use rotamax_base::{Digest, Error, Result, address, guard};
+use rotamax_base::{Digest, Error, ErrorKind, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
 use rotamax_model::{Folder, Parts, set_remains_aside};
 use rotamax_server::ArchiveOrder;
@@ -25,6 +28,7 @@ use crate::output;
 
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
+const TIME_FOR_THE_MARK: Duration = Duration::from_secs(10);
 const IF_UNMARKED: &str = "mount the archive on every node or, to begin a new one there, create that \
                            file and run `rotamax policy --archive` again";
 
@@ -102,6 +106,17 @@ fn check_mark(folder: &Path, archive: &ChosenArchive) -> Result<()> {
     Err(Error::not_found(problem).at(&archive.address))
 }
 
+/// Like [`check_mark`], but gives up on a mount that hangs, so that another node is soon asked.
+fn check_mark_in_time(archive: &ChosenArchive) -> Result<()> {
+    let ((sender, receiver), own) = (mpsc::channel(), archive.clone());
+    thread::Builder::new().spawn(move || sender.send(check_mark(own.address.as_ref(), &own)))?;
+    receiver.recv_timeout(TIME_FOR_THE_MARK).unwrap_or_else(|_| {
+        let problem =
+            format!("it has not answered for {TIME_FOR_THE_MARK:?}; check this node's mount");
+        Err(Error::unavailable(problem).at(&archive.address))
+    })
+}
+
 /// See [`rotamax_server::ARCHIVE_COMMAND`].
 pub fn write_for_node() -> Result<()> {
     serve_node(|order: ArchiveOrder| {
@@ -113,7 +128,8 @@ pub fn write_for_node() -> Result<()> {
             if task.may_write {
                 Archive::at(top).write_notes(task.cluster, task.note.as_slice())?;
             }
-            Ok(is_there)
+            let former = task.former_address.as_deref().map(Path::new);
+            Ok(is_there || former.is_some_and(|it| open(it, task.fingerprint, Parts::All).is_ok()))
         })
     })
 }
@@ -133,7 +149,8 @@ fn serve_node<T: DeserializeOwned, R: Serialize>(carry_out: fn(T) -> Result<R>) 
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         process::exit(1)
     })?;
-    output::print_bytes(&serde_json::to_vec(&carry_out(order)).expect("it is plain data"))
+    let answer = serde_json::to_string(&carry_out(order)).expect("it is plain data") + "\n";
+    output::print_bytes(answer.as_bytes())
 }
 
 /// Gives `work` a path that leads to the archive, and a function that fails if that has gone.
@@ -145,7 +162,7 @@ fn in_archive<T>(
         return work(archive.address.trim_end_matches('/').as_ref(), &|| Ok(()));
     }
     let folder = Path::new(&archive.address);
-    check_mark(folder, archive)?;
+    check_mark_in_time(archive)?;
     // The working folder stays on the marked volume, whatever is mounted at its path later.
     env::set_current_dir(folder)?;
     let check_marks = || check_mark(Path::new("."), archive).and(check_mark(folder, archive));
@@ -183,8 +200,17 @@ fn open_or_write(
     let Some(parent) = task.parent.filter(|_| has_model) else { return Ok(has_model) };
     let found = Archive::around(out).and_then(|it| it.find(parent, None).ok()?);
     let top = out.ancestors().nth(2).expect("a model is two folders down");
-    Ok(found.is_some_and(|path| open(&path, parent, Parts::WithoutNormalizers).is_ok())
-        || provide(&top.join(PARENTS).join(parent.to_string()), parent, true)?)
+    if found.is_some_and(|path| open(&path, parent, Parts::WithoutNormalizers).is_ok()) {
+        return Ok(true);
+    }
+    let is_too_old = |error: &Error| {
+        !task.knows_parents_origin && matches!(error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
+    };
+    match provide(&top.join(PARENTS).join(parent.to_string()), parent, true) {
+        Err(error) if is_too_old(&error) => Ok(true),
+        // A witness cannot tell that the writer has left it out.
+        provided => Ok(provided? || !task.knows_parents_origin),
+    }
 }
 
 /// Fails unless the model with this fingerprint opens at `path`, and its files are whole and synced.

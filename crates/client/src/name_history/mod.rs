@@ -228,9 +228,9 @@ fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
     for note in &archive.notes {
         let by_cluster = noted.entry(&note.model).or_default();
         let (first, is_deleted) = by_cluster.entry(note.cluster).or_insert((note, false));
-        *first = std::cmp::min_by_key(*first, note, |it| it.clusters);
-        // What a restored copy of this cluster deletes is not deleted here.
+        // What a restored copy of this cluster finishes or deletes is not finished or deleted here.
         let counts = |era| note.cluster != view.cluster || view.record.has_era(era);
+        *first = std::cmp::min_by_key(*first, note, |it| (!counts(it.era.id), it.clusters));
         *is_deleted |= note.deleted_in.is_some_and(counts);
     }
     // For each cluster and user, how many clusters had come at its first model and at its last.

@@ -9,8 +9,8 @@ use std::{
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use rotamax_planner::slice_budget_bytes;
 use rotamax_sources::{
-    DataSource, ListingRules, Part, Piece, Survey, compare_names, cut_pieces, is_s3_address,
-    share_format,
+    DataSource, FileVersion, ListingRules, Part, Piece, Survey, compare_names, cut_pieces,
+    is_s3_address, share_format,
 };
 use rotamax_wire::{Cutting, FileNames, FixedInput, ListParts, NodeName, Source, StepName};
 
@@ -419,11 +419,17 @@ fn is_all_in_s3(source: &Source) -> bool {
 /// Identifies the files of these pieces and their versions, however they are cut. It is `None` if one
 /// has no version.
 pub(super) fn files_digest(inputs: &[Input]) -> Option<Digest> {
+    digest_of_versions(inputs.iter().flat_map(Input::pieces).map(|it| (&it.name, it.version)))
+}
+
+/// The same, from the files' names and versions.
+pub(super) fn digest_of_versions<'a>(
+    files: impl Iterator<Item = (&'a String, Option<FileVersion>)>,
+) -> Option<Digest> {
     let (mut hasher, mut last_name) = (Hasher::default(), None);
-    for piece in inputs.iter().flat_map(Input::pieces) {
-        if last_name.replace(&piece.name) != Some(&piece.name) {
-            let stamp = piece.version?.stamp();
-            hasher.update(piece.name.as_bytes()).update(&[0]).update(stamp.as_flattened());
+    for (name, version) in files {
+        if last_name.replace(name) != Some(name) {
+            hasher.update(name.as_bytes()).update(&[0]).update(version?.stamp().as_flattened());
         }
     }
     Some(hasher.finish())

@@ -40,6 +40,7 @@ mod plan;
 mod preloading;
 mod reach;
 mod readers;
+mod relisting;
 mod replacements;
 mod room;
 mod runs;
@@ -66,6 +67,7 @@ pub(super) use self::{
     inherit::Inheriting,
     input::changed_files,
     preloading::Preloading,
+    relisting::Relisting,
     scheduling::Scheduling,
     scoring::{HeldBytes, Scoring, ScoringJob},
     sizing::LargestSize,

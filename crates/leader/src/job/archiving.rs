@@ -10,7 +10,7 @@ use rotamax_wire::{
 
 use super::{
     Job,
-    inquiries::{Finding, Inquiries, Purpose},
+    inquiries::{FAILURES_OF_THE_ARCHIVE, Finding, Inquiries, Purpose},
 };
 use crate::cluster::Cluster;
 
@@ -24,6 +24,10 @@ pub(super) struct Archiving {
     inquiries: Inquiries,
     /// Whether the attempt that is running may hang. Whatever the nodes lose meanwhile is made again.
     is_overdue: bool,
+    /// Whether its cache is to be dropped, and its files are checked before the archive is.
+    awaits_file_check: bool,
+    /// How many tasks in a row have reached the archive and not found the model.
+    misses: u32,
 }
 
 impl Job {
@@ -49,7 +53,7 @@ impl Job {
     }
 
     /// Says whether two machines have just opened its model in the archive, and has them do so if not.
-    /// Call it only if the job [belongs there](Self::belongs_in_archive).
+    /// Call it only if the job [is sought there](Self::is_sought_in_archive).
     pub(super) fn inquire(&mut self, cluster: &Cluster, purpose: Purpose) -> Finding {
         self.archiving.inquiries.ask(purpose, cluster.now, cluster.timeouts)
     }
@@ -64,18 +68,36 @@ impl Job {
 
     /// Has the archive checked before a wait that begins now can end.
     pub(super) fn check_archive_for_wait(&mut self) {
-        if self.belongs_in_archive() {
+        if self.is_sought_in_archive() {
+            if self.archiving.misses >= FAILURES_OF_THE_ARCHIVE {
+                // The last wait has failed, and the model may have been put back since.
+                self.archiving.misses = 0;
+                self.archiving.inquiries.close(Purpose::Wait);
+            }
             self.archiving.inquiries.open(Purpose::Wait);
         }
     }
 
-    /// Has the nodes check the archived model, or write it again, and then drops the cache.
+    /// Has the nodes check its files and its archived model, or write that again, and then drops the cache.
     pub fn begin_dropping(&mut self) {
-        self.archiving.inquiries.open(Purpose::Cache);
+        match self.files_of_rows() {
+            Some(_) => self.archiving.awaits_file_check |= !self.is_dropping(),
+            None => self.archiving.inquiries.open(Purpose::Cache),
+        }
+    }
+
+    /// Turns to the archive once the files have been checked, and keeps that check from lapsing meanwhile.
+    pub(super) fn advance_dropping(&mut self, cluster: &Cluster) {
+        if self.is_dropping()
+            && self.check_files(cluster) != Finding::Pending
+            && std::mem::take(&mut self.archiving.awaits_file_check)
+        {
+            self.archiving.inquiries.open(Purpose::Cache);
+        }
     }
 
     pub fn is_dropping(&self) -> bool {
-        self.archiving.inquiries.is_open(Purpose::Cache)
+        self.archiving.awaits_file_check || self.archiving.inquiries.is_open(Purpose::Cache)
     }
 
     /// Whether someone has begun to wait for a proof since the last call.
@@ -106,7 +128,21 @@ impl Job {
 
     /// Whether a node should run its [`archive_task`](Self::archive_task).
     pub fn needs_archiver(&self) -> bool {
-        self.belongs_in_archive() && (self.archiving.inquiries.is_any_open() || !self.is_archived())
+        (self.is_sought_in_archive() && self.archiving.inquiries.is_any_open())
+            || self.is_to_be_archived()
+    }
+
+    fn is_to_be_archived(&self) -> bool {
+        self.belongs_in_archive() && !self.is_archived()
+    }
+
+    pub(super) fn has_archive(&self) -> bool {
+        self.archiving.archive.is_some()
+    }
+
+    /// Whether an archive should have its model, even if the nodes have dropped their copies.
+    fn is_sought_in_archive(&self) -> bool {
+        self.belongs_in_archive() || (self.has_archive() && self.progress.dropped.is_some())
     }
 
     /// Whether there is an archive, and the nodes have a finished model of this job for it.
@@ -120,9 +156,13 @@ impl Job {
 
     /// See [`rotamax_wire::JobView::awaits_archive`].
     pub(super) fn awaits_archive(&self) -> bool {
-        self.belongs_in_archive()
-            && (self.archiving.inquiries.is_open(Purpose::Wait) || !self.is_archived())
-            && (self.archiving.last_error.is_none() || self.loss.error().is_none())
+        let is_lost = match self.progress.dropped {
+            Some(_) => self.archiving.misses >= FAILURES_OF_THE_ARCHIVE,
+            None => self.archiving.last_error.is_some() && self.loss.error().is_some(),
+        };
+        let is_awaited =
+            self.is_sought_in_archive() && self.archiving.inquiries.is_open(Purpose::Wait);
+        (is_awaited || self.is_to_be_archived()) && !is_lost
     }
 
     pub fn archive_error(&self) -> Option<Error> {
@@ -132,7 +172,11 @@ impl Job {
     /// Returns words that follow "waiting for", if its model is still to be archived.
     pub(super) fn awaited_archive(&self) -> Option<String> {
         self.awaits_archive().then(|| match &self.archiving.last_error {
+            None if self.progress.dropped.is_some() => {
+                "its model to be checked in the archive".to_owned()
+            }
             None => "its model to be written to the archive".to_owned(),
+            Some(error) if self.progress.dropped.is_some() => format!("the archive: {error}"),
             Some(error) => format!("the archive, which cannot be written: {error}"),
         })
     }
@@ -154,9 +198,12 @@ impl Job {
             job: self.id,
             fingerprint,
             archive,
+            former_address: (self.progress.dropped.and(self.progress.archive_address.clone()))
+                .filter(|it| *it != address),
             address,
             parent: self.parent_to_archive(cluster),
-            may_write,
+            knows_parents_origin: self.parent.iter().all(|it| it.origin.is_some()),
+            may_write: may_write && self.progress.dropped.is_none(),
             cluster: record.id,
             note,
         })
@@ -164,7 +211,10 @@ impl Job {
 
     /// Records that two machines have just opened its model at `address`.
     pub fn note_archived(&mut self, cluster: &mut Cluster, address: String) {
-        if !self.is_archived() || self.progress.archive_address.as_ref() != Some(&address) {
+        let is_news =
+            !self.is_archived() || self.progress.archive_address.as_ref() != Some(&address);
+        // A model that the nodes have dropped may have been opened at its former address.
+        if is_news && self.progress.dropped.is_none() {
             cluster.log.announce(format!("job {} is archived at {address}", self.id));
             self.progress.archive_address = Some(address);
             self.progress.archive_mark =
@@ -172,6 +222,7 @@ impl Job {
             self.save_progress(cluster);
         }
         (self.archiving.last_error, self.archiving.is_overdue) = (None, false);
+        self.archiving.misses = 0;
         let is_dropping = self.is_dropping();
         self.archiving.inquiries.note_proof(cluster.now);
         if is_dropping && !self.is_dropping() {
@@ -182,6 +233,16 @@ impl Job {
                 self.archiving.inquiries.close(purpose);
             }
         }
+    }
+
+    /// Counts a task that has reached the archive, and has not found the model.
+    pub fn note_miss_in_archive(&mut self) {
+        self.archiving.misses = self.archiving.misses.saturating_add(1);
+    }
+
+    /// Whether the last task that reached the archive did not find the model.
+    pub fn is_missed_in_archive(&self) -> bool {
+        self.archiving.misses > 0
     }
 
     /// Keeps the reason for its status. Only the first of a run of failures is logged.

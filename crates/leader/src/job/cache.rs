@@ -2,18 +2,19 @@
 //!
 //! Dropping the cache deletes the job's lists of objects from etcd and from the leader's memory, and its
 //! copies then go as garbage. What is left is as small for a huge job as for a tiny one. Uploaded data
-//! is no part of the cache, because the archive does not have it. `queue::caches` decides when room is needed.
+//! is no part of the cache, because the archive does not have it. Nor are rows whose files have changed.
+//! `queue::caches` decides when room is needed.
 
 use rotamax_base::{Error, Result};
 use rotamax_planner::Metadata;
 use rotamax_wire::{
     JobId, Object,
-    record::{Dropped, JobKey, ParentRecord},
+    record::{DataRecord, Dropped, JobKey, ParentRecord},
 };
 
 use super::{
     Job,
-    inquiries::Purpose,
+    inquiries::{Finding, Purpose},
     last_copies::{Removal, Verdict},
     recovery::is_given_up,
 };
@@ -59,12 +60,12 @@ impl Job {
 
     /// Its data set, unless the nodes could read that again.
     pub(super) fn uploaded_data(&self) -> impl Iterator<Item = &Object> {
-        self.data.iter().filter(|_| self.files().is_none()).flat_map(|data| data.objects())
+        self.data.iter().filter(|_| self.files_of_rows().is_none()).flat_map(|data| data.objects())
     }
 
     /// The objects that it no longer keeps once its cache is dropped.
     pub fn cached_objects(&self) -> impl Iterator<Item = &Object> {
-        let data = self.data.iter().filter(|_| self.files().is_some());
+        let data = self.data.iter().filter(|_| self.files_of_rows().is_some());
         (self.committed_epochs.kept_objects().chain(self.scheduled_objects()))
             .chain(self.parent.iter().flat_map(ParentRecord::objects))
             .chain(data.flat_map(|data| data.objects()))
@@ -117,14 +118,16 @@ impl Job {
             _ => return,
         };
         self.stop(cluster);
-        let has_files = self.files().is_some();
+        let is_gone = |data: &DataRecord| data.objects().any(|it| cluster.is_gone_for_good(it));
+        let drops_data = self.check_files(cluster) == Finding::Proven
+            || (self.files_of_rows().is_some() && self.data().is_some_and(is_gone));
         // This goes first, and a new leader then takes the other records to be stale.
         self.progress.dropped =
-            Some(if has_files { Dropped::ModelAndData } else { Dropped::Model });
+            Some(if drops_data { Dropped::ModelAndData } else { Dropped::Model });
         self.save_progress(cluster);
         let mut keys = vec![JobKey::Schedule];
         keys.extend(self.parent.take().map(|_| JobKey::Parent));
-        keys.extend(self.data.take_if(|_| has_files).map(|_| JobKey::Data));
+        keys.extend(self.data.take_if(|_| drops_data).map(|_| JobKey::Data));
         for committed in &mut self.committed_epochs.epochs {
             keys.extend(committed.list_keys().chain([JobKey::Normalizers(committed.view.epoch)]));
             (committed.blocks, committed.normalizers, committed.rebuilt) = Default::default();
@@ -132,8 +135,9 @@ impl Job {
         keys.into_iter().for_each(|key| cluster.log.delete(self.key(key)));
         (self.schedule, self.layout, self.parent_blocks, self.sizes) = Default::default();
         (self.readers, self.committed_epochs.read_pins) = Default::default();
-        let id = self.id;
-        cluster.log.announce(format!("job {id} is archived, and drops its copies: {why}"));
+        let (id, rows) =
+            (self.id, if drops_data { "" } else { ". Its rows are nowhere else, and stay" });
+        cluster.log.announce(format!("job {id} is archived, and drops its copies: {why}{rows}"));
     }
 
     /// Fails if its model cannot be read from the nodes any more.

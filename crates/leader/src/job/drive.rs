@@ -106,6 +106,7 @@ impl Job {
         }
         self.resume();
         self.advance_comparisons(cluster);
+        self.advance_file_check(cluster);
         if self.is_preempted() {
             return;
         }

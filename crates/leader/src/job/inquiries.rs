@@ -8,11 +8,11 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_wire::Timeouts;
 
 /// Whoever has been silent for this long begins a new inquiry when they ask again.
-const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 /// Whoever keeps asking, as while other jobs' models are checked, gets a new proof this often.
 const OLDEST_PROOF: Duration = Duration::from_secs(10 * 60);
 /// Fewer failed attempts than this may be the fault of single nodes.
-const FAILURES_OF_THE_ARCHIVE: u32 = 4;
+pub(super) const FAILURES_OF_THE_ARCHIVE: u32 = 4;
 
 /// What an inquiry is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

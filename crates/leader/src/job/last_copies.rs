@@ -1,9 +1,10 @@
 //! Decides whether the nodes may lose their last copies of what a job has stored.
 //!
 //! Whatever would take those away asks [`Job::may_lose_copies`] first. An archived model counts as another copy
-//! only if two machines have opened it in the present archive since that question was first put.
+//! only if two machines have opened it in the present archive since that question was first put. `file_check` says
+//! when its files count as a copy of its rows.
 
-use rotamax_wire::Object;
+use rotamax_wire::{JobState, Object, record::Dropped};
 
 use super::{
     Job,
@@ -48,12 +49,27 @@ impl Job {
     /// Whether the nodes may lose their last copies in this way now.
     pub fn may_lose_copies(&mut self, cluster: &Cluster, removal: Removal) -> Verdict {
         let model = || "the model".to_owned();
+        // If the archive has lost the model, only those rows can make it again.
+        let has_rows_of_archived_model =
+            self.has_archive() && self.progress.dropped == Some(Dropped::Model);
         let (purpose, at_stake) = match removal {
             Removal::Expiry if self.is_held() || cluster.now < self.awaited_until => {
                 return Verdict::Stays(model());
             }
-            // Either the nodes have no finished model, or nobody has asked for it to outlast its job.
-            Removal::Expiry | Removal::Deletion if !self.belongs_in_archive() => {
+            Removal::Deletion if self.has_archive() && self.may_hide_a_model() => {
+                return Verdict::Stays(model());
+            }
+            // Nothing is at stake, but the user is told whether the model stays in the archive.
+            Removal::Deletion
+                if self.has_archive() && self.progress.dropped == Some(Dropped::ModelAndData) =>
+            {
+                let is_pending = self.inquire(cluster, Purpose::Deletion) == Finding::Pending;
+                return if is_pending { Verdict::Checking } else { Verdict::MayGo };
+            }
+            // Either the nodes have nothing of a finished model, or nobody has asked for it to outlast its job.
+            Removal::Expiry | Removal::Deletion
+                if !self.belongs_in_archive() && !has_rows_of_archived_model =>
+            {
                 return Verdict::MayGo;
             }
             Removal::Expiry => (Purpose::Expiry, model()),
@@ -68,11 +84,19 @@ impl Job {
                 } else if self.progress.dropped.is_some() {
                     return Verdict::MayGo;
                 }
-                match self.irreplaceable_object(cluster, nodes) {
-                    None => return Verdict::MayGo,
-                    Some(object) if is_cached => (Purpose::Departure, object),
-                    Some(object) => return Verdict::Stays(object),
+                let object = self.irreplaceable_object(cluster, nodes);
+                if let Some(object) = object.as_ref().filter(|_| !is_cached) {
+                    return Verdict::Stays(object.clone());
                 }
+                if self.data.iter().flat_map(|data| data.objects()).any(would_go) {
+                    match self.check_files(cluster) {
+                        Finding::Proven => {}
+                        Finding::Pending => return Verdict::Checking,
+                        Finding::Failing => return Verdict::Stays("the stored rows".to_owned()),
+                    }
+                }
+                let Some(object) = object else { return Verdict::MayGo };
+                (Purpose::Departure, object)
             }
         };
         match self.inquire(cluster, purpose) {
@@ -80,6 +104,13 @@ impl Job {
             Finding::Pending => Verdict::Checking,
             Finding::Failing => Verdict::Stays(at_stake),
         }
+    }
+
+    /// Whether it is set aside and may be done. Its records cannot say what to look for in the archive.
+    fn may_hide_a_model(&self) -> bool {
+        self.is_damaged()
+            && matches!(self.state(), JobState::Done | JobState::Damaged)
+            && self.progress.committed_epoch > 0
     }
 
     /// Whether a user wants all that it has stored to stay on the nodes.

@@ -19,6 +19,7 @@ mod comparison;
 mod damage;
 mod disk;
 mod drive;
+mod file_check;
 mod holds;
 mod inquiries;
 mod last_copies;
@@ -44,7 +45,7 @@ use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_planner::{Footprint, Metadata, StepMemory};
 use rotamax_wire::{
     JobId, Object, READ_PIN_TIME, Source, Submission,
-    record::{DataRecord, JobKey, Key, ParentRecord, Progress, ScoringRecord},
+    record::{DataRecord, Dropped, JobKey, Key, ParentRecord, Progress, ScoringRecord},
 };
 
 use self::{
@@ -140,6 +141,7 @@ pub(crate) struct Job {
     damage: Option<Box<Damage>>,
     readers: Readers,
     comparisons: Comparisons,
+    file_check: Option<file_check::FileCheck>,
     archiving: Archiving,
     /// Whether a job that is active uses its model, as of the last review.
     is_lent: bool,
@@ -209,6 +211,7 @@ impl Job {
             damage: None,
             readers,
             comparisons: Comparisons::default(),
+            file_check: None,
             archiving: Archiving::default(),
             is_lent: false,
             awaited_until: Duration::ZERO,
@@ -333,9 +336,11 @@ impl Job {
         matches!(self.work.phase, Phase::Ended)
             && self.progress.ended_at.is_some()
             && self.comparisons.is_empty()
+            && self.file_check.is_none()
             && !(self.is_scoring()
                 || self.has_steps()
                 || self.has_laps_to_run()
+                || self.is_dropping()
                 || self.needs_archiver())
     }
 
@@ -383,13 +388,17 @@ impl Job {
 
     /// Its files, if the nodes can read them themselves, so that lost data can be made again.
     pub fn files(&self) -> Option<&Source> {
+        // Another release's data is not what this one would make from the same files.
+        self.files_of_rows().filter(|_| !self.has_other_recipe() && !self.has_earlier_data())
+    }
+
+    /// The files from which the nodes read its rows, and which a new job could read again.
+    fn files_of_rows(&self) -> Option<&Source> {
         let own = &self.submission.source;
         let is_read_by_nodes = matches!(own, Source::Shared(_) | Source::Local { .. });
-        // Another release's data is not what this one would make from the same files.
-        self.files
-            .as_ref()
-            .or(is_read_by_nodes.then_some(own))
-            .filter(|_| !self.has_other_recipe() && !self.has_earlier_data())
+        let files = self.files.as_ref().or(is_read_by_nodes.then_some(own));
+        // Its rows outlast its cache only if its files were no longer as they had been.
+        files.filter(|_| self.progress.dropped != Some(Dropped::Model))
     }
 
     /// Whether it is reading files that each lie on one machine, and so may wait for any node.

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rotamax_wire::{
     JobId,
     archive::{ArchivedModel, file_name},
-    name_history::{NameRecord, NewNote},
+    name_history::{Era, NameRecord, NewNote},
 };
 
 use super::Job;
@@ -31,7 +31,8 @@ impl Job {
     /// Returns the note that goes beside its archived model. A job without a name needs none.
     pub fn name_note(&self, names: &NameRecord) -> Option<NewNote> {
         let (name, model) = (self.submission.name.clone()?, self.archived_model()?);
-        Some(NewNote { name, model, era: names.era_of(self.id), deleted_in: None })
+        let era = Era { id: names.present_era().id, ..names.era_of(self.id) };
+        Some(NewNote { name, model, era, deleted_in: None })
     }
 
     /// Records that its name belongs to a job that has expired.

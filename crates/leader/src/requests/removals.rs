@@ -37,7 +37,8 @@ impl RequestHandler<'_> {
             self.cancel(user, CancelJob { job: id })?;
             return Err(Error::unavailable(format!("job {id} is tidying its folder")));
         }
-        let address = job.progress().archive_address.clone();
+        let address =
+            job.progress().archive_address.clone().filter(|_| !job.is_missed_in_archive());
         match (!force).then(|| job.may_lose_copies(self.cluster, Removal::Deletion)) {
             None | Some(Verdict::MayGo) => self.delete(id, Some(user), AuditAction::Delete),
             Some(Verdict::Checking) => {
@@ -49,12 +50,25 @@ impl RequestHandler<'_> {
     }
 
     fn refusal_to_delete(&self, id: JobId) -> Error {
+        let stake = match self.jobs.get(id) {
+            Some(job) if job.is_damaged() => {
+                let problem = format!(
+                    "job {id} is not deleted, because it is set aside, so that its model cannot be checked \
+                     in the archive. Add --force if you can do without the nodes' copies"
+                );
+                return Error::new(ErrorKind::Io, problem);
+            }
+            Some(job) if job.progress().dropped.is_some() => {
+                "the rows that could make its model again"
+            }
+            _ => "its model",
+        };
         let child = self.jobs.iter().find(|it| it.submission().parent == Some(id));
         let audit = child.map(|it| format!(", which an audit of job {} needs", it.id()));
         let why = self.jobs.get(id).and_then(Job::archive_error).map(|error| format!(": {error}"));
         let [audit, why] = [audit, why].map(Option::unwrap_or_default);
         let problem = format!(
-            "job {id} is not deleted, because the nodes may have the only copy of its model{audit}. Try \
+            "job {id} is not deleted, because the nodes may have the only copy of {stake}{audit}. Try \
              again when `rotamax wait {id}` has returned, or add --force to lose the model. It could \
              not be checked in the archive{why}"
         );

@@ -45,8 +45,8 @@ pub(super) fn check(
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         let (stored, found) = (&earlier.submission().options, earlier.progress().clone());
         let Progress { bad_rows, warnings, chosen_features, lists, measured, .. } = found;
-        let Progress { has_parquet, has_no_tables, dialect, sources, input, file_names, .. } =
-            found;
+        let Progress { has_parquet, has_no_tables, dialect, sources, .. } = found;
+        let Progress { files_digest, input, file_names, .. } = found;
         let model_columns = submission
             .options
             .columns_on((stored, chosen_features.as_deref()), (!has_no_tables, has_parquet));
@@ -68,6 +68,7 @@ pub(super) fn check(
             model_columns,
             lists,
             measured,
+            files_digest,
             ..progress
         };
     }

@@ -1,8 +1,20 @@
 //! What archived jobs of full size leave in the records.
 
-use rotamax_wire::{JobState, Policy, record::Dropped};
+use rotamax_sources::Survey;
+use rotamax_wire::{FixedInput, JobState, Policy, SurveyFiles, record::Dropped};
 
 use super::*;
+
+/// Answers for nodes that see an archived job's one file, as it was.
+pub fn list_files(task: &Task) -> Option<Outcome> {
+    let Task::Ingest(ingest) = task else { return None };
+    let files = vec![Part::default()];
+    match *ingest.step {
+        IngestStep::SurveyFiles(_) => Some(Ingest::wrap(SurveyFiles::wrap(Survey::of(&files)))),
+        IngestStep::ListParts(_) => Some(Ingest::wrap(ListParts::wrap(files))),
+        _ => None,
+    }
+}
 
 /// The records of an archived job of 400 million rows and 80,000 classes, trained on 1,000 nodes.
 fn archived_job() -> BTreeMap<Key, Vec<u8>> {
@@ -15,6 +27,10 @@ fn archived_job() -> BTreeMap<Key, Vec<u8>> {
     let progress = Progress {
         shape: Some(shape),
         ended_at: Some(0),
+        input: Some(FixedInput {
+            survey: Survey::of([&Part::default()]),
+            table_versions: Default::default(),
+        }),
         archive_address: Some("/archive/weekly/model".into()),
         ..serde_json::from_slice(read(JobKey::Progress)).unwrap()
     };
@@ -41,6 +57,27 @@ fn repeated(mut records: BTreeMap<Key, Vec<u8>>, jobs: u64) -> BTreeMap<Key, Vec
 }
 
 #[test]
+fn an_earlier_recipes_rows_are_a_cache_too_unless_their_files_have_changed() {
+    for (bytes, expected) in [(0, Dropped::ModelAndData), (1, Dropped::Model)] {
+        let (mut records, mut submission) = (archived_job(), submission(10));
+        let progress = |etcd: &BTreeMap<_, Vec<u8>>| {
+            serde_json::from_slice::<Progress>(&etcd[&Key::Job(1, JobKey::Progress)]).unwrap()
+        };
+        let mut admitted = progress(&records);
+        admitted.input.as_mut().unwrap().survey = Survey::of([&Part { bytes, ..Part::default() }]);
+        submission.config.recipe -= 1;
+        records
+            .extend([record(JobKey::Submission, &submission), record(JobKey::Progress, &admitted)]);
+        let mut etcd = repeated(records, 5);
+        let mut leader = leader_of_two(etcd.clone());
+        for seconds in 1..60 {
+            tell_at(Duration::from_secs(seconds), &mut leader, [], &mut etcd);
+        }
+        assert_eq!(progress(&etcd).dropped, Some(expected));
+    }
+}
+
+#[test]
 fn one_user_keeps_a_year_of_retrains_and_can_submit_more() {
     let mut etcd = repeated(archived_job(), 5);
     let mut leader = leader_of_two(etcd.clone());
@@ -64,4 +101,15 @@ fn one_user_keeps_a_year_of_retrains_and_can_submit_more() {
     let submission = Submission { key: 1, nonce: 1, ..submission(10) }.into();
     let submitted = ask(&mut leader, SubmitJob { submission, next_job: 1601, retries: None });
     assert!(matches!(submitted, Ok(Submitted::Job(_))), "{submitted:?}");
+}
+
+#[test]
+fn a_done_job_that_is_set_aside_is_deleted_only_by_force() {
+    let mut etcd = repeated(archived_job(), 1);
+    etcd.remove(&Key::Job(1, JobKey::Schedule));
+    let mut leader = leader_of_two(etcd);
+    let refusal = ask(&mut leader, DeleteJob { job: 1, force: false }).unwrap_err();
+    assert!(refusal.message.contains("--force"), "{refusal}");
+    ask(&mut leader, DeleteJob { job: 1, force: true }).unwrap();
+    assert!(ask(&mut leader, ListJobs).unwrap().is_empty());
 }

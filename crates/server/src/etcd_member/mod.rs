@@ -36,11 +36,14 @@ use std::{
 };
 
 use etcd_client::{Client, Member, MemberAddOptions};
-use futures::future::{join_all, select_ok};
+use futures::{
+    FutureExt,
+    future::{join_all, select_ok},
+};
 use rotamax_base::{Error, FormatVersion, Result};
 use rotamax_runtime::{Connection, Dialer};
 use rotamax_transport::{Credentials, Link, Listener, Role, ServerTls, TcpNetwork, TokioRuntime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     process::Child,
     time::{Instant, sleep, timeout},
@@ -60,8 +63,8 @@ pub(crate) const PORTS: u16 = 3;
 const PEER_PORT_OFFSET: u16 = 1;
 const BOOTSTRAP_PROBE_PORT_OFFSET: u16 = 2;
 
-/// The launchers' own protocol: a caller sends `()`, and the reply is an [`Answer`].
-const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 3);
+/// The launchers' own protocol: a caller sends a [`Question`].
+const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' protocol", 4);
 
 /// The key that a returning member has the others write. See [`Launcher::pass_barrier`].
 const BARRIER_KEY: &str = "rotamax/restarted";
@@ -151,6 +154,29 @@ pub(crate) async fn find_quorum(members: &[Address], tls: Option<&EtcdTls>) -> O
     Some(timeout(CALL_TIME, select_ok(reads)).await.ok()?.ok()?.0)
 }
 
+/// What one launcher asks another.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    /// The bootstrap probe. The reply is an [`Answer`].
+    Status,
+    /// The reply is a random number that identifies the launcher's process.
+    Identity,
+    /// The reply is the identity of the launcher that it reaches at this member's address, if any.
+    IdentityAt(String),
+}
+
+async fn ask<T: DeserializeOwned>(
+    dialer: &Dialer,
+    member: &Address,
+    question: &Question,
+) -> Option<T> {
+    let address = Address { port: member.port + BOOTSTRAP_PROBE_PORT_OFFSET, ..member.clone() };
+    let mut connection = dialer.connect(&address.to_string()).await.ok()?;
+    connection.sender.send(question).await.ok()?;
+    let answer = connection.await_reply().await.ok()?;
+    answer.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
+}
+
 /// A member's answer to the bootstrap probe.
 #[derive(Serialize, Deserialize)]
 struct Answer {
@@ -173,11 +199,12 @@ struct Survey {
 struct Launcher {
     settings: Settings,
     me: usize,
+    identity: u64,
     others: Vec<Address>,
     store: Store,
     monitor: Monitor,
     etcd_tls: Option<EtcdTls>,
-    dialer: Dialer,
+    dialer: Arc<Dialer>,
 }
 
 impl Launcher {
@@ -197,16 +224,17 @@ impl Launcher {
         let network = TcpNetwork::new(etcd_tls.as_ref().map(|tls| &tls.identity), Link::new(None))?;
         Ok(Self {
             me,
+            identity: TokioRuntime::current().random(),
             others: members.iter().filter(|member| *member != advertise).cloned().collect(),
             store: Store(settings.folder.clone()),
             monitor: Monitor::new(Store(settings.folder.clone())),
             etcd_tls,
-            dialer: Dialer::new(
+            dialer: Arc::new(Dialer::new(
                 Arc::new(network),
                 TokioRuntime::current(),
                 BOOTSTRAP_PROBE,
                 CALL_TIME,
-            ),
+            )),
             settings,
         })
     }
@@ -216,32 +244,58 @@ impl Launcher {
         let address = SocketAddr::new(*listen, advertise.port + BOOTSTRAP_PROBE_PORT_OFFSET);
         let tls = credentials.as_ref().map(ServerTls::without_clients).transpose()?;
         let (monitor, members) = (self.monitor.clone(), self.founders());
+        let (identity, dialer, others) = (self.identity, self.dialer.clone(), self.others.clone());
         let answer = move |stream, _| {
             let (monitor, members) = (monitor.clone(), members.clone());
+            let (dialer, others) = (dialer.clone(), others.clone());
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
-            async move {
-                if connection.accept_version(BOOTSTRAP_PROBE, CALL_TIME).await.is_ok()
-                    && connection.receiver.receive::<()>().await.is_ok()
-                    && let Ok((status, log)) = timeout(CALL_TIME, monitor.inspect()).await
-                {
-                    let _ = connection.reply(Ok(Answer { status, log, members })).await;
+            let reply = async move {
+                connection.accept_version(BOOTSTRAP_PROBE, CALL_TIME).await.ok()?;
+                match connection.receiver.receive().await.ok()? {
+                    Question::Status => {
+                        let (status, log) = timeout(CALL_TIME, monitor.inspect()).await.ok()?;
+                        connection.reply(Ok(Answer { status, log, members })).await.ok()
+                    }
+                    Question::Identity => connection.reply(Ok(identity)).await.ok(),
+                    Question::IdentityAt(address) => {
+                        let member = others.iter().find(|it| it.to_string() == address)?;
+                        let found = ask::<u64>(&dialer, member, &Question::Identity).await;
+                        connection.reply(Ok(found)).await.ok()
+                    }
                 }
-            }
+            };
+            reply.map(drop)
         };
         tokio::spawn(Listener::bind(address, tls, Link::new(None))?.run(answer));
         Ok(())
     }
 
+    async fn ask_others<T: DeserializeOwned>(&self, question: Question) -> Vec<Option<T>> {
+        join_all(self.others.iter().map(|member| ask(&self.dialer, member, &question))).await
+    }
+
+    /// Returns whether another member reaches this very launcher at its `--advertise`, and fails if one
+    /// reaches a different launcher. This machine cannot tell, since a clone's host name leads to the clone.
+    async fn is_reached_by_others(&self) -> Result<bool> {
+        let advertise = &self.settings.advertise;
+        let found =
+            self.ask_others::<Option<u64>>(Question::IdentityAt(advertise.to_string())).await;
+        let found = Vec::from_iter(found.into_iter().flatten().flatten());
+        match found.iter().all(|&it| it == self.identity) {
+            true => Ok(!found.is_empty()),
+            false => Err(self.address_is_taken()),
+        }
+    }
+
+    fn address_is_taken(&self) -> Error {
+        let advertise = &self.settings.advertise;
+        Error::unavailable(format!(
+            "another member is running at {advertise}; give this one its own --advertise"
+        ))
+    }
+
     async fn probe_members(&self) -> Survey {
-        let ask = async |member: &Address| -> Option<Answer> {
-            let address =
-                Address { port: member.port + BOOTSTRAP_PROBE_PORT_OFFSET, ..member.clone() };
-            let mut connection = self.dialer.connect(&address.to_string()).await.ok()?;
-            connection.sender.send(&()).await.ok()?;
-            let answer = connection.await_reply().await.ok()?;
-            answer.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
-        };
-        let mut answers = join_all(self.others.iter().map(ask)).await;
+        let mut answers: Vec<Option<Answer>> = self.ask_others(Question::Status).await;
         let (status, log) = self.monitor.inspect().await;
         answers.insert(self.me, Some(Answer { status, log, members: self.founders() }));
         let agrees =
@@ -387,6 +441,7 @@ impl Launcher {
         if must_rejoin || !is_sealed || !is_listed {
             return self.become_learner(client, survey).await;
         }
+        self.is_reached_by_others().await?;
         self.pass_barrier(client).await?;
         Ok(self.founders())
     }
@@ -425,10 +480,14 @@ impl Launcher {
     /// remove a member nor add one.
     async fn check_may_change_members(&self, survey: &Survey, adds_one: bool) -> Result<()> {
         let advertise = &self.settings.advertise;
-        if find_quorum(std::slice::from_ref(advertise), self.etcd_tls.as_ref()).await.is_some() {
+        if !self.is_reached_by_others().await? && !adds_one {
             return Err(Error::unavailable(format!(
-                "another member is running at {advertise}; give this one its own --advertise"
+                "no other member reaches this one at {advertise}, so it leaves the member of that address \
+                 alone; check --advertise and --listen, and that all three of its ports are open"
             )));
+        }
+        if find_quorum(std::slice::from_ref(advertise), self.etcd_tls.as_ref()).await.is_some() {
+            return Err(self.address_is_taken());
         }
         if adds_one && survey.is_contradicted {
             return Err(Error::unavailable(

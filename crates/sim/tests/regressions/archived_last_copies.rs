@@ -1,7 +1,7 @@
 //! The nodes' last copies of a model go only when two machines have just opened it in the archive.
 
 use rotamax_sim::archive::{self, ArchiveFault};
-use rotamax_wire::{HoldJob, Source, Until};
+use rotamax_wire::{HoldJob, Source, Until, record::Dropped};
 
 use crate::{
     archives::*,
@@ -229,4 +229,54 @@ fn a_job_is_held_until_the_last_of_its_holds_has_ended() {
         };
         simulate(0, test).assert_clean();
     }
+}
+
+/// An archived job on seven nodes, whose shared files have since been removed.
+async fn job_without_its_files() -> (Cluster, JobId) {
+    let cluster = start_with_archive(NodePlan::large(7)).await;
+    let plan = JobPlan::default().prepare();
+    let source = cluster.share(&plan);
+    let job = cluster.submit_with(&plan, Some(source.clone()), None).await.unwrap();
+    eventually("it is archived", async || is_archived(job)).await;
+    cluster.settle().await;
+    std::fs::remove_dir_all(&source.paths()[0]).unwrap();
+    (cluster, job)
+}
+
+#[test]
+fn rows_whose_files_have_gone_outlast_the_cache() {
+    on_many_seeds(|| async {
+        let (cluster, job) = job_without_its_files().await;
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        assert_eq!(dropped(job), Some(Dropped::Model));
+    });
+}
+
+#[test]
+fn the_last_holder_of_rows_whose_files_have_gone_is_not_forgotten() {
+    on_many_seeds(|| async {
+        let (cluster, job) = job_without_its_files().await;
+        let block = records(job).unwrap().data.unwrap().example_blocks[0];
+        let away = stop_holders(&cluster, block.digest);
+        sleep(seconds(20)).await;
+        for node in away {
+            let refusal = forget(&cluster, node, false).await.unwrap_err();
+            assert!(refusal.message.contains("the stored rows"), "{refusal}");
+        }
+    });
+}
+
+#[test]
+fn a_job_on_stored_data_drops_the_rows_that_their_files_still_have() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let first = archived_job(&cluster, JobPlan::default(), true).await;
+        let plan = JobPlan { seed: 9, ..JobPlan::default() }.prepare();
+        let job = cluster.submit_with(&plan, Some(Source::SameAs(first)), None).await.unwrap();
+        eventually("it is archived", async || is_archived(job)).await;
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        assert_eq!(dropped(job), Some(Dropped::ModelAndData));
+    });
 }
