@@ -123,6 +123,8 @@ pub struct RowChanges {
     pub relabelled: f64,
     /// The share that are [`crate::RowFate::Gone`].
     pub gone: f64,
+    /// Whether a number column is cut so differently that the parent's weights do not suit its bins.
+    pub has_other_bins: bool,
 }
 
 impl RowChanges {

@@ -103,6 +103,7 @@ impl Schedule {
         let has_new_features = of_option(explained, explained.max(shape.features.into())) > 0.0;
         let of_options = of_option(self.c(), c_of(config, typical_norm(config, stats), weights))
             .max(has_new_features.into())
+            .max(changes.has_other_bins.into())
             .max(of_weights)
             .max(is_rebalanced.into());
         let of_all_rows = (1.0 - shared_rows / (old_shape.rows + shape.rows) as f64)

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use rotamax_kernel::mix;
+use rotamax_kernel::{exp, ln, mix};
 use serde::{Deserialize, Serialize, Serializer};
 
 use rotamax_sources::Terms;
@@ -22,6 +22,13 @@ const ENTRY_BYTES: usize = 32;
 /// The usual number of bins is between these two. It may then be doubled.
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
+
+/// A smooth function is best fitted with about this many bins, times the fifth root of a class's rows.
+/// `journal/bugs/number-columns-miss-a-weighted-sum.md` has the measurements.
+const SMOOTH_BINS: f64 = 1.1;
+
+/// Each of these numbers of bins has the centres of the one before, so a warm start on fewer rows can match them.
+const COARSE_BINS: [usize; 3] = [5, 9, 17];
 
 /// The number of bins is doubled, up to this many, as long as the label explains at least
 /// [`LEAST_EXPLAINED_SHARE`] of their variance.
@@ -220,34 +227,43 @@ impl NumberSamples {
     /// bins. A class's rows still fall in only a few of them, so each has enough rows to be learnt
     /// from.
     ///
-    /// `explained_share` gives the share of the variance of some bins that the label explains.
+    /// If the labels change only smoothly with the column, further bins would add nothing but noise. Such a
+    /// column gets fewer.
+    ///
+    /// `explained_share` gives the share of the variance of some bins that the label explains, and `suffice`
+    /// says whether some bins tell as much of the label as some finer ones.
     pub(super) fn centres(
         &self,
         group: usize,
         rows_per_class: u64,
         explained_share: impl Fn(&[f32]) -> f64,
+        suffice: impl Fn(&[f32], &[f32]) -> bool,
     ) -> Vec<f32> {
         let Some(samples) = self.by_group.get(&(group as u16)) else { return Vec::new() };
-        let (mut centres, mut factor) = (samples.centres(rows_per_class, 1), 2);
+        let (mut centres, mut factor) = (samples.centres(rows_per_class, 1, usize::MAX), 2);
         loop {
-            let finer = samples.centres(rows_per_class, factor);
+            let finer = samples.centres(rows_per_class, factor, usize::MAX);
             if !(centres.len() + 1..=MOST_DOUBLED_BINS).contains(&finer.len())
                 || explained_share(&finer) < LEAST_EXPLAINED_SHARE
             {
-                return centres;
+                break;
             }
             (centres, factor) = (finer, 2 * factor);
         }
+        let fewest = SMOOTH_BINS * exp(ln(rows_per_class.max(1) as f64) / 5.0);
+        let counts = COARSE_BINS.into_iter().filter(|&it| factor == 2 && it as f64 >= fewest);
+        let mut coarser = counts.map(|most| samples.centres(rows_per_class, 1, most));
+        coarser.find(|coarser| suffice(coarser, &centres)).unwrap_or(centres)
     }
 }
 
 impl ColumnSamples {
-    /// Chooses the centres of `factor` times the usual number of bins, in ascending order. There
+    /// Chooses the centres of `factor` times the usual number of bins, but at `most` so many, in ascending order. There
     /// are more bins where each class has more rows to learn them from, and fewer if the column has
     /// few distinct values.
-    fn centres(&self, rows_per_class: u64, factor: usize) -> Vec<f32> {
+    fn centres(&self, rows_per_class: u64, factor: usize, most: usize) -> Vec<f32> {
         let bins_for = |rows: u64| factor * rows.isqrt().clamp(FEWEST_BINS, MOST_BINS) as usize;
-        let bins = bins_for(rows_per_class);
+        let bins = bins_for(rows_per_class).min(most);
         let mut centres = quantiles(&self.of_rows.ascending_values(), bins);
         // A common value is several of the quantiles, but needs only one bin. The bins that this
         // frees go to the other values, as far as those have enough rows to learn them from.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ClassSample, FeatureGroup, Featuriser, Kind, NumberSamples, bins,
     scaling::{Scaling, explained_share},
+    smoothness::suffice,
 };
 use rotamax_sources::ReadOptions;
 
@@ -36,7 +37,12 @@ impl FeatureGroups {
     ) -> Self {
         let groups = Featuriser::new(options).groups;
         let centres_of = |group| {
-            numbers.centres(group, rows_per_class, |it| explained_share(by_class, group, it))
+            numbers.centres(
+                group,
+                rows_per_class,
+                |it| explained_share(by_class, group, it),
+                |coarse, fine| suffice(by_class, group, coarse, fine),
+            )
         };
         let centres = Vec::from_iter((0..groups.len()).map(centres_of));
         let scaling = Scaling::new(by_class, with_terms(&groups), &centres);
@@ -297,6 +303,16 @@ impl FeatureGroups {
             place.map(|place| place as u16)
         };
         parent.groups.iter().map(matching_group).collect()
+    }
+
+    /// Whether some number column has clearly more or fewer bins than in `parent`. The arguments are those of
+    /// [`Self::matches_for`].
+    pub fn has_other_bins(&self, options: &ReadOptions, parent: (&Self, &ReadOptions)) -> bool {
+        (0..).zip(self.matches_for(options, parent)).any(|(old, group)| {
+            let before = parent.0.bins(old);
+            let now = group.map_or(before, |it| self.bins(it));
+            2 * now.max(before) > 3 * now.min(before)
+        })
     }
 
     /// The bin of `group` that stands for a bin of one of `parent`'s groups. The quantiles move

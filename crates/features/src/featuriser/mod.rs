@@ -13,7 +13,9 @@ mod key_sorter;
 mod overlap;
 mod repeats;
 mod scaling;
+mod smoothness;
 mod text_cost;
+mod together;
 mod tokens;
 mod word_runs;
 

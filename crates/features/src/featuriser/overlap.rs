@@ -162,7 +162,7 @@ fn copies(columns: &[NumberColumn]) -> Vec<f64> {
 }
 
 /// Each value less the mean of them all. An empty cell counts as the mean.
-fn centred(values: &[Option<f32>]) -> impl Iterator<Item = f32> {
+pub(super) fn centred(values: &[Option<f32>]) -> impl Iterator<Item = f32> {
     let filled = || values.iter().flatten().map(|&value| f64::from(value));
     let mean = (filled().sum::<f64>() / filled().count().max(1) as f64) as f32;
     values.iter().map(move |value| value.map_or(0.0, |value| value - mean))

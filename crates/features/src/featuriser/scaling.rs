@@ -4,11 +4,12 @@
 //! that say little about the label would take most of each step, and the model would use them to
 //! memorise its rows. So a group's squared length follows its *relevance*: how much more alike two
 //! rows are in that group if they have the same label. `journal/table-scaling.md` has the
-//! measurements. [`super::overlap`] then weighs the number columns together.
+//! measurements. [`super::together`] adds what a column says only beside others, and
+//! [`super::overlap`] then weighs the number columns together.
 //!
 //! Only exactly rounded arithmetic is used, in a fixed order.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use rotamax_kernel::ln;
 
@@ -16,6 +17,7 @@ use super::{
     FeatureGroup, Kind, bins,
     class_sample::{ClassSample, SampledRow},
     overlap::{self, NumberColumn, SampledText},
+    together::{self, Cells},
 };
 
 /// A text has its full length from this relevance on. Its terms are many and rare, so even a text
@@ -64,16 +66,21 @@ impl Scaling {
         let has_numbers = groups.iter().any(|group| group.kind == Kind::Number);
         let mut text = SampledText::new(sample.classes().map(Iterator::count).collect());
         let mut numbers = Vec::new();
+        let gains = gains_beside_others(sample, groups, centres);
         let scaling_of = |(index, group): (usize, &FeatureGroup)| {
             let mut rows = GroupRows::new(sample, index, &centres[index]);
             let next_kind =
                 groups.get(index + 1).filter(|it| it.column == group.column).map(|it| it.kind);
             let full = match (group.kind, next_kind) {
                 (Kind::Category, _) => {
-                    return GroupScaling::of_values(&rows, &rows.evidence(), FULL_CATEGORY);
+                    return GroupScaling::of_values(
+                        &rows,
+                        &rows.evidence_with(gains[&index]),
+                        FULL_CATEGORY,
+                    );
                 }
                 (Kind::Number, _) => {
-                    let evidence = rows.evidence();
+                    let evidence = rows.evidence_with(gains[&index]);
                     let scaling = GroupScaling::of_values(&rows, &evidence, FULL_BIN);
                     numbers.push(NumberColumn {
                         squared_length: scaling.squared_length,
@@ -131,6 +138,25 @@ impl Scaling {
 /// these centres. It is near 1 if the rows of a class fall in the same bins.
 pub(super) fn explained_share(sample: &ClassSample, group: usize, centres: &[f32]) -> f64 {
     GroupRows::new(sample, group, centres).evidence().explained_share
+}
+
+/// The [`together::gains`] of the category and number columns, by the numbers of their groups.
+fn gains_beside_others(
+    sample: &ClassSample,
+    groups: &[FeatureGroup],
+    centres: &[Vec<f32>],
+) -> BTreeMap<usize, f64> {
+    let indices = (0..groups.len()).filter(|&index| !groups[index].kind.is_text());
+    let cells = Vec::from_iter(indices.clone().map(|index| {
+        let rows = GroupRows::new(sample, index, &centres[index]);
+        if groups[index].kind == Kind::Category {
+            return Cells::Ranks(rows.ranks());
+        }
+        let places = Vec::from_iter(rows.vectors().map(place_among_bins));
+        Cells::Places(overlap::centred(&places).collect())
+    }));
+    let class_rows = Vec::from_iter(sample.classes().map(Iterator::count));
+    indices.zip(together::gains(&cells, &class_rows)).collect()
 }
 
 /// The factors on the features of one group.
@@ -245,6 +271,25 @@ impl GroupRows {
             let length = dot(vector, vector).sqrt();
             vector.values_mut().for_each(|value| *value /= length);
         }
+    }
+
+    /// Each row's category, as its rank from the commonest.
+    fn ranks(&self) -> Vec<u16> {
+        let categories = || self.vectors().map(|vector| vector.keys().next());
+        let mut counts = BTreeMap::<_, u32>::new();
+        categories().for_each(|category| *counts.entry(category).or_default() += 1);
+        let mut commonest = Vec::from_iter(counts);
+        commonest.sort_by_key(|&(_, rows)| Reverse(rows));
+        let ranks = BTreeMap::from_iter(commonest.into_iter().map(|it| it.0).zip(0..=u16::MAX));
+        categories().map(|category| ranks.get(&category).copied().unwrap_or(u16::MAX)).collect()
+    }
+
+    /// The evidence of a column that has this [`together::gains`]. That is a sum over as many dimensions as the
+    /// column and the label can share, and relevance is a mean over them.
+    fn evidence_with(&self, gain: f64) -> Evidence {
+        let evidence = self.evidence();
+        let dimensions = self.feature_means(|_| 1.0).len().min(self.0.len()).max(2) - 1;
+        Evidence { relevance: (evidence.relevance + gain / dimensions as f64).min(1.0), ..evidence }
     }
 
     /// Compares the mean dot product of two rows of one class with that of rows of two classes.

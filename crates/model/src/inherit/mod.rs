@@ -201,5 +201,8 @@ fn row_changes(
         gone += u32::from(fate == RowFate::Gone);
     }
     let [relabelled, gone] = [relabelled, gone].map(|it| f64::from(it) / f64::from(sampled.max(1)));
-    Some(RowChanges { classes, relabelled, gone })
+    let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
+    let has_other_bins =
+        groups.is_some_and(|(new, old)| new.has_other_bins(&child.options, (old, &parent.options)));
+    Some(RowChanges { classes, relabelled, gone, has_other_bins })
 }

@@ -1,0 +1,40 @@
+"""Columns of a table that matter only together, and number columns that need few bins or many."""
+
+import numpy as np
+import pandas as pd
+
+from .clusters import run
+
+
+def top1(numbers: np.ndarray, labels: np.ndarray, rows: int, *options: object, out: str) -> float:
+    """Trains on the first `rows` of a table of number columns, and tests on its last 4,000."""
+    table = pd.DataFrame(numbers).add_prefix("x")
+    columns = [f"--number-column={name}" for name in table]
+    table["label"] = labels
+    table[:rows].to_parquet("train.parquet", index=False)
+    table[-4000:].to_parquet("test.parquet", index=False)
+    run("train", "train.parquet", *columns, *options, "--threads", 2, "--out", out)
+    return float(run("evaluate", out, "test.parquet", "--threads", 2)["top1"])
+
+
+def test_a_discount_is_learnt_from_two_prices() -> None:
+    labels, prices = np.arange(12_000) % 3, np.random.default_rng(0).lognormal(3, 1, 12_000)
+    paid = prices * np.array([1, 0.8, 0.6])[labels]
+    assert top1(np.c_[prices, paid], labels, 8000, out="model") > 0.95
+
+
+def test_a_column_with_fine_detail_keeps_its_bins() -> None:
+    numbers = np.random.default_rng(0).random((9000, 3))
+    labels = (8 * numbers[:, 0]).astype(int) % 2
+    assert top1(numbers, labels, 5000, out="model") > 0.95
+
+
+def test_a_warm_start_that_gets_other_bins_is_as_good_as_a_cold_one() -> None:
+    numbers = np.random.default_rng(0).normal(size=(14_000, 30))
+    # Only two columns have enough values to get more bins, at about 9,700 rows.
+    numbers[:, 2:] = numbers[:, 2:].round().clip(-1, 1)
+    sums = numbers[:, :2].sum(axis=1)
+    labels = np.searchsorted(np.quantile(sums, [0.2, 0.4, 0.6, 0.8]), sums)
+    top1(numbers, labels, 9650, out="parent")
+    warm = top1(numbers, labels, 9750, "--warm-start", "parent", out="warm")
+    assert warm > top1(numbers, labels, 9750, out="cold") - 0.01
