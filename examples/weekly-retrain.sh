@@ -10,24 +10,29 @@ set -euo pipefail
 # listings.rmx, previous.rmx, served.log and renames/ in the working folder.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 maps=() number=0 own=0 is_late=0 known map submitted job fingerprint report threshold
-    local in_use="" parent stem
+    local week=$1 maps=() number own=0 is_late=0 known map submitted job fingerprint report threshold
+    local in_use="" parent="" order
     [[ $week == s3://* ]] || week=$(realpath "$week") || return
 
     # Keep each week's label map, whatever becomes of its model. renames/N.csv is that of the week
-    # on line N of renames/weeks, and renames/N.served has the checksum and the job of each model
-    # of it that has been served.
+    # on line N of renames/weeks, and renames/N.served has the checksum, the job and the fingerprint of
+    # each model of it that has been served.
     mkdir -p renames && touch renames/weeks served.log || return
     grep -qFx -- "$week" renames/weeks || echo "$week" >>renames/weeks || return
-    stem=${week%"${week##*[!0-9]}"}
-    while IFS= read -r known; do
-        map=renames/$((++number)).csv
-        # Weeks that differ only in a final number are in its order, and others in that of their first calls.
-        if [[ -e renames/$number.served && $week != "$stem" && $known =~ ^"$stem"([0-9]+)$ ]]; then
-            if ((10#${BASH_REMATCH[1]} > 10#${week#"$stem"})); then is_late=1; fi
-        elif [[ -e renames/$number.served ]] && ((own)); then
-            is_late=1
+    # renames/order has the weeks in the order of their first calls. But if that has always been the order
+    # of their names, a new name that falls between two of them is of a week that was missed.
+    [ -e renames/order ] || cp renames/weeks renames/order || return
+    if ! grep -qFx -- "$week" renames/order; then
+        order=$(sort -V renames/order - <<<"$week") || return
+        if [[ $order == "$week"$'\n'* ]] || ! sort -VC renames/order; then
+            order=$(cat renames/order - <<<"$week") || return
         fi
+        echo "$order" >renames/order.new && mv renames/order.new renames/order || return
+    fi
+    while IFS= read -r known; do
+        number=$(grep -nFx -- "$known" renames/weeks | cut -d : -f 1) || return
+        map=renames/$number.csv
+        if [[ -e renames/$number.served ]] && ((own)); then is_late=1; fi
         if [[ $known == "$week" ]]; then own=$number; fi
         if [[ $known == "$week" && ${2:-} ]]; then
             rm -f renames/new || return
@@ -37,13 +42,13 @@ retrain() {
         if [[ -e $map || -L $map ]]; then
             maps+=(--earlier-label-map "$(readlink "$map" || echo "$map")")
         fi
-    done <renames/weeks
-    if [[ ${2:-} && $(tail -n 1 renames/weeks) == "$week" ]]; then
+    done <renames/order
+    if [[ ${2:-} && $(tail -n 1 renames/order) == "$week" ]]; then
         maps[-2]=--label-map
     fi
     echo "label maps: ${maps[*]:-none}" >&2
     if ((is_late)); then
-        echo "error: a later week than $week has been served, so only its label map is kept" >&2
+        echo "error: a later week than $week has been served, by renames/order, so only its label map is kept" >&2
         return 5
     fi
 
@@ -52,7 +57,11 @@ retrain() {
     if ! grep -qs "^$in_use " "renames/$own.served"; then
         { grep -hs "^$in_use " renames/*.served || true; } | tail -n 1 >"renames/$own.parent" || return
     fi
-    parent=$(cut -d ' ' -f 3 "renames/$own.parent") || return
+    if read -r _ _ job fingerprint <"renames/$own.parent"; then
+        # The job may have expired, and on a new cluster its number may be another's.
+        report=$(rotamax jobs --json) || return
+        parent=$(jq --arg it "$fingerprint" ".jobs[] | select(.job == $job and .fingerprint == \$it).job" <<<"$report") || return
+    fi
     echo "the job to replace: ${parent:-none}" >&2
 
     # 1. Train. The nodes read the table themselves.
@@ -85,7 +94,7 @@ retrain() {
     if [ -e listings.rmx ] && ! cmp --silent listings.rmx "candidate-$job.rmx"; then
         ln --force listings.rmx previous.rmx || return
     fi
-    echo "$(cksum <"candidate-$job.rmx") $job" >>"renames/$own.served" || return
+    echo "$(cksum <"candidate-$job.rmx") $job $fingerprint" >>"renames/$own.served" || return
     mv "candidate-$job.rmx" listings.rmx && echo "$fingerprint" >>served.log
 }
 

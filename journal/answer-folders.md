@@ -17,6 +17,7 @@ These were judged by reasoning, and only the last was built.
 
 - A node whose step fails rests for one failure timeout and looks again. The others go on.
 - If the mark or a staged file is gone, the job starts again, as it would under a new leader.
-- A new job is refused once three nodes, or most, have failed to make a folder that the others see. So a wrong `--out` still fails within seconds.
+- A new job is refused once most nodes, or twelve, have failed to make a folder that the others see. So a wrong `--out` still fails within seconds.
 - Of two nodes, one with an empty mount point, neither can be believed, and the job waits.
-- With `--local-parts`, each machine's nodes are counted alone. One node on its own machine is still believed.
+- With `--local-parts`, each machine's nodes are counted alone. One node on its own machine is believed the first time, since it may have a folder of its own.
+- The first version made the folder again whenever it was missing. A tester lost answers to that in two ways, so the job now records that it has one.

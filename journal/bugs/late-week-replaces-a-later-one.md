@@ -4,7 +4,8 @@
 
 **Cause.** The script ordered weeks by their first calls.
 
-**Fix.** Weeks that differ only in a final number are in its order. Sorting all names was considered, but dates with the day first
+**Fix.** A week whose name falls between those of two earlier weeks is put between them.
+A [first attempt](new-year-stops-the-weekly-script.md) went by the final number. Sorting all names was considered, but dates with the day first
 would then have stopped the script for good.
 
 **Test.** `tests/bugs/cases/late-week-replaces-a-later-one.py`.

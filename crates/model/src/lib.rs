@@ -35,7 +35,7 @@ mod validation;
 
 pub use answering::{Answer, Answers};
 pub use answers::{
-    AnswerColumns, AnswerFolder, AnswerTable, Draft, IdType, WriteAccess, WrittenIds,
+    AnswerColumns, AnswerFolder, AnswerTable, Draft, IdType, MayMake, WriteAccess, WrittenIds,
 };
 pub use block_weights::{BlockSpool, BlockWeights, Blocks, Weight};
 pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};

@@ -154,7 +154,7 @@ pub struct NameView {
     pub archive: Option<ChosenArchive>,
     /// The jobs that have the name, oldest first.
     pub jobs: Vec<NamedJob>,
-    /// Those that have expired and may have been done, as far back as the audit events go.
+    /// Those that have expired, as far back as the audit events go.
     pub expiries: Vec<Expiry>,
 }
 
@@ -165,8 +165,19 @@ pub struct Expiry {
     pub job: JobId,
     /// Its owner.
     pub user: String,
-    /// Whether it is known to have been done, and to have left no model in the archive.
-    pub is_lost: bool,
+    /// What its event says of it.
+    pub left: Left,
+}
+
+/// What a job left when it expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Left {
+    /// It had not finished.
+    NoModel,
+    /// It was done, and its model was in no archive.
+    LostModel,
+    /// Its model was archived, or the event is from before release 0.8.0 and does not say.
+    PerhapsArchived,
 }
 
 /// What is needed of a job to find it by its name.

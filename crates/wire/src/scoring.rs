@@ -47,7 +47,10 @@ pub struct ScoringProgress {
     pub result: Option<ScoredRows>,
     /// The saved tally of an evaluation or a comparison.
     pub tally: Option<Object>,
-    /// With the result of predictions from `--local-parts`, the nodes of each machine that has answers.
+    /// Whether the folder of its answers has been made, and the nodes have seen it.
+    #[serde(default)]
+    pub has_folder: bool,
+    /// From then on, with `--local-parts`, the nodes of each machine that has answers.
     pub machines: Vec<Vec<NodeName>>,
     /// Whether nothing is left to do: its folder has `_SUCCESS` or, if the job has failed, has been cleared.
     pub is_settled: bool,

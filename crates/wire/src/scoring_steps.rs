@@ -41,8 +41,8 @@ pub struct TendAnswers {
 /// Each of these is the method of that name of [`rotamax_model::AnswerFolder`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FolderAction {
-    /// It has the paths of the job's inputs, and the mark to leave.
-    Prepare(Vec<String>, u64),
+    /// It has the paths of the job's inputs, the mark to leave, and what may be made.
+    Prepare(Vec<String>, u64, rotamax_model::MayMake),
     /// It has the mark to look for.
     Look(u64),
     /// It has the parts' numbers, and what `_SUCCESS` will say.

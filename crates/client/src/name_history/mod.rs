@@ -16,7 +16,7 @@ use rotamax_base::{Error, Result};
 use rotamax_wire::{
     JobId,
     archive::file_name,
-    name_history::{NameView, NamedJob, Note},
+    name_history::{Left, NameView, NamedJob, Note},
 };
 
 use crate::archive::Listing;
@@ -86,7 +86,9 @@ pub(crate) fn needs_archive(view: &NameView, user: &str) -> bool {
     // A restored backup knows nothing of the jobs that came after it.
     let is_newest = |it: &NamedJob| {
         it.expired_namesake < Some(it.job)
-            && !view.expiries.iter().any(|later| later.user == user && later.job > it.job)
+            && !view.expiries.iter().any(|later| {
+                later.user == user && later.job > it.job && later.left != Left::NoModel
+            })
             && view.record.era_of(it.job) == view.record.present_era()
     };
     !view.jobs.iter().rfind(|it| it.user == user && it.is_done).is_some_and(is_newest)
@@ -108,9 +110,11 @@ impl NameHistory {
         let expired = view.jobs.iter().filter_map(|it| {
             Some(here(&it.user, it.expired_namesake?, Fate::Done, Remains::Nothing))
         });
-        let lost = view.expiries.iter().filter(|it| it.is_lost);
-        let expired =
-            expired.chain(lost.map(|it| here(&it.user, it.job, Fate::Done, Remains::Nothing)));
+        // Any other expiry only keeps the name its owner's.
+        let expired = expired.chain(view.expiries.iter().map(|it| {
+            let fate = if it.left == Left::LostModel { Fate::Done } else { Fate::Unfinished };
+            here(&it.user, it.job, fate, Remains::Nothing)
+        }));
         // Of the entries for one job, the last is chosen.
         let entries = expired.chain(archived(view, archive)).chain(jobs).collect();
         Self { name: name.to_owned(), entries }
@@ -158,6 +162,7 @@ impl NameHistory {
             }
         };
         prefer(&|it| it.user == caller);
+        prefer(&|it| it.fate != Fate::Unfinished || it.remains != Remains::Nothing);
         prefer(&|it| !matches!(it.origin, Origin::Beside(_)));
         if claims.iter().any(|it| it.fate == Fate::Done) {
             claims.retain(|it| it.fate != Fate::Deleted);

@@ -181,7 +181,11 @@ fn a_model_that_expired_before_there_were_notes_outranks_an_older_job_and_a_dele
     world.archive.notes.pop();
     world.views[own].jobs.pop();
     assert_eq!(world.meaning(own, "ann"), "0/1");
-    world.views[own].expiries.push(Expiry { job: 2, user: "ann".into(), is_lost: false });
+    world.views[own].expiries.push(Expiry {
+        job: 2,
+        user: "ann".into(),
+        left: Left::PerhapsArchived,
+    });
     assert_eq!(world.meaning(own, "ann"), "0/2");
     world.finish(own, 3, "ann");
     [1, 3].into_iter().for_each(|job| world.delete(own, job, true));

@@ -86,7 +86,8 @@ impl Job {
         let advanced = if is_active {
             driver.advance(cluster, job, progress)
         } else {
-            progress.is_settled = progress.plan.is_none() || driver.abandon(cluster, job);
+            progress.is_settled =
+                progress.plan.is_none() || driver.abandon(cluster, job, progress.has_folder);
             Ok(None)
         };
         if let Some(plan) = progress.plan.as_mut().filter(|_| progress.is_settled) {

@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
     AuditAction, JobId, JobState,
-    name_history::{Expiry, NameView, NamedJob, NewNote},
+    name_history::{Expiry, Left, NameView, NamedJob, NewNote},
 };
 
 use super::RequestHandler;
@@ -37,13 +37,18 @@ impl RequestHandler<'_> {
         }
     }
 
-    /// Reads from the audit events which jobs of this name have expired, and may have been done.
+    /// Reads from the audit events which jobs of this name have expired.
     fn expiries_of(&self, name: &str) -> Vec<Expiry> {
-        let expiries = self.accounts.expiries().filter(|it| !it.detail.ends_with(UNFINISHED));
-        let expiries = expiries.filter_map(|event| {
+        let expiries = self.accounts.expiries().filter_map(|event| {
             let (_, owner) = event.detail.rsplit_once(", owned by ").filter(|it| it.0 == name)?;
-            let (user, is_lost) = (owner.trim_end_matches(UNARCHIVED), owner.ends_with(UNARCHIVED));
-            Some(Expiry { job: event.job?, user: user.to_owned(), is_lost })
+            let endings = [
+                (UNFINISHED, Left::NoModel),
+                (UNARCHIVED, Left::LostModel),
+                ("", Left::PerhapsArchived),
+            ];
+            let (user, left) =
+                endings.iter().find_map(|it| Some((owner.strip_suffix(it.0)?, it.1)))?;
+            Some(Expiry { job: event.job?, user: user.to_owned(), left })
         });
         expiries.collect()
     }

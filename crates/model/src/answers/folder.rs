@@ -43,6 +43,17 @@ const MOST_NOTE_BYTES: u64 = 4 << 20;
 /// otherwise returns a path that leads there.
 pub type WriteAccess<'a> = &'a dyn Fn(&str) -> Result<CheckedPath>;
 
+/// What [`AnswerFolder::prepare`] may make. A node that misses what was there before may have lost its mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum MayMake {
+    /// The folder, and those above it.
+    Folder,
+    /// Only the staging folder.
+    Staging,
+    /// Only the mark. In a bucket, which needs no mount, it is the same as the others.
+    Mark,
+}
+
 /// One job's folder of answers.
 pub struct AnswerFolder {
     /// The path or the address, without a final slash.
@@ -97,14 +108,16 @@ impl AnswerFolder {
     /// Makes the folder, which may hold nothing but this job's files, and may not be among the `inputs`.
     pub fn prepare(
         name: &str,
-        (tag, mark): (u64, u64),
+        (tag, mark, may_make): (u64, u64, MayMake),
         inputs: &[String],
         access: WriteAccess,
     ) -> Result<()> {
         let _in_use = InUse::new(name, tag);
         guard::check_not_input(name.as_ref(), inputs)?;
         check_folder_place(name, access)?;
-        make_folder(name, access)?;
+        if may_make == MayMake::Folder {
+            make_folder(name, access)?;
+        }
         // Another job may have taken a folder above it meanwhile.
         check_folder_place(name, access)?;
         let folder = Self::open(name, tag, access)?;
@@ -118,6 +131,7 @@ impl AnswerFolder {
                     return folder.remove_staging();
                 }
             }
+            Some(_) if may_make == MayMake::Mark => {}
             Some(_) => {
                 unless(
                     io::ErrorKind::AlreadyExists,
@@ -136,7 +150,8 @@ impl AnswerFolder {
         is_seen.then_some(()).ok_or_else(|| self.explain(io::ErrorKind::NotFound.into()))
     }
 
-    /// Fails if the folder has anything that is not this job's. Returns whether the job has finished there.
+    /// Fails as fenced if the folder has anything that is not this job's.
+    /// Returns whether the job has finished there.
     fn check_contents(&self) -> Result<bool> {
         let (names, success) = (self.names()?, self.has_finished()?);
         // Another job's staging folder is what a node left behind that was away when that job ended.
@@ -145,7 +160,7 @@ impl AnswerFolder {
         };
         match names.iter().find(|name| !is_allowed(name)) {
             None => Ok(success),
-            Some(other) => Err(Error::bad_input(format!(
+            Some(other) => Err(Error::fenced(format!(
                 "it is not empty, as it has `{other}`; remove it, or give --out a new folder"
             ))
             .at(&self.name)),
@@ -250,14 +265,29 @@ impl AnswerFolder {
         if self.check_contents()? {
             return Ok(());
         }
-        for part in parts {
-            self.reveal(
-                &part.to_string(),
-                &format!("part-{:05}{}", part % Self::RETYPED, Self::part_suffix(self.tag)),
-            )?;
+        let mut revealed = Ok(());
+        for &part in parts {
+            let name = format!("part-{:05}{}", part % Self::RETYPED, Self::part_suffix(self.tag));
+            match self.reveal(&part.to_string(), &name) {
+                // Without its note, the part is scored again.
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    revealed = self.remove_note(part).and(Err(error));
+                }
+                other => other?,
+            }
         }
+        revealed?;
         self.sync()?;
         self.keep_note(success, SUCCESS)
+    }
+
+    fn remove_note(&self, part: u32) -> Result<()> {
+        if self.held.is_none() {
+            return self.key(&self.staged(&note_name(part)))?.remove();
+        }
+        let staging = self.staging()?;
+        let removed = fs::remove_file(staging.path(&note_name(part)));
+        unless(io::ErrorKind::NotFound, removed).map_err(|it| self.explain(it))
     }
 
     /// Makes `_SUCCESS` visible, and removes the staging folder. Call it once every part is published.

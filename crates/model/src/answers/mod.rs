@@ -7,6 +7,6 @@ mod table;
 mod waiting_groups;
 
 pub use self::{
-    folder::{AnswerFolder, Draft, WriteAccess},
+    folder::{AnswerFolder, Draft, MayMake, WriteAccess},
     table::{AnswerColumns, AnswerTable, IdType, WrittenIds},
 };

@@ -34,12 +34,14 @@ struct Attempt {
 }
 
 impl Clearing {
-    /// Returns whether there is nothing more to try. It does not wait for a machine that is down.
+    /// Returns whether there is nothing more to try. It does not wait for a machine that is down. Unless the
+    /// job `has_folder`, it has no answers, and a refusal is not tried again.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         steps: &mut StepScheduler,
         place: &AnswerPlace,
+        has_folder: bool,
     ) -> bool {
         let (now, timeouts) = (cluster.now, cluster.timeouts);
         let began = *self.began.get_or_insert(now);
@@ -48,6 +50,7 @@ impl Clearing {
             (attempt.is_done, attempt.rests_until) = (outcome.is_ok(), now + timeouts.heartbeat());
             if !outcome.is_err_and(|it| it.error.kind == ErrorKind::Unavailable) {
                 self.answered_at.get_or_insert(now);
+                attempt.is_done |= !has_folder;
             }
         }
         // Another node joins in now and then, in case the first hangs.

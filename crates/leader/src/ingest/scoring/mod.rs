@@ -1,11 +1,11 @@
 //! Drives a scoring job, in which the nodes read rows, score them, and write or count the answers.
 //!
 //! ```text
-//! list the files -> PLAN -> prepare the folder -> score the parts -> publish them -> RESULT -> finish
+//! list the files -> PLAN -> prepare the FOLDER -> score the parts -> publish them -> RESULT -> finish
 //!                                                                 -> or merge their tallies -> RESULT
 //! ```
 //!
-//! The capitals are the two changes to the job's [`ScoringProgress`], and nothing follows either until
+//! The capitals are the changes to the job's [`ScoringProgress`], and nothing follows one until
 //! etcd has it. A new leader starts at the last of them. It gives every part out again, and a node that
 //! finds a part's answers staged replies at once. `rotamax_model::AnswerFolder` says why a step that
 //! runs twice, or late, does no harm.
@@ -171,8 +171,17 @@ impl Scoring {
                 return Ok(Readiness::NotYet);
             }
             let inputs = job.submission.source.paths();
-            self.writers.advance(cluster, &mut self.steps, (&place, inputs), parts.sites())
+            self.writers.advance(
+                cluster,
+                &mut self.steps,
+                (&place, inputs),
+                (parts.sites(), progress),
+            )
         })?;
+        if readiness == Readiness::Ready && !self.may_score && job.place().is_some() {
+            progress.machines = parts.sites().into_iter().flatten().map(|it| it.to_vec()).collect();
+            progress.has_folder = true;
+        }
         self.may_score = readiness == Readiness::Ready;
         if readiness == Readiness::Emptied {
             let Self { writers, most_done, .. } = std::mem::take(self);
@@ -220,7 +229,6 @@ impl Scoring {
                 return Ok(None);
             }
             self.writers = Writers::default();
-            progress.machines = parts.sites().into_iter().flatten().map(|it| it.to_vec()).collect();
         } else if tally.is_none() {
             return Ok(None);
         }
@@ -323,8 +331,9 @@ impl Scoring {
 
     /// Removes what a job that has failed, or was cancelled, has written. Returns whether that is done. It
     /// does not wait for a machine that is down.
-    pub fn abandon(&mut self, cluster: &mut Cluster, job: ScoringJob) -> bool {
-        job.place().is_none_or(|place| self.clearing.advance(cluster, &mut self.steps, &place))
+    pub fn abandon(&mut self, cluster: &mut Cluster, job: ScoringJob, has_folder: bool) -> bool {
+        job.place()
+            .is_none_or(|place| self.clearing.advance(cluster, &mut self.steps, &place, has_folder))
     }
 
     /// Whether it is waiting for the memory that other jobs' models have.

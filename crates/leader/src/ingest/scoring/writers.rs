@@ -3,7 +3,8 @@
 //! One node cannot tell a wrong `--out` from its own lost mount, and would write into an empty mount point
 //! without noticing. So one node makes the folder and leaves a new *mark* in it, and the job begins once most
 //! nodes of the site have seen that mark. Only those that have may write. A node whose step fails must look
-//! again, and if the mark is gone for all of them, the answers are made again.
+//! again, and if the mark is gone for all of them, the answers are made again. The folder itself is made
+//! only once, whoever leads later.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +13,9 @@ use std::{
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_kernel::mix;
-use rotamax_wire::{AnswerPlace, FolderAction, NodeName, TendAnswers};
+use rotamax_model::MayMake;
+use rotamax_sources::is_s3_address;
+use rotamax_wire::{AnswerPlace, FolderAction, NodeName, ScoringProgress, TendAnswers};
 
 use super::plan::{Site, members_of};
 use crate::{
@@ -25,8 +28,12 @@ use crate::{
 const TIMEOUTS_OF_TROUBLE: u32 = 100;
 /// It must also have tried this often, because it may have spent that time in the queue.
 const FEWEST_TRIES: u32 = 5;
-/// A new job is refused once this many nodes have failed to make a folder that the others see.
-const NODES_THAT_REFUSE: usize = 3;
+/// A new job is refused once most nodes have failed to make a folder that the others see. It must be at least
+/// the first of these numbers unless each was refused, and the second is enough in any cluster.
+const NODES_THAT_REFUSE: [usize; 2] = [3, 12];
+/// A node that is down counts against a folder on a disk for this many failure timeouts, so that the first
+/// nodes to return after a power cut do not decide alone.
+const TIMEOUTS_TO_RETURN: u32 = 20;
 
 /// What one leader knows of the folder of one job's answers.
 #[derive(Default)]
@@ -115,24 +122,32 @@ impl Writers {
         cluster: &mut Cluster,
         steps: &mut StepScheduler,
         (place, inputs): (&AnswerPlace, &[String]),
-        sites: Vec<Site>,
+        (sites, progress): (Vec<Site>, &ScoringProgress),
     ) -> Result<Readiness> {
         self.take_faults(cluster, steps);
         let mut readiness = Readiness::Ready;
         for site in sites {
             let nodes =
                 Vec::from_iter(members_of(cluster, &site).iter().map(|it| it.name().clone()));
-            let (writers, trouble) = (self.sites.entry(site).or_default(), &mut self.trouble);
+            let voters = nodes.len()
+                + if progress.has_folder { 0 } else { awaited_nodes(cluster, &site, place) };
+            let (writers, trouble) =
+                (self.sites.entry(site.clone()).or_default(), &mut self.trouble);
             writers.collect_making(cluster, steps, trouble);
-            readiness = readiness.min(writers.look(cluster, steps, trouble, place, &nodes));
-            let is_refused = writers.refused.len() > nodes.len() / 2
-                || writers.makers.len() >= NODES_THAT_REFUSE;
+            readiness =
+                readiness.min(writers.look(cluster, steps, trouble, place, (&nodes, voters)));
             if writers.mark.is_none() && writers.making.is_none() {
                 match &trouble.last {
-                    Some((_, error)) if self.is_new && is_refused => {
+                    Some((_, error)) if self.is_new && writers.is_refused_among(nodes.len()) => {
                         return Err(Error::bad_input(error));
                     }
-                    _ => writers.make(cluster, steps, trouble, (place, inputs), &nodes),
+                    _ => writers.make(
+                        cluster,
+                        steps,
+                        trouble,
+                        (place, inputs, may_make(&site, progress)),
+                        &nodes,
+                    ),
                 }
             }
         }
@@ -196,19 +211,60 @@ impl Writers {
 
     /// The last failure since the job made progress, in words that follow "waiting for".
     pub fn waiting_for(&self) -> Option<String> {
-        let (node, error) = self.trouble.last.as_ref()?;
+        let Some((node, error)) = &self.trouble.last else {
+            let is_short = |it: &SiteWriters| {
+                it.mark.is_some()
+                    && !it.is_ready
+                    && it.looks.values().all(|it| it.sight == Sight::Sees)
+            };
+            return self
+                .sites
+                .values()
+                .any(is_short)
+                .then(|| "the nodes that are down to see the folder of its answers".to_owned());
+        };
         Some(format!("the folder of its answers, after a fault on {node}: {error}"))
     }
 }
 
+/// What the nodes of a site may make, if they do not find it. One machine has no others to check it.
+fn may_make(site: &Site, progress: &ScoringProgress) -> MayMake {
+    match site {
+        None if progress.has_folder => MayMake::Staging,
+        Some(nodes) if progress.machines.iter().flatten().any(|it| nodes.contains(it)) => {
+            MayMake::Mark
+        }
+        _ => MayMake::Folder,
+    }
+}
+
+/// How many nodes that are down still count against a new folder.
+fn awaited_nodes(cluster: &Cluster, site: &Site, place: &AnswerPlace) -> usize {
+    let patience = TIMEOUTS_TO_RETURN * cluster.timeouts.failure_timeout;
+    let members = cluster.members.iter().filter(|_| site.is_none() && !is_s3_address(&place.name));
+    members
+        .filter(|it| {
+            !it.up
+                && cluster.now < it.down_since + patience
+                && cluster.members.may_return(it.name())
+        })
+        .count()
+}
+
 impl SiteWriters {
+    /// Whether enough of this many nodes have failed to make a folder that the others see.
+    fn is_refused_among(&self, nodes: usize) -> bool {
+        let (most, [fewest, enough]) = (nodes / 2 + 1, NODES_THAT_REFUSE);
+        self.refused.len() >= most || self.makers.len() >= most.clamp(fewest, enough)
+    }
+
     /// Has a node make the folder, and prefers one that has not tried.
     fn make(
         &mut self,
         cluster: &mut Cluster,
         steps: &StepScheduler,
         trouble: &Trouble,
-        (place, inputs): (&AnswerPlace, &[String]),
+        (place, inputs, may_make): (&AnswerPlace, &[String], MayMake),
         nodes: &[NodeName],
     ) {
         let have_all_tried = nodes.iter().all(|it| self.makers.contains(it));
@@ -218,7 +274,7 @@ impl SiteWriters {
         let Some(on) = steps.pick(cluster, nodes.iter().filter(may_try), 0) else { return };
         let mark = mix(mix(cluster.unix_seconds()) ^ cluster.now.as_nanos() as u64);
         let (node, mut slot) = (on.node.clone(), Slot::default());
-        let action = FolderAction::Prepare(inputs.to_vec(), mark);
+        let action = FolderAction::Prepare(inputs.to_vec(), mark, may_make);
         steps.start(cluster, &mut slot, on, TendAnswers { place: place.clone(), action });
         self.making = Some((node, mark, slot));
     }
@@ -256,7 +312,7 @@ impl SiteWriters {
         steps: &mut StepScheduler,
         trouble: &mut Trouble,
         place: &AnswerPlace,
-        nodes: &[NodeName],
+        (nodes, voters): (&[NodeName], usize),
     ) -> Readiness {
         let Some(mark) = self.mark else { return Readiness::NotYet };
         self.looks.retain(|node, look| {
@@ -290,7 +346,7 @@ impl SiteWriters {
         }
         let [seeing, lacking] = [Sight::Sees, Sight::LacksMark]
             .map(|sight| self.looks.values().filter(|it| it.sight == sight).count());
-        self.is_ready |= 2 * seeing > nodes.len();
+        self.is_ready |= 2 * seeing > voters;
         match self.is_ready {
             true if lacking == nodes.len().max(1) => Readiness::Emptied,
             true => Readiness::Ready,
@@ -299,5 +355,21 @@ impl SiteWriters {
                 Readiness::NotYet
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::node;
+
+    #[test]
+    fn a_job_is_refused_only_on_the_word_of_most_nodes() {
+        let after = |tries| SiteWriters {
+            makers: (0..tries).map(node).collect(),
+            ..SiteWriters::default()
+        };
+        let tries_among = |nodes| (1..).find(|&tries| after(tries).is_refused_among(nodes));
+        assert_eq!([2, 3, 8, 1000].map(tries_among), [3, 3, 5, 12].map(Some));
     }
 }

@@ -193,13 +193,19 @@ impl Key {
         self.settle(|| self.send_swap(&mode, &bytes).map(|()| true), read_back)
     }
 
-    /// Whether the store is seen to refuse a write whose condition fails. This small object must exist, and
+    /// Whether the store is seen to refuse writes whose conditions fail, of both kinds. This small object must exist, and
     /// is written again if the store ignores conditions.
     pub fn has_conditional_writes(&self) -> bool {
         let Ok(Some(object)) = self.read_small() else { return false };
-        let (bucket, path, mode) = (self.bucket.clone(), self.path.clone(), PutMode::Create);
-        let put = async move { Ok(bucket.put_opts(&path, object.bytes.into(), mode.into()).await) };
-        matches!(wait_for(put), Ok(Err(StoreError::AlreadyExists { .. })))
+        [PutMode::Create, in_place_of(Some("\"no-object\"".into()))].into_iter().all(|mode| {
+            let (bucket, path, bytes) =
+                (self.bucket.clone(), self.path.clone(), object.bytes.clone());
+            let put = async move { Ok(bucket.put_opts(&path, bytes.into(), mode.into()).await) };
+            matches!(
+                wait_for(put),
+                Ok(Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }))
+            )
+        })
     }
 
     /// Makes a write that is not safe to repeat blindly. A failure does not say whether the store has carried

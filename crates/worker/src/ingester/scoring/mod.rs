@@ -38,8 +38,8 @@ pub(super) async fn tend(cx: &StepContext<'_>, step: &TendAnswers) -> Result<(),
         let access = |name: &str| machine.writable(name);
         let open = || AnswerFolder::open(&place.name, place.tag, &access);
         match action {
-            FolderAction::Prepare(inputs, mark) => {
-                AnswerFolder::prepare(&place.name, (place.tag, mark), &inputs, &access)
+            FolderAction::Prepare(inputs, mark, may_make) => {
+                AnswerFolder::prepare(&place.name, (place.tag, mark, may_make), &inputs, &access)
             }
             FolderAction::Look(mark) => open()?.look(mark),
             FolderAction::Publish(parts, success) => open()?.publish(&parts, success.as_bytes()),
@@ -52,7 +52,11 @@ pub(super) async fn tend(cx: &StepContext<'_>, step: &TendAnswers) -> Result<(),
 
 /// Keeps the leader from blaming the node's own disk, or the job's input.
 fn of_output(error: Error) -> Failure {
-    Failure { is_of_output: true, ..error.into() }
+    match error.kind {
+        // The folder has another's files, which no other node or later try would change.
+        ErrorKind::Fenced => Error::bad_input(error).into(),
+        _ => Failure { is_of_output: true, ..error.into() },
+    }
 }
 
 /// Runs `work` on the folder of a job's answers.
