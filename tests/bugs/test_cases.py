@@ -19,7 +19,6 @@ RACES = {
     "added-file-fails-a-job-of-many-files",
     "lost-data-is-read-again-for-ever",
     "dying-leaders-keep-ingest-from-ending",
-    "two-unreachable-nodes-stall-a-job",
     "small-leader-never-reads-its-local-parts",
     "archive-writer-passes-the-nodes-memory",
     "full-node-never-saves-lost-blocks-again",

@@ -16,6 +16,7 @@
 //! | `slow_peers` | `SlowPeers` | The nodes whose links hold up ingest |
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
 //! | `drains` | `Drains` | How far each node that is leaving has got |
+//! | `reachability` | `Reachability` | The calls to nodes whose links fail, and which nodes are shut out |
 //! | `copy_limit` | `CopyLimit` | How many copies that no job needs may be listed |
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
@@ -46,6 +47,7 @@ mod membership;
 mod name_notes;
 mod own_memory;
 mod queue;
+mod reachability;
 mod repair;
 mod replicas;
 mod requests;
@@ -80,6 +82,7 @@ use self::{
     name_notes::NameNotes,
     own_memory::OwnMemory,
     queue::{JobQueue, MetadataTotals},
+    reachability::Reachability,
     repair::{DesiredReplicas, Repair, Sweep},
     requests::{RequestHandler, Waiters},
     restore::{Restored, restore},
@@ -123,6 +126,7 @@ pub struct Leader {
     sweep: Sweep,
     copy_limit: CopyLimit,
     drains: Drains,
+    reachability: Reachability,
     /// The cluster's identity and the next job's number, as they are stored in etcd.
     record: ClusterRecord,
     memory: OwnMemory,
@@ -166,6 +170,7 @@ impl Leader {
             sweep: Sweep::default(),
             copy_limit: CopyLimit::default(),
             drains: Drains::default(),
+            reachability: Reachability::default(),
             record,
             memory,
             waiters,
@@ -323,6 +328,9 @@ impl Leader {
     }
 
     fn advance_jobs(&mut self, review_is_due: bool) {
+        if review_is_due {
+            self.review_reachability();
+        }
         self.repair.advance(&mut self.cluster);
         let totals = review_is_due.then(|| self.set_overhead());
         if let Some(totals) = totals {
@@ -388,6 +396,13 @@ impl Leader {
         self.request_handler().forget_long_gone_nodes();
     }
 
+    fn review_reachability(&mut self) {
+        for session in self.reachability.review(&mut self.cluster) {
+            self.leave(session);
+            self.cluster.actions.push(Action::Close(session));
+        }
+    }
+
     /// All that a leader does by itself while it has no memory for the lists of copies.
     fn review_overfull(&mut self) {
         let review_is_due = self.cluster.now >= self.next_review;
@@ -399,6 +414,7 @@ impl Leader {
             self.jobs.hold_up_all(&awaited.expect("it leads overfull"));
         }
         if review_is_due {
+            self.review_reachability();
             if self.cluster.members.is_settled() {
                 let kept = || self.jobs.iter().flat_map(Job::kept_objects);
                 self.sweep.review(&mut self.cluster, kept);
@@ -486,6 +502,7 @@ impl Leader {
         if hello.spec.threads == 0 {
             return Err(Error::bad_input(format!("{name} has no threads; give it at least one")));
         }
+        self.reachability.admit(&hello.spec)?;
         self.cluster.members.check_name_is_free(&hello.spec)
     }
 

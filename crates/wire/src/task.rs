@@ -33,6 +33,7 @@ request_enum! {
         SaveFromMemory -> bool,
         Archive -> bool,
         WriteNotes -> (),
+        CallPeer -> bool,
     }
 }
 
@@ -288,6 +289,13 @@ pub struct SaveFromMemory {
 pub struct VerifyCopies {
     /// The copies' [numbers](crate::StoredCopy::number).
     pub numbers: Vec<u64>,
+}
+
+/// Open a new connection to a peer. The reply says whether that has worked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallPeer {
+    /// The node to call.
+    pub peer: Peer,
 }
 
 /// List the node's readable copies of the objects whose hashes lie in a range.

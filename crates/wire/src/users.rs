@@ -55,6 +55,13 @@ impl UserRecord {
         Self { certificate, admin, revoked: false, quota_bytes, former_authorities }
     }
 
+    /// Returns a record that admits no certificate of this name from `authority`, not even its first admin's.
+    pub fn barred(name: &str, authority: Digest) -> Self {
+        let (name, digest) = (name.to_owned(), Digest::of(b"no certificate"));
+        let certificate = UserCertificate { name, digest, authority, ..Default::default() };
+        Self { revoked: true, ..Self::new(certificate, false, None) }
+    }
+
     /// Returns the record after a revocation by someone whose certificate is from `authority`, if that
     /// is known. Its first admin is barred too, even if the record is still that of former credentials.
     #[must_use]
@@ -93,10 +100,10 @@ impl Users {
                  the first admin's; register a new one with `rotamax user add --admin --as-operator`"
             }
             None => "is not registered with this cluster",
+            Some(user) if user.revoked => "has been revoked",
             Some(user) if !user.certificate.matches(certificate) => {
                 "has been replaced by a newer one"
             }
-            Some(user) if user.revoked => "has been revoked",
             Some(_) => return Ok(()),
         };
         Err(Error::denied(format!("the certificate of {} {problem}", certificate.name)))

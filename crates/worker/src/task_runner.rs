@@ -162,6 +162,10 @@ impl TaskRunner {
                 self.machine.write_notes(it).await?;
                 reply(());
             }
+            Task::CallPeer(it) => {
+                let reply = replier(&it, token, reports);
+                reply(peers.dialer().connect(&it.peer.address).await.is_ok());
+            }
             Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {
                 let reply = replier(&it, token, reports);

@@ -6,7 +6,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use rotamax_base::{Caller, Error, Result, UserCertificate};
+use rotamax_base::{Caller, Digest, Error, Result, UserCertificate};
 use rotamax_planner::Metadata;
 use rotamax_wire::{
     AdminChange, AuditAction, AuditEvent, Command, ExpiryStart, Policy, UserRecord, UserView,
@@ -211,6 +211,9 @@ impl Accounts {
                     Caller::User(certificate) => Some(certificate.authority),
                     Caller::Node => None,
                 };
+                if let Some(authority) = authority.filter(|_| self.users.get(&name).is_none()) {
+                    self.bar_unseen_first_admin(cluster, caller, &name, authority)?;
+                }
                 let user = self.user(&name)?.revoked_under(authority);
                 (AuditAction::RevokeUser, self.save_user(cluster, user))
             }
@@ -241,6 +244,35 @@ impl Accounts {
             self.record(cluster, key, Some(caller.name()), action, detail);
         }
         Ok(())
+    }
+
+    /// Only the nodes' credentials vouch for a first admin who is not on record, as after a restore, and they do
+    /// not give the name. So an unknown name is barred if it may be that one. That fails all the same, because
+    /// the name may as well be mistyped.
+    fn bar_unseen_first_admin(
+        &mut self,
+        cluster: &mut Cluster,
+        caller: &Caller,
+        name: &str,
+        authority: Digest,
+    ) -> Result<()> {
+        let is_first_admin = |user: &UserRecord| {
+            user.certificate.is_first_admin && user.certificate.authority == authority
+        };
+        if self.users.iter().any(is_first_admin)
+            || self.users.iter().len() >= MAX_USERS
+            || UserCertificate::check_name(name).is_err()
+        {
+            return Ok(());
+        }
+        if let Some(key) = self.save_user(cluster, UserRecord::barred(name, authority)) {
+            let detail = AdminChange::RevokeUser(name.to_owned()).to_string();
+            self.record(cluster, key, Some(caller.name()), AuditAction::RevokeUser, detail);
+        }
+        Err(Error::not_found(format!(
+            "there is no user {name} on record; `rotamax user list` lists them. If {name} made the \
+             cluster's credentials and has not been seen since, that certificate is now revoked"
+        )))
     }
 
     fn user(&self, name: &str) -> Result<UserRecord> {

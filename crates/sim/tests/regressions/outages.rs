@@ -127,3 +127,25 @@ fn a_cut_link_that_only_saves_use_is_not_waited_for_in_every_epoch() {
         simulate(0, regression_test).assert_clean();
     }
 }
+
+#[test]
+fn a_job_goes_on_while_only_the_leader_reaches_the_holders_of_a_class_block() {
+    on_many_seeds(|| async {
+        let cluster = start_led_by(0, NodePlan::large(7)).await;
+        let plan =
+            JobPlan { epochs: 40, replicas_per_slice: Some(7), ..JobPlan::default() }.prepare();
+        let job = cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
+        first_commit(job).await;
+        let holders = |block: &SavedBlock| {
+            Vec::from_iter(disk::saved_copies(block.object.digest).iter().map(|copy| copy.node))
+        };
+        let pair =
+            records(job).unwrap().blocks(counter(job)).map(holders).find(|it| !it.contains(&0));
+        let pair = pair.unwrap_or(vec![1, 2]);
+        let cut = rotamax_sim::network::cut(&pair, &cluster.others(&[&pair[..], &[0]].concat()));
+        assert_finishes(&cluster, job).await;
+        drop(cut);
+        sleep(seconds(20)).await;
+        assert!(cluster.client.cluster().await.unwrap().nodes.iter().all(|node| node.up));
+    });
+}
