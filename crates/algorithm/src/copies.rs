@@ -34,6 +34,6 @@ pub struct Copies {
 pub struct Recurrence {
     /// The share for whole rows, without their labels and weights.
     pub of_rows: f32,
-    /// The share for the rows' *subjects*, which are their texts and vectors.
+    /// The share for the rows' *subjects*, which are their texts and vectors, or else their categories.
     pub of_subjects: f32,
 }

@@ -17,7 +17,7 @@
 
 use rotamax_kernel::mix;
 
-use crate::{ExampleBlock, RowVector};
+use crate::{ExampleBlock, RowVector, recipe::Recipe};
 
 /// The labels are compared in the groups of about this many of an example block's rows.
 const COMPARED_ROWS: u64 = 8192;
@@ -40,10 +40,10 @@ pub(crate) struct Groups {
 }
 
 /// Returns the rows' groups, or `None` if the block's rows are equal only by chance.
-/// `frequency_steps` are the data's, and `share_of` gives the share of its `all_rows` that a class has.
+/// `share_of` gives the share of the data's `all_rows` that a class has.
 pub(crate) fn find(
     block: &ExampleBlock,
-    (frequency_steps, all_rows): (&[u32], u64),
+    (recipe, all_rows): (&Recipe, u64),
     share_of: impl Fn(u32) -> f64,
 ) -> Option<Groups> {
     let [mut whole, mut by_rare_features, mut by_vectors] = [const { Vec::new() }; 3];
@@ -52,12 +52,17 @@ pub(crate) fn find(
     for row in block.iter() {
         row.copy_to(&mut features, &mut values);
         let of_vectors = row.vector.map(key_of_vectors);
-        let entries = features.iter().zip(&values);
-        let entries = entries.map(|(&it, value)| u64::from(it) << 32 | u64::from(value.to_bits()));
-        let key = key_of_set(entries.chain(of_vectors));
+        let key = key_of_set(features.iter().zip(&values).map(entry).chain(of_vectors));
+        // Rows whose numbers only lie in the same bins are neighbours, and not variants. Without bins the
+        // values are left out, because a minor word changes those of the whole text.
+        if !recipe.has_bins() {
+            values.fill(0.0);
+        }
         whole.push(key);
-        by_rare_features
-            .push(key_of_rare_features(&features, frequency_steps, all_rows).unwrap_or(key));
+        by_rare_features.push(
+            key_of_rare_features((&features, &values), &recipe.frequency_steps, all_rows)
+                .unwrap_or(key),
+        );
         by_vectors.push(of_vectors.unwrap_or(key));
         classes.push(row.class);
         has_vectors |= row.vector.is_some();
@@ -82,6 +87,10 @@ pub(crate) fn find(
         .then_some(Groups { keys, are_variants: false })
 }
 
+fn entry((&feature, value): (&u32, &f32)) -> u64 {
+    u64::from(feature) << 32 | u64::from(value.to_bits())
+}
+
 /// A hash that does not depend on the order of the `members`.
 fn key_of_set(members: impl Iterator<Item = u64>) -> u64 {
     mix(members.map(mix).fold(0, u64::wrapping_add))
@@ -95,13 +104,17 @@ fn key_of_vectors(vector: RowVector) -> u64 {
 }
 
 /// The key of those `features` that say at least half as much as the rarest, in bits, if they are enough.
-fn key_of_rare_features(features: &[u32], frequency_steps: &[u32], all_rows: u64) -> Option<u64> {
+fn key_of_rare_features(
+    (features, values): (&[u32], &[f32]),
+    frequency_steps: &[u32],
+    all_rows: u64,
+) -> Option<u64> {
     let rarest = features.iter().max()?;
     let log_rows = frequency_steps.partition_point(|common| rarest < common);
     let middle = (log_rows + all_rows.ilog2() as usize).div_ceil(2);
     let first_rare = frequency_steps.get(middle).copied().unwrap_or(0);
-    let rare = features.iter().copied().filter(|&feature| feature >= first_rare);
-    (rare.clone().count() >= TELLING_FEATURES).then(|| key_of_set(rare.map(u64::from)))
+    let rare = features.iter().zip(values).filter(|&(&feature, _)| feature >= first_rare);
+    (rare.clone().count() >= TELLING_FEATURES).then(|| key_of_set(rare.map(entry)))
 }
 
 /// How far the rows that share a key agree on their label.

@@ -49,7 +49,7 @@ impl RecurrenceSample {
     }
 }
 
-/// A hash of the row's texts and vectors, if it has any. A text of one term is like a category.
+/// A hash of the row's texts and vectors, or else of its categories. A text of one term is like a category.
 #[inline]
 fn subject_of(row: &RawRow) -> Option<u64> {
     let terms = row.text.as_ref()?;
@@ -57,7 +57,8 @@ fn subject_of(row: &RawRow) -> Option<u64> {
     let of_texts = keys.filter(|(_, place)| terms.lengths[usize::from(place.group)] > 1);
     let of_vectors = row.vectors.iter().filter(|(vector, _)| !vector.is_empty());
     let hashes = of_texts.map(|(&key, _)| key).chain(of_vectors.map(|(_, hash)| hash));
-    hashes.reduce(u64::wrapping_add).map(mix)
+    let categories = row.keys[..row.keys.len() - terms.numbers.len()].iter().copied();
+    hashes.reduce(u64::wrapping_add).or_else(|| categories.reduce(u64::wrapping_add)).map(mix)
 }
 
 /// The lowest hashes in ascending order, each with how often it has occurred. A hash that is among the

@@ -239,6 +239,11 @@ impl Recipe {
         exp(strength * (ln(left) - left * log_fall)) as f32
     }
 
+    /// Whether the default recipe is training on data that [has bins](DataStats::has_bins).
+    pub fn has_bins(&self) -> bool {
+        self.exempt_feature_rows < u64::MAX
+    }
+
     /// Converts a step to the units that tiles see.
     fn step_in_tiles(&self, step: f64) -> f64 {
         step / (self.units.scale * self.units.scale)

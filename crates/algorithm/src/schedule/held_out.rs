@@ -39,8 +39,7 @@ impl<'a> HeldOutRows<'a> {
             rule.map_or(0.0, |rule| f64::from(rule.rows()) / rows as f64)
         };
         let copies = schedule.mean_copies.filter(|_| recipe.hold_out.share > 0.0);
-        let groups =
-            copies.and_then(|_| row_groups::find(block, (&recipe.frequency_steps, rows), share_of));
+        let groups = copies.and_then(|_| row_groups::find(block, (recipe, rows), share_of));
         let are_variants = groups.as_ref().is_some_and(|it| it.are_variants);
         let recurring_share =
             if are_variants { recurrence.of_subjects } else { recurrence.of_rows };

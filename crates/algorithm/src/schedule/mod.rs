@@ -5,18 +5,19 @@ mod examples;
 mod finish;
 mod held_out;
 mod normalizers;
+mod steps;
 mod stored;
 
 use std::borrow::Cow;
 
 use rotamax_base::{Error, Result};
-use rotamax_kernel::{Blend, BlockClasses, LANES, ScreenState, UNUSED_LANE, exp, ln};
+use rotamax_kernel::{Blend, BlockClasses, LANES, ScreenState, UNUSED_LANE, ln};
 use serde::{Deserialize, Serialize};
 
 pub use self::normalizers::LossSum;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, DataStats, InheritedColumns, Layout, Limit,
-    Novelty, ParentBlock, RECIPE, Recurrence, Shape,
+    Novelty, ParentBlock, RECIPE, Recurrence,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
@@ -36,9 +37,6 @@ const MIN_PRIOR: f64 = 1e-12;
 
 /// [`balancing`] counts each class as having this many more rows, because little is known of a tiny one.
 const BALANCING_EXTRA_ROWS: f64 = 8.0;
-
-/// A weight that learns from more rows than this loses its noise at a still smaller step. See [`Schedule::share_left`].
-const ROWS_THAT_CALM_A_WEIGHT: f64 = 8.0;
 
 /// One job's class blocks and settings. Epochs count from 1, and epoch 0 is the initial state.
 ///
@@ -401,48 +399,6 @@ impl Schedule {
             }
         }
         block
-    }
-
-    /// The step size of tile number `tile` out of the `tiles` that a part of a lap has. It falls
-    /// to zero over the job, and does so linearly unless [`Recipe::damping`] or
-    /// [`Recipe::long_row_fall`] makes it fall faster.
-    pub(crate) fn step(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
-        if epoch <= self.measuring_epochs {
-            return 0.0;
-        }
-        let left = self.share_left(epoch, tile, tiles);
-        let (linear, damping, progress) =
-            (self.recipe.first_step * left, self.recipe.damping, 1.0 - left);
-        let damped = linear / (damping * (1.0 + (damping - 1.0) * progress));
-        let [first, last] = self.recipe.long_row_fall;
-        damped * exp(-(first + (last - first) * progress))
-    }
-
-    /// The share of the job that is left in the middle of a tile, as far as its step is concerned.
-    /// The arguments are those of [`Self::step`].
-    pub(crate) fn share_left(&self, epoch: u32, tile: usize, tiles: usize) -> f64 {
-        let left_in = |epoch: u32| {
-            let epochs = f64::from(self.epochs - epoch + 1) - (tile as f64 + 0.5) / tiles as f64;
-            epochs / f64::from(self.epochs - self.measuring_epochs)
-        };
-        if epoch != self.recipe.hold_out.epochs {
-            return left_in(epoch);
-        }
-        // The calibration must fit the final model, which a large step would hide under its noise.
-        let Shape { rows, features, classes, example_blocks, .. } = self.layout.shape;
-        let rows_of_part = rows as f64 * tiles as f64 / f64::from(example_blocks);
-        let copies = f64::from(self.mean_copies.unwrap_or(1.0));
-        let rows_per_weight =
-            rows_of_part / copies / f64::from(features.max(1)) / f64::from(classes);
-        left_in(self.epochs - 1) * (ROWS_THAT_CALM_A_WEIGHT / rows_per_weight).sqrt().min(1.0)
-    }
-
-    /// The logarithm of the factor by which the L2 penalty shrinks the weights in a tile with this
-    /// step. Every tile counts as an equal share of the rows, whether it scores them or not.
-    pub(crate) fn log_decay(&self, step: f64) -> f64 {
-        let shape = self.layout.shape;
-        -step * self.penalty * self.mean_weight * shape.rows as f64
-            / f64::from(shape.example_blocks)
     }
 }
 
