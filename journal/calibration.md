@@ -169,3 +169,32 @@ the trial that [decides on scaling vectors](bugs/vectors-of-uneven-length.md) we
 
 **The cost.** On a busy machine, in debug builds, `train` took 2% more processor time on `wordnet`, 8% more on `places` and 10% more on `catalogue`, in two runs each. A job holds
 12 more sums in memory for each measured row, and a blend twice as many as before. Blank ones are no longer stored.
+
+### Those three losses were noise
+
+A single run's top-1 varies by 0.1 to 0.25 between seeds, and those were the worst 3 of 35 comparisons. Cells have the mean top-1 over many seeds, its standard error, and the log-loss, on raw text.
+
+| Data | Seeds | Release 0.6.0 | Release 0.7.0 |
+|---|---|---|---|
+| `long-rows` | 32 | 81.86 ± 0.02, 0.895 | 81.81 ± 0.02, 0.885 |
+| `unicode-names` | 40 | 70.18 ± 0.03, 1.111 | 70.19 ± 0.04, 1.112 |
+| `wordnet-words` | 40 | 31.04 ± 0.02, 4.356 | 31.04 ± 0.02, 4.357 |
+
+The first eight seeds alone still showed a loss of 0.07 to 0.15 on each.
+
+## Noise that passed for growth
+
+In a table with many rows for each weight, the step's noise is most of a score until the last epoch. Recipe 9 measured the fit at a lowered step, and the scores' growth at the usual step of the
+last epoch but one. So the scores of 150,000 rows seemed to have grown 1.9 times. Cells have the mean probability less the top-1, over four drawn tables of ten categories.
+
+| Rows, classes | 5,000, 3 | 5,000, 10 | 30,000, 3 | 30,000, 10 | 30,000, 50 | 150,000, 2 |
+|---|---|---|---|---|---|---|
+| Release 0.6.0 | +0.2 | +2.5 | +0.4 | −2.4 | −7.1 | −1.1 |
+| Release 0.7.0 | −5.7 | −6.6 | −4.6 | −4.8 | −5.3 | −4.3 |
+| A quarter of the measuring step | −7.5 | −7.8 | −6.1 | −6.6 | −5.4 | −4.4 |
+| No correction for growth | −5.5 | −7.5 | −0.2 | −4.7 | −10.4 | +2.2 |
+| A quarter of the step, in both epochs | −4.7 | −6.5 | −2.7 | −3.7 | −2.8 | −0.3 |
+| **Half the step in both, and a smooth fall to the first** | −2.6 | −2.5 | +0.1 | −1.1 | −5.0 | +0.1 |
+
+A smaller step alone made it worse, because it freezes the noise of the epoch before. Lowering the last epoch's step too, to a ninth, cost up to 1.2 points of top-1. A fall to zero in all data cost `unicode-names`
+0.25 over 12 seeds, so data with few rows for each weight keeps its steps.

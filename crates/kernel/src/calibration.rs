@@ -31,6 +31,9 @@ const SCALE_RATIO: f64 = 1.75;
 const COMPRESSIONS: usize = 6;
 const FIRST_COMPRESSION: f64 = 0.15;
 
+/// A smaller compression changes no probability, and rounding would lose it in `1 + c·z`.
+const LEAST_COMPRESSION: f64 = 1e-9;
+
 /// The search tries this many points from each scale to the next, and a quarter as many between compressions.
 const POINTS_BETWEEN: usize = 16;
 
@@ -67,7 +70,7 @@ impl Calibration {
 /// gives that class these log-odds.
 pub fn lowering_of_best_score(log_odds: f64, odds_compression: f32) -> f64 {
     let (z, c) = (log_odds.min(LARGEST_LOG_ODDS), f64::from(odds_compression));
-    if z > 0.0 && c > 0.0 { z - ln(1.0 + c * z) / c } else { 0.0 }
+    if z > 0.0 && c >= LEAST_COMPRESSION { z - ln(1.0 + c * z) / c } else { 0.0 }
 }
 
 /// The scale that is this many candidates up from the least.
@@ -196,6 +199,13 @@ mod tests {
         let (fitted, _) = CandidateLosses::default().fit(USUAL);
         assert!((fitted.temperature - 1.3).abs() < 0.03, "{fitted:?}");
         assert!((fitted.odds_compression - 0.4).abs() < 0.06, "{fitted:?}");
+    }
+
+    #[test]
+    fn a_tiny_compression_is_as_good_as_none() {
+        for power in 7..45 {
+            assert!(lowering_of_best_score(5.0, 0.1_f32.powi(power)).abs() < 1e-5, "1e-{power}");
+        }
     }
 
     /// The losses of rows whose labels follow this calibration of their scores.
