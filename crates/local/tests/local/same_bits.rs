@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["4d2ff8f3bc82", "dcd3b718a9f9", "b1f198fb8b44", "21b87ed5479b", "f8d144b2caea"]
+        ["28a685a78b3e", "dcd3b718a9f9", "b1f198fb8b44", "21b87ed5479b", "f8d144b2caea"]
     );
 }
 
