@@ -73,6 +73,8 @@ pub struct Ingest {
     pub memory_bytes: u64,
     /// If the step has a name, the node keeps a [`crate::Receipt`] for it.
     pub name: Option<StepName>,
+    /// Tells apart the readings of a job's files that run side by side, and may each be of another version.
+    pub reading: u64,
 }
 
 /// Score a model on held-out rows.

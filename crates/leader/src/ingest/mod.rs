@@ -255,6 +255,13 @@ impl Ingest {
         self.pipeline()?.numbered().map(|(_, report)| report)
     }
 
+    /// A reading of the files as they are now, beside the job's own. Each needs another `number`.
+    pub fn beside_the_jobs(number: u64) -> Self {
+        let mut ingest = Self::new();
+        ingest.steps.reading = number;
+        ingest
+    }
+
     /// See [`StepScheduler::take_blocked`].
     pub fn take_blocked(&self) -> Option<BlockedStep> {
         self.steps.take_blocked()

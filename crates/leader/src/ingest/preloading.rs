@@ -104,7 +104,7 @@ impl Preloading {
         if memory_bytes <= cluster.tasks.free_memory_bytes(member) / 2 {
             let example_blocks = self.waiting.remove(&node).expect("they have just been seen");
             let step = Preload { schedule: cluster.locate(schedule), example_blocks, threads };
-            let task = Ingest { step: Box::new(step.into()), memory_bytes, name: None };
+            let task = Ingest { step: Box::new(step.into()), memory_bytes, name: None, reading: 0 };
             log_start::<Preload>(&node);
             self.running.insert(node.clone(), cluster.start(&node, task, memory_bytes));
         }

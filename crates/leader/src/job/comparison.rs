@@ -62,7 +62,7 @@ impl Job {
                 "the files of job {id} are being compared for {MAX_COMPARISONS} other submissions"
             )));
         }
-        let start = || (cluster.now, State::Reading(Box::new(Ingest::new())));
+        let start = || (cluster.now, State::Reading(Box::new(Ingest::beside_the_jobs(nonce))));
         let (asked_at, state) = self.comparisons.0.entry(nonce).or_insert_with(start);
         *asked_at = cluster.now;
         match state {

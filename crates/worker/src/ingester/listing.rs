@@ -10,7 +10,7 @@ use rotamax_runtime::{MAX_FRAME_BYTES, check_message_size};
 use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with};
 use rotamax_wire::{Failure, ListParts, SurveyFiles};
 
-use super::{StepContext, notes::current_job, parse::unreadable};
+use super::{StepContext, parse::unreadable};
 use crate::memory::Need;
 
 /// A listing only estimates its size. It is stopped at this much, and a shorter one is measured at its end.
@@ -43,7 +43,7 @@ async fn with_parts<T: Send + 'static>(
     finish: fn(Vec<Part>) -> Result<T>,
 ) -> Result<T, Failure> {
     let (machine, permit) = (cx.ingester.machine.clone(), Arc::clone(&cx.permit));
-    let (seen, job, listing) = (cx.ingester.seen_files.clone(), current_job(), step.clone());
+    let (seen, job, listing) = (cx.ingester.seen_files.clone(), cx.reading_id, step.clone());
     let work = move || {
         let ListParts { paths, rules, only, most_memory_bytes } = &listing;
         let was_barred = AtomicBool::new(false);

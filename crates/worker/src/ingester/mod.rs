@@ -40,7 +40,7 @@ pub(crate) use self::notes::IngestNotes;
 use self::{
     gathered::Gathered,
     notes::current_job,
-    seen_files::SeenFiles,
+    seen_files::{ReadingId, SeenFiles},
     source_threads::{SourceThreads, StallReports},
     sources::{Indexes, SPARE_READS, SourceReader},
 };
@@ -102,7 +102,7 @@ impl Ingester {
         task: Ingest,
         reports: Reports,
     ) -> Result<StepOutput, Failure> {
-        let output = self.run(token, *task.step, task.memory_bytes, reports).await?;
+        let output = self.run(token, *task.step, task.reading, task.memory_bytes, reports).await?;
         let Some(name) = task.name else { return Ok(output) };
         let receipt = Receipt { name, output };
         self.notes.keep(&receipt);
@@ -115,11 +115,13 @@ impl Ingester {
         &self,
         token: FencingToken,
         step: IngestStep,
+        reading_number: u64,
         memory_bytes: u64,
         reports: Reports,
     ) -> Result<StepOutput, Failure> {
+        let reading_id = (current_job(), reading_number);
         // A survey that ends while this step waits may be of other files.
-        let copies = self.seen_files.of(current_job());
+        let copies = self.seen_files.of(reading_id);
         let stalls = StallReports { token, reports };
         if let Some(path) = step.users_path() {
             self.source_threads.await_turn(path, &stalls).await?;
@@ -128,7 +130,8 @@ impl Ingester {
         let is_parsing_files = matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_))
             && step.users_path().is_some();
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
-        let cx = &StepContext { ingester: self, token, permit, stalls, reading, copies };
+        let cx =
+            &StepContext { ingester: self, token, permit, stalls, reading, reading_id, copies };
         match &step {
             IngestStep::ListParts(it) => output_of(it, listing::list(cx, it)).await,
             IngestStep::SurveyFiles(it) => output_of(it, listing::survey(cx, it)).await,
@@ -176,6 +179,7 @@ struct StepContext<'a> {
     stalls: StallReports,
     /// The thread through which the step's parser reads the user's files, if those may hang.
     reading: Option<Arc<ReadingThread>>,
+    reading_id: ReadingId,
     /// What this node may read in the place of the files that were listed.
     copies: Vec<OwnCopies>,
 }

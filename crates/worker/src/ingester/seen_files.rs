@@ -12,14 +12,17 @@ use rotamax_wire::{JobId, ListParts};
 /// Older sightings are dropped once all take more than one part in this many of the node's memory.
 const PARTS_OF_MEMORY: u64 = 128;
 
+/// A job, and the [number](rotamax_wire::Ingest::reading) of one reading of its files.
+pub(super) type ReadingId = (JobId, u64);
+
 struct Sighting {
-    job: JobId,
+    reading: ReadingId,
     /// A hash of the paths, which tells a job's training files from those of its validation.
     paths: Digest,
     copies: OwnCopies,
 }
 
-/// The latest sighting of each job's paths, oldest first. If one has been dropped for room, the node
+/// The latest sighting of each reading's paths, oldest first. If one has been dropped for room, the node
 /// refuses its copy, and the leader has it look again.
 pub(super) struct SeenFiles {
     sightings: Mutex<VecDeque<Sighting>>,
@@ -33,9 +36,9 @@ impl SeenFiles {
 
     /// Remembers the `parts` that `step` has found. The leader takes their contents for those of the files
     /// that were seen last, so it fails if a fixed input's contents have been read from any others.
-    pub fn note(&self, job: JobId, step: &ListParts, parts: &[Part]) -> Result<()> {
+    pub fn note(&self, reading: ReadingId, step: &ListParts, parts: &[Part]) -> Result<()> {
         let paths = Digest::of(step.paths.join("\0").as_bytes());
-        let is_same = |it: &Sighting| (it.job, it.paths) == (job, paths);
+        let is_same = |it: &Sighting| (it.reading, it.paths) == (reading, paths);
         as_metadata(|| {
             let copies = OwnCopies::of(parts.iter().filter_map(|it| it.version));
             let mut all = self.sightings.lock().unwrap();
@@ -44,7 +47,7 @@ impl SeenFiles {
                 return Err(Error::bad_input("the files changed while they were being read"));
             }
             all.retain(|it| !is_same(it));
-            all.push_back(Sighting { job, paths, copies });
+            all.push_back(Sighting { reading, paths, copies });
             let bytes_of = |it: &Sighting| size_of::<Sighting>() as u64 + it.copies.memory_bytes();
             let mut bytes: u64 = all.iter().map(bytes_of).sum();
             while bytes > self.most_bytes && all.len() > 1 {
@@ -54,9 +57,9 @@ impl SeenFiles {
         })
     }
 
-    /// The files that this node saw under each of a job's lists of paths.
-    pub fn of(&self, job: JobId) -> Vec<OwnCopies> {
+    /// The files that this node saw under each of a reading's lists of paths.
+    pub fn of(&self, reading: ReadingId) -> Vec<OwnCopies> {
         let all = self.sightings.lock().unwrap();
-        all.iter().filter(|it| it.job == job).map(|it| it.copies.clone()).collect()
+        all.iter().filter(|it| it.reading == reading).map(|it| it.copies.clone()).collect()
     }
 }

@@ -41,6 +41,7 @@ async fn gather(
             permit,
             stalls,
             reading: None,
+            reading_id: Default::default(),
             copies: Vec::new(),
         },
         Sources { list: 7, positions: 0..2, band_start: None, may_wait },
@@ -119,8 +120,10 @@ fn a_path_that_the_machine_does_not_allow_is_not_listed() {
             paths: vec![env!("CARGO_MANIFEST_DIR").to_owned()],
             ..ListParts::default()
         };
-        let failure =
-            ingester(&world.node("a")).run(token(1), step.into(), 0, unread()).await.unwrap_err();
+        let failure = ingester(&world.node("a"))
+            .run(token(1), step.into(), 0, 0, unread())
+            .await
+            .unwrap_err();
         assert_eq!(failure.error.kind, ErrorKind::Denied);
     });
 }
@@ -133,6 +136,7 @@ fn a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned() {
             ingester.run(
                 token(1),
                 ListParts { paths: vec!["/hung".into()], ..ListParts::default() }.into(),
+                0,
                 0,
                 unread(),
             )
@@ -183,7 +187,7 @@ fn an_upload_that_a_disk_has_changed_is_not_the_fault_of_the_job() {
             let piece = Piece::whole("a.svm", upload.bytes);
             let step = Parse { upload: Some(upload), ..parsing_of(piece) };
             let error =
-                ingester(&node).run(token(1), step.into(), 0, unread()).await.unwrap_err().error;
+                ingester(&node).run(token(1), step.into(), 0, 0, unread()).await.unwrap_err().error;
             assert!(
                 matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound),
                 "{error:?}"
@@ -232,7 +236,7 @@ fn a_step_reports_that_any_of_its_files_was_touched_after_they_were_listed() {
             let first = parsing_of(pieces.next().unwrap());
             let step = Parse { followers: pieces.map(|piece| (piece, None)).collect(), ..first };
             let output = ingester(&TestNode { shared, ..node })
-                .run(token(1), step.into(), 0, unread())
+                .run(token(1), step.into(), 0, 0, unread())
                 .await;
             let parsed = Parse::unwrap(output.unwrap()).unwrap();
             assert_eq!((parsed.rows, parsed.was_touched), (3, touched.is_some()), "{touched:?}");

@@ -375,7 +375,7 @@ impl Parts {
             worker.hold = Some((
                 cluster.start(
                     node,
-                    Ingest { step, name: None, memory_bytes: holding_bytes },
+                    Ingest { step, name: None, memory_bytes: holding_bytes, reading: 0 },
                     holding_bytes,
                 ),
                 cluster.now,

@@ -44,6 +44,8 @@ pub(super) struct Picked {
 pub(super) struct StepScheduler {
     /// What the steps' failures have shown.
     pub faults: Faults,
+    /// See [`Ingest::reading`].
+    pub reading: u64,
     readers: ReaderSet,
     /// See [`Self::take_output_faults`].
     output_faults: Vec<Fault>,
@@ -83,6 +85,7 @@ impl StepScheduler {
     pub fn new(is_admitted: bool) -> Self {
         Self {
             faults: Faults::new(is_admitted),
+            reading: 0,
             readers: ReaderSet::default(),
             output_faults: Vec::new(),
             blocked: RefCell::default(),
@@ -318,7 +321,7 @@ impl StepScheduler {
         }
         let is_watched = name.is_some() && !is_large(cluster) && !is_bypassed(cluster, &on.node);
         slot.watched_since = is_watched.then_some(cluster.now);
-        let task = Ingest { step: Box::new(step), memory_bytes, name };
+        let task = Ingest { step: Box::new(step), memory_bytes, name, reading: self.reading };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }
 

@@ -118,7 +118,12 @@ impl StepScheduler {
         let has_memory = cluster.tasks.free_memory_bytes(member) >= memory_bytes;
         if has_memory || cluster.tasks.takes_turn(member, memory_bytes, false) {
             super::log_start::<S>(node);
-            let task = Ingest { step: Box::new(step().into()), memory_bytes, name: None };
+            let task = Ingest {
+                step: Box::new(step().into()),
+                memory_bytes,
+                name: None,
+                reading: self.reading,
+            };
             slot.task = Some(cluster.start(node, task, memory_bytes));
         }
     }
