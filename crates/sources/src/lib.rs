@@ -31,6 +31,7 @@ pub use read::{
     label_map_file::read_label_map,
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
+    mounts::{is_unmounted, note_if_unmounted},
     part::{
         Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with, share_format,
     },

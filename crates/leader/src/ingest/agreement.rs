@@ -5,7 +5,10 @@
 //! hash of all their bytes. A node that finds nothing, as when its volume is not mounted, has no say.
 //! One that sees the files and refuses them refuses the job.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_sources::Survey;
@@ -17,7 +20,8 @@ use crate::cluster::Cluster;
 /// Once half of the nodes have answered, the others get this many times as long as that took, and as
 /// many failure timeouts. One whose file system hangs is then treated as one that is down.
 const PATIENCE_FOR_STRAGGLERS: u32 = 4;
-/// If no node sees an admitted job's files, machines get this many failure timeouts to return or to mount them.
+/// If no node sees an admitted job's files and nothing points to an outage, machines still get this many
+/// failure timeouts to return or to mount them.
 pub(super) const TIMEOUTS_FOR_A_MOUNT: u32 = 10;
 
 /// What the nodes' answers so far allow.
@@ -35,6 +39,9 @@ pub(super) struct Agreement {
     surveys: Surveys,
     began_at: Option<Duration>,
     stragglers_due_at: Option<Duration>,
+    /// The same, for the hashes of the copies' contents.
+    hashes_due_at: Option<Duration>,
+    outage_seen_at: Option<Duration>,
     /// What each node saw at first, if they did not all see the same.
     first_looks: Option<BTreeMap<NodeName, Digest>>,
     /// Whether the files kept changing, so that the nodes have yet to agree on those of one listing.
@@ -77,12 +84,18 @@ impl Agreement {
         let has_heard_enough = self.has_heard_enough(cx.cluster);
         let is_fixed = |survey: &Survey| fixed.and_then(|fixed| fixed.has_same_bytes_as(survey));
         let found = self.surveys.found().filter(|(_, it)| is_fixed(it) != Some(false));
-        let found = Vec::from_iter(found.map(|(node, survey)| (node.clone(), survey)));
+        let mut found = Vec::from_iter(found.map(|(node, survey)| (node.clone(), survey)));
         let proven = found.iter().filter(|(_, it)| is_fixed(it) == Some(true));
         if proven.clone().next().is_some() {
             return Ok(Verdict::ListOn(proven.map(|(node, _)| node.clone()).collect()));
         } else if !has_heard_enough {
             return Ok(Verdict::Pending);
+        }
+        let hashed = found.iter().filter(|(_, it)| it.contents.is_some()).count();
+        if hashed > 0
+            && is_wait_over(cx.cluster, self.began_at, &mut self.hashes_due_at, hashed, found.len())
+        {
+            found.retain(|(_, it)| it.contents.is_some());
         }
         let Some(fullest) = found.iter().max_by_key(|(_, it)| it.files) else {
             return if fixed.is_some() { Ok(self.await_files(cx)) } else { self.judge_failures() };
@@ -102,6 +115,14 @@ impl Agreement {
             *unproven = Some(fullest.1.looks);
             return Ok(Verdict::Pending);
         }
+        if fixed.is_none() && Self::are_too_few(cx.cluster, &found) {
+            let down = cx.cluster.members.note_on_those_down();
+            cx.waiting_for =
+                Some(format!("more machines, whose copies of its files may differ{down}"));
+            // The machines that return need their time to answer.
+            (self.began_at, self.stragglers_due_at, self.hashes_due_at) = (None, None, None);
+            return Ok(Verdict::Pending);
+        }
         Ok(Verdict::ListOn(found.into_iter().map(|(node, _)| node).collect()))
     }
 
@@ -112,21 +133,39 @@ impl Agreement {
     }
 
     fn has_heard_enough(&mut self, cluster: &Cluster) -> bool {
-        let (now, nodes) = (cluster.now, cluster.members.up_count());
-        let taken = now - *self.began_at.get_or_insert(now);
+        self.began_at.get_or_insert(cluster.now);
         let heard = self.surveys.answers().filter(|(_, answer)| answer.is_some()).count();
-        let due_at = now + PATIENCE_FOR_STRAGGLERS * (taken + cluster.timeouts.failure_timeout);
-        heard == nodes
-            || (2 * heard >= nodes && now >= *self.stragglers_due_at.get_or_insert(due_at))
+        is_wait_over(
+            cluster,
+            self.began_at,
+            &mut self.stragglers_due_at,
+            heard,
+            cluster.members.up_count(),
+        )
+    }
+
+    /// Whether too many machines are down for the copies that were `found` to speak for all, as when the first
+    /// is back from a power cut. Files that two machines share are nobody's own copy.
+    fn are_too_few(cluster: &Cluster, found: &[(NodeName, Survey)]) -> bool {
+        let members = &cluster.members;
+        let hosts_up = BTreeSet::from_iter(members.up().map(|it| &it.spec.host));
+        let unheard = members.iter().filter(|it| !hosts_up.contains(&it.spec.host));
+        let copies = BTreeSet::from_iter(found.iter().map(|(_, it)| it.stamps));
+        let views = BTreeSet::from_iter(
+            found.iter().map(|(node, it)| (it.stamps, &members[node].spec.host)),
+        );
+        2 * unheard.count() >= members.len() && views.len() == copies.len()
     }
 
     /// No node that is up has an admitted job's files.
     fn await_files(&mut self, cx: &mut Context) -> Verdict {
         let (now, timeout) = (cx.cluster.now, cx.cluster.timeouts.failure_timeout);
         let have_all_looked = self.surveys.found().count() == cx.cluster.members.len();
-        if have_all_looked
-            || self.began_at.is_some_and(|it| now >= it + TIMEOUTS_FOR_A_MOUNT * timeout)
-        {
+        if self.surveys.show_an_outage(cx) {
+            self.outage_seen_at = Some(now);
+        }
+        let since = self.outage_seen_at.or(self.began_at);
+        if have_all_looked || since.is_some_and(|it| now >= it + TIMEOUTS_FOR_A_MOUNT * timeout) {
             return Verdict::Changed;
         }
         self.surveys.forget(|_, answered_at| now >= answered_at + timeout);
@@ -181,4 +220,18 @@ impl Agreement {
              again once nothing is writing to them"
         )))
     }
+}
+
+/// Whether all `nodes` have been `heard`, or the rest have had their time. It sets `due_at` once half have.
+fn is_wait_over(
+    cluster: &Cluster,
+    began_at: Option<Duration>,
+    due_at: &mut Option<Duration>,
+    heard: usize,
+    nodes: usize,
+) -> bool {
+    let taken = began_at.map_or(Duration::ZERO, |it| cluster.now - it);
+    let patience = PATIENCE_FOR_STRAGGLERS * (taken + cluster.timeouts.failure_timeout);
+    heard == nodes
+        || (2 * heard >= nodes && cluster.now >= *due_at.get_or_insert(cluster.now + patience))
 }

@@ -4,13 +4,14 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
 use rotamax_planner::slice_budget_bytes;
 use rotamax_sources::{
     DataSource, FileVersion, ListingRules, Part, Piece, Survey, compare_names, cut_pieces,
-    is_s3_address, share_format,
+    is_s3_address, is_unmounted, share_format,
 };
 use rotamax_wire::{Cutting, FileNames, FixedInput, ListParts, NodeName, Source, StepName};
 
@@ -42,6 +43,8 @@ const USUAL_JOINED_FILES: usize = 128;
 const MOST_JOINED_FILES: usize = 4096;
 /// A listing may take this much however small or many the nodes are, since a table's footer needs most of it.
 const LEAST_LISTING_BYTES: u64 = 5 << 20;
+/// While local parts are missing, the nodes look again after this many failure timeouts.
+const TIMEOUTS_BETWEEN_SEARCHES: u32 = 2;
 
 /// Finds a job's files.
 #[derive(Default)]
@@ -49,12 +52,17 @@ pub(super) struct Listing {
     /// If every node can read the files, one node lists them, once all agree on what they are.
     agreement: Agreement,
     shared: Slot<ListParts>,
+    lister: Option<NodeName>,
     /// The tables' versions in a listing on which the nodes have yet to agree.
     provisional_versions: BTreeMap<String, u64>,
     /// If each machine has its own files, every node lists those that it can see.
     local: BTreeMap<NodeName, Slot<ListParts>>,
     /// The nodes that could not list their files, with their reasons. They contribute nothing.
     refusals: BTreeMap<NodeName, Error>,
+    /// When an admitted job's local parts were first found to be too few, and when the nodes last began to look.
+    lack_of_parts: Option<[Duration; 2]>,
+    /// What the job last waited for, which the status shows while the nodes look again.
+    awaited: Option<String>,
     /// Where the files are, once the nodes have listed them.
     pub sources: Option<Vec<DataSource>>,
     /// If it is set, every other file is left out.
@@ -97,9 +105,10 @@ impl FoundFiles {
     }
 }
 
+/// With local parts, each machine may have a table of its own at one address. The oldest version is kept.
 fn table_versions<'a>(parts: impl Iterator<Item = &'a Part>) -> BTreeMap<String, u64> {
     let tables = BTreeSet::from_iter(parts.filter_map(|it| it.table.as_ref()));
-    tables.into_iter().take(FixedInput::MOST_TABLES).cloned().collect()
+    tables.into_iter().take(FixedInput::MOST_TABLES).rev().cloned().collect()
 }
 
 impl Listing {
@@ -157,11 +166,11 @@ impl Listing {
     fn fix(&mut self, cx: &Context, files: &[(Part, Origin)]) {
         let (parts, source) = (files.iter().map(|(part, _)| part), &cx.submission.source);
         let is_shared = matches!(source, Source::Shared(_));
-        let (surveys, survey) =
+        let (mut surveys, survey) =
             (std::mem::take(&mut self.agreement).into_surveys(), Survey::of(parts.clone()));
         let survey = Survey { contents: surveys.contents_of(&survey), ..survey };
-        // With local parts, each machine may have a table of its own at one address.
-        let table_versions = table_versions(parts.clone().filter(|_| is_shared));
+        self.lister.iter().for_each(|node| surveys.note_listing(node, survey, cx.cluster.now));
+        let table_versions = table_versions(parts.clone());
         self.input = Some(FixedInput { survey, table_versions });
         self.only = Some(FileNames::of(parts.map(|part| &*part.name)));
         if is_shared && !is_all_in_s3(source) {
@@ -186,6 +195,7 @@ impl Listing {
                 table_versions: self
                     .input
                     .as_ref()
+                    .filter(|_| self.only.is_some() || matches!(source, Source::Shared(_)))
                     .map_or(&self.provisional_versions, |it| &it.table_versions)
                     .clone(),
             },
@@ -233,6 +243,7 @@ impl Listing {
             Verdict::Pending => {}
             Verdict::ListOn(nodes) => {
                 if let Some(on) = cx.steps.pick(cx.cluster, &nodes, 0) {
+                    self.lister = Some(on.node.clone());
                     cx.steps.start(cx.cluster, &mut self.shared, on, step);
                 }
             }
@@ -311,6 +322,7 @@ impl Listing {
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
         if !self.ask_every_node(cx, is_admitted)? {
+            cx.waiting_for = self.awaited.clone().or(cx.waiting_for.take());
             return Ok(None);
         }
         self.adopt(cx.cluster);
@@ -341,7 +353,24 @@ impl Listing {
                  `rotamax cluster forget {node}`"
             )
         });
-        if let Some(unheard) = down.or(absent).filter(|_| parts.len() < expected) {
+        let [lacking_since, looked_at] = *self.lack_of_parts.get_or_insert([cx.cluster.now; 2]);
+        let (now, timeouts) = (cx.cluster.now, cx.cluster.timeouts);
+        // A machine that never had any parts may have an empty folder too, so this wait must end.
+        let may_mount =
+            is_admitted && cx.steps.awaits_files && now < lacking_since + timeouts.forget;
+        let unmounted = self.refusals.iter().find(|(_, error)| may_mount && is_unmounted(error));
+        let unmounted =
+            unmounted.map(|(node, _)| format!("{node}, whose volume may have the missing parts"));
+        if let Some(unheard) = down.or(absent).or(unmounted).filter(|_| parts.len() < expected) {
+            // The volume may be mounted, or the parts copied to another machine, at any time.
+            if is_admitted
+                && now >= looked_at + TIMEOUTS_BETWEEN_SEARCHES * timeouts.failure_timeout
+            {
+                self.local.retain(|node, _| !members.is_up(node));
+                self.refusals.retain(|node, _| !members.is_up(node));
+                self.lack_of_parts = Some([lacking_since, now]);
+            }
+            self.awaited = Some(unheard.clone());
             cx.waiting_for = Some(unheard);
             return Ok(None);
         }

@@ -255,6 +255,13 @@ impl Ingest {
         self.pipeline()?.numbered().map(|(_, report)| report)
     }
 
+    /// A second reading, for a job that has lost stored rows. See [`StepScheduler::awaits_files`].
+    pub fn again() -> Self {
+        let mut ingest = Self::new();
+        ingest.steps.awaits_files = false;
+        ingest
+    }
+
     /// A reading of the files as they are now, beside the job's own. Each needs another `number`.
     pub fn beside_the_jobs(number: u64) -> Self {
         let mut ingest = Self::new();

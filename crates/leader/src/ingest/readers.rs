@@ -69,7 +69,7 @@ impl Readers {
         surveys.ask(cx, &self.listing, |it| !unproven.is_empty() && it.looks == input.looks);
         cx.steps.set_readers(readers);
 
-        if !readers.is_empty() || !cx.cluster.members.are_all_up() {
+        if !readers.is_empty() || !cx.cluster.members.are_all_up() || surveys.show_an_outage(cx) {
             self.has_had_none_since = None;
         } else if now
             >= *self.has_had_none_since.get_or_insert(now) + TIMEOUTS_FOR_A_MOUNT * timeout

@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Digest, Result};
-use rotamax_sources::{ListingRules, Survey};
+use rotamax_base::{Digest, ErrorKind, Result};
+use rotamax_sources::{ListingRules, Survey, is_unmounted};
 use rotamax_wire::{ListParts, NodeName, SurveyFiles};
 
 use super::{Context, steps::Slot};
@@ -114,6 +114,29 @@ impl Surveys {
         for (_, inquiry) in self.nodes.iter_mut().filter(|(node, _)| nodes.contains(node)) {
             (inquiry.slot, inquiry.answer) = Default::default();
         }
+    }
+
+    /// Takes a node's listing for its answer, which is older.
+    pub fn note_listing(&mut self, node: &NodeName, listed: Survey, now: Duration) {
+        if let Some(inquiry) = self.nodes.get_mut(node) {
+            (inquiry.slot, inquiry.answer) = (Slot::default(), Some((Ok(listed), now)));
+        }
+    }
+
+    /// Whether no node sees any of the files, and an outage can explain that. A machine may be down, a
+    /// volume not mounted, or a file server failing.
+    pub fn show_an_outage(&self, cx: &Context) -> bool {
+        let mut errors = self.nodes.values().filter_map(|it| it.answer.as_ref()?.0.as_ref().err());
+        let is_volume_away = errors.any(|it| {
+            is_unmounted(it)
+                || !matches!(
+                    it.kind,
+                    ErrorKind::BadInput | ErrorKind::NotFound | ErrorKind::NoCapacity
+                )
+        });
+        cx.steps.awaits_files
+            && self.found().next().is_none()
+            && (is_volume_away || !cx.cluster.members.are_all_up())
     }
 
     /// Whether a node is still to answer.

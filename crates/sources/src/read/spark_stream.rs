@@ -48,11 +48,17 @@ pub(super) fn read<R: Read>(
     search: &Search,
 ) -> Result<Snapshot> {
     let batches = log.iter().filter_map(|name| name.trim_end_matches(COMPACT).parse().ok());
-    let last = search.rules.table_versions.get(table).copied().or(batches.max()).unwrap_or(0);
-    let compacted = log.iter().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
-    let compacted = compacted.filter(|&batch| batch <= last).max();
-    let mut snapshot = Snapshot::new(Lakehouse::SparkStream, table, last);
-    for batch in compacted.unwrap_or(0)..=last {
+    let version = search.rules.table_versions.get(table).copied().or(batches.max()).unwrap_or(0);
+    let compactions = log.iter().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
+    let mut compacted = compactions.clone().filter(|&batch| batch <= version).max();
+    let mut later_batches = compacted.map_or(0, |it| it + 1)..=version;
+    if !later_batches.all(|batch| log.contains(&batch.to_string())) {
+        // Spark deletes old entries. A later compaction still lists their files, among others that `search` leaves out.
+        compacted = compactions.filter(|&batch| batch > version).min().or(compacted);
+    }
+    let mut snapshot = Snapshot::new(Lakehouse::SparkStream, table, version);
+    let first = compacted.unwrap_or(0);
+    for batch in first..=version.max(first) {
         let name = format!("{batch}{}", if compacted == Some(batch) { COMPACT } else { "" });
         if !log.contains(&name) {
             return Err(snapshot.problem(format_args!("its _spark_metadata lacks batch {batch}")));

@@ -16,6 +16,7 @@ use crate::{
         access::FileAccess,
         delta,
         lakehouse::Lakehouse,
+        mounts::UNMOUNTED,
         partition_values::PartitionValues,
         read_log::{LoggedFile, ReadLog},
         s3,
@@ -425,7 +426,7 @@ fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
 
 /// Whether a listing has failed because this machine does not see the files, and not for what they are.
 pub fn is_out_of_sight(error: &Error) -> bool {
-    [NO_SUCH_FILE, DENIED, NO_DATA_FILES].iter().any(|it| error.message.ends_with(it))
+    [NO_SUCH_FILE, DENIED, NO_DATA_FILES, UNMOUNTED].iter().any(|it| error.message.ends_with(it))
 }
 
 fn changed() -> Error {

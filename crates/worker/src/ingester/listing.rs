@@ -7,7 +7,7 @@ use std::sync::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_runtime::{MAX_FRAME_BYTES, check_message_size};
-use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with};
+use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with, note_if_unmounted};
 use rotamax_wire::{Failure, ListParts, SurveyFiles};
 
 use super::{StepContext, parse::unreadable};
@@ -62,6 +62,7 @@ async fn with_parts<T: Send + 'static>(
                 && (was_barred.load(Relaxed) || is_out_of_sight(&error))
             {
                 error.kind = unseen;
+                return note_if_unmounted(error, paths, &access);
             }
             error
         })?)

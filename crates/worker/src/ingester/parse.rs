@@ -9,7 +9,10 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_ingest::{
     Chunk, ExcessSearch, FeatureChoice, Parser, PieceSize, SHORT_NAME_BYTES, listed_terms,
 };
-use rotamax_sources::{Holding, OwnCopies, Piece, ReadingThread, StoredBytes};
+use rotamax_sources::{
+    Holding, OpenFile, OwnCopies, Piece, ReadingThread, StoredBytes, is_out_of_sight,
+    note_if_unmounted,
+};
 use rotamax_wire::{
     Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, StoredChunk,
     StoredCopy, StoredSummary,
@@ -58,6 +61,27 @@ struct Parsing {
 /// Marks a missing file as the user's mistake, so that the leader does not try the step again.
 pub(super) fn unreadable(error: Error) -> Error {
     if error.kind == ErrorKind::NotFound { Error::bad_input(error) } else { error }
+}
+
+/// Opens a piece's file, as far as clients may have this node read it. It does so on `thread`, if there is one.
+pub(super) fn open_users_file(
+    piece: &Piece,
+    machine: &Arc<dyn Machine>,
+    thread: Option<&Arc<ReadingThread>>,
+    copies: &[OwnCopies],
+) -> Result<OpenFile> {
+    let machine = machine.clone();
+    let access = move |name: &str| {
+        machine.readable(name).map_err(|error| match is_out_of_sight(&error) {
+            true => note_if_unmounted(error, &[name], &|folder| machine.readable(folder)),
+            false => error,
+        })
+    };
+    let file = match thread {
+        Some(thread) => piece.open_file_on(thread, access, copies),
+        None => piece.open_file_through(&access, copies),
+    };
+    file.map_err(unreadable)
 }
 
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
@@ -207,13 +231,7 @@ impl Parsing {
             self.permit.set(Need::Fixed, READER_BYTES)?;
             return Parser::within(self.permit.clone(), piece, upload, options);
         }
-        let machine = self.machine.clone();
-        let access = move |name: &str| machine.readable(name);
-        let file = match &self.reading {
-            Some(thread) => piece.open_file_on(thread, access, &self.copies),
-            None => piece.open_file_through(&access, &self.copies),
-        };
-        let file = file.map_err(unreadable)?;
+        let file = open_users_file(piece, &self.machine, self.reading.as_ref(), &self.copies)?;
         // Opening may hang, and until then nothing has been allocated.
         self.permit.set(Need::Fixed, READER_BYTES)?;
         Parser::of_file(self.permit.clone(), piece, file, options).map_err(unreadable)

@@ -7,8 +7,9 @@ mod slot;
 
 use std::{cell::RefCell, ops::Range};
 
-use rotamax_base::{JobScope, Result, Variant};
+use rotamax_base::{ErrorKind, JobScope, Result, Variant};
 use rotamax_planner::task_budget_bytes;
+use rotamax_sources::is_unmounted;
 use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, StepName};
 
 pub(crate) use self::blocked::BlockedStep;
@@ -46,6 +47,9 @@ pub(super) struct StepScheduler {
     pub faults: Faults,
     /// See [`Ingest::reading`].
     pub reading: u64,
+    /// Whether files that are out of sight are waited for, for as long as an outage can explain that. A second
+    /// reading does not wait, because its files may have been deleted, and it is tried again later.
+    pub awaits_files: bool,
     readers: ReaderSet,
     /// See [`Self::take_output_faults`].
     output_faults: Vec<Fault>,
@@ -86,6 +90,7 @@ impl StepScheduler {
         Self {
             faults: Faults::new(is_admitted),
             reading: 0,
+            awaits_files: true,
             readers: ReaderSet::default(),
             output_faults: Vec::new(),
             blocked: RefCell::default(),
@@ -371,7 +376,14 @@ impl StepScheduler {
             {
                 return Ok(false);
             }
-            Err(fault) => return self.faults.record(cluster, &fault, slot.faults).map(|()| false),
+            Err(mut fault) => {
+                // Only a step that reads listed files knows that they were there.
+                let reads_files = slot.refused_by.is_some();
+                if reads_files && self.awaits_files && is_unmounted(&fault.failure.error) {
+                    fault.failure.error.kind = ErrorKind::Unavailable;
+                }
+                return self.faults.record(cluster, &fault, slot.faults).map(|()| false);
+            }
         }
         self.faults.note_success();
         Ok(true)

@@ -33,12 +33,11 @@ pub(super) fn read<R: Read>(
     open: impl Fn(&str) -> Result<R>,
     search: &Search,
 ) -> Result<Snapshot> {
-    let newest = log.iter().filter_map(|name| version_shown_by(name)).max();
-    let version = search.rules.table_versions.get(table).copied().or(newest).unwrap_or(0);
+    let (version, last) = versions_to_read(table, log, search);
     let snapshot = Snapshot::new(Lakehouse::Delta, table, version);
-    let mut replay = Replay { snapshot, protocol: None, metadata: None };
+    let mut replay = Replay { snapshot, protocol: None, metadata: None, only_adds: false };
     let (first_commit, checkpoint) = newest_checkpoint(log, version).unwrap_or_default();
-    let commits = (first_commit..=version).map(|it| format!("{it:0VERSION_DIGITS$}.json"));
+    let commits = (first_commit..=last).map(|it| format!("{it:0VERSION_DIGITS$}.json"));
     for name in checkpoint.into_iter().chain(commits) {
         if !log.contains(&name) {
             let is_v2 = |name: &String| name.contains(".checkpoint.") && name.contains('-');
@@ -47,6 +46,7 @@ pub(super) fn read<R: Read>(
                 false => replay.snapshot.problem(format_args!("its log lacks {name}")),
             });
         }
+        replay.only_adds = version_shown_by(&name) > Some(version);
         let applied = open(&name).and_then(|file| match name.ends_with(".json") {
             true => actions::read_commit(file, search, |action| replay.apply(action, search)),
             false => actions::read_checkpoint(file, |action| replay.apply(action, search)),
@@ -56,11 +56,29 @@ pub(super) fn read<R: Read>(
     replay.finish()
 }
 
+/// The first and the last version whose files are listed. They differ only for a machine's own table, which
+/// may have been at any version since the pinned one. `search` then knows the wanted files by their names.
+fn versions_to_read(table: &str, log: &BTreeSet<String>, search: &Search) -> (u64, u64) {
+    let mut versions = log.iter().filter_map(|name| version_shown_by(name));
+    let newest = versions.clone().max().unwrap_or(0);
+    match search.rules.table_versions.get(table) {
+        None => (newest, newest),
+        Some(&pinned) if search.rules.may_lack_paths => {
+            let is_whole = versions.clone().min() == Some(0);
+            let can_read = |version| is_whole || newest_checkpoint(log, version).is_some();
+            (versions.find(|&it| it >= pinned && can_read(it)).unwrap_or(newest), newest)
+        }
+        Some(&pinned) => (pinned, pinned),
+    }
+}
+
 /// The state of a table, as far as its log has been applied.
 struct Replay {
     snapshot: Snapshot,
     protocol: Option<Protocol>,
     metadata: Option<Metadata>,
+    /// Whether the commits are past the wanted version, so that they take no file and no row away.
+    only_adds: bool,
 }
 
 impl Replay {
@@ -70,13 +88,16 @@ impl Replay {
         self.protocol = protocol.map(|it| *it).or(self.protocol.take());
         self.metadata = metadata.map(|it| *it).or(self.metadata.take());
         if let Some(FileAction { path, .. }) = remove.as_deref()
+            && !self.only_adds
             && !self.snapshot.remove(&decoded(path), search)
             && is_outside(path)
         {
             // A table can be reached by many addresses, so this may be any of the present files.
             self.snapshot.files_mut().for_each(|file| file.needs = Some(ABSOLUTE_ADDRESS));
         }
-        let Some(add) = add else { return Ok(()) };
+        let Some(add) = add.filter(|it| !self.only_adds || it.deletion_vector.is_none()) else {
+            return Ok(());
+        };
         let needs = [
             (add.deletion_vector.is_some(), "a deletion vector"),
             (is_outside(&add.path), ABSOLUTE_ADDRESS),
@@ -90,7 +111,7 @@ impl Replay {
 
     /// Fails if the table needs a feature that is not read.
     fn finish(self) -> Result<Snapshot> {
-        let Self { mut snapshot, protocol, metadata } = self;
+        let Self { mut snapshot, protocol, metadata, .. } = self;
         let (Some(protocol), Some(metadata)) = (protocol, metadata) else {
             return Err(snapshot.problem("its log has no protocol or no metadata"));
         };

@@ -18,7 +18,10 @@ use rotamax_wire::{
 };
 
 pub(super) use self::held::{HeldModels, hold};
-use super::{StepContext, parse::unreadable};
+use super::{
+    StepContext,
+    parse::{open_users_file, unreadable},
+};
 use crate::memory::Need;
 
 /// Runs [`CheckOutside`].
@@ -175,13 +178,7 @@ fn opener(cx: &StepContext<'_>) -> OpenPiece {
     let (machine, reading) = (cx.ingester.machine.clone(), cx.reading.clone());
     let copies = cx.copies.clone();
     Box::new(move |piece| {
-        let machine = machine.clone();
-        let access = move |name: &str| machine.readable(name);
-        let file = match &reading {
-            Some(thread) => piece.open_file_on(thread, access, &copies),
-            None => piece.open_file_through(&access, &copies),
-        };
-        file.map(Origin::File).map_err(unreadable)
+        open_users_file(piece, &machine, reading.as_ref(), &copies).map(Origin::File)
     })
 }
 
