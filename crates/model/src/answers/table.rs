@@ -17,6 +17,7 @@ use rotamax_sources::RowId;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    ids::{IdType, SeenIds, WrittenIds},
     parquet_file::{ParquetFile, parquet_failure},
     waiting_groups::WaitingGroups,
 };
@@ -60,57 +61,6 @@ impl AnswerColumns {
         match self.ids.iter().enumerate().find(|&(place, id)| self.ids[..place].contains(id)) {
             Some((_, id)) => Err(Error::bad_input(format!("--id-column `{id}` is given twice"))),
             None => Ok(()),
-        }
-    }
-}
-
-/// The type of an id column in Parquet. Parts whose ids have different ones all take the greatest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum IdType {
-    /// Integers of 64 bits.
-    Signed,
-    /// The same without a sign.
-    Unsigned,
-    /// UTF-8 text.
-    Text,
-}
-
-/// What has become of one id column in a table.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WrittenIds {
-    /// The type that the file has.
-    pub written: IdType,
-    /// The type that its first ids have, unless all are null.
-    pub found: Option<IdType>,
-}
-
-impl IdType {
-    /// Returns the type that the ids' own column has, if that can hold them all.
-    fn of(ids: &[RowId]) -> Self {
-        let is_own = |kind: Self, id: &RowId| {
-            matches!(
-                (kind, id),
-                (Self::Signed, RowId::Signed(_)) | (Self::Unsigned, RowId::Unsigned(_))
-            )
-        };
-        let suits = |&kind: &Self| {
-            ids.iter().any(|id| is_own(kind, id)) && ids.iter().all(|id| kind.bits_of(id).is_ok())
-        };
-        [Self::Signed, Self::Unsigned].into_iter().find(suits).unwrap_or(Self::Text)
-    }
-
-    /// Returns an id as Parquet stores it in a column of integers.
-    fn bits_of(self, id: &RowId) -> Result<Option<i64>> {
-        match *id {
-            _ if id.is_missing() => Ok(None),
-            RowId::Signed(Some(it)) if self == Self::Signed || it >= 0 => Ok(Some(it)),
-            RowId::Unsigned(Some(it)) if self == Self::Unsigned || it.cast_signed() >= 0 => {
-                Ok(Some(it.cast_signed()))
-            }
-            _ => Err(Error::bad_input(format!(
-                "the id `{}` does not fit the type of the earlier ids; write a .csv file instead",
-                String::from_utf8_lossy(&id.to_bytes())
-            ))),
         }
     }
 }
@@ -163,7 +113,7 @@ impl AnswerTable {
                 waits_for_types: true,
                 waiting: None,
                 given_types: None,
-                found_types: vec![None; columns.ids.len()],
+                seen_ids: vec![SeenIds::default(); columns.ids.len()],
                 ids: vec![Vec::new(); columns.ids.len()],
                 pairs: columns.pairs().map(|_| Pairs::default()).collect(),
             })),
@@ -220,7 +170,7 @@ impl AnswerTable {
                 parquet.waits_for_types = false;
                 parquet.write_group(&self.columns)?;
                 let (writer, types) = parquet.writer.expect("a group has been written");
-                let types = types.into_iter().zip(parquet.found_types);
+                let types = types.into_iter().zip(parquet.seen_ids.iter().map(|it| it.kind));
                 let types = types.map(|(written, found)| WrittenIds { written, found }).collect();
                 writer.finish().map(|()| types)
             }
@@ -237,7 +187,7 @@ struct Parquet {
     waits_for_types: bool,
     waiting: Option<WaitingGroups>,
     given_types: Option<Vec<IdType>>,
-    found_types: Vec<Option<IdType>>,
+    seen_ids: Vec<SeenIds>,
     /// The columns of the next row group.
     ids: Vec<Vec<RowId>>,
     pairs: Vec<Pairs>,
@@ -297,13 +247,15 @@ impl Parquet {
     }
 
     fn write_group(&mut self, columns: &AnswerColumns) -> Result<()> {
-        for (found, ids) in self.found_types.iter_mut().zip(&self.ids) {
-            if found.is_none() && ids.iter().any(|id| *id != RowId::Missing) {
-                *found = Some(IdType::of(ids));
+        self.seen_ids.iter_mut().zip(&self.ids).for_each(|(seen, ids)| seen.add(ids));
+        // Nobody writes a table again whose types were given.
+        for (kind, ids) in self.given_types.iter().flatten().zip(&self.ids) {
+            if *kind != IdType::Text {
+                ids.iter().try_for_each(|id| kind.bits_of(id).map(drop))?;
             }
         }
         self.text_bytes = 0;
-        if self.waits_for_types && self.found_types.contains(&None) {
+        if self.waits_for_types && self.seen_ids.iter().any(|it| it.kind.is_none()) {
             let waiting = self.waiting.take().map_or_else(WaitingGroups::new, Ok)?;
             self.waiting.insert(waiting).push(&(&self.ids, &self.pairs))?;
             self.ids.iter_mut().for_each(Vec::clear);
@@ -311,8 +263,8 @@ impl Parquet {
             return Ok(());
         }
         if let Some(file) = self.file.take() {
-            let found = self.found_types.iter().map(|it| it.unwrap_or(IdType::Text));
-            let types = self.given_types.take().unwrap_or_else(|| found.collect());
+            let found = self.seen_ids.iter().map(|it| it.kind.unwrap_or(IdType::Text));
+            let types = self.given_types.clone().unwrap_or_else(|| found.collect());
             let schema = Self::schema(columns, &types).map_err(parquet_failure)?;
             let notes = std::mem::take(&mut self.notes);
             self.writer = Some((ParquetFile::new(file, schema, notes)?, types));
@@ -341,7 +293,10 @@ impl Parquet {
                 |id: RowId| Ok((!id.is_missing()).then_some(id.to_text()?.into_bytes().into()));
             match kind {
                 IdType::Text => write_column::<ByteArrayType>(group, ids.drain(..).map(text))?,
-                _ => write_column::<Int64Type>(group, ids.drain(..).map(|id| kind.bits_of(&id)))?,
+                _ => write_column::<Int64Type>(
+                    group,
+                    ids.drain(..).map(|id| kind.bits_of(&id).or(Ok(None))),
+                )?,
             }
         }
         for Pairs { text, rows } in pairs {

@@ -2,13 +2,17 @@
 
 mod printer;
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::File,
+    io::Seek,
+    path::{Path, PathBuf},
+};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::RowReader;
 use rotamax_model::{
-    Abstention, AnswerColumns, AnswerTable, Batch, Batches, PredictionReport, Predictions,
-    ScoredRows, Scorer, ScoringWork, Taxonomy, is_pipe,
+    Abstention, AnswerColumns, AnswerTable, Batch, Batches, IdType, PredictionReport, Predictions,
+    ScoredRows, Scorer, ScoringWork, Taxonomy, WrittenIds, is_pipe,
 };
 
 use self::printer::{Printer, Style};
@@ -104,17 +108,28 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             return Ok(());
         };
         global.check_output(out, &args.data, &[model])?;
-        let written = output::replace_file(out, |file| {
-            let (columns, provenance) =
-                (columns(model.catalogue().shape().classes), model.provenance());
-            let mut table = AnswerTable::new(
-                out,
-                file.try_clone()?,
-                columns,
-                (provenance.fingerprint, provenance.epoch),
-            )?;
+        let write = |file: &File, id_types: Option<Vec<IdType>>| {
+            let (columns, provenance) = (columns(model.catalogue().shape().classes), model.provenance());
+            let identity = (provenance.fingerprint, provenance.epoch);
+            let mut table = AnswerTable::new(out, file.try_clone()?, columns, identity)?;
+            if id_types.is_some() {
+                table.set_id_types(id_types);
+            }
             let written = args.answer_rows(model, |batch, answers| table.write(batch, answers))?;
-            table.finish().map(|_| written)
+            table.finish().map(|ids| (written, ids))
+        };
+        let written = output::replace_file(out, |mut file| {
+            let (written, ids) = write(file, None)?;
+            let Some(id_types) = WrittenIds::types_for_another_try(&ids) else { return Ok(written) };
+            if args.reads_pipe() || !file.metadata()?.is_file() {
+                return Err(Error::bad_input(
+                    "an id does not fit the type of the earlier ids, and a pipe cannot start again; write \
+                     a .csv file instead",
+                ));
+            }
+            file.set_len(0)?;
+            file.rewind()?;
+            Ok(write(file, Some(id_types))?.0)
         })?;
         report(&written, out, global)
     })
