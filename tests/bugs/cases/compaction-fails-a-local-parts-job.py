@@ -4,10 +4,11 @@ one table is compacted, and the leader is restarted. Every admitted file is stil
 Right: the job keeps its files, and finishes with the model that it gives with no compaction."""
 
 import pyarrow as pa
+from deltalake import DeltaTable, write_deltalake
+
 from bed import ask, bug, no_case, right, run
 from core_bed import DATA, Machines
 from data_bed import texts
-from deltalake import DeltaTable, write_deltalake
 
 cluster = Machines(4, "--link-rate", "10Mbit")  # Storing the data then takes some seconds.
 for number, node in enumerate(2 * cluster.nodes):

@@ -96,6 +96,7 @@ fn a_step_waits_for_its_memory_and_fails_if_the_node_can_never_have_it() {
             ingester.run(
                 token(1),
                 ReadSchedule { schedule: schedule.clone() }.into(),
+                0,
                 bytes,
                 unread(),
             )
