@@ -12,22 +12,13 @@ _DISK_FAULTS = ("full disk", "old disk", "hung disk", "failed fsync")
 _LONGEST_DISK_FAULT_SECONDS = 100
 
 
-def _first_asked(run: Run, op: str) -> dict[int, float]:
-    """Returns when each job was first the subject of such a request, whether or not it succeeded.
-
-    A request that got no answer may still have been carried out, at any time after it began.
-    """
-    asked = {call["job"]: call["t"] for call in reversed(run.calls(op))}
-    return defaultdict(lambda: math.inf, asked)
-
-
 def _accepted(run: Run) -> dict[int, dict]:
     return {call["answer"]["job"]: call for call in reversed(run.calls("submit")) if call["answer"]}
 
 
 def accepted_jobs_are_never_lost(run: Run):
     """An accepted job exists until it is deleted, and never comes back afterwards."""
-    accepted, deleting = _accepted(run), _first_asked(run, "delete")
+    accepted, deleting = _accepted(run), run.deleting_at()
     deleted = {call["job"]: call["end"] for call in reversed(run.calls("delete")) if call["answer"]}
     for number in accepted:
         if number not in run.jobs:
@@ -66,7 +57,7 @@ def one_key_gives_one_job(run: Run):
 
 def jobs_finish_and_can_be_read(run: Run):
     """No job fails or is cancelled unasked, and after healing each one ends and can be exported."""
-    deleting, cancelling = _first_asked(run, "delete"), _first_asked(run, "cancel")
+    deleting, cancelling = run.deleting_at(), run.first_asked("cancel")
     doomed = {event.get("doomed_job") for event in run.of("fault")}
     refused = {job.number for job in run.jobs.values() if job.submit and job.submit["exit"] == 3}
     final, reported = {}, refused - _accepted(run).keys()

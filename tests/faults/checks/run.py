@@ -49,6 +49,7 @@ class Job:
     validated_revision: int | None = None
     stopped_revision: int | None = None  # It was cancelled, or it failed.
     deleted_revision: int | None = None
+    expired_after_seconds: int | None = None  # The policy's age, if that is what deleted it.
     was_admitted: bool = False
     # When the nodes gave up an archived job's model, and its data.
     model_dropped_revision: int | None = None
@@ -118,6 +119,21 @@ class Run:
         """Returns a time by which the transaction had happened."""
         return self._sighted_at[bisect.bisect_left(self._sighted, revision)]
 
+    def first_asked(self, op: str) -> dict[int, float]:
+        """Returns when each job was first the subject of such a request, successful or not.
+
+        A request that got no answer may still have been carried out, at any time after it began.
+        """
+        asked = {call["job"]: call["t"] for call in reversed(self.calls(op))}
+        return defaultdict(lambda: math.inf, asked)
+
+    def deleting_at(self) -> dict[int, float]:
+        """Returns the time from which each job may rightly have gone, by `delete` or by expiry."""
+        times = self.first_asked("delete")
+        for job in (job for job in self.jobs.values() if job.expired_after_seconds):
+            times[job.number] = min(times[job.number], self.earliest(job.deleted_revision))
+        return times
+
     def views(self):
         """Yields (call, job number, status) for every status of a job that a client was given."""
         for call in self.calls("submit", "status", "cancel", "jobs", "wait"):
@@ -154,7 +170,7 @@ class Run:
 
     def _find_jobs(self) -> dict[int, Job]:
         submits = {call["key"]: call for call in reversed(self.calls("submit"))}
-        jobs, pages = {}, defaultdict(dict)
+        jobs, pages, expiry = {}, defaultdict(dict), None
         for revision in self.revisions:
             changes = [(*job_key(key), value) for key, value in revision.changes.items()]
             for number, kind, rest, value in changes:
@@ -165,7 +181,12 @@ class Run:
                     jobs[number].deleted_revision = revision.number
                 elif kind == "blocks":
                     pages[number, int(rest[0])][int(rest[1])] = value or []
+                elif kind == "policy" and value:
+                    expiry = value["expire_after_seconds"]
             for number, kind, rest, value in changes:
+                is_expiry = kind == "events" and value and value["action"] == "expire"
+                if is_expiry and value["job"] in jobs:
+                    jobs[value["job"]].expired_after_seconds = expiry
                 if kind == "progress" and value and isinstance(value.get("validation"), dict):
                     job = jobs[number]
                     job.validated_revision = job.validated_revision or revision.number

@@ -41,6 +41,9 @@ class Archive:
         if kind == "progress" and value and value.get("archive_address"):
             self._addresses[job] = value["archive_address"]
 
+    def address(self, job: Job) -> str | None:
+        return self._addresses.get(job.number)
+
     def wait_for(self, user: Client, job: Job) -> None:
         """Runs `wait`, and if that succeeds, reads the model at the address that it gives."""
         if view := user.wait(job)["answer"]:

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from .. import checks
 from ..checks import Run
@@ -12,6 +12,8 @@ from ..clients import ENDED
 from ..datasets import Spec
 from ..record import STATE
 from .load import ODD
+
+Check = Callable[[Run], Iterator[str]]
 
 _QUICK_OPS, _QUICK_SECONDS = ("status", "cancel", "delete", "keep", "events"), 30
 _ONLY_ON_FORGOTTEN_NODES = re.compile(
@@ -85,31 +87,30 @@ class _Lives:
 
     def __init__(self, run: Run):
         self.views, self.doomed = {}, {event.get("doomed_job") for event in run.of("fault")}
-        never = [defaultdict(lambda: math.inf) for _ in range(4)]
-        self.seen_at, self.committed_at, self.done_at, self.deleting_at = never
+        never = [defaultdict(lambda: math.inf) for _ in range(3)]
+        self.seen_at, self.committed_at, self.done_at = never
+        self.deleting_at = run.deleting_at()
         for call, job, view in sorted(run.views(), key=lambda each: -each[0]["end"]):
             self.views[job], self.seen_at[job] = view, call["end"]
             if view["committed_epoch"]:
                 self.committed_at[job] = call["end"]
             if view["state"] == "done":
                 self.done_at[job] = call["end"]
-        for call in reversed(run.calls("delete")):
-            self.deleting_at[call["job"]] = call["t"]
 
     def is_there_throughout(self, job: int, call: dict) -> bool:
         return self.seen_at[job] < call["t"] and call["end"] < self.deleting_at[job]
 
 
-def _probes(run: Run, purpose: str) -> list[dict]:
+def probes(run: Run, purpose: str) -> list[dict]:
     return [probe for probe in run.of("probe") if probe["purpose"] == purpose]
 
 
-def _faults_during(run: Run, call: dict) -> list[str]:
+def faults_during(run: Run, call: dict) -> list[str]:
     rounds = [it for it in run.of("round") if it["t"] < call["end"] and call["t"] < it["end"]]
     return [fault for each in rounds for fault in each["faults"]]
 
 
-def _said(call: dict) -> str:
+def said(call: dict) -> str:
     return f"{call['args']} at {call['t']:.3f} ended with {call['exit']} {call['error'].strip()}"
 
 
@@ -139,9 +140,9 @@ def queries_survive_one_dead_node(run: Run):
             is_kept = is_due and "--keep-epochs" in run.jobs[job].submit["args"]
             commit = is_kept and run.jobs[job].commits.get(epoch + 1)
             is_due = commit and run.latest(commit.revision) < call["t"]
-        is_calm = _faults_during(run, call) in ([], ["kill"], ["pause"])
+        is_calm = faults_during(run, call) in ([], ["kill"], ["pause"])
         if is_due and is_calm and call["exit"] != 0 and job not in lives.doomed:
-            yield _said(call)
+            yield said(call)
 
 
 def names_mean_the_right_job(run: Run):
@@ -150,7 +151,7 @@ def names_mean_the_right_job(run: Run):
     Your own jobs come first. Then, for a model, those that are done. Then the newest.
     """
     lives = _Lives(run)
-    for probe in (each for each in _probes(run, "name") if each["answer"]):
+    for probe in (each for each in probes(run, "name") if each["answer"]):
         answer, is_model = probe["answer"], probe["op"] == "predict"
         named = [job for job, view in lives.views.items() if view["name"] == probe["args"][1]]
         is_own = {job: lives.views[job]["user"] == probe["by"] for job in named}
@@ -170,15 +171,15 @@ def names_mean_the_right_job(run: Run):
             if lives.is_there_throughout(job, probe)
         ]
         if not claims or max(claims + rivals) not in claims:
-            yield f"{probe['by']}'s {_said(probe)}: it gave one of {claims}, beside {rivals}"
+            yield f"{probe['by']}'s {said(probe)}: it gave one of {claims}, beside {rivals}"
 
 
 def only_owners_change_jobs(run: Run):
     """Another user's request fails, unless the job has gone."""
     lives = _Lives(run)
-    for probe in _probes(run, "intrusion"):
+    for probe in probes(run, "intrusion"):
         if probe["exit"] == 0 and lives.is_there_throughout(probe["job"], probe):
-            yield f"{probe['by']}'s {_said(probe)}"
+            yield f"{probe['by']}'s {said(probe)}"
 
 
 def each_change_has_one_event(run: Run):
@@ -188,21 +189,25 @@ def each_change_has_one_event(run: Run):
         for key, value in revision.changes.items()
         if job_key(key)[1] == "progress" and value and value["cancelled"]
     }
-    for probe in _probes(run, "events"):
+    for probe in probes(run, "events"):
         events = probe["answer"]["events"] if probe["answer"] else []
         if not events or [it["number"] for it in events] != list(range(1, len(events) + 1)):
-            yield f"the events are not numbered consecutively: {_said(probe)}"
+            yield f"the events are not numbered consecutively: {said(probe)}"
         counts = Counter((event["action"], event.get("job")) for event in events)
         for job in run.jobs.values():
-            is_cancelled = job.number in cancelled
-            wanted = {"submit": True, "cancel": is_cancelled, "delete": job.deleted_revision}
+            wanted = {
+                "submit": True,
+                "cancel": job.number in cancelled,
+                "delete": job.deleted_revision and not job.expired_after_seconds,
+                "expire": job.expired_after_seconds,
+            }
             for action, happened in wanted.items():
                 if (found := counts[action, job.number]) != bool(happened):
                     yield f"job {job.number} has {found} events of the kind {action}"
 
 
 def comparisons_and_audits_are_true(run: Run):
-    for probe in (each for each in _probes(run, "comparison") if each["answer"]):
+    for probe in (each for each in probes(run, "comparison") if each["answer"]):
         old, new = sides = [probe["answer"][side] for side in ("old", "new")]
         committed = [
             _fingerprint(run, job, side["epoch"]) == side["fingerprint"]
@@ -210,10 +215,10 @@ def comparisons_and_audits_are_true(run: Run):
         ]
         is_same = old["fingerprint"] == new["fingerprint"]
         if not all(committed) or probe["answer"]["identical"] != is_same:
-            yield f"{_said(probe)}: {probe['answer']}"
-    for probe in _probes(run, "audit"):
+            yield f"{said(probe)}: {probe['answer']}"
+    for probe in probes(run, "audit"):
         if probe["exit"] not in (1, 0 if probe["is_own"] else 4):
-            yield _said(probe)
+            yield said(probe)
 
 
 def impossible_jobs_are_refused(run: Run):
@@ -222,11 +227,11 @@ def impossible_jobs_are_refused(run: Run):
     Only a fault excuses status 1, which says that the cluster could not be reached.
     """
     for purpose, status in (("too large", 3), ("bad line", 2)):
-        for probe in _probes(run, purpose):
-            is_excused = probe["exit"] == 1 and _faults_during(run, probe)
+        for probe in probes(run, purpose):
+            is_excused = probe["exit"] == 1 and faults_during(run, probe)
             says_why = probe.get("at", "fit") in probe["error"]
             if not is_excused and not (probe["exit"] == status and says_why):
-                yield _said(probe)
+                yield said(probe)
 
 
 def scoring_jobs_finish_whole(run: Run) -> Iterator[str]:
@@ -237,11 +242,15 @@ def scoring_jobs_finish_whole(run: Run) -> Iterator[str]:
     for event in run.of("answers"):
         if event["besides_parts"] != ["_SUCCESS"]:
             yield f"{event['folder']} had {event['besides_parts']} at {event['t']:.3f}"
-    for probe in _probes(run, "last list"):
+    cancelled = {probe["job"] for probe in probes(run, "cancel of scoring")}
+    forbidden = {probe["folder"] for probe in probes(run, "forbidden folder")}
+    for probe in probes(run, "last list"):
         if not probe["answer"]:
-            yield _said(probe)
+            yield said(probe)
         for view in (probe["answer"] or {}).get("jobs", []):
-            if view["scoring"] and view["state"] != "done":
+            if not view["scoring"] or (view["state"] == "cancelled" and view["job"] in cancelled):
+                continue
+            if view["state"] != ("failed" if view["scoring"]["out"] in forbidden else "done"):
                 yield f"scoring job {view['job']} was left {view['state']}: {view['error']}"
 
 
@@ -260,7 +269,7 @@ def probes_end_in_time(run: Run):
         if probe["exit"] not in range(6) or (
             probe["op"] in _QUICK_OPS and seconds > _QUICK_SECONDS
         ):
-            yield f"{_said(probe)}, after {seconds:.0f} s"
+            yield f"{said(probe)}, after {seconds:.0f} s"
 
 
 CHECKS = [
@@ -278,9 +287,9 @@ CHECKS = [
 ]
 
 
-def violations(run: Run) -> dict[str, list[str]]:
-    """Runs these checks and those of every scenario, and returns what they found."""
-    wanted = checks.CHECKS + CHECKS
+def violations(run: Run, more: tuple[Check, ...]) -> dict[str, list[str]]:
+    """Runs the checks of every scenario, these and a profile's own, and returns what they found."""
+    wanted = [*checks.CHECKS, *CHECKS, *more]
     if any("large_records" in each["faults"] for each in run.of("round")):
         wanted.remove(checks.saved.saved_means_two_machines)  # The disks were not always watched.
     found = {check.__name__: list(check(run)) for check in wanted}

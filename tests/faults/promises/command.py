@@ -72,13 +72,15 @@ def _promises_that_rest_on(check: str) -> list[str]:
 
 def _failures(name: str, folder: Path) -> tuple[list[str], Run]:
     events = checks.prepare(record.load(folder))
-    found = checks.violations(run := Run(events))
+    profile = (PROFILES | FAILPOINT_PROFILES)[name]
+    found = checks.violations(run := Run(events), profile.checks)
     lines = runner.listing(
         {f"{check} ({', '.join(_promises_that_rest_on(check))})": found[check] for check in found}
     )
     if name in FAILPOINT_PROFILES:
         return [] if is_caught(name, found) else ["the failpoint was not caught", *lines], run
-    return lines or (uncaught_mutations(events) if name == "short" else []), run
+    falsified = checks.CHECKS if name == "short" else profile.checks
+    return lines or (uncaught_mutations(events, falsified) if falsified else []), run
 
 
 def _record(name: str, folder: Path, args: argparse.Namespace) -> list[str]:

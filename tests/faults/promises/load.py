@@ -11,6 +11,7 @@ import threading
 import time
 import uuid
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -66,6 +67,9 @@ class User(Client):
         return self._call("submit", args, spec=spec.name, key=key, too_large=False)
 
 
+Probe = Callable[[User, random.Random, Job], object]
+
+
 def _brief(answer: dict) -> dict:
     """Leaves out the long parts of an answer, which no check reads."""
     return {key: it for key, it in answer.items() if key not in ("predictions", "epochs", "slices")}
@@ -76,6 +80,8 @@ class MixedLoad(Traffic):
 
     `done` counts the kinds of job and of probe that have been carried out so far.
     """
+
+    wanted: tuple[str, ...] = (*KINDS_OF_JOB, "deleted")  # What every run must have, but probes.
 
     def __init__(self, admin: Client, seed: int, scratch: Path, borrows_three_copies: bool):
         super().__init__(admin, seed)
@@ -88,16 +94,6 @@ class MixedLoad(Traffic):
         self._lock, self._parent_lock = threading.Lock(), threading.Lock()
         self._serials = itertools.count(1)
         self._unanswered, self._is_abandoned = set(), False
-        self._probes = [
-            self._ask_by_name,
-            self._intrude,
-            self._compare,
-            self._audit,
-            self._predict_on_nodes,
-            self._evaluate_on_nodes,
-            self._submit_too_much,
-            self._submit_a_bad_line,
-        ]
 
     def begin(self, large_jobs: tuple[Spec, ...]):
         self._prepared(_SPECS, with_parents=True)
@@ -108,8 +104,12 @@ class MixedLoad(Traffic):
         if large_jobs:
             self.add_user("spread", list(large_jobs))
 
+    def note_change(self, key: str, value: dict | None) -> None:
+        """Listens to etcd."""
+        self.archive.note_address(key, value)
+
     def has_done_everything(self) -> bool:
-        wanted = [*KINDS_OF_JOB, "deleted", *(probe.__name__ for probe in self._probes)]
+        wanted = [*self.wanted, *(probe.__name__ for probe in self._probes())]
         return all(self.done[each] for each in wanted)
 
     def abandon(self):
@@ -183,8 +183,7 @@ class MixedLoad(Traffic):
             case _:
                 job = submit(spec, None, options + ["--shared"] * (kind == "shared"))
         if is_wanted:
-            with self._lock:
-                self._borrowers[lender.number] -= 1
+            self._give_back(lender)
         self.follow(job)
         if job.state == "done" and self.archive.is_on:
             self.archive.wait_for(user, job)
@@ -219,6 +218,10 @@ class MixedLoad(Traffic):
                 self._borrowers[(job := rng.choice(jobs)).number] += 1
                 return job
 
+    def _give_back(self, job: Job) -> None:
+        with self._lock:
+            self._borrowers[job.number] -= 1
+
     def _delete_unless_borrowed(self, user: User, job: Job) -> bool:
         with self._lock:
             if self._borrowers[job.number]:
@@ -235,10 +238,22 @@ class MixedLoad(Traffic):
     # The probes. Each is given anybody's job that has committed an epoch, and returns whether it
     # was carried out.
 
+    def _probes(self) -> list[Probe]:
+        return [
+            self._ask_by_name,
+            self._intrude,
+            self._compare,
+            self._audit,
+            self._predict_on_nodes,
+            self._evaluate_on_nodes,
+            self._submit_too_much,
+            self._submit_a_bad_line,
+        ]
+
     def _probe(self, user: User):
         rng = random.Random(f"{self._seed} {user.name} probes")
         while True:
-            for probe in rng.sample(self._probes, len(self._probes)):
+            for probe in rng.sample(probes := self._probes(), len(probes)):
                 if self._no_more_jobs.wait(rng.uniform(0.2, 1.2)):
                     return
                 if jobs := [job for job in self._users_jobs() if job.epoch]:
@@ -284,8 +299,7 @@ class MixedLoad(Traffic):
         if not (job := self._borrow(rng, lambda job: job.epoch)):
             return False
         call = user.score_on_nodes(op, job, self.new_folder("answers"))
-        with self._lock:
-            self._borrowers[job.number] -= 1
+        self._give_back(job)
         return bool(call["answer"])
 
     def _submit_too_much(self, user: User, *_):

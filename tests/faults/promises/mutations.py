@@ -1,9 +1,10 @@
 """Shows that each check of this package can fail, by falsifying a good record."""
 
 import pickle
+from collections.abc import Sequence
 
 from ..checks import Run, saved
-from . import checks
+from . import checks, retrain_checks, scorers
 
 _MUTATIONS = []  # Each is the check that must notice it, and the function.
 
@@ -12,10 +13,10 @@ def _caught_by(check):
     return lambda mutate: _MUTATIONS.append((check, mutate))
 
 
-def uncaught_mutations(events: list[dict]) -> list[str]:
-    untested = set(checks.CHECKS) - {check for check, _ in _MUTATIONS}
+def uncaught_mutations(events: list[dict], wanted: Sequence[checks.Check]) -> list[str]:
+    untested = set(wanted) - {check for check, _ in _MUTATIONS}
     missed, pickled = [f"no mutation tests {it.__name__}" for it in untested], pickle.dumps(events)
-    for check, mutate in _MUTATIONS:
+    for check, mutate in (each for each in _MUTATIONS if each[0] in wanted):
         mutate(events := pickle.loads(pickled))
         if not list(check(Run(events))):
             missed.append(f"{check.__name__} missed that {mutate.__name__}")
@@ -28,6 +29,15 @@ def _answered(events, kind: str, op: str) -> list[dict]:
 
 def _probes(events, purpose: str) -> list[dict]:
     return [event for event in events if event.get("purpose") == purpose]
+
+
+def _records(events: list[dict], ending: str) -> list[dict]:
+    changes = (it for event in events if event["kind"] == "revision" for it in event["changes"])
+    return [value for key, value in changes if key.endswith(ending) and value]
+
+
+def _folder(events: list[dict], state: str) -> dict:
+    return next(it for it in events if it["kind"] == "folder" and it["state"] == state)
 
 
 @_caught_by(checks.ended_jobs_stay_so)
@@ -108,12 +118,78 @@ def an_archived_model_has_another_byte(events: list[dict]) -> None:
 
 @_caught_by(saved.only_caches_are_dropped)
 def models_are_dropped_before_they_are_archived(events: list[dict]) -> None:
-    for event in (event for event in events if event["kind"] == "revision"):
-        for key, value in event["changes"]:
-            if key.endswith("/progress") and value:
-                value["dropped"] = "model"
+    for progress in _records(events, "/progress"):
+        progress["dropped"] = "model"
 
 
 @_caught_by(checks.probes_end_in_time)
 def a_command_by_name_gives_up_late(events):
     _answered(events, "probe", "status")[0]["end"] += 40
+
+
+@_caught_by(retrain_checks.names_mean_the_last_finished_model)
+def names_keep_their_first_meaning(events: list[dict]) -> None:
+    first = {}
+    for probe in _answered(events, "probe", "predict"):
+        probe["answer"] = first.setdefault((probe["by"], probe["name"]), probe["answer"])
+
+
+@_caught_by(retrain_checks.names_mean_the_last_finished_model)
+def warm_starts_take_another_parent(events: list[dict]) -> None:
+    for probe in _answered(events, "probe", "submit"):
+        probe["answer"]["options"]["parent"] = "another"
+
+
+@_caught_by(retrain_checks.names_mean_the_last_finished_model)
+def names_are_called_bad_input(events: list[dict]) -> None:
+    for probe in _probes(events, "model by name"):
+        probe.update(exit=2, answer=None)
+
+
+@_caught_by(retrain_checks.done_jobs_leave_their_models)
+def models_are_archived_after_their_jobs_have_gone(events: list[dict]) -> None:
+    for event in (event for event in events if event["kind"] == "archived"):
+        event["written_at"] = events[-1]["t"]
+
+
+@_caught_by(retrain_checks.audits_find_archived_parents)
+def audits_lack_their_parents(events: list[dict]) -> None:
+    for probe in _probes(events, "archived audit"):
+        probe["exit"] = 2
+
+
+@_caught_by(retrain_checks.jobs_expire_only_when_old)
+def jobs_expire_at_half_their_age(events: list[dict]) -> None:
+    for policy in (it for it in _records(events, "/policy") if it["expire_after_seconds"]):
+        policy["expire_after_seconds"] *= 2
+
+
+@_caught_by(retrain_checks.marked_jobs_stay_on_the_nodes)
+def marks_go_by_themselves(events: list[dict]) -> None:
+    events[:] = [event for event in events if "--undo" not in event.get("args", [])]
+
+
+@_caught_by(scorers.scoring_jobs_leave_all_or_nothing)
+def a_cancelled_job_leaves_a_part(events: list[dict]) -> None:
+    _folder(events, "cancelled")["names"] = ["part-00000.parquet"]
+
+
+@_caught_by(scorers.scoring_jobs_leave_all_or_nothing)
+def a_job_is_cancelled_after_its_mark(events: list[dict]) -> None:
+    _folder(events, "cancelled")["at_success"] = []
+
+
+@_caught_by(scorers.scoring_jobs_leave_all_or_nothing)
+def the_mark_comes_before_the_parts(events: list[dict]) -> None:
+    _folder(events, "done")["at_success"] = []
+
+
+@_caught_by(scorers.scoring_jobs_leave_all_or_nothing)
+def a_row_is_not_answered(events: list[dict]) -> None:
+    _folder(events, "done")["rows"] -= 1
+
+
+@_caught_by(scorers.scoring_commands_tell_the_truth)
+def cancelled_jobs_are_reported_as_done(events: list[dict]) -> None:
+    for probe in _probes(events, "watched scoring"):
+        probe["exit"] = 0

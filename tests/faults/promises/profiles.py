@@ -1,4 +1,4 @@
-"""The profiles. Each is a list of faults, to be injected under the same mixed load."""
+"""The profiles. Each is a list of faults, and the load under which they are injected."""
 
 import itertools
 import time
@@ -6,8 +6,10 @@ from dataclasses import dataclass, replace
 
 from ..cluster import MIB, Cluster
 from ..datasets import Spec
-from . import rounds
+from . import retrain_checks, rounds, scorers
+from .checks import Check
 from .load import LARGE, LARGE_WITH_VECTORS, MixedLoad
+from .retrains import ExpiringRetrains, Retrains
 
 
 @dataclass(frozen=True)
@@ -20,13 +22,16 @@ class Profile:
     large_jobs: tuple[Spec, ...] = (LARGE,)  # They take most of the processor time.
     archives_at_once: bool = False  # Otherwise the archive is turned on after the last fault.
     borrows_three_copies: bool = False  # `--replicas 3` with the data or the model of another job.
+    load: type[MixedLoad] = MixedLoad
+    checks: tuple[Check, ...] = ()  # Those that only this load has the material for.
+    disk_bytes: int = 600 * MIB
 
     def play(self, cluster: Cluster, seed: int, passes: int):
         """Injects each fault `passes` times. In each pass they come in another order."""
-        load = MixedLoad(cluster.client, seed, cluster.scratch, self.borrows_three_copies)
+        load = self.load(cluster.client, seed, cluster.scratch, self.borrows_three_copies)
         cluster.traffic, cluster.node_options = load, self.node_options
-        cluster.start(memory_bytes=96 * MIB, link_rate="100Mbit")
-        cluster.history.listeners.append(load.archive.note_address)
+        cluster.start(memory_bytes=96 * MIB, disk_bytes=self.disk_bytes, link_rate="100Mbit")
+        cluster.history.listeners.append(load.note_change)
         if self.archives_at_once:
             load.archive.turn_on()
         load.begin(self.large_jobs)
@@ -79,6 +84,15 @@ _LOSSES = (
 )
 _HAND_OFFS = (rounds.restless_leaders, rounds.broken_links_between_workers)
 _DRAINS = (rounds.reclaimed, rounds.drained_as_the_leader_fails, rounds.drain_is_cut_short)
+_ARCHIVE_FAULTS = (rounds.archive_is_away, rounds.archive_flaps, rounds.archive_loses_a_model)
+_RETRAINS = Profile(
+    (*_ARCHIVE_FAULTS * 2, "kill", "pause", "empty disk", rounds.restless_leaders, rounds.blackout),
+    large_jobs=(),
+    archives_at_once=True,
+    load=Retrains,
+    checks=retrain_checks.CHECKS,
+)
+_SCORERS = Profile((), large_jobs=(), load=scorers.Scorers, checks=scorers.CHECKS)
 
 PROFILES = {
     "all": Profile(
@@ -97,6 +111,19 @@ PROFILES = {
         (*[rounds.lost_caches] * 4, rounds.archive_is_away, rounds.reclaimed, rounds.blackout),
         large_jobs=(),
         archives_at_once=True,
+    ),
+    "archive": replace(_RETRAINS, disk_bytes=16 * MIB),
+    "expiry": replace(
+        _RETRAINS,
+        load=ExpiringRetrains,
+        checks=(*_RETRAINS.checks, retrain_checks.jobs_expire_only_when_old),
+    ),
+    "drains": replace(
+        _SCORERS,
+        faults=(*_DRAINS, *[rounds.reclaimed_as_another_fails] * 3, rounds.user_tries_to_drain),
+    ),
+    "cancels": replace(
+        _SCORERS, faults=(*rounds.ON_ONE_HOST, rounds.restless_leaders, rounds.blackout)
     ),
     "copysets": Profile((rounds.gathering_is_interrupted,) * 6, large_jobs=()),
     "vectors": Profile(

@@ -156,6 +156,27 @@ def archive_is_away(cluster: Cluster) -> None:
         cluster.sleep(4, 9)
 
 
+def archive_flaps(cluster: Cluster) -> None:
+    """The archive is away many times and briefly, so that it goes while models are written."""
+    cluster.note("archive flaps")
+    for _ in range(60):
+        with cluster.traffic.archive.away():
+            cluster.sleep(0.05, 0.4)
+        cluster.sleep(0.01, 0.2)
+
+
+def archive_loses_a_model(cluster: Cluster) -> None:
+    """The nodes still have the model, and must write it again before they let their copies go."""
+    load = cluster.traffic
+    job, _ = _target(cluster, epochs=3, committed=3)
+    load.keep(load.users[0], job)
+    view = cluster.client.wait(job)["answer"]
+    if view and not view["only_in_archive"]:
+        cluster.note("archived model removed")
+        shutil.rmtree(view["archive_address"])
+    load.keep(load.users[0], job, "--undo")
+
+
 # Machines that are taken back with notice, and replaced by empty ones.
 
 
@@ -188,6 +209,24 @@ def drained_as_the_leader_fails(cluster: Cluster) -> None:
     drain.join()
     assert calls[0]["exit"] == 0, f"the drain failed: {calls[0]['error']}"
     _replace_drained(cluster, going)
+
+
+def reclaimed_as_another_fails(cluster: Cluster) -> None:
+    """The node that fails may be one that the copies are being handed to."""
+    leader = cluster.leader()
+    failing, *going = cluster.rng.sample([it for it in cluster.nodes if it is not leader], 3)
+    give_notice(cluster, going)
+    cluster.sleep(0, 0.3)
+    with inject.kill(cluster, [failing]):
+        expect_drained(cluster, going)
+    _replace_drained(cluster, going)
+
+
+def user_tries_to_drain(cluster: Cluster) -> None:
+    user, node = cluster.rng.choice(cluster.traffic.users), cluster.rng.choice(cluster.nodes)
+    call = user.probe("drain", "cluster drain", node)
+    states = {each["state"] for each in cluster.client.cluster_status()["nodes"]}
+    cluster.expect(f"only an admin may drain: {states}", call["exit"] != 0 and states == {"up"})
 
 
 def drain_is_cut_short(cluster: Cluster) -> None:
