@@ -69,6 +69,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [fresh-proof.md](fresh-proof.md) | A last copy goes only when two machines have just opened the model in the archive. |
 | [costs-of-fixes.md](costs-of-fixes.md) | What the fixes of release 0.7.0 cost together. |
 | [weakened-tests.md](weakened-tests.md) | The tests that those fixes made weaker. |
+| [weakened-promises.md](weakened-promises.md) | Each promise that was weakened before 0.7.0, and whether it holds again. |
 | [copysets.md](copysets.md) | A finished model is gathered on a few machines, so that few sets of lost disks can harm it. |
 | [small-jobs.md](small-jobs.md) | Small jobs train beside large ones, and go first in ingest. |
 | [uploads.md](uploads.md) | An upload is compressed and saved on two machines, and admission counts the disk that it takes. |

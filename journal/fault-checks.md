@@ -837,3 +837,27 @@ With 770b485f, 200,000 seeds from 8100000 had no violation. Of 20,000 seeds from
 | 8415777 | A job failed because every copy of its catalogue was gone, though nothing that it needs was lost |
 
 The underfitted vectors above were [mended for jobs that are not screened](vector-runaways.md#separable-classes) in 8983ac84, which came after these runs.
+
+## Names, expiry and cancelled scoring jobs
+
+A tester's checker found bugs in 0.6.0 that ours could not. Our load never marked a job, let one expire, deleted one before `wait`, or cancelled a
+scoring job, and our check of names ignored archived models. The profiles `archive`, `expiry`, `cancels` and `drains` add those.
+
+They have loads of their own, so the earlier profiles are as they were. The mixed load could not have been used with expiry, because it
+borrows the data of jobs that may then go. The general checks now accept that a job has gone if its transaction has an `expire` event, under a policy.
+
+The check of names works out what the manual says for every state of etcd that a call may have seen, and demands one of those. So it needs no excuses
+for jobs that finish, expire or are deleted during the call.
+
+| Program and seeds | Profile | Violations |
+|---|---|---|
+| 0.6.0, 1 | `expiry` | 143 of names, 15 jobs that went without their models, 7 readings of a missing model and 4 audits |
+| | `archive` | 9 jobs that went without their models, 10 readings of a missing model and 3 audits |
+| | `cancels` | 15 cancels that stopped nothing |
+| 0.7.0, 1 | `expiry`, `archive` | 2 and 4 audits |
+| 0.7.0, 2 | `cancels`, `drains` | 18 and 10 cancels that stopped nothing, and in `cancels` 3 staging folders that were left. Both bugs were listed |
+| f37b407b, 3 | `cancels`, `drains` | None |
+| | `expiry`, `archive` | 1 and 4 audits |
+
+With 0.6.0, each `delete --force` was a violation too, only because that release lacks the option. The failed audits of the later programs are a new bug,
+`unmount-makes-an-audit-call-a-model-damaged`. The first run of `cancels`, on 0.7.0, also showed a mistake of ours: it demanded that jobs with forbidden folders be done.

@@ -35,7 +35,7 @@ pub struct JobArgs {
     /// of epochs and of rows in a class; for 10 epochs it is 2 to 8, or 4 with --exact]
     #[arg(long, allow_negative_numbers = true)]
     step: Option<f64>,
-    /// `balanced` makes every class count equally [default: uniform]
+    /// `balanced` makes every class count about equally [default: uniform]
     #[arg(long, value_name = "uniform|balanced", value_parser = class_weight)]
     class_weight: Option<ClassWeight>,
     /// Multiply one class's weight. In the file, these are the table `label_weights`
