@@ -132,12 +132,14 @@ impl Files {
 
     fn open_file(&self, name: &str) -> Result<File> {
         let path = self.folder.join(name);
-        let opened = match in_s3(&path) {
+        let open = || match in_s3(&path) {
             Some(address) => Key::new(address)?
                 .download()
                 .and_then(|file| file.ok_or_else(|| damaged(&path, "it is missing"))),
             None => File::open(&path).map_err(unreadable(&path)),
         };
+        // The volume may have been away for a moment, so a file is missing only from a folder that is there.
+        let opened = open().or_else(|_| self.if_replaced().map_or_else(open, Err));
         opened.map_err(|error| self.if_replaced().unwrap_or(error))
     }
 
@@ -149,10 +151,14 @@ impl Files {
         Err(self.if_replaced().unwrap_or(mismatch))
     }
 
-    /// Returns an error if another model has replaced this one, since its files are then different
-    /// but not damaged.
+    /// Returns an error if another model has replaced this one, or the whole folder has gone. Its files are
+    /// then different or missing, but not damaged.
     pub fn if_replaced(&self) -> Option<Error> {
-        let now = Self::open(&self.path).ok()?;
+        let Ok(now) = Self::open(&self.path) else {
+            let problem =
+                "the model went away while it was being read; check its volume, and try again";
+            return Some(Error::unavailable(problem).at(self.path.display()));
+        };
         (now.checksums.0 != self.checksums.0 || now.folder != self.folder)
             .then(|| replaced(&self.path))
     }
