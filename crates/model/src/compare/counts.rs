@@ -49,7 +49,7 @@ pub(super) struct LabelCounts {
     pub(super) fixed: GivenClasses,
     /// For the rows that only the old model gets right, how often the new one gives each class.
     pub(super) broken: GivenClasses,
-    /// For the rows that both get wrong, how often the old one gave each class that the new one lacks.
+    /// For the rows that both get wrong, how often the old one gave each class.
     pub(super) both_wrong: GivenClasses,
 }
 
@@ -67,7 +67,7 @@ impl Counts {
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
             curve.add(answer.best_probability(), answer.is_in_top(1));
         }
-        let [(_, old), (new_model, new)] = answers;
+        let [(_, old), (_, new)] = answers;
         self.chance[0].add(old);
         self.chance[1].add(new);
         self.top1.add(old.is_in_top(1), new.is_in_top(1));
@@ -100,8 +100,7 @@ impl Counts {
                 self.freed_rows.add(old);
             }
             (true, false) => label.broken.add(new),
-            (false, false) if new_model.class_of(old_label).is_none() => label.both_wrong.add(old),
-            (false, false) => {}
+            (false, false) => label.both_wrong.add(old),
         }
     }
 

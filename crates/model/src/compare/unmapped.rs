@@ -16,8 +16,9 @@ use rotamax_sources::LabelMap;
 /// No label map can say that labels have passed from one class to another.
 pub(super) const MOVED_LABELS: &str =
     "if the classes have been numbered afresh, train on labels that stay the same";
-/// A class that both models have is taken to have another label only on the evidence of this many rows.
-const ROWS_OF_A_MOVE: u64 = 10;
+/// A class that both models have is taken to have another label only if it is the answer to this many rows
+/// of that label, and misses as many of its own. Each right answer raises that by three times as many.
+const ROWS_OF_A_MOVE: u64 = 3;
 
 /// If the rows have a label that the old model's map has retired, and the new model answers that and
 /// never its new name, says so. The map may have been forgotten, or the rename undone.
@@ -60,10 +61,11 @@ pub(super) fn why_a_map_may_be_missing(
         }
     }
     heirs.retain(|&class, &mut (rows, _, place)| {
-        let right =
-            counts.by_label.get(name_of(class)).map_or(0, |it| it.both_right + it.broken.rows());
-        let has_moved =
-            rows >= ROWS_OF_A_MOVE * right.max(1) && 2 * rows > fates[place].outcomes.rows;
+        let own = counts.by_label.get(name_of(class));
+        let (own_rows, right) =
+            own.map_or((0, 0), |it| (it.rows, it.both_right + it.broken.rows()));
+        let has_moved = rows.min(own_rows) >= ROWS_OF_A_MOVE * (1 + 3 * right)
+            && 2 * rows > fates[place].outcomes.rows;
         has_moved || (right < rows && is_gone(name_of(class)))
     });
     for (class, &(rows, fixed, place)) in &heirs {
