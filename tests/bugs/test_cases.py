@@ -15,7 +15,6 @@ LIMIT_SECONDS = 900
 RIGHT, BUG = 0, 1
 # These open bugs are not always shown by their scripts.
 RACES = {
-    "unmount-makes-an-audit-call-a-model-damaged",
     "drain-is-refused-for-the-room-of-caches",
     "added-file-fails-a-job-of-many-files",
     "lost-data-is-read-again-for-ever",

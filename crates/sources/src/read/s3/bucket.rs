@@ -23,9 +23,10 @@ use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
     Object,
-    answers::{Flaw, SendOnce},
+    answers::SendOnce,
     client::{ask, path_of, resolve, wait_for},
     failure::{Cause, Failure, source_of, status_of},
+    flaw::Flaw,
     listing::every_key,
     object::describe,
 };

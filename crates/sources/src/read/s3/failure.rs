@@ -11,7 +11,7 @@ use object_store::{
 };
 use rotamax_base::Error;
 
-use super::answers::{Flaw, text_in};
+use super::{answers::text_in, flaw::Flaw};
 
 /// The codes with which a store asks for the request again, under whatever status.
 const PASSING_CODES: [&str; 11] = [

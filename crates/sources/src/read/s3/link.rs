@@ -16,7 +16,7 @@ use object_store::{
     },
 };
 
-use super::answers::Flaw;
+use super::flaw::Flaw;
 
 /// The library's limit on the time of a whole request.
 const USUAL_LIMIT: Duration = Duration::from_secs(30);

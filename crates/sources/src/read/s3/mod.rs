@@ -4,6 +4,7 @@ mod answers;
 pub mod bucket;
 mod client;
 mod failure;
+mod flaw;
 mod link;
 mod listing;
 mod object;

@@ -1,0 +1,25 @@
+//! The errors that this crate puts inside the client library's own.
+
+use object_store::client::{HttpError, HttpErrorKind};
+
+/// What is wrong with a request or its answer, where the library itself would not say.
+#[derive(Debug, thiserror::Error)]
+pub enum Flaw {
+    #[error("the store's answer is faulty: {0}")]
+    Faulty(&'static str),
+    /// It has the bucket's region, if the store names that.
+    #[error("the bucket is in another region; set AWS_REGION to {}", .0.as_deref().unwrap_or("that"))]
+    Moved(Option<String>),
+    /// The store has never answered this process, so its address may be wrong.
+    #[error(transparent)]
+    NeverReached(HttpError),
+    #[error("the request has failed, and may not be repeated")]
+    NotRepeated,
+}
+
+impl From<Flaw> for HttpError {
+    /// The library does not retry this kind of error, which is left to [`super::client::ask`].
+    fn from(flaw: Flaw) -> Self {
+        Self::new(HttpErrorKind::Unknown, flaw)
+    }
+}
