@@ -30,10 +30,27 @@ pub enum Leaving {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// It is higher than that of every node which had come back from a notice by then. So nodes that were
-    /// stopped together have the same. It is 0 for a node without a notice.
+    /// stopped together have the same. It is 0 for a node without a notice. But an admin's drain outranks every
+    /// SIGTERM, which may be only a restart. See [`Self::next_number`].
     pub number: u64,
     /// For how much longer the notice is **fresh**, so that all copies avoid the node.
     pub is_fresh_for: Duration,
+}
+
+impl Notice {
+    /// This is added to the numbers of a node that an admin has drained.
+    const BY_AN_ADMIN: u64 = 1_000_000_000_000;
+
+    /// A number without what says who gave the notice, so that it only orders notices in time.
+    pub fn turn_of(number: u64) -> u64 {
+        number % Self::BY_AN_ADMIN
+    }
+
+    /// The number of a node's new notice, given its `own` last number and the `latest` turn of any node.
+    pub fn next_number(own: u64, latest: u64, is_by_an_admin: bool) -> u64 {
+        let turn = Self::turn_of(own).max(Self::turn_of(latest)) + 1;
+        turn + if is_by_an_admin || own >= Self::BY_AN_ADMIN { Self::BY_AN_ADMIN } else { 0 }
+    }
 }
 
 /// How far a node that is leaving has got.

@@ -97,7 +97,7 @@ pub enum Command {
     /// These members, in the order of their names, are down or leaving. If this node becomes the next
     /// leader, it need not wait for them to join. There are none when a session begins.
     MembersAreAway(Arc<[NodeName]>),
-    /// The highest [number](Notice::number) that any node has joined with. It is not sent while that is 0.
+    /// The latest [turn](Notice::turn_of) that any node has joined with. It is not sent while that is 0.
     LatestNotice(u64),
     /// This node was drained without its folder being marked. It has a fresh [`Notice`] with this number.
     TakeNotice(u64),

@@ -76,8 +76,11 @@ impl Departure {
     }
 
     fn leave_for_certain(&self, state: &mut State) {
-        if state.leaving.replace(Leaving::ForCertain) != Some(Leaving::ForCertain) {
-            let number = state.latest_notice.max(state.earlier_notice.0).saturating_add(1);
+        let before = state.leaving.replace(Leaving::ForCertain);
+        if before != Some(Leaving::ForCertain) {
+            let is_by_an_admin = before.is_some() || !state.has_notice;
+            let number =
+                Notice::next_number(state.earlier_notice.0, state.latest_notice, is_by_an_admin);
             self.ask_for_mark(state, number);
         }
     }

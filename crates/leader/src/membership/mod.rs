@@ -68,7 +68,7 @@ pub(crate) struct Membership {
     /// The members that are leaving.
     leaving: BTreeSet<NodeName>,
     departures: departures::Departures,
-    /// The highest number of any notice that a node has joined this leader with.
+    /// The latest turn of any notice that a node has joined this leader with.
     latest_notice: u64,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
     announced_suspects: BTreeSet<NodeName>,

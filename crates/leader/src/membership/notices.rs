@@ -6,9 +6,9 @@ use super::{Member, Membership};
 use crate::Action;
 
 impl Membership {
-    /// The notice that a node with this one would get if it were drained now.
+    /// The notice that a node with this one would get if an admin drained it now.
     pub fn notice_after(&self, notice: Notice) -> Notice {
-        let number = self.latest_notice.max(notice.number).saturating_add(1);
+        let number = Notice::next_number(notice.number, self.latest_notice, true);
         Notice { number, is_fresh_for: self.timeouts.forget }
     }
 
@@ -24,8 +24,8 @@ impl Membership {
         let fresh_until = self.now.saturating_add(is_fresh_for);
         let member = self.get_mut(node);
         (member.notice, member.notice_is_fresh_until) = (number, fresh_until);
-        let has_risen = number > self.latest_notice;
-        self.latest_notice = self.latest_notice.max(number);
+        let has_risen = Notice::turn_of(number) > self.latest_notice;
+        self.latest_notice = self.latest_notice.max(Notice::turn_of(number));
         if self.latest_notice > 0 {
             let unaware = self.iter().filter(|it| has_risen || it.name() == node);
             let tell =

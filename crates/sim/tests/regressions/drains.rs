@@ -380,6 +380,21 @@ fn a_notice_holds_after_all_nodes_were_restarted_together_or_in_turn() {
     on_many_seeds(|| give_notice_after_restarts(1));
 }
 
+#[test]
+fn an_admins_drain_outranks_a_later_restart_of_the_nodes_that_stay() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(5).await;
+        cluster.drain(&[3, 4]).await.unwrap();
+        for node in [3, 4, 0, 1, 2] {
+            give_notice(&cluster, &[node], NOTICE).await;
+            cluster.boot(node);
+            sleep(seconds(10)).await;
+        }
+        [3, 4].into_iter().for_each(|node| cluster.crash(node));
+        assert_outlasts(&cluster, job, &[3, 4]).await;
+    });
+}
+
 async fn drain_and_wait_long(are_down: bool) {
     let timeouts = Timeouts { forget: seconds(60), ..Timeouts::default() };
     let cluster = Cluster::start_with(NodePlan::large(5), timeouts).await;
