@@ -274,10 +274,11 @@ fn an_etcd_members_third_port_answers_members_and_no_client() {
     let probe = |role| {
         threads.run(async {
             let network = TcpNetwork::new(Some(&credentials.identity(role)?), Link::new(None))?;
-            let (version, timeout) = (FormatVersion::new("the probe", 3), Duration::from_secs(5));
+            let (version, timeout) = (FormatVersion::new("the probe", 4), Duration::from_secs(5));
             let dialer = Dialer::new(Arc::new(network), TokioRuntime::current(), version, timeout);
             let mut connection = dialer.connect(&format!("127.0.0.1:{}", port + 2)).await?;
-            connection.sender.send(&()).await?;
+            // This is how the first kind of question is encoded.
+            connection.sender.send(&0u32).await?;
             connection.await_reply::<()>().await?
         })
     };
