@@ -103,7 +103,7 @@ CV8, CV9, CV16, CV25 and the limit on US8 are back in the table of docs/known-is
 | `audit` checks 4 blocks | Inherent in a sample | It says what it has not proved. `--blocks all` proves the rest, for the cost of training. |
 | A compact file's rounding moved a probability by 0.14 | Open | Only [vectors' weights](bugs/compact-file-spoils-correlated-vectors.md) have gained bits. Nothing bounds the error, and `compact` does not measure it. |
 | The gate passes an `unclear` change | Inherent on few rows | An equal model is `unclear` too, so to fail one is to fail both. It could still refuse rows whose interval allows a large loss, and that is open. |
-| Answers that are written through a link can be seen half written | Open | A link to an ordinary file could be followed, and that file replaced in one step. |
+| Answers that are written through a link can be seen half written | The manual mended | The link is followed, and its file is replaced in one step. Only a file onto which the user cannot rename is written in place. |
 | Two lost disks destroy uploaded data | Inherent in two copies | `--replicas 3` survives them. |
 | A recovery undoes changes from when under two machines could write | Open | Only deletions need to go on then. Other changes, above all a revocation, could fail in place of a warning. |
 | A restored backup readmits revoked users | Open | The backup cannot know of the revocation. But a restore could suspend every user until an admin confirms them. |

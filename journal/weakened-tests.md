@@ -7,7 +7,6 @@ A developer who had written none of these changes compared each test with its ea
 
 | Test | What changed | What it can now miss | What would restore it |
 |---|---|---|---|
-| `jobs_take_turns_if_the_nodes_can_hold_only_one_model` | One pair of scoring jobs had to show a wait. Since the nodes survey a job's files, that pair shows none, so now one of six pairs must. | A job that waits without saying so, in five pairs. Nothing checks that those had separate nodes, as the comment supposes. | Asserting for each pair that it waited or had separate nodes. Submitting the second job once the first was listed, or admitted, showed no wait. |
 | The chain of warm starts in `warm_start.rs` | The cold start's floor fell from 0.3 to 0.25. | The warm start must reach 0.7 of the cold one, so its floor fell too, from 0.21 to 0.175. | A floor of 0.3 for the mean of several seeds, and 0.7 of that mean for the warm start. |
 | `one-sweep-ends-anothers-hold`, which was new in 0.7.0 | The paused sweep had to finish. Now it is killed, and its parent must only still be listed. | Any harm to the sweep but the parent's expiry, such as the loss of its own trials. It still shows the bug that it was written for. | Pausing the sweep only once etcd shows its newest trial as `held`, and then letting it finish. |
 
@@ -27,6 +26,7 @@ for longer than the age of expiry loses that trial. A hold lapses after 15 minut
 |---|---|---|
 | `a_job_is_not_admitted_into_the_room_of_caches_until_they_have_gone`, which was new in 0.7.0 | The disks have a thirty-second to spare, and not an eighth. | Every assertion and seed is the same. The job must still wait, say why, and then finish, now on less disk. It does not probe the edge of admission, and did not before. |
 | `advice-for-a-new-archive-expires-models`, which was new in 0.7.0 | The old archive is renamed, and not removed file by file. | The nodes see the same empty folder, and the verdict is unchanged. |
+| `jobs_take_turns_if_the_nodes_can_hold_only_one_model` | In 0.7.0, only one of six pairs of jobs had to show a wait, because two could get separate nodes. | Now only one node can hold a model, and every pair must wait. |
 | `test_gate.py` | Its seeds are 0, 2 and 4, and not 0, 1 and 2. | No failure was avoided: with an early Python package of 0.8.0, all six pairs of the old seeds pass the gate. None of them is worse at a tolerance of 0, so they no longer test the tolerance. The test demands such a pair. |
 | `test_stored_parquet_is_refused_if_it_lacks_a_list_of_the_parent` | A file with `index` for `indices` must be refused when it is first submitted, and not at the warm start. | The same mistake is refused sooner, and the case of `values` is unchanged. But it **covers less**: it no longer reaches the refusal of stored data without `indices`, which data that 0.6.0 stored can still need. |
 

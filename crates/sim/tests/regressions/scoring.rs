@@ -23,9 +23,12 @@ struct Bed {
 impl Bed {
     /// On nodes of 11 MiB the model cannot be held beside a part that writes answers.
     async fn start(node_mib: u64) -> Self {
-        let nodes = NodePlan::large(4)
-            .into_iter()
-            .map(|it| NodePlan { slice_budget: node_mib << 20, ..it });
+        Self::with_nodes([node_mib; 4]).await
+    }
+
+    async fn with_nodes(mib: [u64; 4]) -> Self {
+        let nodes = NodePlan::large(4).into_iter().zip(mib);
+        let nodes = nodes.map(|(it, mib)| NodePlan { slice_budget: mib << 20, ..it });
         let cluster = Cluster::start(nodes.collect()).await;
         let trained = JobPlan { parts: 8, ..Default::default() }.prepare();
         let job = cluster.submit(&trained).await.unwrap();
@@ -244,8 +247,8 @@ fn jobs_beyond_the_first_few_are_queued_and_one_that_cannot_fit_is_refused() {
 #[test]
 fn jobs_take_turns_if_the_nodes_can_hold_only_one_model() {
     let regression_test = async {
-        // That leaves 21 MiB for tasks, of which a part takes 18 and a model just over 2.
-        let bed = Bed::start(13).await;
+        // One node has 21 MiB for tasks, of which a part takes 18 and a model just over 2.
+        let bed = Bed::with_nodes([11, 11, 11, 13]).await;
         let has_waited = std::cell::Cell::new(false);
         let run = async |out| {
             let job = bed.submit(Some(out)).await;
@@ -258,14 +261,13 @@ fn jobs_take_turns_if_the_nodes_can_hold_only_one_model() {
             .await;
             job
         };
-        // Two jobs that start at the same instant may each get nodes of their own, and then neither waits.
         let mut jobs = Vec::new();
         for pair in [["a", "b"], ["c", "d"], ["e", "f"], ["g", "h"], ["i", "j"], ["k", "l"]] {
             jobs.extend(join_all(pair.map(&run)).await);
             let [first, second] = pair.map(|out| answers_in(&bed.out.path().join(out)));
             assert!(first == second);
+            assert!(has_waited.take(), "{pair:?}");
         }
-        assert!(has_waited.get());
         bed.clear(jobs).await;
     };
     simulate(7_300_002, regression_test).assert_clean();
