@@ -117,7 +117,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in. |
 | [cell-types.md](cell-types.md) | A cell is read by its own type, a model's record of types can only refuse a query, and text has one Unicode spelling. |
 | [dialects.md](dialects.md) | A file's dialect is decided by exact tests, and so are the marks of missing labels. |
-| [what-the-writer-reads-back.md](what-the-writer-reads-back.md) | Three suspected faults in reading JSON Lines and streams, and why they stay. |
+| [what-the-writer-reads-back.md](what-the-writer-reads-back.md) | Four suspected faults in reading JSON Lines, dictionaries and streams, and why they stay. |
 | [addresses-and-stores.md](addresses-and-stores.md) | Addresses that are not paths, tables with logs, S3's refusals, and partitions. |
 | [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, and rows that cannot give a verdict. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |

@@ -23,7 +23,6 @@ from ._numbers import Features
 from ._records import (
     check_is_no_row,
     check_keys,
-    check_training_keys,
     with_numbers_by_name,
     with_rows_as_dictionaries,
 )
@@ -226,7 +225,6 @@ def _add_labels_and_weights(
     features = features or ["text"]
     table.vector_names = _listed(options.get("vector_column", []))
     table.require(features)
-    check_training_keys(table.records or (), features, [label, weight or label])
     if y is not None:
         while label in features:
             label += "_"

@@ -1,15 +1,11 @@
 """Rows that name their cells: dictionaries, a frame's rows, named tuples and Spark's rows."""
 
 from collections.abc import Mapping, Sequence
-from difflib import get_close_matches
 from typing import Any
 
 from ._missing import is_missing
 from ._table import matched_names
 from .errors import BadInputError
-
-# `titel` and `title` are 0.8 alike, and `txet` and `text` 0.75.
-_LIKENESS_OF_A_MISSPELLING = 0.75
 
 
 def with_rows_as_dictionaries(data: Any, columns: Sequence[str]) -> Any:
@@ -92,22 +88,6 @@ def check_keys(
         absent = [name for name in columns if name not in keys]
         if absent and set(keys) - {*columns, *others}:
             raise _lacks_column(row, absent[0], keys)
-
-
-def check_training_keys(
-    records: Sequence[Mapping[Any, Any]], columns: Sequence[str], others: Sequence[str]
-) -> None:
-    """Refuses a key that is spelt nearly like a column, and is only in rows that lack that column.
-
-    Training rows often have keys that are not read, so not every unknown key is suspect.
-    """
-    layouts = _first_rows(records)
-    unread = {key for keys in layouts for key in keys} - {*columns, *others}
-    for name in columns:
-        apart = unread.difference(*(keys for keys in layouts if name in keys))
-        for suspect in get_close_matches(name, apart, 1, _LIKENESS_OF_A_MISSPELLING):
-            keys = next(keys for keys in layouts if suspect in keys)
-            raise _lacks_column(layouts[keys], name, keys)
 
 
 def check_is_no_row(data: Any) -> None:

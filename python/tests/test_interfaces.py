@@ -183,11 +183,12 @@ def test_an_object_without_keys_is_a_row_of_missing_values(
             assert answer([*before, {}]) == answer([*before, {"price": None}]), name
 
 
-def test_training_refuses_a_misspelt_key_but_not_one_that_is_unused() -> None:
-    rows = [{"label": n % 2, "title": f"w{n % 2}", "titles": n} for n in range(20)]
-    rotamax.train([*rows, {"label": 0, "sku": 7, "titles": 1}], text_column="title")
-    with pytest.raises(BadInputError, match="row 20 has no column 'title'"):
-        rotamax.train([*rows, {"label": 0, "titel": "w0"}], text_column="title")
+def test_training_dictionaries_give_the_model_of_their_frame() -> None:
+    rows = [{"label": n % 3, "height" if n % 3 else "weight": n % 9} for n in range(60)]
+    found, expected = (
+        rotamax.train(it, number_column="height") for it in (rows, pd.DataFrame(rows))
+    )
+    assert found.fingerprint == expected.fingerprint
 
 
 def test_a_row_of_polars_is_not_answered_cell_by_cell() -> None:

@@ -122,6 +122,18 @@ def test_a_forgotten_merge_is_judged_as_if_its_map_were_given(given: dict[str, s
     assert reasons >= {(), ("log_loss",)}
 
 
+@pytest.mark.filterwarnings("ignore:cannot tell")
+def test_a_large_forgotten_merge_has_the_figures_of_its_map() -> None:
+    labels = [f"c{it}" for it in range(40)] + ["last"] * 10
+    merges = dict.fromkeys(labels[1:40], "c0")
+    merged = rotamax.train(np.eye(50), labels, label_map=merges, C=2)
+    worse = rotamax.train(np.eye(50), [*labels[:-2], "c0", "c0"], C=10)
+    rows = np.tile(np.eye(50), (40, 1)), np.tile(labels, 40)
+    top1 = merged.compare(worse, *rows, label_map=merges)["test"]["top1"]
+    shown = f"from {top1['old']['value']:.2%} to {top1['new']['value']:.2%}."
+    assert shown in str(merged.compare(worse, *rows))
+
+
 def test_the_nodes_also_judge_under_the_old_map(files: None, tidy_cluster: Path) -> None:
     labels = list("aaaabbbbcccccccccc")
     rotamax.train(np.eye(18), labels, label_map={"a": "b"}, C=2, out="merged")

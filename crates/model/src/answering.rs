@@ -8,7 +8,12 @@ use crate::{
     Batch, Batches, Partial, Query, Scorer,
     renaming::{RenamedClasses, joint_loss},
     score_all_classes,
+    scorer::row_bytes,
 };
+
+/// A row is scored once for each class that the old map has merged with its label, if there are at most this
+/// many. Otherwise it is asked once for the scores of all classes.
+const MOST_CLASSES_IN_TURN: usize = 16;
 
 /// A model's answer to one row.
 #[derive(Debug)]
@@ -23,7 +28,8 @@ pub struct Answer {
     pub partial: Partial,
     /// The other classes that a label map has merged into the label, each with its loss.
     merged: Vec<(u32, f64)>,
-    /// The further classes of [`RenamedClasses::under_old_map`], each with its loss.
+    /// The further classes of [`RenamedClasses::under_old_map`], each with its loss. The last may also
+    /// stand for others that are not among the best.
     merged_by_old_map: Vec<(u32, f64)>,
 }
 
@@ -46,6 +52,21 @@ impl Answer {
         self.class = self.class.or(self.merged_by_old_map.first().map(|it| it.0));
         self.merged.append(&mut self.merged_by_old_map);
         self
+    }
+
+    /// Takes the losses of the ascending `classes` of the old map from the scores of `all` classes.
+    fn merge_by_old_map(&mut self, classes: &[u32], all: &Partial) {
+        let is_further = |class| !self.is_right(class) && classes.binary_search(&class).is_ok();
+        let mut further = all
+            .best()
+            .iter()
+            .filter(|it| is_further(it.class))
+            .map(|&it| (it.class, all.loss_of(it)));
+        let mut kept = Vec::from_iter(further.by_ref().take(self.partial.best().len()));
+        if let Some((_, loss)) = kept.last_mut() {
+            *loss = joint_loss(further.map(|it| it.1).chain([*loss])).expect("there is one");
+        }
+        self.merged_by_old_map = kept;
     }
 
     /// Returns `−ln p` of the row's label, if the model has it.
@@ -90,6 +111,11 @@ pub(crate) struct Answering {
     rounds: usize,
     answers: Vec<Answer>,
     asked: Vec<FurtherClass>,
+    /// The rows that are still to be asked for all classes, and those of the round that is under way.
+    unlisted: Vec<usize>,
+    being_listed: Vec<usize>,
+    classes: u32,
+    batch_bytes: usize,
 }
 
 /// One query of a round after the first.
@@ -101,11 +127,21 @@ struct FurtherClass {
 }
 
 impl Answering {
-    pub fn new(batch: &mut Batch, renamed: &RenamedClasses, top: u32) -> Self {
+    pub fn new(
+        batch: &mut Batch,
+        renamed: &RenamedClasses,
+        top: u32,
+        classes: u32,
+        batch_bytes: usize,
+    ) -> Self {
         for (query, label) in batch.queries.iter_mut().zip(&batch.labels) {
             query.class = renamed.of(label).first().copied().or(query.class);
         }
-        Self { top, rounds: 0, answers: Vec::new(), asked: Vec::new() }
+        let is_of_large_merge =
+            |row: &usize| renamed.under_old_map(&batch.labels[*row]).len() > MOST_CLASSES_IN_TURN;
+        let unlisted = (0..batch.labels.len()).filter(is_of_large_merge).collect();
+        let (answers, asked, being_listed) = Default::default();
+        Self { top, rounds: 0, answers, asked, unlisted, being_listed, classes, batch_bytes }
     }
 
     pub fn next_round(&mut self, batch: &Batch, renamed: &RenamedClasses) -> Option<Round> {
@@ -114,10 +150,22 @@ impl Answering {
         }
         let class_of = |(row, label): (usize, &String)| {
             let merged = renamed.of(label).get(1..).unwrap_or_default();
-            let class = *merged.iter().chain(renamed.under_old_map(label)).nth(self.rounds - 1)?;
+            let by_old_map =
+                Some(renamed.under_old_map(label)).filter(|it| it.len() <= MOST_CLASSES_IN_TURN);
+            let class =
+                *merged.iter().chain(by_old_map.unwrap_or_default()).nth(self.rounds - 1)?;
             Some(FurtherClass { row, class, is_of_old_map: self.rounds > merged.len() })
         };
         self.asked = batch.labels.iter().enumerate().filter_map(class_of).collect();
+        if self.asked.is_empty() {
+            let rows_at_once = self.batch_bytes.div_ceil(2 * row_bytes(0, self.classes)).max(1);
+            self.being_listed =
+                self.unlisted.split_off(self.unlisted.len().saturating_sub(rows_at_once));
+            let others =
+                Vec::from_iter(self.being_listed.iter().map(|&row| batch.queries[row].clone()));
+            return (!others.is_empty())
+                .then_some(Round { others: Some(others), top: self.classes });
+        }
         let again = |&FurtherClass { row, class, .. }: &FurtherClass| Query {
             class: Some(class),
             ..batch.queries[row].clone()
@@ -126,7 +174,13 @@ impl Answering {
             .then(|| Round { others: Some(self.asked.iter().map(again).collect()), top: 1 })
     }
 
-    pub fn end_round(&mut self, partials: Vec<Partial>, batch: &Batch, catalogue: &Catalogue) {
+    pub fn end_round(
+        &mut self,
+        partials: Vec<Partial>,
+        batch: &Batch,
+        catalogue: &Catalogue,
+        renamed: &RenamedClasses,
+    ) {
         if self.rounds == 0 {
             let answer = |(query, partial): (&Query, _)| {
                 Answer::new(
@@ -137,6 +191,10 @@ impl Answering {
                 )
             };
             self.answers = batch.queries.iter().zip(partials).map(answer).collect();
+        } else if self.asked.is_empty() {
+            for (&row, all) in self.being_listed.iter().zip(partials) {
+                self.answers[row].merge_by_old_map(renamed.under_old_map(&batch.labels[row]), &all);
+            }
         } else {
             for (asked, partial) in self.asked.iter().zip(partials) {
                 let answer = &mut self.answers[asked.row];
@@ -239,10 +297,11 @@ impl<'a> Answers<'a> {
         };
         inspect(&batch);
         self.counts.add(&batch.counts);
-        let mut answering = Answering::new(&mut batch, &self.renamed, self.top);
+        let (classes, bytes) = (self.model.catalogue().shape().classes, self.model.batch_bytes());
+        let mut answering = Answering::new(&mut batch, &self.renamed, self.top, classes, bytes);
         while let Some(round) = answering.next_round(&batch, &self.renamed) {
             let partials = score_all_classes(self.model, round.queries(&batch.queries), round.top)?;
-            answering.end_round(partials, &batch, self.model.catalogue());
+            answering.end_round(partials, &batch, self.model.catalogue(), &self.renamed);
         }
         let answers = Vec::from_iter(answering.finish(batch, self.scored_rows));
         self.scored_rows += answers.len() as u64;

@@ -301,6 +301,8 @@ impl PartScoring {
                 &mut batch,
                 &self.sides[model].renamed,
                 self.top(model),
+                self.sides[model].catalogue.shape().classes,
+                self.batch_bytes,
             )),
         };
         Ok((model, batch, rounds))
@@ -326,7 +328,9 @@ impl PartScoring {
             (Rounds::Predicting(it), Output::Table { taxonomy, .. }) => {
                 it.end_round(partials, catalogue.labels(), taxonomy.as_ref())
             }
-            (Rounds::Answering(it), _) => it.end_round(partials, batch, catalogue),
+            (Rounds::Answering(it), _) => {
+                it.end_round(partials, batch, catalogue, &self.sides[model].renamed)
+            }
             _ => unreachable!("only a table has predictions"),
         }
         Ok(())

@@ -132,6 +132,11 @@ impl Partial {
         self.true_score.map(|score| 0.0 - self.log_probability(score))
     }
 
+    /// Returns `−ln p` of one of the best classes.
+    pub(crate) fn loss_of(&self, scored: Scored) -> f64 {
+        0.0 - self.log_probability(scored.score)
+    }
+
     fn log_probability(&self, score: f32) -> f64 {
         let LeadingBlock { largest, rest, .. } = self.leading;
         let total = 1.0 + f64::from(rest) + self.others.relative_to(largest);

@@ -274,7 +274,8 @@ pub(super) fn unread_indices(metadata: &ParquetMetaData, values: usize) -> Optio
     let schema = metadata.file_metadata().schema_descr();
     let is_as_long = |other: usize| {
         let mut groups = metadata.row_groups().iter();
-        groups.all(|it| it.column(other).num_values() == it.column(values).num_values())
+        metadata.row_groups().iter().any(|it| it.num_rows() > 0)
+            && groups.all(|it| it.column(other).num_values() == it.column(values).num_values())
     };
     let mut others = (0..schema.num_columns()).filter(|&other| other != values);
     let found = others.find(|&other| INDICES.suits(schema, &[other]) && is_as_long(other))?;
