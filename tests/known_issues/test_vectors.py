@@ -99,6 +99,15 @@ def test_a_rare_class_is_told_by_its_length_among_uneven_ones(spread: float, fac
     assert quality("model", new).top1 > 0.9
 
 
+@pytest.mark.parametrize("columns", [8, 24, 100])
+def test_a_common_level_does_not_hide_a_matrixs_detail(columns: int) -> None:
+    labels = np.arange(8000) % 10
+    levels = 50 * np.random.default_rng(1).lognormal(0, 0.7, (8000, 1))
+    curves = vectors(labels, columns, 5 / columns**0.5) + levels
+    known, new = split({"label": labels, "values": curves}, 5000)
+    assert quality(train(known), new).top1 > 0.9
+
+
 def test_finely_split_laps_do_not_spoil_a_vector() -> None:
     run("synth", "--listings", "--whole", "--rows", 400_000, "--classes", 10_000, "--out", "data")
     job = ["data/train", "--label-column=category", "--vector-column=embedding", "--epochs", 3]

@@ -9,8 +9,17 @@ use crate::{
     Column, ColumnSummary, Config, DataStats, Shape, VectorBasis, columns::LARGEST_PLAIN_NORM,
 };
 
-/// Fewer columns cost little in a sparse tile, and the sample has too few rows to measure more.
-const COLUMNS: RangeInclusive<u32> = 32..=4096;
+/// Fewer columns would take more memory as a vector, and the sample has too few rows to measure more.
+const COLUMNS: RangeInclusive<u32> = 8..=4096;
+
+/// Fewer columns than this cost little in a sparse tile.
+const FEWEST_COSTLY_COLUMNS: usize = 32;
+
+/// From this [`DataStats::collinearity`] on, sparse tiles hardly learn what the columns do not share. Whitening
+/// then matters more than a falling step, for all but the most uneven rows.
+/// `journal/bugs/curves-in-a-plain-matrix-are-not-learnt.md` has the measurements.
+const HARMFUL_COLLINEARITY: f32 = 0.97;
+const LONGEST_COLLINEAR_ROWS: f64 = 256.0;
 
 /// Rows whose `‖x‖²` is over this many times the typical one need the sparse recipe's falling step.
 const LONGEST_ROWS: f64 = 4.0;
@@ -42,19 +51,22 @@ pub(crate) fn is_allowed(config: &Config) -> bool {
     !config.exact && config.c.is_none()
 }
 
-/// The basis in which the rows are trained as vectors, if they are dense and of similar lengths. It
-/// applies to the values that the example blocks hold, in which some columns may be rescaled.
+/// The basis in which the rows are trained as vectors, if they are dense, and either of similar lengths or nearly
+/// collinear. It applies to the values that the example blocks hold, in which some columns may be rescaled.
 pub(crate) fn basis(stats: &DataStats) -> Option<VectorBasis> {
     let columns = stats.shape.features as usize;
-    let is_even = has_matrix_shape(stats.shape)
+    let is_collinear = stats.collinearity >= HARMFUL_COLLINEARITY;
+    let longest_rows = if is_collinear { LONGEST_COLLINEAR_ROWS } else { LONGEST_ROWS };
+    let is_suited = has_matrix_shape(stats.shape)
         && stats.summaries.len() >= columns / 2
         && (1.0 / LARGEST_PLAIN_NORM..=LARGEST_PLAIN_NORM).contains(&stats.typical_norm)
-        && stats.long_norm <= LONGEST_ROWS * stats.typical_norm;
+        && (is_collinear || columns >= FEWEST_COSTLY_COLUMNS)
+        && stats.long_norm <= longest_rows * stats.typical_norm;
     let rescale = |summary: &ColumnSummary| {
         let column = column_of(&stats.columns, summary.feature);
         (summary.feature as usize, column.rescale(summary.centre), summary.spread * column.factor)
     };
-    let mut known = is_even.then(|| Vec::from_iter(stats.summaries.iter().map(rescale)))?;
+    let mut known = is_suited.then(|| Vec::from_iter(stats.summaries.iter().map(rescale)))?;
     known.sort_by(|a, b| a.2.total_cmp(&b.2));
     let median = Some(known[known.len() / 2].2).filter(|&median| median > 1e-12)?;
     let factor = |spread: f32| 1.0 / (spread.max(LEAST_SPREAD * median) * (columns as f32).sqrt());

@@ -203,6 +203,9 @@ pub struct DataStats {
     pub vectors: Vec<VectorBasis>,
     /// How often rows are repeated.
     pub copies: Copies,
+    /// The share of a typical dense column's variance that some other columns explain. It is zero if it is
+    /// unknown, as in a stored catalogue.
+    pub collinearity: f32,
 }
 
 impl DataStats {
@@ -214,7 +217,7 @@ impl DataStats {
     /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack some of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<f64>() + size_of::<Copies>()]].concat())
+        postcard::from_bytes(&[bytes, &[0; size_of::<(f64, Copies, f32)>()]].concat())
             .map_err(Error::damaged)
     }
 

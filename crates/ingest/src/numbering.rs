@@ -502,7 +502,7 @@ impl NumberedFeatures {
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
         let sketches = labels.iter().map(|(_, total)| total.sketch).collect();
-        let (rescaling, ColumnFacts { summaries, seen_spreads }) = search.finish();
+        let (rescaling, ColumnFacts { summaries, seen_spreads, collinearity }) = search.finish();
         let Rescaling {
             columns,
             norms,
@@ -568,6 +568,7 @@ impl NumberedFeatures {
             seen_spreads,
             vectors,
             copies,
+            collinearity,
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -108,6 +108,8 @@ struct StoredStats {
     vectors: Vec<VectorBasis>,
     #[serde(skip)]
     copies: Copies,
+    #[serde(skip)]
+    collinearity: f32,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

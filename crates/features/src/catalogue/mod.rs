@@ -487,6 +487,7 @@ mod tests {
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
             copies: Default::default(),
+            collinearity: 0.0,
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             muted: None,

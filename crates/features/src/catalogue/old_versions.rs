@@ -175,6 +175,7 @@ fn convert(
         long_norm: 0.0,
         mean_norm_ratio: 0.0,
         copies: Default::default(),
+        collinearity: 0.0,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,

@@ -9,6 +9,7 @@
 //! journal/columns.md.
 
 mod cells;
+mod collinearity;
 mod gaps;
 mod guesser;
 mod limits;

@@ -4,6 +4,7 @@ use rotamax_algorithm::{Column, ColumnSummary, Limit, SeenSpread};
 
 use super::{
     cells::SampleColumns,
+    collinearity::collinearity,
     gaps::leave_out_far_zeros,
     noise::{SampledLabels, Verdict},
     profile::{
@@ -50,11 +51,12 @@ impl RowKind {
     }
 }
 
-/// The [`rotamax_algorithm::DataStats`] of the same names, which only warm starts need.
+/// The [`rotamax_algorithm::DataStats`] of the same names, which only warm starts and matrices need.
 #[derive(Default)]
 pub(crate) struct ColumnFacts {
     pub summaries: Vec<ColumnSummary>,
     pub seen_spreads: Vec<SeenSpread>,
+    pub collinearity: f32,
 }
 
 /// The sample of one kind of row, column by column.
@@ -209,7 +211,11 @@ impl<'a> ColumnScan<'a> {
         let dense = known.iter().filter(|profile| profile.density >= DENSE_SHARE);
         ColumnFacts {
             summaries: known.iter().enumerate().map(sum_up).collect(),
-            seen_spreads: dense.map(seen_spread).collect(),
+            seen_spreads: dense.clone().map(seen_spread).collect(),
+            collinearity: collinearity(
+                &self.cells,
+                &Vec::from_iter(dense.copied().filter(|it| it.is_varied())),
+            ),
         }
     }
 

@@ -227,6 +227,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         long_norm: 1.0,
         mean_norm_ratio: 1.0,
         copies: Default::default(),
+        collinearity: 0.0,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,
