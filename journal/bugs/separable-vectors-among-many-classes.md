@@ -11,4 +11,9 @@
 **What failed.** We let a block keep as large a share of its step as its window has of the rows. That gave only 85.3, so the step is not the whole cause,
 and we took it out again.
 
+Later, with another shuffle, top-1 was 89.5 beside 2,000 small classes and 70.8 beside 2,100. First steps from 0.16 to 10 gave 67 to 74,
+and scoring every row 68.7. Then we stopped screening each block that would draw half of the rows anyway, and gave it whole steps. That gave 94.1, and
+89 in the place of 55 and 74 beside 2,300 and 3,000. But beside 6,000 it gave 55.9 in the place of 71.2, probably because only some of the rival blocks
+qualified. So we took that out too.
+
 **The test.** `test_separable_vectors_among_many_classes`.

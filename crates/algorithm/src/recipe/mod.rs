@@ -60,7 +60,7 @@ const UNIT: f64 = 1.0 / 32.0;
 /// Weights under this are dropped at the end of a lap.
 const DROP_BELOW: f64 = 0.3;
 
-/// A job of ten epochs or more with fewer class blocks than this drops weights only from as little as half that.
+/// A job with fewer class blocks than this drops weights only from as little as half that.
 const FEW_CLASS_BLOCKS: f64 = 64.0;
 
 /// A weight of zero stays zero unless a row changes it by this much.
@@ -301,11 +301,12 @@ impl Recipe {
         let many_blocks = (ln(f64::from(layout.class_blocks()) / 128.0) / ln(4.0)).clamp(0.0, 1.0);
         let large_classes = (ln(rows_per_class(layout.shape) / 32.0) / ln(8.0)).clamp(0.0, 1.0);
         let extra_screening = (many_blocks * large_classes) as f32;
-        // Small data in few classes is cheap anyway, so it scores more rows and keeps smaller weights.
+        // A model of few classes is small anyway, so it keeps smaller weights. If its data is small too,
+        // it also scores more rows.
         let length = f64::from(config.epochs_for(layout.shape)) / USUAL_EPOCHS;
-        let size =
-            if length < 1.0 { 1.0 } else { f64::from(layout.class_blocks()) / FEW_CLASS_BLOCKS };
-        let coarseness = size.clamp(0.5, 1.0);
+        let model_size = f64::from(layout.class_blocks()) / FEW_CLASS_BLOCKS;
+        let coarseness = model_size.clamp(0.5, 1.0);
+        let size = if length < 1.0 { 1.0 } else { model_size };
         let certain_mass =
             CERTAIN_MASS * (1.0 + extra_screening) * (2.0 * size as f32).clamp(0.5, 1.0);
         self.update.neighbour_share *= 1.0 + 0.5 * extra_screening;

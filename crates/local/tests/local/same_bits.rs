@@ -149,7 +149,7 @@ fn fingerprints_are_pinned() {
     ];
     assert_eq!(
         found,
-        ["28a685a78b3e", "dcd3b718a9f9", "b1f198fb8b44", "21b87ed5479b", "f8d144b2caea"]
+        ["690b263bb7e7", "c6e254fd38ee", "b1f198fb8b44", "dde92a66b102", "f8d144b2caea"]
     );
 }
 
