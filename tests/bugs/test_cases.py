@@ -15,6 +15,7 @@ LIMIT_SECONDS = 900
 RIGHT, BUG = 0, 1
 # These open bugs are not always shown by their scripts.
 RACES = {
+    "forgotten-drain-outranks-a-spot-notice",
     "drain-is-refused-for-the-room-of-caches",
     "added-file-fails-a-job-of-many-files",
     "lost-data-is-read-again-for-ever",

@@ -8,7 +8,9 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Error, ErrorKind};
-use rotamax_wire::{Archive, JobId, NodeName, archive::ChosenArchive, record::ClusterRecord};
+use rotamax_wire::{
+    Archive, JobId, NodeName, Opened, archive::ChosenArchive, record::ClusterRecord,
+};
 
 use crate::{cluster::Cluster, job::Job, membership::Member, queue::JobQueue, tasks::TaskHandle};
 
@@ -187,15 +189,17 @@ impl Attempts {
         let failure = |error: Error| (error.at(node), node.clone());
         let writer = self.writer.as_ref().map_or(node, |it| &it.0);
         match cluster.tasks.poll(task).map_err(|fault| failure(fault.failure.error))? {
-            Some(true) if self.writer.is_none() && !is_one_machine(cluster) => {
+            Some(Opened::Here | Opened::InFormer)
+                if self.writer.is_none() && !is_one_machine(cluster) =>
+            {
                 (self.writer, self.running) = (Some((node.clone(), cluster.now)), None);
             }
-            Some(true) => {
+            Some(opened @ (Opened::Here | Opened::InFormer)) => {
                 nodes.failed_at.retain(|it, _| it != node && it != writer);
-                job.note_archived(cluster, address.clone());
+                job.note_archived(cluster, address.clone(), opened == Opened::Here);
                 return Ok(true);
             }
-            Some(false) if self.writer.is_none() => {
+            Some(Opened::Nowhere) if self.writer.is_none() => {
                 job.note_miss_in_archive();
                 let problem = format!(
                     "the nodes have dropped the model, and {address} is missing or damaged; put it back, \
@@ -203,7 +207,7 @@ impl Attempts {
                 );
                 return Err((Error::new(ErrorKind::Io, problem), node.clone()));
             }
-            Some(false) => {
+            Some(Opened::Nowhere) => {
                 let problem = format!(
                     "{node} cannot open {address}, although {writer} has written it; all the nodes \
                      must share the archive"

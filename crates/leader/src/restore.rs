@@ -221,6 +221,7 @@ pub(crate) fn restore(
         jobs.insert(job);
     }
     complete_parents(cluster, &mut jobs);
+    complete_inputs(cluster, &mut jobs);
     if jobs.iter().any(Job::is_damaged) {
         // The pages that no record refers to may be those of a damaged one.
         records.0.retain(|key, _| !matches!(key, Key::Page(..)));
@@ -239,5 +240,20 @@ fn complete_parents(cluster: &mut Cluster, jobs: &mut JobQueue) {
     };
     for (id, origin) in Vec::from_iter(jobs.iter().filter_map(origin_for)) {
         jobs.get_mut(id).expect("it has just been listed").set_origin_of_parent(cluster, origin);
+    }
+}
+
+/// Before release 0.8.0, a job with `--data-of` did not record what identifies its files. It takes that from
+/// the first job, while that is there.
+fn complete_inputs(cluster: &mut Cluster, jobs: &mut JobQueue) {
+    let knows = |job: &Job| job.progress().input.is_some() || job.progress().files_digest.is_some();
+    for id in Vec::from_iter(jobs.iter().filter(|it| !knows(it) && !it.is_damaged()).map(Job::id)) {
+        if let Some(rotamax_wire::Source::SameAs(first)) =
+            jobs.get(id).map(|it| &it.submission().source)
+            && let Some(theirs) =
+                jobs.get(*first).filter(|it| knows(it)).map(|it| it.progress().clone())
+        {
+            jobs.get_mut(id).expect("it has just been listed").take_input_of(cluster, theirs);
+        }
     }
 }

@@ -210,7 +210,8 @@ fn tell_at(
                     is_writing = true;
                 }
                 Action::Command(session, Command::Start(token, _, task)) => {
-                    let archived = matches!(*task, Task::Archive(_)).then(|| Archive::wrap(true));
+                    let archived = matches!(*task, Task::Archive(_))
+                        .then(|| Archive::wrap(rotamax_wire::Opened::Here));
                     if let Some(outcome) =
                         read_schedule(&task).or(archived).or_else(|| caches::list_files(&task))
                     {

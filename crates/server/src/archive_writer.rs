@@ -7,7 +7,7 @@ use std::process::Stdio;
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_transport::ConnectionFile;
-use rotamax_wire::Archive;
+use rotamax_wire::{Archive, Opened};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -15,7 +15,7 @@ use tokio::{
 };
 
 /// The hidden subcommand that reads an [`ArchiveOrder`] from one line of stdin, and prints a
-/// `Result<bool>`, both as JSON. It ends when stdin is closed, and so never outlives its node.
+/// `Result<Opened>`, both as JSON. It ends when stdin is closed, and so never outlives its node.
 pub const ARCHIVE_COMMAND: &str = "write-to-archive";
 
 /// The one that reads a [`rotamax_wire::name_history::WriteNotes`] in the same way.
@@ -31,7 +31,7 @@ pub struct ArchiveOrder {
 }
 
 impl ArchiveOrder {
-    pub(crate) async fn carry_out(self) -> Result<bool> {
+    pub(crate) async fn carry_out(self) -> Result<Opened> {
         run_writer(ARCHIVE_COMMAND, self).await
     }
 }

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use rotamax_base::{Error, Result};
 use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
-use rotamax_wire::{Archive, JobId, name_history::WriteNotes};
+use rotamax_wire::{Archive, JobId, Opened, name_history::WriteNotes};
 use rotamax_worker::Machine;
 use rustix::{
     fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat},
@@ -52,7 +52,7 @@ impl Machine for ThisMachine {
         true
     }
 
-    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<bool>> {
+    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<Opened>> {
         Box::pin(ArchiveOrder { task, cluster: self.connection.clone() }.carry_out())
     }
 

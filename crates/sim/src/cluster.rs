@@ -13,7 +13,7 @@ use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
 use rotamax_planner::{IngestScale, slice_budget_bytes};
 use rotamax_runtime::{Connection, Dialer};
-use rotamax_wire::{Archive, NodeSpec, Peer, RecoverOptions, Recovery, Timeouts};
+use rotamax_wire::{Archive, NodeSpec, Opened, Peer, RecoverOptions, Recovery, Timeouts};
 use rotamax_worker::{Host, Machine, Node};
 use tempfile::TempDir;
 
@@ -123,7 +123,7 @@ impl Machine for Unmetered {
         self.0.scale
     }
 
-    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<bool>> {
+    fn archive(&self, task: Archive) -> BoxFuture<'static, Result<Opened>> {
         Box::pin(archive::carry_out(task, self.0.host))
     }
 

@@ -31,14 +31,14 @@ request_enum! {
         RemakeShard -> (),
         ListCopies -> Vec<StoredCopy>,
         SaveFromMemory -> bool,
-        Archive -> bool,
+        Archive -> Opened,
         WriteNotes -> (),
         CallPeer -> bool,
     }
 }
 
-/// Open a job's finished model in the archive, and check all its files. The reply says whether it is there,
-/// whole. An archive that is away, or has another mark, is an error.
+/// Open a job's finished model in the archive, and check all its files. An archive that is away, or has
+/// another mark, is an error.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Archive {
     /// The job, whose last epoch is written.
@@ -61,6 +61,17 @@ pub struct Archive {
     pub cluster: u64,
     /// The note that is written with the model, if its job has a name.
     pub note: Option<NewNote>,
+}
+
+/// Where an [`Archive`] task has found the model whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Opened {
+    /// At its address in the present archive.
+    Here,
+    /// Only at its [former address](Archive::former_address).
+    InFormer,
+    /// At neither.
+    Nowhere,
 }
 
 /// Run one step of ingest.

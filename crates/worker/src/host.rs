@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
-use rotamax_wire::{Archive, JobId, NodeSpec, Timeouts, name_history::WriteNotes};
+use rotamax_wire::{Archive, JobId, NodeSpec, Opened, Timeouts, name_history::WriteNotes};
 
 use crate::{departure::Departure, memory::Memory, metrics::Counters};
 
@@ -59,7 +59,7 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Carries out an [`Archive`] task. Dropping the future stops the work. A simulated machine has no
     /// archive.
-    fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<bool>> {
+    fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<Opened>> {
         Box::pin(async { Err(Error::unavailable("this machine can reach no archive")) })
     }
 

@@ -17,7 +17,7 @@ use rotamax_client::{Archive, Blocking, ModelName};
 use rotamax_model::{Folder, Parts, set_remains_aside};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{
-    AdminChange, Policy,
+    AdminChange, Opened, Policy,
     archive::{ChosenArchive, MARK, PARENTS},
     limits::check_archive,
     name_history::WriteNotes,
@@ -129,7 +129,11 @@ pub fn write_for_node() -> Result<()> {
                 Archive::at(top).write_notes(task.cluster, task.note.as_slice())?;
             }
             let former = task.former_address.as_deref().map(Path::new);
-            Ok(is_there || former.is_some_and(|it| open(it, task.fingerprint, Parts::All).is_ok()))
+            Ok(match former {
+                _ if is_there => Opened::Here,
+                Some(it) if open(it, task.fingerprint, Parts::All).is_ok() => Opened::InFormer,
+                _ => Opened::Nowhere,
+            })
         })
     })
 }

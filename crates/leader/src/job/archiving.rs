@@ -209,12 +209,12 @@ impl Job {
         })
     }
 
-    /// Records that two machines have just opened its model at `address`.
-    pub fn note_archived(&mut self, cluster: &mut Cluster, address: String) {
+    /// Records that two machines have just opened its model. Unless it `is_there`, that was not at
+    /// `address` but in a former archive.
+    pub fn note_archived(&mut self, cluster: &mut Cluster, address: String, is_there: bool) {
         let is_news =
             !self.is_archived() || self.progress.archive_address.as_ref() != Some(&address);
-        // A model that the nodes have dropped may have been opened at its former address.
-        if is_news && self.progress.dropped.is_none() {
+        if is_news && is_there {
             cluster.log.announce(format!("job {} is archived at {address}", self.id));
             self.progress.archive_address = Some(address);
             self.progress.archive_mark =

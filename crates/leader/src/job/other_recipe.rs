@@ -24,6 +24,14 @@ impl Job {
         self.data.as_ref().is_some_and(|data| data.is_of_earlier_release())
     }
 
+    /// Takes what identifies its files from the job whose data it has.
+    pub fn take_input_of(&mut self, cluster: &mut Cluster, first: Progress) {
+        let own = &mut self.progress;
+        (own.files_digest, own.input, own.file_names) =
+            (first.files_digest, first.input, first.file_names);
+        self.save_progress(cluster);
+    }
+
     /// What the owner of a new job on such data must know.
     pub(super) fn warning_of_earlier_data(&self) -> Option<String> {
         (self.has_earlier_data() && !self.has_other_recipe()).then(|| {

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, future::pending};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_wire::{Archive, archive::ChosenArchive};
+use rotamax_wire::{Archive, Opened, archive::ChosenArchive};
 
 /// What becomes of an attempt to write or to open a model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +77,7 @@ pub fn model_at(address: &str) -> Option<Digest> {
 }
 
 /// Carries out the task on the machine `host`.
-pub(crate) async fn carry_out(task: Archive, host: usize) -> Result<bool> {
+pub(crate) async fn carry_out(task: Archive, host: usize) -> Result<Opened> {
     let (fault, mark) = STORE.with_borrow(|store| (store.fault, store.volume.to_string()));
     let away = || Error::unavailable("the archive does not answer");
     match fault {
@@ -97,6 +97,7 @@ pub(crate) async fn carry_out(task: Archive, host: usize) -> Result<bool> {
     }
     match fault {
         Some(ArchiveFault::LosesReplies) => Err(away()),
-        _ => Ok(model_at(&task.address) == Some(task.fingerprint)),
+        _ if model_at(&task.address) == Some(task.fingerprint) => Ok(Opened::Here),
+        _ => Ok(Opened::Nowhere),
     }
 }
