@@ -12,7 +12,7 @@ vectors, a twentieth with a hundred rows for each of the model's weights, and ov
 
 **The fix.** The data records a histogram of its weights. The *typical* weight is that of a row that is drawn by its weight, once
 those that are too few to teach the model alone have lost their excess. Rows under a 128th of it have no say in the unit. A class
-has a say down to a 512th, because no other rows can teach it. The unit may now exceed the mean, which weightless rows lower.
+[has a say](a-few-light-classes-are-never-answered.md) down to a 4,096th, because no other rows can teach it. The unit may now exceed the mean, which weightless rows lower.
 
 | Top-1 before and after, from one run | A table | Text | 4,000 vectors | 20 dense columns |
 |---|---|---|---|---|

@@ -18,6 +18,12 @@ impl WeightHistogram {
         self.0.is_empty()
     }
 
+    /// The share of the rows that are lighter than this `weight`.
+    pub(crate) fn share_under(&self, weight: f64) -> f64 {
+        let rows = |counts: &[(f32, u64)]| counts.iter().map(|it| it.1 as f64).sum::<f64>();
+        rows(&self.0[..self.0.partition_point(|it| f64::from(it.0) < weight)]) / rows(&self.0)
+    }
+
     /// Of the rows that weigh at least `least`, the weight that this `share` do not exceed.
     pub(crate) fn quantile(&self, share: f64, least: f64) -> Option<f64> {
         let counts = &self.0[self.0.partition_point(|it| f64::from(it.0) < least)..];

@@ -1,7 +1,9 @@
 //! What the recipe needs to know of the rows' weights.
 
+use rotamax_kernel::ln;
+
 use super::class_rule::rows_per_class;
-use crate::{Config, DataStats, Shape, WeightHistogram};
+use crate::{Config, DataStats, Shape};
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
@@ -23,7 +25,10 @@ const SUFFICIENT_SHARES: [f64; 2] = [1.0 / 3.0, 0.1];
 /// A row that is this much lighter than a typical one has no say in the step. Nor has a class that is, but
 /// its limit is lower, because no other rows can teach it.
 const NEGLIGIBLE_ROW: f64 = 1.0 / 128.0;
-const NEGLIGIBLE_CLASS: f64 = 1.0 / 512.0;
+const NEGLIGIBLE_CLASS: f64 = 1.0 / 4096.0;
+
+/// A class of only light rows has a say if chance would give any such class less often than this.
+const CHANCE: f64 = 0.01;
 
 /// Statistics of the rows' weights. A row's weight is its sample weight times its class's weight.
 #[derive(Clone, Copy, Debug)]
@@ -98,10 +103,13 @@ fn light_and_typical(stats: &DataStats, rows_per_weight: f64) -> Option<[f64; 2]
     let typical = of_rows.typical(always.min(by_rows / rows_per_weight.sqrt()))?;
     let light_row = of_rows.quantile(LIGHT_SHARE, NEGLIGIBLE_ROW * typical)?;
 
-    let least_total = NEGLIGIBLE_CLASS * typical * rows_per_class(stats.shape);
-    let classes = stats.classes.iter().filter(|class| class.weight >= least_total);
-    let means = classes.map(|class| ((class.weight / class.rows as f64) as f32, class.rows));
-    let light_class = WeightHistogram::new(means).quantile(LIGHT_SHARE, 0.0);
-    let overlooked = light_class.filter(|&it| it < NEGLIGIBLE_ROW * typical);
-    Some([overlooked.unwrap_or(light_row), typical])
+    let log_share = ln(of_rows.share_under(NEGLIGIBLE_ROW * typical).max(f64::MIN_POSITIVE));
+    let fewest_rows = ln(CHANCE / f64::from(stats.shape.classes)) / log_share;
+    let classes = stats.classes.iter().filter(|class| class.rows as f64 >= fewest_rows);
+    let means = classes.map(|class| class.weight / class.rows as f64);
+    let overlooked =
+        means.filter(|mean| (NEGLIGIBLE_CLASS..NEGLIGIBLE_ROW).contains(&(mean / typical)));
+    // Even a class must not decide the step if light rows are few.
+    let least = of_rows.quantile(LIGHT_SHARE, 0.0)?;
+    Some([overlooked.fold(light_row, f64::min).max(least), typical])
 }

@@ -57,7 +57,11 @@ pub(super) fn choose(scan: ColumnScan, for_small: bool) -> Option<Rescaling> {
     let large = scale.columns(scan.profiles.iter().filter(|p| p.exceeds(scale.usual_size)));
     let norms = scan.norms(&[]).zip(scan.norms(&large));
     let halved = norms.filter(|(before, after)| *before > 2.0 * after).count();
-    if halved as f64 * scan.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64
+    // Those norms have no limits yet, so they show nothing of what filling in a large column gains.
+    let has_gaps =
+        scan.profiles.iter().any(|it| it.has_missing_values() && it.exceeds(scale.usual_size));
+    if !has_gaps
+        && halved as f64 * scan.row_weight() < WORTHWHILE_SHARE * summary.rows() as f64
         && !(for_small && scan.profiles.iter().any(|p| p.is_small(scale.usual_value)))
     {
         return None;
