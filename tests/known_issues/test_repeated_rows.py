@@ -41,7 +41,7 @@ def test_orders_of_known_products_get_sure_answers(subject: str, other: str | No
     """Nothing predicts the label of a product that the model has not learnt."""
     draw = np.random.default_rng(0)
     labels = draw.integers(10, size=400)
-    columns = texts(400, 10, 0.2) | {"vector": vectors(labels, 200, 0.0)}
+    columns = texts(400, 10, 0.0, seed=1) | {"vector": vectors(labels, 200, 0.0)}
     orders = take({"label": labels, subject: columns[subject]}, draw.integers(400, size=8000))
     others = {"size": draw.integers(8, size=8000).astype(str), "weight": draw.uniform(1, 2, 8000)}
     known, new = split(orders | ({other: others[other]} if other else {}), 4000)

@@ -97,6 +97,29 @@ def test_a_stratified_half_keeps_the_parent_of_the_other() -> None:
     assert quality(train(half, "--warm-start", "parent"), new).top1 > cold.top1 + 0.03
 
 
+def test_a_small_child_of_a_large_parent_is_not_too_sure() -> None:
+    draw = np.random.default_rng(0)
+    table = {name: draw.integers(20, size=25_000) for name in ("size", "town", "postcode")}
+    scores = sum(0.6 * draw.normal(size=(20, 10))[values] for values in table.values())
+    table["label"] = (scores + draw.gumbel(size=(25_000, 10))).argmax(axis=1)
+    old, rest = split(table, 20_000)
+    train(old, out="parent")
+    assert_warm_is_as_good_as_cold(*split(rest, 600))
+
+
+def test_a_small_child_is_not_flattered_by_rows_that_its_parent_has_learnt() -> None:
+    known, new = split(texts(14_000, 20, 0.2), 9000)
+    train(known, out="parent")
+    assert quality(train(take(known, slice(3000)), "--warm-start", "parent"), new).excess < 0.08
+
+
+def test_a_child_with_six_times_the_rows_is_as_sure_as_a_cold_start() -> None:
+    labels = np.random.default_rng(0).integers(50, size=17_000)
+    known, new = split({"label": labels, "vector": vectors(labels, 64, 0.27)}, 12_000)
+    train(take(known, slice(2000)), out="parent")
+    assert abs(quality(train(known, "--warm-start", "parent"), new).excess) < 0.05
+
+
 def test_a_chain_of_short_warm_starts_does_not_fall_behind() -> None:
     known, new = split(texts(40_000, 400, 0.5), 20_000)
     sizes = [int(20_000 / 1.03**weeks) for weeks in range(10, 0, -1)]

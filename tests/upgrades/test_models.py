@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 from known_issues import known_issue, symptom
 from known_issues.clusters import ROOT, attempt, run
@@ -58,6 +59,35 @@ def test_a_parent_of_an_earlier_release_is_dropped_for_more_rows() -> None:
         return float(run("evaluate", "new", "data/test.svm")["log_loss"])
 
     assert log_loss("--warm-start", "models/libsvm") == log_loss()
+
+
+@pytest.mark.parametrize("models", ["0.6.0", "0.7.0"], indirect=True)
+def test_a_parent_of_an_earlier_release_is_dropped_for_another_encoder() -> None:
+    unpack("archive.tar.xz")
+    [manifest] = Path("archive/vectors").glob("*/manifest.json")
+    draw = np.random.default_rng(0)
+    kinds = (40 * draw.random(1400) ** 1.5).astype(int)
+    vectors = draw.normal(0, 0.5, (40, 40))[kinds] + draw.normal(size=(1400, 40))
+    lines = [
+        json.dumps(
+            {
+                "label": f"kind-{kind}",
+                "title": f"word{kind + draw.integers(5)}",
+                "photo": it[:24],
+                "sound": it[24:],
+            }
+        )
+        for kind, it in zip(kinds, vectors.tolist(), strict=True)
+    ]
+    Path("rows.jsonl").write_text("\n".join(lines[:900]))
+    Path("test.jsonl").write_text("\n".join(lines[900:]))
+
+    def log_loss(*options: object) -> float:
+        columns = ["--text-column", "title", "--vector-column", "photo", "--vector-column", "sound"]
+        run("train", "rows.jsonl", *columns, *options, "--out", "new")
+        return float(run("evaluate", "new", "test.jsonl")["log_loss"])
+
+    assert log_loss("--warm-start", manifest.parent) == log_loss()
 
 
 @pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0"], indirect=True)

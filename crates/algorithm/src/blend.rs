@@ -145,6 +145,15 @@ impl BlendFit {
         self.directions().into_iter().map(blend).collect()
     }
 
+    /// What [`Self::fit`] returns if the first direction is `best` with this calibration, on rows that a parent
+    /// may have learnt. Those can show that the model is too sure, but not that it is too unsure.
+    fn no_surer_than_at_first(&self, best: Calibration) -> (Vec<f32>, f32) {
+        let first = Vec::from_iter(self.parts.iter().map(|it| f64::from(it.first_weight)));
+        let factor = (1.0 / (f64::from(best.temperature) * length(&first))).min(1.0);
+        let weights = first.iter().map(|weight| (weight * factor) as f32).collect();
+        (weights, if factor < 1.0 { best } else { self.parts[0].usual }.odds_compression)
+    }
+
     /// Returns each part's weight and the odds compression, given what was `measured` in each direction.
     /// `presence` is the share of the rows that have each part, and a part is judged by their loss alone.
     ///
@@ -161,6 +170,9 @@ impl BlendFit {
                 }
             })
             .unzip();
+        if self.on_held_out_rows && self.parts.iter().all(|part| part.may_know_the_rows) {
+            return self.no_surer_than_at_first(best[0]);
+        }
         let vertex = |part: usize| {
             let vertex = directions.iter().rposition(|it| it[part] == 1.0);
             vertex.expect("the lattice has each part alone")

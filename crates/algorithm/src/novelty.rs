@@ -75,7 +75,7 @@ pub struct Novelty {
     pub(crate) by_class: Vec<f32>,
     /// Whether the parent has learnt something that no longer holds, and little that the data cannot
     /// teach again. A job that has a cold start's epochs then does better without it. It is `None` if
-    /// the parent kept no record of its rows.
+    /// the parent kept no record of its rows, or of its vectors.
     pub(crate) is_parent_outdated: Option<bool>,
     /// The facts of the parent's vector columns, and the share of the classes that both data sets have.
     pub(crate) parent_vectors: (Vec<VectorFacts>, f64),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Calibration, ClassOrder, Config, DataStats, Layout, ParentBlock, VectorBasis,
     blend::{self, BlendFit, Part},
+    hold_out::HoldOut,
     matrix,
     order::VectorSummary,
     recipe::{Recipe, RowWeights, copies_in_a_part},
@@ -255,6 +256,10 @@ pub(crate) fn plan_blend(
     }
     let is_settled =
         parent.is_some_and(|it| !it.has_other_parts) && parts.iter().all(|it| it.may_know_the_rows);
+    if !is_settled && parts.iter().any(|it| it.may_know_the_rows) {
+        // Held-out rows would flatter the inherited parts against the new ones.
+        recipe.hold_out = HoldOut::NONE;
+    }
     let on_held_out_rows = recipe.hold_out.share * f64::from(rows_to_spare) >= FEWEST_HELD_OUT_ROWS;
     let epoch =
         if on_held_out_rows { recipe.hold_out.epochs } else { 1 + u32::from(parent.is_some()) };

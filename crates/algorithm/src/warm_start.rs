@@ -18,7 +18,7 @@ const LARGEST_INHERITED_WEIGHT: f64 = 16_000.0;
 const LEAST_CHANGE_OF_OPTIONS: f64 = 0.05;
 
 /// The calibration of a parent does not suit data with this many times its rows.
-const FAR_MORE_ROWS: u64 = 8;
+const FAR_MORE_ROWS: u64 = 3;
 
 /// From 0 for equal numbers to 1 if one is zero. Neither may be negative.
 fn difference(a: f64, b: f64) -> f64 {
@@ -49,8 +49,19 @@ impl Schedule {
             let has_far_more_rows = stats.shape.rows / FAR_MORE_ROWS >= old_rows;
             Some(has_far_more_rows || (has_much_to_unlearn && !changes.parent_knows_more(stats)))
         };
+        let shared = changes.classes.iter().filter(|class| class.child_class.is_some()).count();
+        let shared =
+            shared as f64 / (changes.classes.len() as f64 * f64::from(stats.shape.classes)).sqrt();
         if !matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _))) {
-            return Ok(Novelty { is_parent_outdated: is_outdated(true), ..Novelty::ALL });
+            // Before recipe 9, nothing shows whether the same encoder made the parent's vectors.
+            let facts =
+                Self::from_bytes(parent_schedule).map(|it| it.vector_facts).unwrap_or_default();
+            let is_in_doubt = facts.is_empty() && !stats.vectors.is_empty();
+            return Ok(Novelty {
+                is_parent_outdated: is_outdated(true).filter(|&it| it || !is_in_doubt),
+                parent_vectors: (facts, shared),
+                ..Novelty::ALL
+            });
         }
         let parent = Self::from_bytes(parent_schedule)?;
         let (mut novelty, of_options) = parent.compare((config, stats), changes)?;
@@ -65,9 +76,7 @@ impl Schedule {
             novelty = Novelty::ALL;
         }
         novelty.is_parent_outdated = is_outdated(has_much_to_unlearn);
-        let shared = changes.classes.iter().filter(|class| class.child_class.is_some()).count();
-        let classes = (changes.classes.len() as f64 * f64::from(stats.shape.classes)).sqrt();
-        Ok(Novelty { parent_vectors: (parent.vector_facts, shared as f64 / classes), ..novelty })
+        Ok(Novelty { parent_vectors: (parent.vector_facts, shared), ..novelty })
     }
 
     /// Compares a child's rows with this job's. Returns their novelty, and that of the child's options

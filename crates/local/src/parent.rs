@@ -2,9 +2,7 @@
 
 use std::path::Path;
 
-use rotamax_algorithm::{
-    ClassBlock, Config, DataStats, InheritedColumns, Novelty, RECIPE, Schedule,
-};
+use rotamax_algorithm::{ClassBlock, Config, DataStats, InheritedColumns, Novelty, Schedule};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::FeatureMatcher;
 use rotamax_ingest::Dataset;
@@ -110,8 +108,9 @@ impl Parent {
 
     fn novelty(&self, config: &Config, stats: &DataStats) -> Result<Novelty> {
         let provenance = &self.folder.manifest().provenance;
-        let has_this_recipe = provenance.config.recipe == RECIPE;
-        let schedule = if has_this_recipe { self.folder.schedule_for_child()? } else { Vec::new() };
+        // No earlier schedule has anything that a child uses.
+        let is_of_use = provenance.config.recipe >= 9;
+        let schedule = if is_of_use { self.folder.schedule_for_child()? } else { Vec::new() };
         Schedule::novelty(
             (config, stats),
             self.inheritance.row_changes(),

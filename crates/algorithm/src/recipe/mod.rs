@@ -271,7 +271,6 @@ impl Recipe {
         if stats.has_bins {
             self.exempt_feature_rows = shape.rows / 32;
         }
-        // The parent may have learnt from any of the rows, so a warm start cannot hold some out.
         let usual = Calibration {
             // A job of one epoch has had no time to become overconfident.
             temperature: if config.epochs_for(shape) == 1 { 1.0 } else { USUAL_TEMPERATURE },
@@ -280,9 +279,12 @@ impl Recipe {
         // A parent with a temperature of exactly 1 had the exact recipe or one epoch, and fitted none.
         let inherited = parent.map(|block| block.calibration).filter(|it| it.temperature != 1.0);
         self.calibration = inherited.unwrap_or(usual);
-        if parent.is_none() {
+        // The parent may have learnt any of the rows, so a warm start keeps its calibration. But one with far
+        // fewer rows overfits them, and measures how much less sure it must be.
+        if parent.is_none_or(|it| it.had_many_rows && !it.has_other_parts) {
             self.hold_out =
                 HoldOut::new((shape.rows, stats.distinct_rows()), config.epochs_for(shape));
+            self.hold_out.epochs += u32::from(parent.is_some() && self.hold_out.epochs > 0);
         }
     }
 

@@ -404,7 +404,7 @@ impl Schedule {
 
 /// Whether a warm start should [start afresh](Schedule::starts_afresh). `parent` is any of its parent's blocks.
 ///
-/// Only a job that starts from nothing can hold rows out, to fit its calibration and its blend.
+/// Only a job that starts from nothing can trust held-out rows to fit its calibration and its blend.
 fn does_better_cold(
     (config, stats, order): (&Config, &DataStats, &ClassOrder),
     parent: &ParentBlock,
