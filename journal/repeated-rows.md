@@ -73,7 +73,7 @@ The counts are those of a sample of 1,024 distinct rows, without labels and weig
 Geometric and Poisson counts keep the bound, and both a join and a log can give them. No rule is right for both, so we looked for the least harm. Cells have
 the mean probability less the top-1, and the log-loss, on new rows from one run. Joins are of 15,000 rows of WordNet, and are tested on other rows. Orders are tested on further draws.
 
-| Data | 0.6.0, all alone | 0.7.0, `r` = 0 | `r` as counted | **Halved if features outnumber distinct rows** |
+| Data | 0.6.0, all alone | 0.7.0, `r` = 0 | `r` as counted | Halved if features outnumber distinct rows |
 |---|---|---|---|---|
 | Join, one to six copies | +27.3, 2.646 | +8.0, 2.175 | +8.0, 2.175 | +8.0, 2.175 |
 | Join, 1 + Poisson(2) | +26.2, 2.578 | +6.8, 2.162 | +6.8, 2.162 | +6.8, 2.162 |
@@ -90,4 +90,18 @@ the mean probability less the top-1, and the log-loss, on new rows from one run.
 Halving `r` for all data failed: the four categories were then at −38.6, and the vectors at −45.4. With few features, learnt and unseen rows get scores of the same size, so no
 calibration suits both. With many, the learnt rows have the larger scores.
 
-The worst cases that are left, +16.8 and −20.6, both have Poisson-like counts, and want opposite rules.
+Those joins were all of text. A tester then oversampled tables and vectors with replacement, which gives exactly the data of orders. We drew 18,000 rows from 3,000, and
+tested on others. Cells are as above, for each factor on `r`.
+
+| Data | 0 | 1/8 | 1/4 | 1/2 | 1 |
+|---|---|---|---|---|---|
+| Resampled, 4 categories | +5.2, 2.52 | +9.2, 2.55 | +13.2, 2.60 | +23.6, 2.87 | +51.7, 5.20 |
+| Resampled, 12 categories | +3.6, 2.63 | +10.4, 2.69 | +15.8, 2.79 | +26.0, 3.08 | +58.4, 6.63 |
+| Resampled, 20 numbers | +6.4, 2.51 | +11.9, 2.57 | +15.3, 2.63 | +24.6, 2.86 | +57.4, 6.66 |
+| Resampled, a vector | +4.8, 1.85 | +8.8, 1.88 | +12.5, 1.92 | +22.5, 2.15 | +39.9, 3.70 |
+| Orders, 4 categories | −86.0, 1.97 | −77.8, 1.52 | −64.8, 1.06 | −38.6, 0.50 | −0.4, 0.00 |
+| Orders, 8 categories | −86.5, 2.01 | −59.0, 0.90 | −38.2, 0.48 | −17.1, 0.19 | −0.2, 0.00 |
+| Orders, a vector | −83.0, 1.89 | −72.8, 1.40 | −62.7, 1.07 | −45.4, 0.67 | −3.1, 0.08 |
+
+No factor keeps both kinds within 15 points, and only the new rows differ between them. Too sure an answer does more harm than too unsure a one. So with few features, the factor is 1 only for rows of up to
+four values, which are the likeliest to be equal by chance. It falls with the square of the length, to a sixth. The rest is a known issue, `resampled-rows-look-like-recurring-ones`.

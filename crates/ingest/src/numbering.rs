@@ -534,25 +534,26 @@ impl NumberedFeatures {
         let vectors = vectors
             .filter(|bases| bases.iter().all(VectorBasis::is_sound))
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
+        let shape = Shape::new(
+            summary.rows(),
+            nonzeros,
+            chosen.features + absences.len() as u32,
+            classes.len() as u32,
+        )
+        .with_vectors(vectors.iter().map(VectorBasis::features).sum(), vectors.len() as u32);
         let copy_counts = counts.copies();
         let [repeats, fewest_repeats] = copy_counts.repeats();
         let copies = Copies {
             repeats,
             fewest_repeats,
-            recurrence: summary.recurrence.recurrence(&copy_counts, chosen.features),
+            recurrence: summary.recurrence.recurrence(&copy_counts, shape),
             distinct_rows: copy_counts.distinct_rows(),
             vectors: summary.vectors.iter().map(|it| [it.rows(), it.distinct()]).collect(),
             former_weights: [0.0; 2],
             weights: summary.weights.histogram(summary.rows()),
         };
         let stats = DataStats {
-            shape: Shape::new(
-                summary.rows(),
-                nonzeros,
-                chosen.features + absences.len() as u32,
-                classes.len() as u32,
-            )
-            .with_vectors(vectors.iter().map(VectorBasis::features).sum(), vectors.len() as u32),
+            shape,
             typical_norm: norms.typical,
             long_norm: norms.long,
             mean_norm_ratio: norms.mean / norms.typical,

@@ -1,12 +1,18 @@
 //! Finds out whether rows recur by themselves, as orders of known products do, or have been repeated, as by
 //! a join. New rows will be like old ones only in the first case. See `journal/repeated-rows.md`.
 
-use rotamax_algorithm::Recurrence;
+use rotamax_algorithm::{Recurrence, Shape};
 use rotamax_kernel::mix;
 use rotamax_sources::RawRow;
 use serde::{Deserialize, Serialize};
 
 use crate::{copies::CopyCounts, rows_hash::RowHash};
+
+/// Rows of up to this many values are easily equal by chance.
+const SHORT_ROW: f32 = 4.0;
+
+/// The counts of far longer rows are believed only this much.
+const LEAST_BELIEF: f32 = 1.0 / 6.0;
 
 /// How often some of the distinct rows occur, and some of their subjects. It does not depend on their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +44,13 @@ impl RecurrenceSample {
     }
 
     /// `copies` covers all rows, so it shows repetition that is too slight for a sample. But it takes
-    /// rows with another label or weight for different ones. `features` leaves out those of vectors.
-    pub fn recurrence(&self, copies: &CopyCounts, features: u32) -> Recurrence {
+    /// rows with another label or weight for different ones.
+    pub fn recurrence(&self, copies: &CopyCounts, shape: Shape) -> Recurrence {
         if !copies.may_be_by_chance() {
             return Recurrence::default();
         }
         let subjects = if self.subjects.0.is_empty() { &self.rows } else { &self.subjects };
-        let [of_rows, of_subjects] = [&self.rows, subjects].map(|it| it.recurring_share(features));
+        let [of_rows, of_subjects] = [&self.rows, subjects].map(|it| it.recurring_share(shape));
         Recurrence { of_rows, of_subjects }
     }
 }
@@ -83,13 +89,18 @@ impl CountedHashes {
         }
     }
 
-    /// A join can give the very counts that chance does. With more `features` than distinct rows, a model
-    /// can be sure of those and unsure of others. So half of them are then taken for a join's.
-    fn recurring_share(&self, features: u32) -> f32 {
+    /// A join can give the very counts that chance does. So does oversampling with replacement, and so they are
+    /// believed only in part. With more features than distinct rows, a model can be sure of those and unsure
+    /// of others, and half suits both. With fewer it cannot, and all but short rows err towards doubt.
+    fn recurring_share(&self, shape: Shape) -> f32 {
         let reach = self.0.get(Self::MOST - 1).map_or(u64::MAX, |last| last.0);
         let distinct = self.0.len() as f64 * (u64::MAX as f64 / reach as f64);
         let share = CopyCounts::from_iter(self.0.iter().map(|it| it.1)).recurring_share();
-        if f64::from(features) > distinct { share / 2.0 } else { share }
+        if f64::from(shape.sparse_features()) > distinct {
+            return share / 2.0;
+        }
+        let length = shape.nonzeros as f32 / shape.rows as f32 + shape.vector_features as f32;
+        share * (SHORT_ROW * SHORT_ROW / (length * length)).clamp(LEAST_BELIEF, 1.0)
     }
 }
 
@@ -118,7 +129,9 @@ mod tests {
     #[test]
     fn only_rows_that_may_have_been_drawn_recur() {
         let share = |kind: fn(u64) -> u64, features| {
-            sample((0..30_000).map(kind)).recurrence(&CopyCounts::default(), features).of_rows
+            sample((0..30_000).map(kind))
+                .recurrence(&CopyCounts::default(), Shape::new(30_000, 30_000, features, 2))
+                .of_rows
         };
         assert_eq!(share(|row| mix(row) % 1500, 100), 1.0);
         assert_eq!(share(|row| mix(row) % 1500, 5000), 0.5);
