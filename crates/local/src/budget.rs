@@ -138,7 +138,11 @@ impl Budget {
         let parts: usize = layout.blocks().iter().map(|block| block.parts as usize).sum();
         let workers = 1 + take(worker_bytes, rayon::current_num_threads().min(parts) - 1, 2);
         let rows_resident = take(layout.all_normalizers() * ROW_STATE_BYTES, 1, 2) == 1;
-        let slice_blocks = 1 + take(examples_bytes, example_blocks as usize - 1, 1) as u32;
+        // The loaded slice's partial sums are always in memory. A worker has room for the first block's.
+        let sums_bytes =
+            u64::from(!rows_resident) * layout.normalizers(rows) * size_of::<PartialSum>() as u64;
+        let slice_blocks =
+            1 + take(examples_bytes + sums_bytes, example_blocks as usize - 1, 1) as u32;
         let combiners = 1 + take(combiner_bytes, workers - 1, 2);
         let slices = u64::from(example_blocks.div_ceil(slice_blocks));
         let cut = |slice: u64| (slice * u64::from(example_blocks) / slices) as u32;

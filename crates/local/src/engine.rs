@@ -179,7 +179,8 @@ impl<'a> Engine<'a> {
             let here = Vec::from_iter(tasks.iter().filter(is_here));
             if !here.is_empty() {
                 self.load(slice)?;
-                work += self.run_pass(&here, &parts_left, &report)?;
+                let pass = || self.run_pass(&here, &parts_left, &report);
+                work += self.partial_sums.with_loaded(range, pass)?;
             }
             slice = (slice + 1) % self.plan.slices.len();
         }
