@@ -31,6 +31,9 @@ pub struct Taken {
     /// What they may be using at this moment. Each job that has started counts with a working
     /// space of its own, and each queued job only with what it has on disk.
     pub now_bytes: u64,
+    /// The most working space that any of them would need to read its files again, and has not reserved. A
+    /// job may do without that, but no later job is admitted into it.
+    pub reading_bytes: u64,
     /// The most metadata that they can come to keep.
     pub reserved_metadata: Metadata,
     /// The most that any one of them has on top of that while it works.
@@ -295,7 +298,9 @@ fn advised_disk(needs: &Needs, nodes: &[&NodeSpec], others: Reservation, short: 
 pub fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdict {
     let replicas = needs.replicas;
     let (capacity, reservation) = (capacity_bytes(nodes, needs.replicas), needs.reservation(nodes));
-    let (need, need_of_all) = (reservation.bytes(), reservation.and(taken.reserved).bytes());
+    let reading = Reservation { retained_bytes: 0, working_bytes: taken.reading_bytes };
+    let (reserved, stored) = (taken.reserved.and(reading), taken.stored.and(reading));
+    let (need, need_of_all) = (reservation.bytes(), reservation.and(reserved).bytes());
     let figures = |taken: u64| {
         format!(
             "{replicas} copies of its data, weights and normalizers need {} of disk; there is {}, \
@@ -312,7 +317,7 @@ pub fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdi
         };
     }
     let figures = figures(need_of_all - need);
-    let may_fit_later = reservation.and(taken.stored).bytes() <= capacity;
+    let may_fit_later = reservation.and(stored).bytes() <= capacity;
     // Its files would wait on the disks, where they must not take what other jobs were promised.
     let can_wait = taken.reserved.bytes().saturating_add(needs.upload_disk_bytes()) <= capacity;
     if may_fit_later && can_wait {
@@ -320,7 +325,7 @@ pub fn admit_to_disks(needs: &Needs, nodes: &[&NodeSpec], taken: Taken) -> Verdi
             "other jobs to finish, which will show whether it fits: {figures} until they do"
         ));
     }
-    let short = advised_disk(needs, nodes, taken.reserved, need_of_all - capacity);
+    let short = advised_disk(needs, nodes, reserved, need_of_all - capacity);
     Verdict::Never(refusal(format!(
         "{figures}. It would fit with {short} more: add disk or nodes, or delete jobs{}{}",
         if may_fit_later { ". It may also fit once the running jobs have finished" } else { "" },

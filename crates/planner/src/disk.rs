@@ -99,9 +99,26 @@ impl Needs {
         let of_training = |node: &NodeSpec| self.largest_shard_bytes(node.memory_bytes);
         let training = (self.training_bytes(weights_bytes))
             .saturating_add(self.margins(nodes, |node| block_bytes.max(of_training(node))));
-        let ingest = self.ingest_bytes(retained_bytes, nodes.len() as u64)
+        let ingest = self.ingest_bytes(self.most_data_bytes(), retained_bytes, nodes.len() as u64)
             + self.margins(nodes, |_| block_bytes);
         Reservation { retained_bytes, working_bytes: training.max(ingest) }
+    }
+
+    /// The working space in which the job could read its files again beside its stored data, even if it was
+    /// [admitted without that](crate::Concessions::reads_once).
+    pub fn second_reading_bytes(&self, nodes: &[&NodeSpec]) -> u64 {
+        let (needs, block_bytes) =
+            (Self { reads_once: false, ..self.clone() }, self.largest_block_bytes());
+        // The runs have the rows as they are stored, unless those were rescaled afterwards.
+        let is_rescaled = self.measured.scaled_columns > 0;
+        let data_bytes = if is_rescaled { self.most_data_bytes() } else { self.data_bytes() };
+        match needs.may_read_again() {
+            true => {
+                needs.ingest_bytes(data_bytes, 0, nodes.len() as u64)
+                    + self.margins(nodes, |_| block_bytes)
+            }
+            false => 0,
+        }
     }
 
     /// Training needs space for a second epoch of weights and normalizers, and for the parts of its
@@ -118,10 +135,9 @@ impl Needs {
 
     /// The most that ingest takes beyond `retained_bytes`. Its temporary files are the parsed rows
     /// (chunks) with their term lists, the terms' ranks, and the shuffled rows (runs). All but the ranks
-    /// have one copy, on any disk.
-    fn ingest_bytes(&self, retained_bytes: u64, nodes: u64) -> u64 {
+    /// have one copy, on any disk. `data_bytes` bounds one copy of the numbered rows.
+    fn ingest_bytes(&self, data_bytes: u64, retained_bytes: u64, nodes: u64) -> u64 {
         let (shape, measured) = (self.footprint.layout().shape, self.measured);
-        let data_bytes = self.most_data_bytes();
         let indexes = measured.chunks * u64::from(shape.example_blocks) * INDEX_BYTES;
         let ranks = measured.rank_bytes;
         let rows = data_bytes + shape.rows * RUN_ROW_BYTES + indexes;

@@ -185,6 +185,17 @@ impl Job {
         }
     }
 
+    /// The working space that it would need to read its files again, if it was admitted without that.
+    pub fn unreserved_reading_bytes(&self, nodes: &[&NodeSpec]) -> u64 {
+        let may_read = self.progress.reads_once
+            && !self.is_halted()
+            && !self.has_other_recipe()
+            && !self.gives_way()
+            && self.progress.dropped.is_none();
+        let data = self.data.as_ref().filter(|_| may_read);
+        data.map_or(0, |data| self.needs(data.shape).second_reading_bytes(nodes))
+    }
+
     /// The disk that it takes and would [give up](Self::gives_way), leaving out the objects in `counted`.
     pub fn cache_bytes(&self, counted: &mut Counted) -> u64 {
         if self.gives_way() { self.uncounted_bytes(self.cached_objects(), counted) } else { 0 }

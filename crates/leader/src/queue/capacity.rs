@@ -30,6 +30,8 @@ pub(super) struct Ledger {
     waiting: BTreeMap<JobId, [u64; 4]>,
     /// For those of them that take another job's data, the disk for it that no other job is charged.
     taken_data: BTreeMap<JobId, u64>,
+    /// The most [working space for a second reading](Job::unreserved_reading_bytes) that any job lacks.
+    reading_bytes: u64,
     metadata: MetadataTotals,
 }
 
@@ -77,7 +79,9 @@ impl Ledger {
         take_for_good(&mut all, parent_bytes);
         take_for_good(&mut without_queue, parent_bytes);
         let metadata = MetadataTotals::new(jobs, cluster, nodes.len());
-        Self { all, without_queue, working, waiting, taken_data, metadata }
+        let reading_bytes =
+            jobs.values().map(|job| job.unreserved_reading_bytes(nodes)).max().unwrap_or(0);
+        Self { all, without_queue, working, waiting, taken_data, reading_bytes, metadata }
     }
 
     /// Also counts the disk of the caches.
@@ -116,6 +120,7 @@ impl Ledger {
         if !job.is_admitted() {
             taken.reserved_metadata = self.metadata.reserved.without(own_reserved);
             taken.working_metadata = self.metadata.working;
+            taken.reading_bytes = self.reading_bytes;
         }
         taken
     }
