@@ -16,13 +16,7 @@ RIGHT, BUG = 0, 1
 # These open bugs are not always shown by their scripts.
 RACES = {
     "forgotten-drain-outranks-a-spot-notice",
-    "drain-is-refused-for-the-room-of-caches",
-    "added-file-fails-a-job-of-many-files",
-    "lost-data-is-read-again-for-ever",
-    "dying-leaders-keep-ingest-from-ending",
-    "small-leader-never-reads-its-local-parts",
     "archive-writer-passes-the-nodes-memory",
-    "full-node-never-saves-lost-blocks-again",
 }
 
 

@@ -12,7 +12,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName, Notice,
+    AuditAction, Command, DrainNodes, DrainState, Leaving, NodeName, Notice, READ_PIN_TIME,
     record::{ClusterRecord, Key},
 };
 
@@ -64,6 +64,8 @@ struct Proposal {
 pub(crate) struct Drains {
     drains: BTreeMap<NodeName, Drain>,
     proposals: BTreeMap<u64, Proposal>,
+    /// For each request that lacks the room of caches which are being read, until when it waits for that.
+    awaiting_readers: BTreeMap<u64, Duration>,
     refusals: VecDeque<(u64, Error)>,
     /// When a drain last began or got further, and how many objects were then left to hand on.
     progress: (Duration, usize),
@@ -235,8 +237,11 @@ impl Drains {
         &mut self,
         cluster: &mut Cluster,
         accounts: &mut Accounts,
+        jobs: &JobQueue,
         desired: &mut DesiredObjects,
     ) {
+        let pin_time = cluster.timeouts.stretch(READ_PIN_TIME);
+        self.awaiting_readers.retain(|_, until| cluster.now < *until + pin_time);
         for (nonce, Proposal { user, nodes }) in std::mem::take(&mut self.proposals) {
             // The client asks again, so a request can wait for a node that is joining. It then
             // hears if a node has been started again since it asked.
@@ -249,7 +254,12 @@ impl Drains {
             let mut nodes = BTreeSet::from_iter(nodes.into_keys());
             nodes.retain(|node| !self.drains.contains_key(node));
             if let Some(why) = desired.lack_of_room_without(cluster, &nodes) {
-                self.refuse(cluster, nonce, &why);
+                // A read pin outlasts its reader, and every model has been read by the archive's writer.
+                let until = *self.awaiting_readers.entry(nonce).or_insert(cluster.now + pin_time);
+                let is_pinned_cache = |job: &Job| job.has_cache() && job.is_being_read();
+                if cluster.now >= until || !jobs.iter().any(is_pinned_cache) {
+                    self.refuse(cluster, nonce, &why);
+                }
                 continue;
             }
             for node in nodes {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::{Digest, JobScope, Variant};
 use rotamax_wire::{
-    Command, IngestNote, IngestStep, JobId, ReadingPlan, Receipt, Remembered, StepName,
+    Command, IngestNote, IngestStep, JobId, ListParts, ReadingPlan, Receipt, Remembered, StepName,
 };
 
 use crate::{Action, SessionId, membership::Membership};
@@ -46,6 +46,11 @@ fn current_job() -> JobId {
     JobScope::current().job().unwrap_or_default()
 }
 
+/// Only a node that leaves hands on its listing, because only it hands on all that it has made of the files.
+fn is_listing(remembered: &Remembered) -> bool {
+    matches!(remembered, Remembered::Receipt(it) if it.name.kind == ListParts::NAME)
+}
+
 impl IngestNotes {
     fn current(&mut self) -> &mut JobNotes {
         self.jobs.entry(current_job()).or_default()
@@ -61,11 +66,21 @@ impl IngestNotes {
         self.jobs.entry(job).or_default().handed_on.push(remembered);
     }
 
-    /// Offers the jobs what a node has remembered, now that it has reported all its copies.
-    pub fn mark_up(&mut self, session: SessionId) {
+    /// Takes the receipt of a step that the leader's own node has run, for another node.
+    pub fn hand_on_receipt(&mut self, receipt: Receipt) {
+        let remembered = Remembered::Receipt(Box::new(receipt));
+        if !is_listing(&remembered) {
+            self.hand_on(current_job(), remembered);
+        }
+    }
+
+    /// Offers the jobs what a node has remembered, now that it has reported all its copies. If the node
+    /// `leads`, that is handed on too, because the next leader is elected when this one has gone.
+    pub fn mark_up(&mut self, session: SessionId, leads: bool) {
         for (job, remembered) in self.held_back.remove(&session).unwrap_or_default() {
             let notes = self.jobs.entry(job).or_default();
             notes.sessions.insert(session);
+            notes.handed_on.extend((leads && !is_listing(&remembered)).then(|| remembered.clone()));
             match remembered {
                 Remembered::Plan(plan) => {
                     notes.plan =

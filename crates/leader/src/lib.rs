@@ -378,7 +378,7 @@ impl Leader {
         for receipt in self.cluster.ingest_notes.all_receipts() {
             desired.add(&receipt.objects(), DesiredReplicas::KEPT);
         }
-        self.drains.judge_requests(&mut self.cluster, &mut self.accounts, &mut desired);
+        self.drains.judge_requests(&mut self.cluster, &mut self.accounts, &self.jobs, &mut desired);
         self.request_handler().end_unfinished_uploads();
         let objects = self.repair.reconcile(&mut self.cluster, desired);
         self.jobs.make_room_for_drains(&self.cluster, self.repair.lack_of_room());
@@ -597,7 +597,7 @@ impl Leader {
             Report::InventoryDone => {
                 cluster.replicas.mark_up(&node, &cluster.members[&node].spec.host);
                 cluster.members.mark_up(&node);
-                cluster.ingest_notes.mark_up(session);
+                cluster.ingest_notes.mark_up(session, node == *cluster.members.leader());
             }
             Report::SlowPeer(peer) => cluster.note_slow_peer(&node, peer),
             Report::Remembered(job, remembered) => {
@@ -620,6 +620,11 @@ impl Leader {
             Report::Stalled(token, bytes) => cluster.tasks.note_stall(session, token, Some(bytes)),
             Report::Resumed(token) => cluster.tasks.note_stall(session, token, None),
             Report::Abandoned(bytes) => cluster.tasks.note_abandoned(session, bytes),
+            Report::DiskBudget(bytes) => {
+                if cluster.members.raise_disk_budget(&node, bytes) {
+                    cluster.log.put(Key::Node(node.clone()), &cluster.members[&node].spec);
+                }
+            }
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
             Report::NoticeMarked => self.drains.note_mark(cluster, &mut self.record, &node),
             Report::News(token, news) => cluster.tasks.note_news(session, &node, token, *news),

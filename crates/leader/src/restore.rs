@@ -88,6 +88,9 @@ impl StoredJob {
         let submission = self.require(JobKey::Submission)?;
         let mut job = JobRecords::new(submission, self.require(JobKey::Progress)?);
         job.files = self.get(JobKey::Files)?;
+        if let Some(names) = job.progress.place_for_names() {
+            *names = self.get(JobKey::FileNames)?;
+        }
         if let Some(dropped) = job.progress.dropped {
             job.data =
                 (dropped == Dropped::Model).then(|| self.require(JobKey::Data)).transpose()?;

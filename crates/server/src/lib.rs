@@ -8,6 +8,7 @@ mod address;
 mod archive_writer;
 mod crash;
 mod disk;
+mod disk_budget;
 mod etcd;
 pub mod etcd_member;
 mod etcd_space;

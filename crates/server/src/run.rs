@@ -13,6 +13,7 @@ use rotamax_worker::{Host, Node};
 use crate::{
     Address, EtcdCluster, EtcdTls, FolderLock,
     disk::{Folder, check_format},
+    disk_budget,
     machine::{DataRoots, ThisMachine},
     notice, process, usable_bytes, web,
 };
@@ -115,6 +116,13 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
     notice::drain_on_sigterm(node.clone())?;
     tokio::spawn(process::trim_heap(settings.memory_bytes));
+    if settings.disk_bytes.is_none() {
+        tokio::spawn(disk_budget::follow_free_space(
+            node.clone(),
+            settings.folder.clone(),
+            objects,
+        ));
+    }
     if let Some(web) = web {
         tokio::spawn(web::serve(web, node.clone()));
     }

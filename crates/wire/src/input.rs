@@ -55,38 +55,67 @@ impl FixedInput {
     }
 }
 
-/// A set of files, as the sorted short hashes of their names.
+/// A set of files, as the sorted short hashes of their names. Those of releases before 0.8.0 have 32 bits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileNames(Arc<[u32]>);
+pub struct FileNames(Arc<[u64]>);
 
 impl FileNames {
-    /// More than this would make too large a record.
+    /// A job's progress is written at every commit, so it has no more than this many.
     const MOST: usize = 16_384;
+    /// A hash of this many bits takes seven bytes in a message.
+    const BITS: u32 = 49;
 
     /// The set of these files.
     pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
-        Self(BTreeSet::from_iter(names.map(Self::hash)).into_iter().collect())
+        Self(BTreeSet::from_iter(names.map(|it| Self::hash(it, Self::BITS))).into_iter().collect())
     }
 
-    /// Whether it is small enough to be stored. A larger set lasts only as long as its leader.
-    pub fn fits_a_record(&self) -> bool {
-        self.0.len() <= Self::MOST
+    /// Whether it is so large that it has [a record of its own](crate::record::JobKey::FileNames).
+    pub fn is_stored_apart(&self) -> bool {
+        self.0.len() > Self::MOST
     }
 
-    /// Whether the file is in the set. If that fits a record, it is wrongly true for up to one other
-    /// file in 100,000.
+    /// Whether the record of a job's progress leaves this field out.
+    pub(crate) fn is_left_out(names: &Option<Self>) -> bool {
+        names.as_ref().is_none_or(Self::is_stored_apart)
+    }
+
+    /// Whether the file is in the set. For a set of 100,000, it is wrongly true for one other file in
+    /// billions.
     pub fn contains(&self, name: &str) -> bool {
-        self.0.binary_search(&Self::hash(name)).is_ok()
+        let is_earlier = self.0.first().is_some_and(|&it| it < 1 << 32);
+        self.0.binary_search(&Self::hash(name, if is_earlier { 32 } else { Self::BITS })).is_ok()
     }
 
     /// The size of its stored form.
     pub fn record_bytes(&self) -> u64 {
-        11 * self.0.len() as u64
+        16 * self.0.len() as u64
     }
 
-    /// Every hash has ten digits, so that the length of a record does not depend on the names.
-    fn hash(name: &str) -> u32 {
+    /// The top bit is always set, so that the length of a record does not depend on the names.
+    fn hash(name: &str, bits: u32) -> u64 {
         let digest = Digest::of(name.as_bytes());
-        u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")) | 1 << 31
+        let top = 1 << (bits - 1);
+        top + u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")) % top
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_added_file_is_taken_for_one_of_very_many() {
+        let names = Vec::from_iter((0..400_000).map(|it| format!("part-{it}")));
+        let (ours, added) = names.split_at(200_000);
+        let set = FileNames::of(ours.iter().map(String::as_str));
+        assert!(ours.iter().all(|it| set.contains(it)) && !added.iter().any(|it| set.contains(it)));
+    }
+
+    #[test]
+    fn the_short_hashes_of_earlier_releases_are_still_found() {
+        let hash = u32::from_le_bytes(*Digest::of(b"a").0.first_chunk().unwrap()) | 1 << 31;
+        let set: FileNames = serde_json::from_str(&format!("[{hash}]")).unwrap();
+        assert!(set.contains("a") && !set.contains("b"));
     }
 }

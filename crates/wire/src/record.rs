@@ -67,6 +67,8 @@ pub enum JobKey {
     Files,
     /// For a scoring job, its [`ScoringRecord`].
     Scoring,
+    /// The [`FileNames`](crate::FileNames) of its [`Progress`], if they are too many for that record.
+    FileNames,
 }
 
 /// What belongs to the cluster as a whole.
@@ -317,7 +319,7 @@ pub struct Progress {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub input: Option<crate::FixedInput>,
     /// Lets a later reading leave out the files that have been added since.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "crate::FileNames::is_left_out")]
     pub file_names: Option<crate::FileNames>,
     /// The size of the job's data, if it has been refused for that size.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -440,6 +442,22 @@ pub enum Dropped {
 }
 
 impl Progress {
+    /// The value of the job's [`JobKey::FileNames`], if it needs that record.
+    pub fn names_stored_apart(&self) -> Option<&crate::FileNames> {
+        let plan = self.scoring.as_ref().and_then(|it| it.plan.as_ref());
+        plan.map_or(&self.file_names, |it| &it.names).as_ref().filter(|it| it.is_stored_apart())
+    }
+
+    /// Where the value of that record belongs, unless the job has no use for one.
+    pub fn place_for_names(&mut self) -> Option<&mut Option<crate::FileNames>> {
+        let place = match &mut self.scoring {
+            Some(scoring) if scoring.is_settled => None,
+            Some(scoring) => scoring.plan.as_mut().map(|it| &mut it.names),
+            None => self.input.is_some().then_some(&mut self.file_names),
+        };
+        place.filter(|it| it.is_none())
+    }
+
     /// The parts of the catalogue of the job's models, given its data set.
     pub fn catalogue(&self, data: &DataRecord) -> Vec<Object> {
         let header = self.model_header.map_or(data.catalogue[0], |header| header.object);
@@ -579,6 +597,7 @@ impl fmt::Display for Key {
             JobKey::Progress => write!(f, "progress"),
             JobKey::Data => write!(f, "data"),
             JobKey::Scoring => write!(f, "scoring"),
+            JobKey::FileNames => write!(f, "file_names"),
             JobKey::Files => write!(f, "files"),
             JobKey::Parent => write!(f, "parent"),
             JobKey::Epoch(epoch) => write!(f, "epochs/{epoch}"),
@@ -617,6 +636,7 @@ fn parse_key(text: &str) -> Option<Key> {
         ["jobs", _, "progress"] => JobKey::Progress,
         ["jobs", _, "data"] => JobKey::Data,
         ["jobs", _, "scoring"] => JobKey::Scoring,
+        ["jobs", _, "file_names"] => JobKey::FileNames,
         ["jobs", _, "files"] => JobKey::Files,
         ["jobs", _, "parent"] => JobKey::Parent,
         ["jobs", _, "epochs", epoch] => JobKey::Epoch(epoch.parse().ok()?),

@@ -67,7 +67,7 @@ pub struct ScoringPlan {
     pub parts: u32,
     /// Lets a new leader leave out the files that have been added since. It is dropped when the job is
     /// settled.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "FileNames::is_left_out")]
     pub names: Option<FileNames>,
     /// Lets a new leader find those files as they were, on whichever nodes have them.
     #[serde(default)]

@@ -74,6 +74,22 @@ pub struct HoldModels {
     pub models: Vec<ModelObjects>,
 }
 
+/// Finds out whether the node has the memory to read a part's rows while it scores them. If not, it fails
+/// with the size of a node that would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TryReading {
+    /// The pieces. There is at least one.
+    pub pieces: Vec<Piece>,
+    /// See [`ScorePart::format`].
+    pub format: Format,
+    /// See [`ScorePart::request`].
+    pub request: ScoringRequest,
+    /// The models, each with only its catalogue's header, which says what columns it reads.
+    pub models: Vec<ModelObjects>,
+    /// The least memory that scoring takes beside what the reader asks for.
+    pub beside_bytes: u64,
+}
+
 /// Where a [`ScorePart`] finds its models.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartModels {

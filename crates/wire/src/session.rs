@@ -138,6 +138,8 @@ pub enum Report {
     /// Threads that are still reading files for steps that have been released now hold this many bytes
     /// of memory. It is zero when a session begins.
     Abandoned(u64),
+    /// The node's [disk budget](NodeSpec::disk_bytes) has risen to this many bytes.
+    DiskBudget(u64),
     /// A step of ingest has waited for this peer many times longer than for its others.
     SlowPeer(NodeName),
     /// What the node remembers of this job's ingest. It is sent when a session begins.

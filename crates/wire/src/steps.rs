@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CheckOutside, Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule, MergeTallies,
-    MergedTally, Object, Peer, ScorePart, ScoredPart, SurveyFiles, TendAnswers, Validate,
-    ValidatePart,
+    MergedTally, Object, Peer, ScorePart, ScoredPart, SurveyFiles, TendAnswers, TryReading,
+    Validate, ValidatePart,
 };
 
 request_enum! {
@@ -44,6 +44,7 @@ request_enum! {
         MergeTallies -> MergedTally,
         TendAnswers -> (),
         CheckOutside -> (),
+        TryReading -> (),
     }
 }
 
@@ -455,6 +456,7 @@ impl IngestStep {
             Self::SurveyFiles(it) => it.listing.users_path(),
             Self::Parse(it) => it.users_path(),
             Self::ScorePart(it) => it.pieces.first().map(|piece| &*piece.name),
+            Self::TryReading(it) => it.pieces.first().map(|piece| &*piece.name),
             Self::CheckOutside(_) => Some(CheckOutside::PATH),
             Self::TendAnswers(it) => Some(&it.place.name),
             _ => None,

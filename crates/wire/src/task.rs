@@ -197,6 +197,9 @@ pub struct Hold {
     pub working_bytes: u64,
     /// Whether the job trains beside another. The node then offers a new leader only the other's work.
     pub is_guest: bool,
+    /// Whether no files could give the example blocks again. The node then keeps their stored bytes on its
+    /// disk too, for [`SaveFromMemory`].
+    pub is_irreplaceable: bool,
 }
 
 /// Take part in a plan until this task is released, or until a later one carries on its epoch. The
@@ -291,7 +294,7 @@ pub struct MakeCopy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SaveFromMemory {
     /// The hash of the example block.
-    pub example_block: Digest,
+    pub example_block: Object,
     /// Where to save it.
     pub to: Destination,
 }

@@ -50,6 +50,7 @@ fn read_and_write(key: Key, json: &[u8]) -> serde_json::Result<Value> {
         Key::Job(_, JobKey::Blocks(..)) => through::<Vec<SavedBlock>>(json),
         Key::Job(_, JobKey::Normalizers(_)) => through::<Vec<NormalizerShard>>(json),
         Key::Job(_, JobKey::Placement) => through::<PlacementRecord>(json),
+        Key::Job(_, JobKey::FileNames) => through::<rotamax_wire::FileNames>(json),
         Key::Job(_, JobKey::Files) => through::<Source>(json),
         other => panic!("no release's fixture has had a record like {other}"),
     }

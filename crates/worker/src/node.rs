@@ -109,6 +109,16 @@ impl Node {
         Ok(Arc::new(node))
     }
 
+    /// Returns the disk that the node's copies take or are about to, and its budget for them.
+    pub fn disk_use(&self) -> (u64, u64) {
+        (self.store.used_bytes(), self.store.capacity_bytes())
+    }
+
+    /// Raises the node's disk budget to this much. The leader hears of it with the next heartbeat.
+    pub fn raise_disk_budget(&self, bytes: u64) {
+        self.store.raise_capacity(bytes);
+    }
+
     /// Serves calls on one connection until it is closed, falls idle or breaks the protocol. A
     /// caller who is not a valid user gets one reply, which says so.
     pub async fn serve(&self, stream: Stream, caller: Caller) {

@@ -240,6 +240,7 @@ mod tests {
                 in_memory_of: Vec::new(),
                 working_bytes: 0,
                 is_guest: false,
+                is_irreplaceable: false,
             };
             let open = Rotate {
                 hold: token(1),

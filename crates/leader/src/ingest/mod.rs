@@ -350,8 +350,7 @@ impl Ingest {
         {
             self.readers = listing.readers.take();
             self.listed = listing.sources.take().map(|sources| {
-                let (input, names) =
-                    (listing.input.take(), listing.only.take().filter(FileNames::fits_a_record));
+                let (input, names) = (listing.input.take(), listing.only.take());
                 Box::new(ListedFiles {
                     sources,
                     digest: listing::files_digest(&pieces),

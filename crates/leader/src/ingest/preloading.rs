@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::Result;
-use rotamax_planner::{slice_budget_bytes, task_budget_bytes};
+use rotamax_planner::slice_budget_bytes;
 use rotamax_sources::ModelColumns;
 use rotamax_wire::{
     Ingest, NodeName, Object, Preload, Submission,
@@ -48,7 +48,7 @@ impl Preloading {
         let share_bytes = shape.data_bytes() / cluster.members.up_count().max(1) as u64;
         share_bytes >= cluster.scale.least_preloaded_bytes
             && cluster.members.up().all(|member| {
-                cluster.tasks.ingest_memory_bytes(member) == task_budget_bytes(member.memory_bytes)
+                cluster.tasks.ingest_memory_bytes(member) == member.task_bytes()
                     && 2 * share_bytes < slice_budget_bytes(member.spec.memory_bytes)
             })
     }

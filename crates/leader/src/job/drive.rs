@@ -60,7 +60,14 @@ impl Job {
         // Its fingerprints cover the header of its models.
         data.catalogue_digest = self.progress.catalogue_digest(&data, &self.submission.config);
         let footprint = self.needs(data.shape).footprint;
-        let mut training = Training::new(self.id, &self.submission, data, schedule, footprint);
+        let mut training = Training::new(
+            self.id,
+            &self.submission,
+            data,
+            self.files().is_some(),
+            schedule,
+            footprint,
+        );
         training.set_next_epoch(self.next_epoch());
         training.set_admitted_memory(self.progress.admitted_memory_bytes);
         Some(Box::new(Laps { training, inheriting: None }))
@@ -135,8 +142,11 @@ impl Job {
             self.progress.files_digest = listed.digest;
             self.progress.sources.clone_from(&listed.sources);
             self.progress.input.clone_from(&listed.input);
+            let stored = self.progress.names_stored_apart().cloned();
             self.progress.file_names.clone_from(&listed.names);
+            self.save_file_names(cluster, stored);
         }
+        let Phase::Ingesting(ingest) = &mut self.work.phase else { return Ok(()) };
         if let Some(report) = ingest.report().filter(|_| self.progress.shape.is_none()) {
             self.progress.warnings = report.warnings.iter().map(|it| printable(it)).collect();
             self.progress.chosen_features = report.chosen_features.as_deref().map(printable);

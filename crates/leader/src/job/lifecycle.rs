@@ -183,6 +183,7 @@ impl Job {
             JobKey::Parent,
             JobKey::Schedule,
         ];
+        keys.extend(self.progress.names_stored_apart().map(|_| JobKey::FileNames));
         keys.extend(self.is_scoring().then_some(JobKey::Scoring));
         for committed in &self.committed_epochs.epochs {
             let epoch = committed.view.epoch;

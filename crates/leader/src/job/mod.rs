@@ -247,6 +247,8 @@ impl Job {
             put(self.key(JobKey::Progress), &self.progress),
         ];
         writes.extend(self.data.as_ref().map(|data| put(self.key(JobKey::Data), data)));
+        let names = self.progress.names_stored_apart();
+        writes.extend(names.map(|names| put(self.key(JobKey::FileNames), names)));
         writes.extend(self.files.as_ref().map(|files| put(self.key(JobKey::Files), files)));
         writes.extend(self.parent.as_ref().map(|parent| put(self.key(JobKey::Parent), parent)));
         writes.extend(self.scoring.as_ref().map(|it| put(self.key(JobKey::Scoring), &it.record)));
@@ -423,5 +425,14 @@ impl Job {
     fn save_progress(&self, cluster: &mut Cluster) {
         assert!(!self.is_damaged(), "damaged records are left as they are");
         cluster.log.put(self.key(JobKey::Progress), &self.progress);
+    }
+
+    /// Writes or deletes its [`JobKey::FileNames`], if that should no longer be what is `stored`.
+    fn save_file_names(&self, cluster: &mut Cluster, stored: Option<rotamax_wire::FileNames>) {
+        match self.progress.names_stored_apart() {
+            names if names == stored.as_ref() => {}
+            Some(names) => cluster.log.put(self.key(JobKey::FileNames), names),
+            None => cluster.log.delete(self.key(JobKey::FileNames)),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Has example blocks that have lost every copy saved again from the nodes' memory.
 //!
-//! A node keeps the stored bytes of the blocks that it has loaded for as long as it has memory to
-//! spare, and does not report when it drops them. So each node that has loaded a lost block is asked.
+//! A node keeps the stored bytes of the blocks that it has loaded for as long as it has memory or
+//! disk to spare, and does not report when it drops them. So each node that has loaded a lost block is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,7 +70,7 @@ impl Rescue {
             if let Some(place) = cluster.next_hashed_turn().checked_rem(nodes.len()) {
                 let node = nodes.swap_remove(place);
                 let to = cluster.destination(&node, block.bytes, replicas, Durability::Fsynced);
-                let task = SaveFromMemory { example_block: block.digest, to };
+                let task = SaveFromMemory { example_block: *block, to };
                 let handle = cluster.start(&node, task, 0);
                 self.saves.insert(block.digest, (node, handle));
             }

@@ -77,7 +77,8 @@ impl Job {
 
     /// Takes in what the nodes have finished, and records any progress.
     pub(super) fn advance_scoring(&mut self, cluster: &mut Cluster) {
-        let is_active = self.is_active();
+        let (is_active, stored_names) =
+            (self.is_active(), self.progress.names_stored_apart().cloned());
         let (driver, job, progress) = self.scoring_parts();
         if progress.is_settled {
             return self.release_models(cluster);
@@ -94,6 +95,7 @@ impl Job {
             (plan.names, plan.breaks) = Default::default();
         }
         let has_changed = *progress != before;
+        self.save_file_names(cluster, stored_names);
         match advanced {
             Err(error) => self.fail(cluster, error),
             Ok(Some((bad_rows, warning))) => {

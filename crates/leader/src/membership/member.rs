@@ -113,6 +113,11 @@ impl Member {
         self.slice.filter(|(digest, _)| *digest == schedule.digest).map(|(_, slice)| slice)
     }
 
+    /// All that the node's tasks may hold together now. No grant of memory may be larger.
+    pub fn task_bytes(&self) -> u64 {
+        rotamax_planner::task_budget_bytes(self.memory_bytes)
+    }
+
     pub fn free_disk_bytes(&self) -> u64 {
         self.spec.disk_bytes.saturating_sub(self.stored_bytes)
     }

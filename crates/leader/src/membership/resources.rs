@@ -31,16 +31,19 @@ impl Membership {
                 + self.overhead.excess_bytes(member.copies);
             member.memory_bytes = member.spec.memory_bytes.saturating_sub(bytes);
         }
-        let largest = self.up().map(|member| member.memory_bytes).max();
-        self.largest_task_bytes = task_budget_bytes(largest.unwrap_or(0));
+        self.largest_task_bytes = self.up().map(Member::task_bytes).max().unwrap_or(0);
     }
 
-    /// The most memory that any member can give one task, counting those that are down. Copies
-    /// beyond a member's share are left out, because they may be garbage.
+    /// The largest [`Self::lasting_task_bytes`], counting the members that are down.
     pub fn largest_known_task_bytes(&self) -> u64 {
-        let overhead = |it: &Member| self.overhead.bytes_on(*it.name() == self.leader);
-        let memories = self.iter().map(|it| it.spec.memory_bytes.saturating_sub(overhead(it)));
-        task_budget_bytes(memories.max().unwrap_or(0))
+        self.iter().map(|it| self.lasting_task_bytes(it)).max().unwrap_or(0)
+    }
+
+    /// Like [`Member::task_bytes`], but copies beyond the member's share are left out, because they may be
+    /// garbage. Use this to decide what it can never do.
+    pub fn lasting_task_bytes(&self, member: &Member) -> u64 {
+        let overhead_bytes = self.overhead.bytes_on(*member.name() == self.leader);
+        task_budget_bytes(member.spec.memory_bytes.saturating_sub(overhead_bytes))
     }
 
     /// The `--memory` of the largest member, up or down.
@@ -54,6 +57,12 @@ impl Membership {
     }
 
     // Disks.
+
+    /// Raises a node's disk budget to this much, and returns whether it was less.
+    pub fn raise_disk_budget(&mut self, node: &NodeName, bytes: u64) -> bool {
+        let budget = &mut self.get_mut(node).spec.disk_bytes;
+        std::mem::replace(budget, bytes.max(*budget)) < bytes
+    }
 
     /// Counts new copies towards a node's disk space.
     pub fn add_stored_bytes(&mut self, node: &NodeName, bytes: u64) {

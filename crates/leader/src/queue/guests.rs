@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use rotamax_base::JobScope;
-use rotamax_planner::{memory_for_slices, side_bytes, task_budget_bytes};
+use rotamax_planner::{memory_for_slices, side_bytes};
 use rotamax_wire::{JobId, NodeName};
 
 use super::{JobQueue, shares::Share};
@@ -44,8 +44,7 @@ impl JobQueue {
         {
             let occupancy = self.occupancy();
             let has_room = |node: &NodeName| {
-                let budget_bytes =
-                    cluster.members.get(node).map(|it| task_budget_bytes(it.memory_bytes));
+                let budget_bytes = cluster.members.get(node).map(|it| it.task_bytes());
                 Some(occupancy[node].bytes) <= budget_bytes
             };
             let has_room = self.jobs[&id].training().is_some_and(|it| it.nodes().all(has_room));
@@ -98,7 +97,7 @@ impl JobQueue {
             let Occupancy { jobs, bytes } =
                 occupancy.get(member.name()).copied().unwrap_or_default();
             let parts = if index % NODES_PER_NODE_FOR_STEPS == 0 { 1 } else { PARTS_OF_THE_SIDE };
-            let room_bytes = (task_budget_bytes(member.memory_bytes).saturating_sub(bytes))
+            let room_bytes = (member.task_bytes().saturating_sub(bytes))
                 .min(cluster.tasks.ingest_memory_bytes(member))
                 .saturating_sub(side_bytes(member.memory_bytes) / parts);
             if !self.loans.has(member.name()) {

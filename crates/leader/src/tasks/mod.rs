@@ -45,7 +45,6 @@ use std::{
 };
 
 use rotamax_base::{Error, Failpoint, JobScope, Variant};
-use rotamax_planner::task_budget_bytes;
 use rotamax_wire::{
     Command, Durability, Failure, FencingToken, JobId, Located, MakeCopy, News, NodeName, Object,
     Orders, Outcome, Peer, Rotate, Task, Term, limits::MAX_MESSAGE_BYTES,
@@ -413,13 +412,13 @@ impl Tasks {
         let held = self.load(member).map_or(0, |load| load.memory_bytes)
             + given_up
             + self.abandoned_bytes(member);
-        task_budget_bytes(member.memory_bytes).saturating_sub(held)
+        member.task_bytes().saturating_sub(held)
     }
 
     /// The memory that the member could give to steps of ingest if none were running there.
     pub fn ingest_memory_bytes(&self, member: &Member) -> u64 {
         let held = self.load(member).map_or(0, |load| load.memory_bytes - load.ingest_bytes);
-        task_budget_bytes(member.memory_bytes).saturating_sub(held)
+        member.task_bytes().saturating_sub(held)
     }
 
     /// Whether the member may be given another step of ingest for the job of the current
@@ -522,8 +521,8 @@ impl Tasks {
             let there = || self.live.values().filter(|it| Some(it.session) == member.session);
             let running = there().filter(|it| it.job == Some(job) && it.result.is_none());
             let kept = there().filter(|it| !it.is_ingest && it.result.is_some());
-            let room_bytes = task_budget_bytes(member.memory_bytes)
-                .saturating_sub(kept.map(|it| it.memory_bytes).sum());
+            let room_bytes =
+                member.task_bytes().saturating_sub(kept.map(|it| it.memory_bytes).sum());
             let bytes = running.map(|it| it.memory_bytes).max().filter(|&bytes| bytes > 0)?;
             self.held_for_files(member, Some(job), room_bytes, bytes)
         })

@@ -173,6 +173,7 @@ impl Training {
             footprint: &self.footprint,
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
+            is_irreplaceable: !self.has_files,
         };
         let capacity = offer.share.saturating_sub(self.placement.nodes().len());
         self.placement.fill_vacancies(cluster, slice_data, &offer.free, capacity);

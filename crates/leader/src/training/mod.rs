@@ -65,6 +65,8 @@ pub(super) struct Training {
     job: JobId,
     config: Config,
     data: DataRecord,
+    /// Whether the data can be read again from files.
+    has_files: bool,
     schedule: Object,
     footprint: Footprint,
     /// The value of `--replicas-per-slice`, if it was given.
@@ -109,6 +111,7 @@ impl Training {
         job: JobId,
         submission: &Submission,
         data: DataRecord,
+        has_files: bool,
         schedule: Object,
         footprint: Footprint,
     ) -> Self {
@@ -116,6 +119,7 @@ impl Training {
             job,
             config: submission.config.with_epochs_for(data.shape),
             data,
+            has_files,
             schedule,
             costs: LapCosts::estimated(footprint.layout()),
             placement: SlicePlacement::new(job, footprint.example_blocks()),
@@ -506,6 +510,7 @@ impl Training {
             footprint: &self.footprint,
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
+            is_irreplaceable: !self.has_files,
         };
         self.placement.start_loads(cluster, slice_data);
         // A replay shares the replicas' buffers with the next epoch, so that epoch first comes to a

@@ -66,24 +66,38 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
 
 /// The data is stored while only two nodes are up, so all of it goes with their disks. The other three
 /// have room for the stored bytes of a block or two each, which is not enough for all the blocks.
+/// Unless they `have_disk`, their disks have no room either. Returns whether any block stays lost.
+async fn loses_a_block_beside_full_nodes(have_disk: bool) -> bool {
+    // Dense rows have no index, so they fill the memory that is set aside for them.
+    let plan = JobPlan { values: Values::Dense, rows: 400, ..long_job() };
+    let cluster = start_led_by(0, nodes_for_slices(5, &plan, 1)).await;
+    (2..5).for_each(|node| cluster.crash(node));
+    sleep(seconds(5)).await;
+    let job = cluster.submit(&plan.prepare()).await.unwrap();
+    first_commit(job).await;
+    match have_disk {
+        true => (2..5).for_each(|node| cluster.boot(node)),
+        false => (2..5).for_each(|node| cluster.restart_with_disk(node, 1)),
+    }
+    let is_everywhere = async || records(job).unwrap().slices.iter().map(Vec::len).eq([5]);
+    as_soon_as("every node has all the data", is_everywhere).await;
+    lose_the_disks_of_a_block(&cluster, job).await;
+    assert_finishes(&cluster, job).await;
+    let blocks = records(job).unwrap().data.unwrap().example_blocks;
+    blocks.iter().any(|it| holders(it.digest).is_empty())
+}
+
 #[test]
-fn a_job_trains_on_from_nodes_that_had_no_memory_for_the_stored_bytes() {
+fn a_job_trains_on_from_nodes_that_had_no_room_for_the_stored_bytes() {
     on_many_seeds(|| async {
-        // Dense rows have no index, so they fill the memory that is set aside for them.
-        let plan = JobPlan { values: Values::Dense, rows: 400, ..long_job() };
-        let cluster = start_led_by(0, nodes_for_slices(5, &plan, 1)).await;
-        (2..5).for_each(|node| cluster.crash(node));
-        sleep(seconds(5)).await;
-        let job = cluster.submit(&plan.prepare()).await.unwrap();
-        first_commit(job).await;
-        (2..5).for_each(|node| cluster.boot(node));
-        let is_everywhere = async || records(job).unwrap().slices.iter().map(Vec::len).eq([5]);
-        as_soon_as("every node has all the data", is_everywhere).await;
-        lose_the_disks_of_a_block(&cluster, job).await;
-        assert_finishes(&cluster, job).await;
-        let blocks = records(job).unwrap().data.unwrap().example_blocks;
-        assert!(blocks.iter().any(|it| holders(it.digest).is_empty()), "the nodes had the memory");
+        let is_lost = loses_a_block_beside_full_nodes(false).await;
+        assert!(is_lost, "the nodes had the room");
     });
+}
+
+#[test]
+fn nodes_without_spare_memory_save_lost_blocks_again() {
+    on_many_seeds(|| async { assert!(!loses_a_block_beside_full_nodes(true).await) });
 }
 
 #[test]

@@ -179,6 +179,12 @@ trait Decoder: Send {
     fn outline(&self, _note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
         Ok(None)
     }
+
+    /// Bounds what it will ask for as [`crate::Holding::Pages`], without reading any row. The bound is loose unless
+    /// it `reads_pages`. Call it before the rows are read.
+    fn most_page_bytes(&self, _reads_pages: bool) -> Result<u64> {
+        Ok(0)
+    }
 }
 
 /// The most that a piece's rows can have. See [`Decoder::outline`].
@@ -510,6 +516,11 @@ impl<'a> PieceReader<'a> {
     /// See [`Decoder::outline`].
     pub fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
         self.decoder.outline(note_label)
+    }
+
+    /// See [`Decoder::most_page_bytes`].
+    pub fn most_page_bytes(&self, reads_pages: bool) -> Result<u64> {
+        self.decoder.most_page_bytes(reads_pages)
     }
 
     /// See [`Decoder::lists`].

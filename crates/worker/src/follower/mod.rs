@@ -288,7 +288,7 @@ impl Follower {
         }
         // A full etcd refuses every campaign, and clients must be told so during each.
         self.state().obstacle.take_if(|it| it.kind != ErrorKind::NoCapacity);
-        self.memory.set_copies(self.store.copy_count());
+        self.memory.set_lists(self.store.copy_count(), self.tasks.ingest_notes().listing_bytes());
         let won = self.driver.try_to_lead(|| self.tasks.release_all()).await?;
         self.state().obstacle = None;
         match won {

@@ -17,7 +17,10 @@ impl Follower {
     pub(super) async fn join(&self, leader: &Peer) -> Result<Connection> {
         let has_its_address = self.state().own_address == OwnAddress::ThisProcess;
         let hello = Hello {
-            spec: NodeSpec::clone(&self.spec),
+            spec: NodeSpec {
+                disk_bytes: self.store.capacity_bytes(),
+                ..NodeSpec::clone(&self.spec)
+            },
             has_its_address,
             cluster: self.store.cluster(),
             records: self.records.positions(),
@@ -118,9 +121,11 @@ impl Follower {
     /// Fails if the disk hangs or cannot be read, so that the leader takes this node to be down.
     async fn send_heartbeats(&self, reports: &Reports) -> Result<Infallible> {
         let (mut clock_sent_at, mut abandoned_bytes) = (self.runtime.now(), 0);
+        let mut disk_bytes = self.spec.disk_bytes;
         loop {
             self.store.watchdog().check()?;
-            self.memory.set_copies(self.store.copy_count());
+            self.memory
+                .set_lists(self.store.copy_count(), self.tasks.ingest_notes().listing_bytes());
             self.slices.expire_unadopted();
             if self.runtime.now() >= clock_sent_at + CLOCK_REPORT_INTERVAL {
                 clock_sent_at = self.runtime.now();
@@ -129,6 +134,10 @@ impl Follower {
             let bytes = self.memory.abandoned_bytes();
             if std::mem::replace(&mut abandoned_bytes, bytes) != bytes {
                 reports.send(Report::Abandoned(bytes));
+            }
+            let bytes = self.store.capacity_bytes();
+            if std::mem::replace(&mut disk_bytes, bytes) != bytes {
+                reports.send(Report::DiskBudget(bytes));
             }
             let (memory_bytes, peak_memory_bytes) = self.machine.memory_bytes();
             reports.send(Report::Heartbeat(NodeMetrics {

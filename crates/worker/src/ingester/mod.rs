@@ -127,8 +127,10 @@ impl Ingester {
             self.source_threads.await_turn(path, &stalls).await?;
         }
         let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
-        let is_parsing_files = matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_))
-            && step.users_path().is_some();
+        let is_parsing_files = matches!(
+            step,
+            IngestStep::Parse(_) | IngestStep::ScorePart(_) | IngestStep::TryReading(_)
+        ) && step.users_path().is_some();
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
         let cx =
             &StepContext { ingester: self, token, permit, stalls, reading, reading_id, copies };
@@ -153,6 +155,7 @@ impl Ingester {
             IngestStep::Inherit(it) => output_of(it, inherit::inherit(cx, it)).await,
             IngestStep::HoldModels(it) => output_of(it, scoring::hold(cx, it)).await,
             IngestStep::ScorePart(it) => output_of(it, scoring::score(cx, it)).await,
+            IngestStep::TryReading(it) => output_of(it, scoring::try_reading(cx, it)).await,
             IngestStep::MergeTallies(it) => output_of(it, scoring::merge(cx, it)).await,
             IngestStep::CheckOutside(it) => output_of(it, scoring::check_outside(cx, it)).await,
             IngestStep::TendAnswers(it) => output_of(it, scoring::tend(cx, it)).await,

@@ -8,13 +8,10 @@ use std::{
 use rotamax_base::{Digest, Error, JobScope, Result, job_memory::as_metadata};
 use rotamax_wire::{
     IngestNote, JobId, NodeName, Peer, ReadingPlan, Receipt, Remembered, Report, SourcesAt,
-    StepOutput,
+    StepName, StepOutput,
 };
 
 use crate::reports::Reports;
-
-/// A longer list of files gets no receipt, because no memory is set aside for it.
-const MOST_REMEMBERED_FILES: usize = 2048;
 
 #[derive(Default)]
 struct JobNotes {
@@ -22,17 +19,27 @@ struct JobNotes {
     source_lists: BTreeMap<u64, BTreeMap<u32, (Digest, Peer)>>,
     plan: Option<Box<ReadingPlan>>,
     receipts: Vec<Receipt>,
+    /// The receipts of listings, which may be long, in the compact form of a message.
+    listings: Vec<(StepName, Box<[u8]>)>,
 }
 
 impl JobNotes {
     fn remembered(&self) -> impl Iterator<Item = Remembered> {
-        let steps = self.receipts.iter().map(|it| Remembered::Receipt(Box::new(it.clone())));
+        let listings = self.listings.iter().filter_map(|it| postcard::from_bytes(&it.1).ok());
+        let steps = self.receipts.iter().cloned().chain(listings);
+        let steps = steps.map(|it| Remembered::Receipt(Box::new(it)));
         self.plan.clone().map(Remembered::Plan).into_iter().chain(steps)
     }
 
     fn keep(&mut self, receipt: Receipt) {
-        self.receipts.retain(|it| it.name != receipt.name);
-        self.receipts.push(receipt);
+        if matches!(receipt.output, StepOutput::ListParts(_)) {
+            let bytes = postcard::to_stdvec(&receipt).expect("a receipt is plain data");
+            self.listings.retain(|it| it.0 != receipt.name);
+            self.listings.push((receipt.name, bytes.into()));
+        } else {
+            self.receipts.retain(|it| it.name != receipt.name);
+            self.receipts.push(receipt);
+        }
     }
 }
 
@@ -48,6 +55,11 @@ pub(crate) struct IngestNotes {
 impl IngestNotes {
     fn jobs(&self) -> MutexGuard<'_, BTreeMap<JobId, JobNotes>> {
         self.jobs.lock().unwrap()
+    }
+
+    /// The memory that the lists of files take.
+    pub fn listing_bytes(&self) -> u64 {
+        self.jobs().values().flat_map(|it| &it.listings).map(|it| it.1.len() as u64).sum()
     }
 
     /// Takes in what the leader says about a job's ingest.
@@ -86,16 +98,12 @@ impl IngestNotes {
         self.jobs().retain(|&job, notes| {
             notes.source_lists.clear();
             notes.remembered().for_each(|it| reports.send(Report::Remembered(job, it)));
-            notes.plan.is_some() || !notes.receipts.is_empty()
+            notes.plan.is_some() || !notes.receipts.is_empty() || !notes.listings.is_empty()
         });
     }
 
     /// Keeps the receipt of a step of the current job.
     pub(super) fn keep(&self, receipt: &Receipt) {
-        if matches!(&receipt.output, StepOutput::ListParts(it) if it.len() > MOST_REMEMBERED_FILES)
-        {
-            return;
-        }
         let job = current_job();
         as_metadata(|| {
             self.jobs().entry(job).or_default().keep(receipt.clone());

@@ -70,6 +70,10 @@ impl BlockCache {
         block
     }
 
+    pub fn example_blocks(&self) -> impl Iterator<Item = Digest> {
+        self.blocks.keys().map(|key| key.example_block)
+    }
+
     pub fn original(&self, digest: Digest) -> Option<Arc<Original>> {
         self.originals.get(&digest).cloned()
     }

@@ -3,7 +3,7 @@
 mod block_cache;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, OnceLock, Weak},
 };
 
@@ -45,7 +45,7 @@ struct Used {
     permit_bytes: u64,
     /// What the metadata takes from the tasks while this node leads.
     leader_bytes: u64,
-    /// What the list of this node's own copies takes, including the part that is not the tasks'.
+    /// What the lists of this node's copies and files take, including the part that is not the tasks'.
     list_bytes: u64,
     /// The part of `permit_bytes` that is in [abandoned](GrowingPermit::abandon) permits.
     abandoned_bytes: u64,
@@ -150,10 +150,11 @@ impl Memory {
         }
     }
 
-    /// Sets how many copies this node has, and evicts cached blocks to make room for their list.
-    pub fn set_copies(self: &Arc<Self>, count: usize) {
-        let bytes = overhead_bytes(list_bytes(count));
-        self.used.lock().unwrap().list_bytes = list_bytes(count);
+    /// Sets how many copies this node has and what its lists of jobs' files take, and evicts cached blocks to
+    /// make room for those lists.
+    pub fn set_lists(self: &Arc<Self>, copies: usize, listing_bytes: u64) {
+        let bytes = overhead_bytes(list_bytes(copies) + listing_bytes);
+        self.used.lock().unwrap().list_bytes = list_bytes(copies) + listing_bytes;
         job_memory::set_metadata_bytes(self.overhead_bytes());
         if bytes > 0 {
             self.make_room_for(0);
@@ -277,6 +278,11 @@ impl Memory {
 
     pub fn cached_block(&self, key: CachedBlockKey) -> Option<Arc<CachedBlock>> {
         self.cached_blocks.lock().unwrap().block(key)
+    }
+
+    /// The hashes of the example blocks that are in the cache, for any schedule.
+    pub fn cached_example_blocks(&self) -> BTreeSet<Digest> {
+        self.cached_blocks.lock().unwrap().example_blocks().collect()
     }
 
     /// Adds an example block to the cache. It is not evicted while the returned handle exists.
@@ -534,9 +540,9 @@ mod tests {
     fn a_long_list_of_copies_keeps_a_permit_from_growing() {
         let memory = Arc::new(Memory::new(64 << 20));
         let mut permit = memory.permit(0).now_or_never().unwrap().unwrap();
-        memory.set_copies(50_000);
+        memory.set_lists(50_000, 0);
         permit.grow_to(30 << 20).unwrap_err();
-        memory.set_copies(0);
+        memory.set_lists(0, 0);
         permit.grow_to(30 << 20).unwrap();
     }
 }

@@ -126,7 +126,12 @@ impl SliceExecutor {
         loads.sort_by_cached_key(|&(place, _)| token.serial.wrapping_add(place).reverse_bits());
         let loads = Vec::from_iter(loads.into_iter().map(|(_, load)| load));
         let loads = stream::iter(loads).buffer_unordered(at_once);
-        let loaded: BTreeMap<_, Arc<CachedBlock>> = loads.try_collect().await?;
+        let loaded: Result<BTreeMap<_, Arc<CachedBlock>>, _> = loads.try_collect().await;
+        if self.store.has_originals() {
+            let (store, cached) = (self.store.clone(), self.memory.cached_example_blocks());
+            self.runtime.blocking(move || store.settle_originals(|it| cached.contains(it))).await;
+        }
+        let loaded = loaded?;
 
         if !hold.is_guest {
             *self.last_slice.lock().unwrap() = Some((hold.schedule.object.digest, hold.slice));
@@ -165,6 +170,17 @@ impl SliceExecutor {
             }
             Err(failure) => (self.copy_from_memory(hold, key).await.ok_or(failure)?, None),
         };
+        let stored = match stored {
+            Some(block) if hold.is_irreplaceable => {
+                let store = self.store.clone();
+                let keep = move || {
+                    store.keep_original(key.example_block, block.as_bytes());
+                    block
+                };
+                Some(self.runtime.blocking(keep).await)
+            }
+            other => other,
+        };
         let permit = self.memory.permit(examples.memory_bytes() as u64).await?;
         let cached_block = self.memory.keep(key, examples, permit);
         if let Some(block) = stored {
@@ -179,8 +195,19 @@ impl SliceExecutor {
         token: FencingToken,
         SaveFromMemory { example_block, to }: SaveFromMemory,
     ) -> Result<bool, Failure> {
-        let Some(original) = self.memory.original(example_block) else { return Ok(false) };
-        Ok(self.peers.save(original, &to, token).await?.digest == example_block)
+        if let Some(original) = self.memory.original(example_block.digest) {
+            return Ok(self.peers.save(original, &to, token).await? == example_block);
+        }
+        if !self.store.has_originals() {
+            return Ok(false);
+        }
+        let (store, _permit) = (self.store.clone(), self.memory.permit(example_block.bytes).await?);
+        match self.runtime.blocking(move || store.read_original(example_block.digest)).await {
+            Some(original) => {
+                Ok(self.peers.save(Arc::new(original), &to, token).await? == example_block)
+            }
+            None => Ok(false),
+        }
     }
 
     /// Copies an example block from another slice replica's memory. This is the last resort, for

@@ -60,6 +60,7 @@ impl Replica {
             in_memory_of: Vec::new(),
             working_bytes: 1 << 20,
             is_guest: false,
+            is_irreplaceable: false,
         };
         Self { node, executor, hold }
     }

@@ -137,6 +137,7 @@ impl Reservation {
     pub fn extend(&mut self, objects: &[Object], pin: Pin) -> Result<()> {
         let bytes = objects.iter().map(Object::file_bytes).fold(0, u64::saturating_add);
         let first_number = self.store.inventory().reserve(bytes, objects.len())?;
+        self.store.make_originals_give_way();
         for (number, &object) in (first_number..).zip(objects) {
             let copy = StoredCopy { number, object, durability: self.durability, pin };
             self.files.push(CopyFile { copy, pack: None, offset: self.bytes() });

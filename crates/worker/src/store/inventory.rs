@@ -166,6 +166,22 @@ impl Inventory {
         named.filter_map(|&number| self.get(number)).collect()
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.used_bytes)
+    }
+
+    pub fn raise_capacity(&mut self, bytes: u64) {
+        self.capacity_bytes = self.capacity_bytes.max(bytes);
+    }
+
     /// Sets `bytes` aside for `count` new copies, and returns the first of their numbers.
     pub fn reserve(&mut self, bytes: u64, count: usize) -> Result<u64> {
         if self.used_bytes.saturating_add(bytes) > self.capacity_bytes {

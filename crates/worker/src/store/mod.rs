@@ -19,6 +19,7 @@ mod health;
 mod in_memory;
 mod inventory;
 mod notice_mark;
+mod originals;
 mod pages;
 mod range_reader;
 #[cfg(test)]
@@ -49,7 +50,7 @@ pub(crate) use self::{
 };
 use self::{
     group_commit::GroupCommit, in_memory::InMemory, inventory::Inventory, notice_mark::NoticeFiles,
-    watchdog::Watchdog,
+    originals::Originals, watchdog::Watchdog,
 };
 use crate::reports::Reports;
 
@@ -83,6 +84,7 @@ pub(crate) struct ObjectStore {
     watchdog: Arc<Watchdog>,
     inventory: Mutex<Inventory>,
     in_memory: InMemory,
+    originals: Originals,
     group_commit: GroupCommit,
     permits: [Semaphore; 4],
     cluster: Mutex<Option<u64>>,
@@ -123,7 +125,7 @@ impl ObjectStore {
             if let Some(number) = name.strip_prefix(CLUSTER_FILE_PREFIX) {
                 cluster = u64::from_str_radix(number, 16).ok();
             }
-            if parse(entry).is_some_and(|found| !is_whole(&found)) {
+            if name == originals::FILE_NAME || parse(entry).is_some_and(|found| !is_whole(&found)) {
                 disk.remove(name)?;
             }
         }
@@ -137,6 +139,7 @@ impl ObjectStore {
                 found,
             )),
             in_memory: InMemory::default(),
+            originals: Originals::default(),
             group_commit: GroupCommit::new(runtime.clone()),
             permits: TRANSFERS_AT_ONCE.map(Semaphore::new),
             cluster: Mutex::new(cluster),
@@ -237,6 +240,21 @@ impl ObjectStore {
     /// Returns the copies whose hashes are neither below the first of these nor above the second.
     pub fn copies_between(&self, digests: [Digest; 2]) -> Vec<StoredCopy> {
         self.inventory().files_between(digests).map(|file| file.copy).collect()
+    }
+
+    /// Returns the disk that the copies take, with those that are being written.
+    pub fn used_bytes(&self) -> u64 {
+        self.inventory().used_bytes()
+    }
+
+    /// Returns the disk budget.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.inventory().capacity_bytes()
+    }
+
+    /// Raises the disk budget to this much.
+    pub fn raise_capacity(&self, bytes: u64) {
+        self.inventory().raise_capacity(bytes);
     }
 
     /// Returns how many copies there are.

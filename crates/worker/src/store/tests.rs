@@ -323,3 +323,25 @@ fn a_scratch_copy_stays_in_memory_until_a_task_wants_that() {
     assert_eq!((written(), bench.ids()), ([true; 3], vec![1, 2, 3, 5]));
     drop(growing);
 }
+
+#[test]
+fn originals_take_only_the_room_that_no_copy_needs() {
+    let Bench { store, .. } = Bench::new();
+    (1..=5).for_each(|id| store.keep_original(digest(id), &content(id)));
+    let kept = || (1..=5).filter(|&id| store.read_original(digest(id)).is_some()).count();
+    assert_eq!(kept(), 4);
+    let copy = Writer::create(&store, Object::of(&content(9)), Durability::Fsynced, Pin::None);
+    assert!(copy.is_ok());
+    assert_eq!(kept(), 0);
+}
+
+#[test]
+fn originals_go_once_none_in_their_file_is_wanted() {
+    let Bench { store, .. } = Bench::new();
+    for id in [1, 2] {
+        store.keep_original(digest(id), &content(id));
+        store.settle_originals(|it| *it == digest(id));
+    }
+    let read = |id| store.read_original(digest(id)).map(|it| it.to_vec());
+    assert_eq!([1, 2].map(read), [None, Some(content(2))]);
+}

@@ -7,11 +7,14 @@
 use std::{
     collections::BTreeSet,
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::{Disk, NewFile, OpenFile, Runtime};
 use rotamax_wire::Timeouts;
 
@@ -28,11 +31,19 @@ pub(crate) struct Watchdog {
     deadlines: Mutex<(BTreeSet<(Duration, u64)>, u64)>,
     /// When the probes of the disk began to fail, and the error once that has gone on for too long.
     failing: Mutex<Option<(Duration, Option<Error>)>>,
+    /// See [`Self::take_was_full`].
+    was_full: AtomicBool,
 }
 
 impl Watchdog {
     pub fn new(runtime: Arc<dyn Runtime>, timeouts: Timeouts) -> Arc<Self> {
-        Arc::new(Self { runtime, timeouts, deadlines: Mutex::default(), failing: Mutex::default() })
+        Arc::new(Self {
+            runtime,
+            timeouts,
+            deadlines: Mutex::default(),
+            failing: Mutex::default(),
+            was_full: AtomicBool::new(false),
+        })
     }
 
     /// Wraps a disk, so that its operations are timed.
@@ -85,6 +96,17 @@ impl Watchdog {
         }
     }
 
+    /// Whether the file system has refused a write for lack of room since the last call.
+    pub fn take_was_full(&self) -> bool {
+        self.was_full.swap(false, Ordering::Relaxed)
+    }
+
+    fn time_write<T>(&self, bytes: usize, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.time(bytes, write).inspect_err(|error| {
+            self.was_full.fetch_or(error.kind == ErrorKind::NoCapacity, Ordering::Relaxed);
+        })
+    }
+
     fn wrap<T>(self: &Arc<Self>, inner: T) -> Watched<T> {
         Watched { inner, watchdog: self.clone(), written_bytes: 0 }
     }
@@ -118,7 +140,7 @@ impl Disk for Watched<Arc<dyn Disk>> {
     }
 
     fn create(&self) -> Result<Box<dyn NewFile>> {
-        Ok(Box::new(self.watchdog.wrap(self.watchdog.time(0, || self.inner.create())?)))
+        Ok(Box::new(self.watchdog.wrap(self.watchdog.time_write(0, || self.inner.create())?)))
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn OpenFile>> {
@@ -145,12 +167,12 @@ impl Disk for Watched<Arc<dyn Disk>> {
 impl NewFile for Watched<Box<dyn NewFile>> {
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.written_bytes += bytes.len();
-        self.watchdog.time(self.written_bytes, || self.inner.append(bytes))
+        self.watchdog.time_write(self.written_bytes, || self.inner.append(bytes))
     }
 
     fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
         let Self { inner, watchdog, written_bytes } = *self;
-        watchdog.time(written_bytes, || inner.finish_linked(names, durable))
+        watchdog.time_write(written_bytes, || inner.finish_linked(names, durable))
     }
 }
 

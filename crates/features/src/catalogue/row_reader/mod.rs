@@ -192,6 +192,18 @@ impl<'a> RowReader<'a> {
         self.advance()?.then(|| self.catalogue.encode(&self.row)).transpose()
     }
 
+    /// Reads up to this many rows, and drops them. Returns whether there may be more.
+    pub fn skip_rows(&mut self, rows: usize) -> Result<bool> {
+        (0..rows).try_fold(true, |has_more, _| Ok(has_more && self.advance()?))
+    }
+
+    /// The largest [`PieceReader::most_page_bytes`] of its pieces. Call it in place of reading the rows.
+    pub fn most_page_bytes(mut self, reads_pages: bool) -> Result<u64> {
+        std::mem::take(&mut self.waiting).try_fold(0, |most, piece| {
+            Ok(self.open_piece(&piece)?.most_page_bytes(reads_pages)?.max(most))
+        })
+    }
+
     /// Reads the next row into `self.row`, and checks it. Returns false at the end of the data.
     fn advance(&mut self) -> Result<bool> {
         loop {

@@ -18,6 +18,7 @@ mod other_inputs;
 mod parts;
 mod plan;
 mod tallies;
+mod trial;
 mod writers;
 
 use rotamax_base::{Error, Result};
@@ -25,7 +26,7 @@ use rotamax_model::ScoredRows;
 use rotamax_planner::ScoringNeeds;
 use rotamax_sources::{BadRows, compare_names};
 use rotamax_wire::{
-    AnswerPlace, FileNames, FolderAction, ScoringPlan, ScoringProgress, Source, Submission,
+    AnswerPlace, FolderAction, ScoringPlan, ScoringProgress, Source, Submission,
     record::ScoringRecord,
 };
 
@@ -37,6 +38,7 @@ use self::{
     folder::Errands,
     other_inputs::OtherInputs,
     parts::Parts,
+    trial::Trial,
     writers::{Readiness, Writers},
 };
 use super::{
@@ -70,6 +72,7 @@ pub(crate) struct Scoring {
     steps: StepScheduler,
     listing: Listing,
     replacements: Replacements,
+    trial: Option<Trial>,
     parts: Option<Parts>,
     tallies: Tallies,
     adoption: Adoption,
@@ -94,6 +97,7 @@ impl Default for Scoring {
             steps: StepScheduler::new(false),
             listing,
             replacements: Replacements::default(),
+            trial: None,
             parts,
             tallies,
             writers,
@@ -259,7 +263,15 @@ impl Scoring {
     ) -> Result<Option<Parts>> {
         let needs = ScoringNeeds::new(job.record);
         if progress.plan.is_none() {
-            plan::check_memory(cluster, &needs)?;
+            plan::check_memory(cluster, &needs, &None)?;
+        }
+        if let Some(mut trial) = self.trial.take() {
+            if trial.advance(cluster, &mut self.steps, job)? {
+                progress.plan = Some(trial.plan);
+                return Ok(Some(Parts::new(trial.parts, needs)));
+            }
+            self.trial = Some(trial);
+            return Ok(None);
         }
         let (submission, steps) = (job.submission, &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
@@ -292,11 +304,17 @@ impl Scoring {
         }
         let (plan, parts) = plan::cut(files, part_bytes, breaks);
         let plan = ScoringPlan {
-            names: self.listing.only.take().filter(FileNames::fits_a_record),
+            names: self.listing.only.take(),
             input: self.listing.input.take(),
             ..plan
         };
-        if !plan::have_same_parts(&plan, progress.plan.get_or_insert_with(|| plan.clone())) {
+        let Some(admitted) = &progress.plan else {
+            let mut local = parts.iter().filter(|it| it.site.is_some());
+            local.try_for_each(|it| plan::check_memory(cluster, &needs, &it.site))?;
+            self.trial = Some(Trial::new(plan, parts, needs.least_bytes()));
+            return self.plan(cluster, job, progress);
+        };
+        if !plan::have_same_parts(&plan, admitted) {
             return Err(Error::bad_input(
                 "the files have changed since the job began; run it again",
             ));

@@ -368,7 +368,14 @@ impl Parts {
             }
             false => return false,
         };
-        let Some(on) = steps.pick(cluster, [node], memory_bytes) else { return false };
+        let of_machine = site
+            .as_ref()
+            .and_then(|_| members_of(cluster, site).iter().map(|it| it.task_bytes()).max());
+        let Some(on) =
+            steps.pick_within(cluster, [node], memory_bytes, of_machine.unwrap_or(u64::MAX))
+        else {
+            return false;
+        };
         if will_hold {
             let step = Box::new(HoldModels { models: locate(cluster, &job.record.models) }.into());
             worker.holding_bytes = holding_bytes;

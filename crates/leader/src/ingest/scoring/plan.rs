@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rotamax_base::{ByteSize, Error, Hasher, Result};
-use rotamax_planner::{ScoringNeeds, task_budget_bytes};
+use rotamax_planner::ScoringNeeds;
 use rotamax_sources::{Piece, cut_pieces};
 use rotamax_wire::{NodeName, ScoringPlan};
 
@@ -38,24 +38,33 @@ pub(super) struct Part {
     pub site: Site,
 }
 
-/// Refuses a job if no member could score even one part of it.
-pub(super) fn check_memory(cluster: &Cluster, needs: &ScoringNeeds) -> Result<()> {
-    let [needed, largest] =
-        [needs.least_bytes(), cluster.members.largest_known_task_bytes()].map(ByteSize);
+/// The most memory that any member of a site can give one task, counting those that are down.
+pub(super) fn most_task_bytes(cluster: &Cluster, site: &Site) -> u64 {
+    let Some(nodes) = site else { return cluster.members.largest_known_task_bytes() };
+    let members = nodes.iter().filter_map(|node| cluster.members.get(node));
+    members.map(|it| cluster.members.lasting_task_bytes(it)).max().unwrap_or(u64::MAX)
+}
+
+/// Refuses a job if no member of this site could score even one part of it.
+pub(super) fn check_memory(cluster: &Cluster, needs: &ScoringNeeds, site: &Site) -> Result<()> {
+    let [needed, largest] = [needs.least_bytes(), most_task_bytes(cluster, site)].map(ByteSize);
     if needed.0 <= largest.0 {
         return Ok(());
     }
+    let (which, whom) = match site {
+        None => ("the largest".to_owned(), "a node"),
+        Some(nodes) => (format!("{}, which has some of the files,", nodes[0]), "it"),
+    };
     Err(Error::no_capacity(format!(
-        "the job cannot fit: scoring needs {needed} of memory on one node, and the largest has {largest} \
-         for tasks. Give a node more --memory"
+        "the job cannot fit: scoring needs {needed} of memory on one node, and {which} has {largest} \
+         for tasks. Give {whom} more --memory"
     )))
 }
 
 /// Chooses the size of the parts for the nodes that are up.
 pub(super) fn part_bytes(cluster: &Cluster, needs: &ScoringNeeds, files: &[File]) -> u64 {
     let can_hold = |it: &Member| {
-        task_budget_bytes(it.memory_bytes)
-            >= needs.holding_bytes(it.spec.threads) + needs.held_part_bytes()
+        it.task_bytes() >= needs.holding_bytes(it.spec.threads) + needs.held_part_bytes()
     };
     let threads = cluster.members.up().map(|it| u64::from(it.spec.threads)).sum();
     needs.file_bytes_of_a_part(

@@ -16,6 +16,16 @@ pub(crate) struct BlockedStep {
 }
 
 impl BlockedStep {
+    /// For a step that only the machine of `node` can run, and whose tasks may have only `most_bytes`.
+    pub(super) fn on_machine(node: &NodeName, memory_bytes: u64, most_bytes: u64) -> Self {
+        let [wanted, most] = [memory_bytes, most_bytes].map(ByteSize);
+        let reason = format!(
+            "{wanted} of memory on {node}, which has its files and only {most} for tasks. Raise that \
+             node's --memory, or delete jobs"
+        );
+        Self { nodes: Vec::new(), memory_bytes, reason }
+    }
+
     /// Returns `None` if one of these nodes will have the memory once its running steps have ended.
     pub(super) fn among(cluster: &Cluster, nodes: &[&Member], memory_bytes: u64) -> Option<Self> {
         let (mut with_slices, mut for_files) = (Vec::new(), None);

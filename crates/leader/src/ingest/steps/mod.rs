@@ -8,9 +8,10 @@ mod slot;
 use std::{cell::RefCell, ops::Range};
 
 use rotamax_base::{ErrorKind, JobScope, Result, Variant};
-use rotamax_planner::task_budget_bytes;
 use rotamax_sources::is_unmounted;
-use rotamax_wire::{Destination, Ingest, IngestStep, NodeName, Object, StepName};
+use rotamax_wire::{
+    Destination, Durability, Ingest, IngestStep, NodeName, Object, Receipt, StepName,
+};
 
 pub(crate) use self::blocked::BlockedStep;
 pub(super) use self::slot::Slot;
@@ -78,6 +79,12 @@ pub(super) fn is_spared(cluster: &Cluster, member: &Member) -> bool {
         || cluster.slow_peers.contains(member.name())
 }
 
+/// Whether the current job's steps must outlast the death of their node's process. They must once its ingest
+/// has lost a leader, or a small cluster could lose as much with each leader as it does under the next.
+fn must_outlast_leaders(cluster: &Cluster) -> bool {
+    cluster.ingest_notes.plan().is_some_and(|it| it.made_at.0 < cluster.term) && !is_large(cluster)
+}
+
 /// The fault tests aim at this line. `docs/records.md` describes it.
 pub(super) fn log_start<S: Variant>(node: &NodeName) {
     if let Some(job) = JobScope::current().job() {
@@ -133,7 +140,11 @@ impl StepScheduler {
 
     /// Where a step on `node` saves what can be made again.
     pub fn scratch(&self, cluster: &Cluster, node: &NodeName) -> Destination {
-        destinations::scratch(&cluster.members, node, self.faults.may_use_any_disk())
+        let to = destinations::scratch(&cluster.members, node, self.faults.may_use_any_disk());
+        match must_outlast_leaders(cluster) && cluster.members.has_disk_to_spare() {
+            true => Destination { durability: Durability::Fsynced, ..to },
+            false => to,
+        }
     }
 
     /// The memory that a step gets if it asks for `memory_bytes`. It is never more than the largest
@@ -150,8 +161,20 @@ impl StepScheduler {
         nodes: impl IntoIterator<Item = &'a NodeName>,
         memory_bytes: u64,
     ) -> Option<Picked> {
+        self.pick_within(cluster, nodes, memory_bytes, u64::MAX)
+    }
+
+    /// Like [`pick`](Self::pick), for a step that only nodes with at most `most_bytes` for tasks can run. It
+    /// gets no more than that, whatever other steps have needed.
+    pub fn pick_within<'a>(
+        &self,
+        cluster: &Cluster,
+        nodes: impl IntoIterator<Item = &'a NodeName>,
+        memory_bytes: u64,
+        most_bytes: u64,
+    ) -> Option<Picked> {
         let members = nodes.into_iter().map(|node| &cluster.members[node]);
-        self.pick_among(cluster, members, self.grant_bytes(cluster, memory_bytes))
+        self.pick_among(cluster, members, self.grant_bytes(cluster, memory_bytes).min(most_bytes))
     }
 
     /// Like [`pick`](Self::pick), for a step that only the nodes of one machine can run. It gets no
@@ -165,18 +188,21 @@ impl StepScheduler {
         memory_bytes: u64,
     ) -> Result<Option<Picked>> {
         let members = || nodes.iter().filter_map(|node| cluster.members.get(node));
-        let task_bytes = |member: &Member| task_budget_bytes(member.spec.memory_bytes);
         let wanted_bytes = slot.wanted_bytes().unwrap_or(0);
         if let Some((_, error, _)) = slot.shortage.as_deref()
             && !self.faults.is_admitted()
-            && members().all(|member| task_bytes(member) < wanted_bytes)
+            && members().all(|member| cluster.members.lasting_task_bytes(member) < wanted_bytes)
         {
             return Err(error
                 .clone()
                 .at(format!("the job cannot fit on {}, which has its files", nodes[0])));
         }
         let up = || members().filter(|it| it.up);
-        let most_bytes = up().map(task_bytes).max().unwrap_or(0);
+        let most_bytes = up().map(Member::task_bytes).max().unwrap_or(0);
+        if let Some(member) = up().next().filter(|_| wanted_bytes > most_bytes) {
+            let blocked = BlockedStep::on_machine(member.name(), wanted_bytes, most_bytes);
+            self.blocked.borrow_mut().get_or_insert(blocked);
+        }
         let bytes = self.grant_bytes(cluster, memory_bytes).min(most_bytes).max(wanted_bytes);
         Ok(self.pick_among(cluster, up(), bytes))
     }
@@ -208,8 +234,7 @@ impl StepScheduler {
         members: impl Iterator<Item = &'a Member>,
         bytes: u64,
     ) -> Vec<NodeName> {
-        let mut nodes =
-            Vec::from_iter(members.filter(|it| task_budget_bytes(it.memory_bytes) >= bytes));
+        let mut nodes = Vec::from_iter(members.filter(|it| it.task_bytes() >= bytes));
         let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
         nodes.retain(|member| !(any_sound && is_spared(cluster, member)));
         if self.blocked.borrow().is_none() {
@@ -310,7 +335,7 @@ impl StepScheduler {
     ) {
         let session = cluster.members[&on.node].session.filter(|_| name.is_some());
         session.into_iter().for_each(|it| cluster.ingest_notes.note_keeper(it));
-        let node_bytes = task_budget_bytes(cluster.members[&on.node].spec.memory_bytes);
+        let node_bytes = cluster.members[&on.node].task_bytes();
         let memory_bytes = self.grant_bytes(cluster, on.memory_bytes).min(node_bytes);
         cluster.next_turn();
         log_start::<S>(&on.node);
@@ -326,6 +351,8 @@ impl StepScheduler {
         }
         let is_watched = name.is_some() && !is_large(cluster) && !is_bypassed(cluster, &on.node);
         slot.watched_since = is_watched.then_some(cluster.now);
+        let is_at_risk = on.node == *cluster.members.leader() && must_outlast_leaders(cluster);
+        slot.name_to_hand_on = name.clone().filter(|_| is_at_risk).map(Box::new);
         let task = Ingest { step: Box::new(step), memory_bytes, name, reading: self.reading };
         slot.task = Some(cluster.start(&on.node, task, memory_bytes));
     }
@@ -363,7 +390,14 @@ impl StepScheduler {
         });
         slot.faults = if result.is_ok() { 0 } else { slot.faults.saturating_add(1) };
         match result {
-            Ok(output) => slot.output = Some(S::unwrap(output)?),
+            Ok(output) => {
+                if let Some(name) = slot.name_to_hand_on.take() {
+                    cluster
+                        .ingest_notes
+                        .hand_on_receipt(Receipt { name: *name, output: output.clone() });
+                }
+                slot.output = Some(S::unwrap(output)?);
+            }
             Err(fault) if fault.failure.is_of_output => {
                 self.output_faults.push(fault);
                 return Ok(false);

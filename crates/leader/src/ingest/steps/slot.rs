@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, Variant};
-use rotamax_wire::{Ingest, IngestStep, NodeName, PieceForecast};
+use rotamax_wire::{Ingest, IngestStep, NodeName, PieceForecast, StepName};
 
 use crate::{cluster::Cluster, tasks::TaskHandle};
 
@@ -17,6 +17,8 @@ pub(crate) struct Slot<S: Variant<Of = IngestStep>> {
     pub(super) watched_since: Option<Duration>,
     /// If the step reads the user's files, the nodes that have called those bad.
     pub(super) refused_by: Option<Vec<NodeName>>,
+    /// The name of the step, if its receipt is to be handed on.
+    pub(super) name_to_hand_on: Option<Box<StepName>>,
     /// How often in a row the step has failed.
     pub(super) faults: u32,
     /// The memory that the step wanted, its error, and what it found by looking ahead, if it last
@@ -32,6 +34,7 @@ impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
             can_move: false,
             watched_since: None,
             refused_by: None,
+            name_to_hand_on: None,
             faults: 0,
             shortage: None,
         }

@@ -33,6 +33,7 @@ impl SlicePlacement {
                 working_bytes: replica.slice_budget.working_bytes,
                 slice,
                 is_guest,
+                is_irreplaceable: slice_data.is_irreplaceable,
             };
             changing.extend((!is_guest).then_some((node, slice)));
             replica.load =

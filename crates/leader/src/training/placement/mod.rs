@@ -30,6 +30,8 @@ pub(super) struct SliceData<'a> {
     pub footprint: &'a Footprint,
     pub schedule: Object,
     pub example_blocks: &'a [Object],
+    /// See [`Hold::is_irreplaceable`].
+    pub is_irreplaceable: bool,
 }
 
 /// How far a replica has got with loading its slices.

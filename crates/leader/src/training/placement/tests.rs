@@ -50,7 +50,7 @@ impl Fixture {
 }
 
 fn slice_data<'a>(footprint: &'a Footprint, example_blocks: &'a [Object]) -> SliceData<'a> {
-    SliceData { footprint, schedule: object(), example_blocks }
+    SliceData { footprint, schedule: object(), example_blocks, is_irreplaceable: false }
 }
 
 #[test]

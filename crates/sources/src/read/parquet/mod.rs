@@ -324,6 +324,21 @@ impl Decoder for Parquet {
         Position::Row(self.row)
     }
 
+    fn most_page_bytes(&self, reads_pages: bool) -> Result<u64> {
+        guarded(|| {
+            let (mut row, mut most_bytes) = (self.group_end, 0);
+            for group in &self.file.metadata().row_groups()[self.groups.clone()] {
+                if row >= self.last_row {
+                    break;
+                }
+                row += rows(group);
+                let bytes = outline::page_bytes(group, &self.chosen, &self.source, reads_pages)?;
+                most_bytes = bytes.max(most_bytes);
+            }
+            Ok(most_bytes.saturating_add(self.source.tracker.total_bytes()))
+        })
+    }
+
     fn outline(&self, note_label: &mut dyn FnMut(&str)) -> Result<Option<Outline>> {
         let Some(label) = self.chosen.label.as_ref().filter(|_| self.chosen.inputs.is_empty())
         else {

@@ -1,4 +1,6 @@
-//! Bounds the sizes of rows of numbered features from their pages, without decoding any row.
+//! Bounds the sizes of rows and the memory of their reader from their pages, without decoding any row.
+
+use std::cell::Cell;
 
 use parquet::{
     column::page::{Page, PageReader},
@@ -48,6 +50,31 @@ pub(super) fn add_group(
     Ok(())
 }
 
+/// Bounds the memory that the pages of one row group take while it is read. Unless it `reads_pages`, it goes by
+/// the footer, and takes each column for a single page.
+pub(super) fn page_bytes(
+    group: &RowGroupMetaData,
+    chosen: &Columns<usize>,
+    source: &Source,
+    reads_pages: bool,
+) -> Result<u64> {
+    let of_column = |chunk: &ColumnChunkMetaData| -> ParquetResult<u64> {
+        if reads_pages {
+            return Ok(measure(chunk, group.num_rows(), source)?.1);
+        }
+        let [bytes, values] = [chunk.uncompressed_size(), chunk.num_values()]
+            .map(|it| it.clamp(0, 1 << 50).cast_unsigned());
+        let decoder_bytes = Unpacker::open(source, chunk, group.num_rows())?.decoder_bytes();
+        Ok(decoder_bytes + (PAGE_COPIES + 1) * (bytes + values * value_bytes(chunk.column_descr())))
+    };
+    let sum = Cell::new(0_u64);
+    chosen.open(|index| {
+        sum.set(sum.get().saturating_add(of_column(group.column(index)).map_err(failure)?));
+        Ok(())
+    })?;
+    Ok(sum.get())
+}
+
 /// Returns the most values of any row in this column, and the most memory that reading it takes.
 fn measure(chunk: &ColumnChunkMetaData, rows: i64, source: &Source) -> ParquetResult<(u64, u64)> {
     let (column, mut pages) = (chunk.column_descr_ptr(), Unpacker::open(source, chunk, rows)?);
@@ -58,8 +85,9 @@ fn measure(chunk: &ColumnChunkMetaData, rows: i64, source: &Source) -> ParquetRe
         let bytes = pages.stated_bytes();
         page_bytes = page_bytes.max(bytes);
         if header.is_dict {
-            // An entry takes at least 4 bytes.
-            dictionary_bytes = bytes + bytes / 4 * value_bytes(&column);
+            // An entry takes at least 4 bytes, and some row has its value.
+            let entries = (bytes / 4).min(chunk.num_values().max(0).cast_unsigned());
+            dictionary_bytes = bytes + entries * value_bytes(&column);
             pages.stored.skip_next_page()?;
         } else if header.num_levels == Some(0) {
             pages.stored.skip_next_page()?;

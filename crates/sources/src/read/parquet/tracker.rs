@@ -27,6 +27,11 @@ impl MemoryTracker {
         self.held_bytes.lock().expect("no thread panicked")
     }
 
+    /// All that is held now.
+    pub fn total_bytes(&self) -> u64 {
+        *self.held_bytes()
+    }
+
     fn ask(&self, bytes: u64) -> Result<(), Error> {
         self.memory_limit
             .as_ref()

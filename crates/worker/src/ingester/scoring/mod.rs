@@ -1,6 +1,7 @@
 //! The steps of a scoring job. The work itself is a [`PartScoring`], which these steps give what it wants.
 
 mod held;
+mod trial;
 
 use std::sync::Arc;
 
@@ -17,7 +18,10 @@ use rotamax_wire::{
     MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StoredTally, TendAnswers,
 };
 
-pub(super) use self::held::{HeldModels, hold};
+pub(super) use self::{
+    held::{HeldModels, hold},
+    trial::try_reading,
+};
 use super::{
     StepContext,
     parse::{open_users_file, unreadable},
@@ -156,10 +160,7 @@ async fn score_rows(
     }
     cx.reserve(fixed_bytes)?;
     let options = QueryOptions { format: step.format, max_bad_rows: Some(step.max_bad_rows) };
-    let id_columns = match &step.request.work {
-        ScoringWork::Predict { columns, .. } => columns.ids.clone(),
-        _ => Vec::new(),
-    };
+    let id_columns = id_columns(&step.request.work);
     let with_reader = |(catalogue, loaded): (Arc<Catalogue>, _)| {
         let reader = RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone());
         let reader = reader.with_options(options).with_label_map(Some(step.label_map.clone()));
@@ -171,6 +172,13 @@ async fn score_rows(
     let memory = (step.working_bytes * 5 / 8 / models.len() as u64, step.working_bytes / 8);
     let scoring = cx.compute(move || PartScoring::new(&work, models, table, memory)).await?;
     run(cx, scoring, streamed, Some(&step.pieces[0].name)).await
+}
+
+fn id_columns(work: &ScoringWork) -> Vec<String> {
+    match work {
+        ScoringWork::Predict { columns, .. } => columns.ids.clone(),
+        _ => Vec::new(),
+    }
 }
 
 /// Opens the user's files, as far as clients may have this node read them.
