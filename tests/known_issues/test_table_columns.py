@@ -26,15 +26,15 @@ def test_a_discount_is_learnt_from_two_prices() -> None:
 def test_a_column_with_fine_detail_keeps_its_bins() -> None:
     numbers = np.random.default_rng(0).random((9000, 3))
     labels = (8 * numbers[:, 0]).astype(int) % 2
-    assert top1(numbers, labels, 5000, out="model") > 0.95
+    assert top1(numbers, labels, 2400, out="model") > 0.95
 
 
 def test_a_warm_start_that_gets_other_bins_is_as_good_as_a_cold_one() -> None:
     numbers = np.random.default_rng(0).normal(size=(14_000, 30))
-    # Only two columns have enough values to get more bins, at about 9,700 rows.
+    # Only two columns have enough values to get more bins, at about 6,400 rows.
     numbers[:, 2:] = numbers[:, 2:].round().clip(-1, 1)
     sums = numbers[:, :2].sum(axis=1)
     labels = np.searchsorted(np.quantile(sums, [0.2, 0.4, 0.6, 0.8]), sums)
-    top1(numbers, labels, 9650, out="parent")
-    warm = top1(numbers, labels, 9750, "--warm-start", "parent", out="warm")
-    assert warm > top1(numbers, labels, 9750, out="cold") - 0.01
+    top1(numbers, labels, 6350, out="parent")
+    warm = top1(numbers, labels, 6450, "--warm-start", "parent", out="warm")
+    assert warm > top1(numbers, labels, 6450, out="cold") - 0.01

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use rotamax_kernel::{exp, ln, mix};
+use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize, Serializer};
 
 use rotamax_sources::Terms;
@@ -23,9 +23,9 @@ const ENTRY_BYTES: usize = 32;
 const FEWEST_BINS: u64 = 4;
 const MOST_BINS: u64 = 32;
 
-/// A smooth function is best fitted with about this many bins, times the fifth root of a class's rows.
-/// `journal/bugs/number-columns-miss-a-weighted-sum.md` has the measurements.
-const SMOOTH_BINS: f64 = 1.1;
+/// With more rows in a class, a model can learn detail that is too faint for the sample to show. So no column
+/// then gets fewer bins. `journal/bugs/number-columns-miss-a-weighted-sum.md` has the measurements.
+const MOST_ROWS_FOR_COARSE_BINS: u64 = 1280;
 
 /// Each of these numbers of bins has the centres of the one before, so a warm start on fewer rows can match them.
 const COARSE_BINS: [usize; 3] = [5, 9, 17];
@@ -228,7 +228,7 @@ impl NumberSamples {
     /// from.
     ///
     /// If the labels change only smoothly with the column, further bins would add nothing but noise. Such a
-    /// column gets fewer.
+    /// column of small data gets fewer.
     ///
     /// `explained_share` gives the share of the variance of some bins that the label explains, and `suffice`
     /// says whether some bins tell as much of the label as some finer ones.
@@ -250,9 +250,13 @@ impl NumberSamples {
             }
             (centres, factor) = (finer, 2 * factor);
         }
-        let fewest = SMOOTH_BINS * exp(ln(rows_per_class.max(1) as f64) / 5.0);
-        let counts = COARSE_BINS.into_iter().filter(|&it| factor == 2 && it as f64 >= fewest);
-        let mut coarser = counts.map(|most| samples.centres(rows_per_class, 1, most));
+        // Values that have a bin each may be codes, whose order means nothing.
+        let is_discrete = samples.of_rows.share_without(&centres) == 0.0;
+        if factor > 2 || is_discrete || rows_per_class > MOST_ROWS_FOR_COARSE_BINS {
+            return centres;
+        }
+        let mut coarser =
+            COARSE_BINS.into_iter().map(|most| samples.centres(rows_per_class, 1, most));
         coarser.find(|coarser| suffice(coarser, &centres)).unwrap_or(centres)
     }
 }

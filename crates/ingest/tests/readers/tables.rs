@@ -283,9 +283,7 @@ fn a_bad_row_is_named_with_its_line_however_the_table_is_cut() {
 
 #[test]
 fn bins_do_not_depend_on_how_many_rows_are_shared_among_parsers() {
-    // The labels have fine detail, so that the column keeps all its bins.
-    let x = |i: u64| i * 7919 % 5003;
-    let row = |i: u64| format!("{},{},{}\n", x(i) / 200 % 3, x(i) as f64 / 7.0, i % 2);
+    let row = |i: u64| format!("{},{},{}\n", i % 3, (i * 7919 % 5003) as f64 / 7.0, i % 2);
     let table = "label,x,y\n".to_owned() + &String::from_iter((0..9000).map(row));
     let (folder, options) = (Folder::new(), options(json!({"number_column": ["x", "y"]})));
     let path = folder.write("a.csv", table);
@@ -300,8 +298,7 @@ fn bins_do_not_depend_on_how_many_rows_are_shared_among_parsers() {
 fn bins_are_at_the_quantiles_of_their_own_column_whatever_the_others_hold() {
     let options = options(json!({"number_column": "price", "category_column": "shop"}));
     let centres = |shops: u64| {
-        let rank = |i: u64| i * 7919 % 9000;
-        let row = |i: u64| format!("{},{},s{}\n", rank(i) / 400 % 3, rank(i).pow(2), i % shops);
+        let row = |i: u64| format!("{},{},s{}\n", i % 3, (i * 7919 % 9000).pow(2), i % shops);
         let table = "label,price,shop\n".to_owned() + &String::from_iter((0..9000).map(row));
         let catalogue = catalogue_of(&table, &options);
         let names = (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature));
