@@ -365,6 +365,8 @@ pub struct Failure {
     pub forecast: Option<Box<PieceForecast>>,
     /// Whether the cause is the folder of a scoring job's answers.
     pub is_of_output: bool,
+    /// Whether the node no longer remembered which of the job's files it had described.
+    pub has_forgotten_files: bool,
 }
 
 /// What is known of a piece that a node has too little memory to parse.
@@ -385,6 +387,7 @@ impl From<Error> for Failure {
             memory_bytes: None,
             forecast: None,
             is_of_output: false,
+            has_forgotten_files: false,
         }
     }
 }

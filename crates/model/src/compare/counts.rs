@@ -49,7 +49,7 @@ pub(super) struct LabelCounts {
     pub(super) fixed: GivenClasses,
     /// For the rows that only the old model gets right, how often the new one gives each class.
     pub(super) broken: GivenClasses,
-    /// For the rows that both get wrong, how often the old one gave each class.
+    /// For the rows that both get wrong in different ways, how often the old one gave each class.
     pub(super) both_wrong: GivenClasses,
 }
 
@@ -100,7 +100,8 @@ impl Counts {
                 self.freed_rows.add(old);
             }
             (true, false) => label.broken.add(new),
-            (false, false) => label.both_wrong.add(old),
+            (false, false) if old_label != new_label => label.both_wrong.add(old),
+            (false, false) => {}
         }
     }
 

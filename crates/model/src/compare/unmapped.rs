@@ -19,6 +19,9 @@ pub(super) const MOVED_LABELS: &str =
 /// A class that both models have is taken to have another label only if it is the answer to this many rows
 /// of that label, and misses as many of its own. Each right answer raises that by three times as many.
 const ROWS_OF_A_MOVE: u64 = 3;
+/// If the old model has more right answers than this for each row of such classes, each needs more rows.
+const RIGHT_ROWS_FOR_EACH_MOVED: u64 = 4;
+const ROWS_OF_A_LONE_MOVE: u64 = 20;
 
 /// If the rows have a label that the old model's map has retired, and the new model answers that and
 /// never its new name, says so. The map may have been forgotten, or the rename undone.
@@ -68,6 +71,12 @@ pub(super) fn why_a_map_may_be_missing(
             && 2 * rows > fates[place].outcomes.rows;
         has_moved || (right < rows && is_gone(name_of(class)))
     });
+    // Among many classes that are hard to tell apart, a few small ones seem to have moved by chance.
+    let moved_rows: u64 = heirs.iter().filter(|it| !is_gone(name_of(*it.0))).map(|it| it.1.0).sum();
+    let right_rows: u64 = fates.iter().map(|it| it.outcomes.both_right + it.outcomes.broken).sum();
+    if RIGHT_ROWS_FOR_EACH_MOVED * moved_rows < right_rows {
+        heirs.retain(|&class, it| it.0 >= ROWS_OF_A_LONE_MOVE || is_gone(name_of(class)));
+    }
     for (class, &(rows, fixed, place)) in &heirs {
         let Fate { outcomes, freed_rows, .. } = &mut fates[place];
         outcomes.fixed -= fixed;

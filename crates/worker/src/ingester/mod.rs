@@ -134,7 +134,7 @@ impl Ingester {
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
         let cx =
             &StepContext { ingester: self, token, permit, stalls, reading, reading_id, copies };
-        match &step {
+        let output = match &step {
             IngestStep::ListParts(it) => output_of(it, listing::list(cx, it)).await,
             IngestStep::SurveyFiles(it) => output_of(it, listing::survey(cx, it)).await,
             IngestStep::Parse(it) => output_of(it, parse::parse(cx, it)).await,
@@ -161,7 +161,9 @@ impl Ingester {
             IngestStep::TendAnswers(it) => output_of(it, scoring::tend(cx, it)).await,
             IngestStep::ValidatePart(it) => output_of(it, validate::score_part(cx, it)).await,
             IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,
-        }
+        };
+        let has_forgotten_files = is_parsing_files && cx.copies.is_empty();
+        output.map_err(|failure| Failure { has_forgotten_files, ..failure })
     }
 }
 

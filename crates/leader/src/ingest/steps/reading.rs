@@ -30,6 +30,10 @@ impl ReaderSet {
         let (Some(nodes), ErrorKind::BadInput) = (&mut self.nodes, fault.failure.error.kind) else {
             return false;
         };
+        if fault.failure.has_forgotten_files {
+            self.doubted.extend(nodes.take(&fault.node));
+            return true;
+        }
         let is_confirmed = refused_by.iter().any(|it| nodes.contains(it));
         if is_confirmed || !nodes.iter().any(|it| *it != fault.node && cluster.members.is_up(it)) {
             return false;
@@ -139,5 +143,24 @@ impl StepScheduler {
         cluster.release_retired();
         self.forget_least_busy();
         Some(result.map_err(|fault| fault.failure).and_then(|output| Ok(S::unwrap(output)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_base::Error;
+
+    use super::*;
+    use crate::testing::{cluster_of, node, spec};
+
+    #[test]
+    fn a_node_that_has_forgotten_the_files_is_never_believed() {
+        for has_forgotten_files in [false, true] {
+            let mut readers =
+                ReaderSet { nodes: Some([0, 1].map(node).into()), ..Default::default() };
+            let failure = Failure { has_forgotten_files, ..Error::bad_input("it changed").into() };
+            let (cluster, fault) = (cluster_of([0, 1].map(spec)), Fault { node: node(0), failure });
+            assert_eq!(readers.doubts(&cluster, &fault, &mut vec![node(1)]), has_forgotten_files);
+        }
     }
 }
