@@ -172,7 +172,10 @@ proptest! {
         let whole = load_with(&path, &options);
         match &whole {
             Ok(whole) => prop_assert!(rows_of(whole).len() >= 2),
-            Err(error) => prop_assert!(error.message.contains("takes in lines that are whole rows")),
+            Err(error) => {
+                prop_assert!(error.message.contains("takes in lines that are whole rows"));
+                prop_assert!(lines.iter().any(|line| line.contains('"')));
+            }
         }
         let report = whole.as_ref().map(|it| it.report().clone()).map_err(Clone::clone);
         prop_assert_eq!(shared_report(&path, piece_bytes, &options), report);

@@ -28,6 +28,7 @@ fn a_first_line_whose_label_stands_out_is_refused_as_a_header() {
     for (first, rows, reason) in [
         ("Aisle number\tWording (short)", &even, "every other label has more rows"),
         ("\"rayon\"\t\"libellé\"", &sentences, "no other text is one word"),
+        ("\"catégorie\"\t\"libellé\"", &sentences, "header"),
         ("Aisle number\tWording (short)", &numbers, "the other labels are numbers"),
         ("aisle\twording\tshop", &words, "those of a table"),
         ("Aisle\tWhat did you look for today?", &even, "capitals or spaces"),

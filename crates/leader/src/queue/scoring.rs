@@ -27,7 +27,13 @@ impl JobQueue {
     /// While a job has no room for its models, those of a lower priority pause, and so let theirs go.
     pub(super) fn dispatch_scoring(&mut self, cluster: &mut Cluster) {
         let queue = self.in_order(|job| job.is_scoring() && job.is_active() && job.is_admitted());
-        let mut queue = Vec::from_iter(queue.into_iter().enumerate());
+        // A job that is held up leaves its place to the next, and may go on as soon as it can.
+        let mut taken = 0;
+        let mut queue = Vec::from_iter(queue.into_iter().map(|id| {
+            let place = taken;
+            taken += usize::from(!self.jobs[&id].scoring().is_some_and(Scoring::is_held_up));
+            (place, id)
+        }));
         queue.sort_by_key(|(_, id)| {
             (self.jobs[id].submission().priority, self.jobs[id].running_parts())
         });

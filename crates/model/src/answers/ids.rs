@@ -23,6 +23,8 @@ pub struct WrittenIds {
     /// A type that holds all its ids, unless all are null. If that is another, the file may have nulls in the
     /// place of some, and must be written again.
     pub found: Option<IdType>,
+    /// Whether any is a negative integer.
+    pub has_negative: bool,
 }
 
 impl WrittenIds {
@@ -37,7 +39,7 @@ impl WrittenIds {
 #[derive(Clone, Copy, Default)]
 pub(super) struct SeenIds {
     pub kind: Option<IdType>,
-    has_negative: bool,
+    pub has_negative: bool,
 }
 
 impl SeenIds {

@@ -170,8 +170,14 @@ impl AnswerTable {
                 parquet.waits_for_types = false;
                 parquet.write_group(&self.columns)?;
                 let (writer, types) = parquet.writer.expect("a group has been written");
-                let types = types.into_iter().zip(parquet.seen_ids.iter().map(|it| it.kind));
-                let types = types.map(|(written, found)| WrittenIds { written, found }).collect();
+                let types = types.into_iter().zip(&parquet.seen_ids);
+                let types = types
+                    .map(|(written, seen)| WrittenIds {
+                        written,
+                        found: seen.kind,
+                        has_negative: seen.has_negative,
+                    })
+                    .collect();
                 writer.finish().map(|()| types)
             }
         }

@@ -246,9 +246,15 @@ fn jobs_beyond_the_first_few_are_queued_and_one_that_cannot_fit_is_refused() {
 
 #[test]
 fn jobs_take_turns_if_the_nodes_can_hold_only_one_model() {
-    let regression_test = async {
-        // One node has 21 MiB for tasks, of which a part takes 18 and a model just over 2.
-        let bed = Bed::with_nodes([11, 11, 11, 13]).await;
+    // Two jobs may each get a node of their own, if several can hold a model.
+    check_that_pairs_take_turns([13; 4], 1);
+    check_that_pairs_take_turns([11, 11, 11, 13], 6);
+}
+
+fn check_that_pairs_take_turns(node_mib: [u64; 4], fewest_waits: u32) {
+    let regression_test = async move {
+        // A node of 13 has 21 MiB for tasks, of which a part takes 18 and a model just over 2.
+        let bed = Bed::with_nodes(node_mib).await;
         let has_waited = std::cell::Cell::new(false);
         let run = async |out| {
             let job = bed.submit(Some(out)).await;
@@ -261,13 +267,14 @@ fn jobs_take_turns_if_the_nodes_can_hold_only_one_model() {
             .await;
             job
         };
-        let mut jobs = Vec::new();
+        let (mut jobs, mut waits) = (Vec::new(), 0);
         for pair in [["a", "b"], ["c", "d"], ["e", "f"], ["g", "h"], ["i", "j"], ["k", "l"]] {
             jobs.extend(join_all(pair.map(&run)).await);
             let [first, second] = pair.map(|out| answers_in(&bed.out.path().join(out)));
             assert!(first == second);
-            assert!(has_waited.take(), "{pair:?}");
+            waits += u32::from(has_waited.take());
         }
+        assert!(waits >= fewest_waits, "{waits}");
         bed.clear(jobs).await;
     };
     simulate(7_300_002, regression_test).assert_clean();

@@ -9,15 +9,18 @@ use rotamax_model::{AnswerFolder, IdType, WrittenIds};
 pub(super) struct IdTypes {
     /// The parts that have not been checked yet, by the types of their files.
     unchecked: BTreeMap<Vec<IdType>, Vec<u32>>,
-    /// For each column, the greatest type that any part has found.
-    found: Vec<Option<IdType>>,
+    /// For each column, the greatest type that any part has found, and whether any id is negative.
+    found: Vec<(Option<IdType>, bool)>,
     retyped: BTreeSet<u32>,
 }
 
 impl IdTypes {
     pub fn add(&mut self, part: u32, columns: &[WrittenIds]) {
-        self.found.resize(columns.len(), None);
-        self.found.iter_mut().zip(columns).for_each(|(all, it)| *all = it.found.max(*all));
+        self.found.resize(columns.len(), (None, false));
+        self.found
+            .iter_mut()
+            .zip(columns)
+            .for_each(|(all, it)| *all = (it.found.max(all.0), it.has_negative || all.1));
         self.unchecked.entry(columns.iter().map(|it| it.written).collect()).or_default().push(part);
     }
 
@@ -40,6 +43,27 @@ impl IdTypes {
     }
 
     fn common(&self) -> Vec<IdType> {
-        self.found.iter().map(|it| it.unwrap_or(IdType::Text)).collect()
+        let of_all = |found: &(Option<IdType>, bool)| match *found {
+            (None, _) | (Some(IdType::Unsigned), true) => IdType::Text,
+            (Some(greatest), _) => greatest,
+        };
+        self.found.iter().map(of_all).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn negative_ids_beside_unsigned_ones_become_text() {
+        for (is_negative, expected) in [(false, IdType::Unsigned), (true, IdType::Text)] {
+            let ids =
+                |written, has_negative| WrittenIds { written, found: Some(written), has_negative };
+            let mut types = IdTypes::default();
+            types.add(0, &[ids(IdType::Signed, is_negative)]);
+            types.add(1, &[ids(IdType::Unsigned, false)]);
+            assert_eq!(types.common(), [expected]);
+        }
     }
 }

@@ -354,6 +354,11 @@ impl Scoring {
             .is_none_or(|place| self.clearing.advance(cluster, &mut self.steps, &place, has_folder))
     }
 
+    /// Whether it runs nothing after a fault, or for lack of its files, so that its turn is of no use to it.
+    pub fn is_held_up(&self) -> bool {
+        self.running_parts() == 0 && (self.steps.lacks_readers() || self.waiting_for().is_some())
+    }
+
     /// Whether it is waiting for the memory that other jobs' models have.
     pub fn awaits_room(&self) -> bool {
         self.parts.as_ref().is_some_and(Parts::awaits_room)

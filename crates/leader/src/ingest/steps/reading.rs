@@ -60,6 +60,11 @@ impl StepScheduler {
         std::mem::take(&mut self.readers.doubted)
     }
 
+    /// Whether no node may read the job's files.
+    pub fn lacks_readers(&self) -> bool {
+        self.readers.nodes.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
     pub fn may_read(&self, node: &NodeName) -> bool {
         self.readers.nodes.as_ref().is_none_or(|nodes| nodes.contains(node))
     }
