@@ -17,7 +17,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | SV2, JB8: an archived job's data is dropped, and `--data-of` then fails | Open | [Rows whose files have changed are now kept](bugs/dropped-cache-takes-rows-whose-files-changed.md). Unchanged files could be read again. |
 | JB1: only the newest 2,000 dropped jobs are kept | Open | The manual now gives the number. Their models and names stay, but their numbers and figures go without a policy. Those could be archived too. |
 | AD8: the archive's writer is outside `--memory` | Open | (`archive-writer-passes-the-nodes-memory`) The guarantee gets no exception. |
-| AD2: advice is "enough or only a bound" | Inherent for a refusal from a sample, and otherwise open | Rows that nobody has read can need any amount, and AD6 forbids reading them all first. Once they have been read, a second refusal is a bug (`scoring-advice-is-refused-again-and-again`). |
+| AD2: advice is "enough or only a bound" | Inherent for a refusal from a sample, and otherwise open | Rows that nobody has read can need any amount, and AD6 forbids reading them all first. Once they have been read, a second refusal is a bug, which is [fixed for Parquet](bugs/scoring-advice-is-refused-again-and-again.md). |
 | AD1, AD7: refusal at submission, and `plan` within 2% | Manual | `submit` waits for the verdict. The scenario `just_over_and_just_under` checks both. |
 | SC5: the gate passes a loss of up to 0.5 points | Open | `--tolerance 0` is the former gate. Two models cannot show whether a seed or the data made one worse, so some tolerance is needed. But it is a constant, and could be measured from further seeds. |
 | SC2: large compact files estimate | Open | The page on scoring said that they do not, and now links to the limit. Labels and their order are exact. A compact file cannot be asked for exact probabilities. |
@@ -43,11 +43,11 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | Copies count towards `--min-count` | Open | (`copies-count-towards-min-count`) |
 | Vectors of uneven length | Fixed | [They are scaled to one length](bugs/vectors-of-uneven-length.md). |
 | Separable vectors beyond 2,048 classes | Open | (`separable-vectors-among-many-classes`) |
-| `train` is slow with little memory | Open | (`short-memory-rewrites-all-rows-for-each-block`) |
+| `train` is slow with little memory | Fixed | [The sums stay in memory](bugs/short-memory-rewrites-all-rows-for-each-block.md). |
 | Over 126 copies of each row | Fixed | [The histogram has no end](bugs/hundreds-of-copies.md). |
 | A warm start misses rare corrections | Open | (`rare-corrections-hide-in-large-data`) |
 | A short warm start learns new rows less well | Open | The loss no longer adds up along a chain, but each short job has it. |
-| Disk to read the files again is not always reserved | Open | The job is warned, and can then hang (`lost-data-is-read-again-for-ever`). |
+| Disk to read the files again is not always reserved | Open | The job is warned, and can then stall, but [no later job takes that room](bugs/lost-data-is-read-again-for-ever.md). |
 | An upgrade fails a partly trained job, and old jobs' losses are not rebuilt | Open | A release could keep the former recipes. It keeps only one. |
 | A new archive lacks the dropped models | Open | They could be copied while the old archive can be read. |
 | A node may end undrained after SIGTERM | Inherent if the others have no room, and otherwise open | The copies then have nowhere to go. But a node also gives up if it has no leader, and could wait for as long as its notice lasts. |
