@@ -192,7 +192,13 @@ def test_a_year_with_forgotten_and_undone_merges_is_judged_by_the_true_categorie
         answers = pd.Series(model.predict(test).labels[:, 0])
         return float((answers.replace(merges) == test.category.replace(merges)).mean())
 
-    for week in range(52):
+    def has_seen_enough() -> bool:
+        return seen["forget", 2] >= 3 and seen["forget", 0] > 0 and seen["undo", 0] >= 3
+
+    # How often each verdict comes depends on the learner, so a second year makes up for a lack.
+    for week in range(104):
+        if week >= 52 and has_seen_enough():
+            break
         folder = Path(f"week-{week}")
         event = shop.draw.choice(["undo", "forget", "forget"]) if merges else "merge"
         is_faulty = event != "merge" and shop.draw.random() < 0.7
@@ -222,4 +228,4 @@ def test_a_year_with_forgotten_and_undone_merges_is_judged_by_the_true_categorie
             assert status in ([0, 5] if is_faulty or gain < 0 else [0]), (week, gain)
         seen[event, status] += 1
         delete_jobs()
-    assert seen["forget", 2] >= 3 and seen["forget", 0] and seen["undo", 0] >= 3, seen
+    assert has_seen_enough(), seen

@@ -63,9 +63,15 @@ def check_nothing_is_lost(cluster: OldCluster) -> None:
 
 
 def check_unstarted_jobs_finish(cluster: OldCluster) -> None:
+    records = json.loads((cluster.folder / "etcd.json").read_text())["values"]
     for name, arguments in UNREAD.items():
-        expected = run("train", *arguments, "--epochs", 3, "--no-save")["fingerprint"]
-        assert cluster.run("wait", name)["fingerprint"] == expected, name
+        job = cluster.run("wait", name)
+        # One of 0.7.0's had just finished when the nodes were killed, and so keeps its recipe.
+        if json.loads(records[f"rotamax/state/jobs/{job['job']}/progress"])["committed_epoch"]:
+            assert (job["committed_epoch"], job["options"]["recipe"]) == (3, 9), name
+        else:
+            expected = run("train", *arguments, "--epochs", 3, "--no-save")["fingerprint"]
+            assert job["fingerprint"] == expected, name
     assert cluster.run("wait", "queued")["committed_epoch"] == 3
     assert cluster.run("evaluate", "queued", "data/test.txt")["top5"] > 0.9
 
