@@ -16,3 +16,5 @@ without a trial, because the links are what is slow.
 before.
 
 **Found by:** a tester.
+
+**It is still open in part.** Beside fifteen other scripts, the ingest once had not ended after 20 leaders of 4.1 s each. We have not found out why.
