@@ -67,7 +67,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [reclaimed-machines.md](reclaimed-machines.md) | What reclaimed machines cost, how local parts outlast them, and why `wait` holds for a model that is out of reach. |
 | [archive.md](archive.md) | Who writes finished models to the archive, and its layout. |
 | [fresh-proof.md](fresh-proof.md) | A last copy goes only when two machines have just opened the model in the archive. |
-| [costs-of-fixes.md](costs-of-fixes.md) | What the fixes of release 0.7.0 cost together. |
+| [costs-of-fixes.md](costs-of-fixes.md) | What the fixes of releases 0.7.0 and 0.8.0 cost together. |
 | [weakened-tests.md](weakened-tests.md) | The tests that those fixes made weaker. |
 | [weakened-promises.md](weakened-promises.md) | Each promise that was weakened before 0.7.0, and whether it holds again. |
 | [copysets.md](copysets.md) | A finished model is gathered on a few machines, so that few sets of lost disks can harm it. |
