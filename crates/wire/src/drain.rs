@@ -27,6 +27,9 @@ pub enum Leaving {
 /// restart. But a later drain may have handed its copies to that node, and so overrules the earlier one. Notices
 /// are therefore numbered, and an object's last copy never moves to a node with a higher number. That holds
 /// until the operator ends the notice.
+///
+/// Nothing shows whether SIGTERM or an admin's drain is the likelier to be followed by the machine's end. So what
+/// has no copy on a node without a notice keeps one on each kind of node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// It is higher than that of every node which had come back from a notice by then. So nodes that were
@@ -46,10 +49,15 @@ impl Notice {
         number % Self::BY_AN_ADMIN
     }
 
+    /// Whether the notice with this number comes from an admin's drain, and not only from SIGTERM.
+    pub fn is_by_an_admin(number: u64) -> bool {
+        number >= Self::BY_AN_ADMIN
+    }
+
     /// The number of a node's new notice, given its `own` last number and the `latest` turn of any node.
     pub fn next_number(own: u64, latest: u64, is_by_an_admin: bool) -> u64 {
         let turn = Self::turn_of(own).max(Self::turn_of(latest)) + 1;
-        turn + if is_by_an_admin || own >= Self::BY_AN_ADMIN { Self::BY_AN_ADMIN } else { 0 }
+        turn + if is_by_an_admin || Self::is_by_an_admin(own) { Self::BY_AN_ADMIN } else { 0 }
     }
 }
 

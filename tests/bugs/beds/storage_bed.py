@@ -85,16 +85,16 @@ class Store(Cluster):
                 found.setdefault(path.name.split(".")[0], {})[node] = path
         return found
 
-    def settle(self, nodes=None):
-        """Waits until every object has exactly two copies on these nodes, and none is being
-        removed. Returns the copies."""
+    def settle(self, nodes=None, most=2):
+        """Waits until every object has from two to `most` copies on these nodes, and none is
+        being removed. Returns the copies."""
 
         def settled():
             copies = self.copies(nodes)
             time.sleep(2)
             return (
                 copies == self.copies(nodes)
-                and all(len(holders) == 2 for holders in copies.values())
+                and all(2 <= len(holders) <= most for holders in copies.values())
                 and copies
             )
 

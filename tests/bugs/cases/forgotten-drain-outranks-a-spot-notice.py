@@ -29,7 +29,7 @@ def lost_models(folder, drains):
     jobs.append(ask("submit", synth("week2", classes=100, seed=2), "--epochs", 3, "--wait")["job"])
     before = {job: answers(job) for job in jobs}
     time.sleep(8)  # Until the models have been gathered.
-    cluster.settle()
+    cluster.settle(most=3 if drains else 2)
     cluster.wipe(*leaving)
     time.sleep(3)
     lost = [job for job in jobs if predict(job, 15).out != before[job]]

@@ -471,20 +471,20 @@ impl Job {
 
     /// Asks for its model to be gathered, if it has ended and only the nodes have that model. The
     /// copies stay where they are at first and while they are read, or the readers would have to find
-    /// them again.
+    /// them again. Only a copy that is to outlast the machines under notice does not wait for that.
     fn gather_model(&self, cluster: &Cluster, desired: &mut DesiredObjects) {
-        let due_at =
-            self.progress.ended_at.map(|it| it + cluster.timeouts.repair_delay().as_secs());
+        let Some(ended_at) = self.progress.ended_at else { return };
         let is_in_use = self.is_lent || self.is_being_read() || self.has_steps();
-        let is_due = due_at.is_some_and(|it| cluster.unix_seconds() >= it);
-        let Some(data) =
-            self.data.as_ref().filter(|_| is_due && !is_in_use && !self.needs_no_model_on_nodes())
-        else {
+        let is_due = cluster.unix_seconds() >= ended_at + cluster.timeouts.repair_delay().as_secs();
+        let Some(data) = self.data.as_ref().filter(|_| !self.needs_no_model_on_nodes()) else {
             return;
         };
         let model = self.committed_epochs.kept_objects().chain(self.scheduled_objects());
-        let model = model.chain(&data.catalogue).collect();
-        for (object, copyset) in Copyset::assign(&cluster.members, data.hash, model) {
+        let model = model.chain(&data.catalogue);
+        if !is_due || is_in_use {
+            return desired.add(model, DesiredReplicas::of_model(self.submission.replicas));
+        }
+        for (object, copyset) in Copyset::assign(&cluster.members, data.hash, model.collect()) {
             desired.add([object], DesiredReplicas::gathered(self.submission.replicas, copyset));
         }
     }

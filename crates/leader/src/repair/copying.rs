@@ -11,9 +11,9 @@ use std::{
 };
 
 use rotamax_base::Digest;
-use rotamax_wire::{Durability, NodeName, Object};
+use rotamax_wire::{Durability, NodeName, Notice, Object};
 
-use super::{DesiredReplicas, Worth};
+use super::{DesiredReplicas, Worth, keeps_drained_copy};
 use crate::{cluster::Cluster, destinations, membership::Member};
 
 /// A node receives at most this many copies at once.
@@ -137,6 +137,11 @@ impl Plan {
             .or_default()
             .push_back((object, machines));
         self.planned.insert(object.digest);
+    }
+
+    /// Queues a copy of an object that has enough of them.
+    fn add_another(&mut self, cluster: &Cluster, receiver: &Member, object: Object) {
+        self.add(receiver, object, cluster.replicas.saved_on(&object).len() as u8 + 1);
     }
 
     /// Plans one more copy of each object that has been short of copies for long enough, or has a
@@ -278,7 +283,8 @@ impl Plan {
     }
 
     /// Moves a copy of each finished model, and of all that cannot be replaced, to a node whose notice is earlier
-    /// than those of its holders, or that has none. It leaves a quarter of each disk free.
+    /// than those of its holders, or that has none. If they all have a notice even then, the first node that an
+    /// admin has drained gets a copy as well. It leaves a quarter of each disk free.
     fn outlast_drained_machines(
         &mut self,
         cluster: &Cluster,
@@ -286,29 +292,34 @@ impl Plan {
     ) {
         let has_room =
             |it: &Member, bytes: u64| it.free_disk_bytes() > it.spec.disk_bytes / 4 + bytes;
-        let latest = cluster.members.staying().map(|it| it.notice).max().unwrap_or(0);
-        let mut receivers = receivers_of_moves(cluster);
-        receivers.retain(|it| it.notice < latest && it.leaving.is_none() && has_room(it, 0));
-        receivers.sort_by_key(|it| it.notice);
-        let is_precious = |it: &DesiredReplicas| match it.worth {
-            Worth::Cache => false,
-            Worth::Rebuildable => it.copyset.is_some(),
-            Worth::Irreplaceable => true,
-        };
-        if receivers.is_empty() {
+        if cluster.members.staying().all(|it| it.notice == 0) {
             return;
         }
+        let mut receivers = receivers_of_moves(cluster);
+        receivers.retain(|it| it.leaving.is_none() && has_room(it, 0));
+        receivers.sort_by_key(|it| it.notice);
+        let drained =
+            &receivers[receivers.partition_point(|it| !Notice::is_by_an_admin(it.notice))..];
+        let is_precious = |it: &DesiredReplicas| match it.worth {
+            Worth::Cache => false,
+            Worth::Rebuildable => it.is_model,
+            Worth::Irreplaceable => true,
+        };
         for &(object, desired) in objects.iter().filter(|(_, it)| is_precious(it)) {
-            let earliest = holders(cluster, object).map(|it| it.notice).min().unwrap_or(0);
+            let notices = || holders(cluster, object).map(|it| it.notice);
+            let Some(earliest @ 1..) = notices().min() else { continue };
+            let earliest_drain = notices().filter(|&it| Notice::is_by_an_admin(it)).min();
+            let earlier = receivers.iter().take_while(|it| it.notice < earliest);
+            let drained_earlier =
+                drained.iter().take_while(|it| earliest_drain.is_none_or(|own| it.notice < own));
             let is_suitable = |it: &&&Member| {
                 has_room(it, self.load(it).1 + object.file_bytes())
                     && self.can_take(cluster, it, object)
             };
-            if let Some(receiver) =
-                receivers.iter().take_while(|it| it.notice < earliest).find(is_suitable)
+            if let Some(receiver) = earlier.chain(drained_earlier).find(is_suitable)
                 && self.can_move(cluster, object, desired)
             {
-                self.add(receiver, object, desired.replicas + 1);
+                self.add_another(cluster, receiver, object);
             }
         }
     }
@@ -334,7 +345,7 @@ impl Plan {
                         && would_relieve(cluster, object, it)
                 })
             {
-                self.add(receiver, object, desired.replicas + 1);
+                self.add_another(cluster, receiver, object);
             }
         }
     }
@@ -373,7 +384,7 @@ impl Plan {
             if self.can_move(cluster, object, desired)
                 && self.load(receiver).0 < MAX_PLANNED_PER_NODE
             {
-                self.add(receiver, object, desired.replicas + 1);
+                self.add_another(cluster, receiver, object);
                 // The receivers take turns.
                 receivers.rotate_left(place + 1);
             }
@@ -407,15 +418,21 @@ impl Plan {
             if let Some(receiver) = nodes.iter().map(|node| &members[*node]).find(is_receiver)
                 && self.can_move(cluster, object, desired)
             {
-                self.add(receiver, object, replicas + 1);
+                self.add_another(cluster, receiver, object);
             }
         }
     }
 
-    /// Whether the object has exactly the desired copies, and no other is on its way.
+    /// Whether the object has exactly the copies that it is to keep, and no other is on its way.
     fn can_move(&self, cluster: &Cluster, object: Object, desired: DesiredReplicas) -> bool {
+        let is_at_rest =
+            match cluster.replicas.saved_on(&object).len().checked_sub(desired.replicas.into()) {
+                Some(0) => true,
+                Some(1) => keeps_drained_copy(cluster, object.digest, desired),
+                _ => false,
+            };
         desired.replicas > 0
-            && cluster.replicas.saved_on(&object).len() == usize::from(desired.replicas)
+            && is_at_rest
             && !cluster.replicas.is_being_copied(&object)
             && !self.planned.contains(&object.digest)
     }

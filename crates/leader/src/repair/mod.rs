@@ -19,7 +19,7 @@ mod verification;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
-use rotamax_wire::{Command, NodeName, Object, Pin, StoredCopy};
+use rotamax_wire::{Command, NodeName, Notice, Object, Pin, StoredCopy};
 
 use self::{copying::CopyQueues, removals::Removals, verification::Verifications};
 pub(crate) use self::{copying::LackOfRoom, copysets::Copyset, handover::Backlog, sweep::Sweep};
@@ -51,6 +51,8 @@ pub(crate) struct DesiredReplicas {
     urgent: bool,
     /// Whether one copy more than `replicas` is left alone, if it exists.
     keep_spare: bool,
+    /// Whether it is part of a finished model that only the nodes have.
+    is_model: bool,
     /// Where the copies are to be moved, when nothing is more urgent.
     copyset: Option<Copyset>,
     /// See [`DesiredObjects::set_worth`].
@@ -64,6 +66,7 @@ impl DesiredReplicas {
         keep_scratch: true,
         urgent: false,
         keep_spare: false,
+        is_model: false,
         copyset: None,
         worth: Worth::Rebuildable,
     };
@@ -75,14 +78,24 @@ impl DesiredReplicas {
         Self { replicas, keep_scratch: false, ..Self::KEPT }
     }
 
-    /// Like [`Self::saved`], on the machines of this copyset.
+    /// Like [`Self::saved`], for a finished model, which keeps a copy away from the machines that may go.
+    pub fn of_model(replicas: u8) -> Self {
+        Self { is_model: true, ..Self::saved(replicas) }
+    }
+
+    /// Like [`Self::of_model`], on the machines of this copyset.
     pub fn gathered(replicas: u8, copyset: Copyset) -> Self {
-        Self { copyset: Some(copyset), ..Self::saved(replicas) }
+        Self { copyset: Some(copyset), ..Self::of_model(replicas) }
     }
 
     /// Like [`Self::saved`], but a missing copy is replaced without waiting for its node to restart.
     pub fn urgently(replicas: u8) -> Self {
         Self { urgent: true, ..Self::saved(replicas) }
+    }
+
+    /// On how many machines the object may stay.
+    fn most(self) -> usize {
+        usize::from(self.replicas) + usize::from(self.keep_spare)
     }
 }
 
@@ -135,6 +148,7 @@ impl DesiredObjects {
                 sum.keep_scratch |= desired.keep_scratch;
                 sum.copyset = sum.copyset.max(desired.copyset);
                 sum.worth = sum.worth.max(desired.worth);
+                sum.is_model |= desired.is_model;
                 sum.urgent |= desired.urgent;
                 sum.keep_spare |= desired.keep_spare;
             }
@@ -369,11 +383,30 @@ fn excess_of(
     copies: &[Replica],
     desired: DesiredReplicas,
 ) -> Option<Excess> {
-    let most = usize::from(desired.replicas) + usize::from(desired.keep_spare);
     let set_aside = cluster.replicas.set_aside().of(&digest);
-    if copies.len() <= most && set_aside.is_empty() {
+    if copies.len() <= desired.most() && set_aside.is_empty() {
         return None;
     }
+    let (kept, mut others) = choose_copies(cluster, copies, desired);
+    others.retain(|it| it.is_fsynced() || !desired.keep_scratch);
+    let mut surplus = Vec::from_iter(set_aside.iter().map(|it| (it.node.clone(), it.copy)));
+    surplus.extend(others.iter().map(|it| (it.node.clone(), it.copy)));
+    surplus.retain(|(_, copy)| !is_pinned(cluster, copy));
+    let kept = kept.iter().map(|it| (it.node.clone(), it.copy)).collect();
+    (!surplus.is_empty()).then_some(Excess { digest, kept, surplus })
+}
+
+/// Whether the object is to keep a copy on a drained node beyond the desired ones, which it must have.
+fn keeps_drained_copy(cluster: &Cluster, digest: Digest, desired: DesiredReplicas) -> bool {
+    choose_copies(cluster, cluster.replicas.of(&digest), desired).0.len() > desired.most()
+}
+
+/// Returns the copies of an object that stay, and the others. It must have at least the desired copies.
+fn choose_copies<'a>(
+    cluster: &Cluster,
+    copies: &'a [Replica],
+    desired: DesiredReplicas,
+) -> (Vec<&'a Replica>, Vec<&'a Replica>) {
     // Of several copies on one node, the newest stays. The object may have been made again because
     // its older copies were damaged.
     // A leaving node keeps its copies, because they cost nothing and it may yet stay.
@@ -400,15 +433,18 @@ fn excess_of(
     ranked[1..].sort_by_key(|it| {
         (is_replaced(it), is_crowded(it), may_go(it), is_astray(it), zone(it) == first_zone)
     });
-    let (mut hosts, mut kept) = (BTreeSet::new(), Vec::new());
-    let mut surplus = Vec::from_iter(set_aside.iter().map(|it| (it.node.clone(), it.copy)));
-    for it in ranked {
-        if it.is_fsynced() && hosts.len() < most && hosts.insert(&it.host) {
-            kept.push((it.node.clone(), it.copy));
-        } else if it.is_fsynced() || !desired.keep_scratch {
-            surplus.push((it.node.clone(), it.copy));
-        }
+    let mut hosts = BTreeSet::new();
+    let (mut kept, mut others): (Vec<_>, Vec<_>) = ranked
+        .iter()
+        .copied()
+        .partition(|it| it.is_fsynced() && hosts.len() < desired.most() && hosts.insert(&it.host));
+    // If all are under notice, the nodes that had SIGTERM may be the ones that go. So the first that an admin
+    // has drained keeps its copy too. No job has reserved that room, and a crowded disk takes it back.
+    let is_drained =
+        |it: &&Replica| it.is_fsynced() && Notice::is_by_an_admin(notice(it)) && !is_crowded(it);
+    let drained = ranked.iter().copied().filter(is_drained).min_by_key(|it| notice(it));
+    if let Some(drained) = drained.filter(|it| notice(ranked[0]) > 0 && !hosts.contains(&it.host)) {
+        kept.extend(others.extract_if(.., |it| std::ptr::eq(*it, drained)));
     }
-    surplus.retain(|(_, copy)| !is_pinned(cluster, copy));
-    (!surplus.is_empty()).then_some(Excess { digest, kept, surplus })
+    (kept, others)
 }

@@ -395,6 +395,27 @@ fn an_admins_drain_outranks_a_later_restart_of_the_nodes_that_stay() {
     });
 }
 
+/// Three nodes are drained for maintenance and stay. The other two get SIGTERM, and go.
+async fn drain_those_that_stay(order: [usize; 5]) {
+    let (cluster, job) = finished_job(5).await;
+    for node in order {
+        if node < 3 {
+            cluster.drain(&[node]).await.unwrap();
+        }
+        give_notice(&cluster, &[node], NOTICE).await;
+        cluster.boot(node);
+        sleep(seconds(10)).await;
+    }
+    [3, 4].into_iter().for_each(|node| cluster.crash(node));
+    assert_outlasts(&cluster, job, &[3, 4]).await;
+}
+
+#[test]
+fn a_spot_notice_holds_before_and_after_a_drain_of_the_nodes_that_stay() {
+    on_many_seeds(|| drain_those_that_stay([0, 1, 2, 3, 4]));
+    on_many_seeds(|| drain_those_that_stay([3, 4, 0, 1, 2]));
+}
+
 async fn drain_and_wait_long(are_down: bool) {
     let timeouts = Timeouts { forget: seconds(60), ..Timeouts::default() };
     let cluster = Cluster::start_with(NodePlan::large(5), timeouts).await;
