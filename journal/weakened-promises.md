@@ -105,12 +105,12 @@ CV8, CV9, CV16, CV25 and the limit on US8 are back in the table of docs/known-is
 | The gate passes an `unclear` change | Inherent on few rows | An equal model is `unclear` too, so to fail one is to fail both. It could still refuse rows whose interval allows a large loss, and that is open. |
 | Answers that are written through a link can be seen half written | The manual mended | The link is followed, and its file is replaced in one step. Only a file onto which the user cannot rename is written in place. |
 | Two lost disks destroy uploaded data | Inherent in two copies | `--replicas 3` survives them. |
-| A recovery undoes changes from when under two machines could write | Open | Only deletions need to go on then. Other changes, above all a revocation, could fail in place of a warning. |
-| A restored backup readmits revoked users | Open | The backup cannot know of the revocation. But a restore could suspend every user until an admin confirms them. |
+| A recovery undoes changes from when under two machines could write | Fixed for revocations, and otherwise open | [`user revoke` fails then](bugs/revoke-returns-before-it-holds.md). Only deletions need to go on, so `keep`, a policy and a submission could fail too, in place of a warning. |
+| A restored backup readmits revoked users | Fixed while any later copy of the credentials is left | [Revocations are noted among the credentials](bugs/restored-backup-readmits-revoked-users.md). Without any, nothing knows of them, and only suspending every user would help. |
 | Deleting a job before it is archived loses its model | Fixed | [`delete` waits for the archive](bugs/delete-loses-model-that-awaits-archive.md). |
 | The death of Ray's head deletes the cluster's files | Open | The files could stay for the next `start`. |
 | Every user can read every job, and any file under a data root | Open | There are no rights for each user. `--data-readers admins` closes the second. |
-| A node that is cut off serves a revoked user for a minute | Open | It cannot hear of the revocation. But `user revoke` could wait until that minute is over. |
+| A node that is cut off serves a revoked user for a minute | Fixed | [`user revoke` waits for that minute](bugs/revoke-returns-before-it-holds.md). |
 | `cluster up` without roots lets admins read and write anywhere | Open | It could have no roots by default. |
 | The page on loopback needs no certificate | Open | Any account on that machine can read it. |
 | A caller's certificate can be overheard | Open | That shows the user's name, and not their key. |

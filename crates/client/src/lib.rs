@@ -29,6 +29,7 @@ mod releases;
 mod scoring;
 mod submit;
 mod upload;
+mod withdrawals;
 
 pub use archive::Archive;
 pub use blocking::{Blocking, ClusterModel};

@@ -155,8 +155,9 @@ impl Leader {
     ) -> Result<Self> {
         let mut cluster = Cluster::new(name, term, timeouts, now);
         let records = records.into_iter().map(|(key, json)| (key, Box::new(json) as _)).collect();
-        let Restored { record, mut jobs, accounts, memory } =
+        let Restored { record, mut jobs, mut accounts, memory } =
             restore(&mut cluster, records, random)?;
+        accounts.expect_earlier_lists(&cluster, &record);
         let mut archiver = Archiver::default();
         archiver.follow_policy(accounts.policy().chosen_archive(), &mut jobs);
         let waiters = Waiters::default();
@@ -262,7 +263,9 @@ impl Leader {
         use ClientRequest::{CancelJob, CompareFiles, DeleteJob, SubmitJob, SubmitScoring};
         self.cluster.set_time(now);
         self.dirty |= match &event {
-            Event::Reported(_, Report::Heartbeat(_) | Report::Clock(_)) => false,
+            Event::Reported(_, Report::Heartbeat(_) | Report::Clock(_) | Report::UsersTaken) => {
+                false
+            }
             Event::Confirmed => self.cluster.log.holds_up_work(),
             Event::Requested(.., request) => {
                 matches!(
@@ -540,6 +543,7 @@ impl Leader {
         }
         let is_drained = self.record.drained_while_down.contains(&spec.incarnation);
         let leaving = if is_drained { Some(Leaving::ForCertain) } else { leaving };
+        self.accounts.audience().begin_session(session, spec.peer.clone());
         cluster.members.join(session, spec, slice);
         drains::greet(cluster, &mut self.record, &name, hello.notice, hello.cluster.is_none());
         if let Some((_, incarnation)) = replaced {
@@ -557,6 +561,7 @@ impl Leader {
         if let Some(node) = cluster.members.leave(session) {
             tracing::warn!("{node} is down");
             cluster.tasks.end_session(session);
+            self.accounts.audience().end_session(session, cluster.now, cluster.timeouts);
             cluster.slow_peers.forget(&node);
             self.drains.end_session(&node);
             if cluster.ingest_notes.end_session(session) {
@@ -627,6 +632,7 @@ impl Leader {
             }
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
             Report::NoticeMarked => self.drains.note_mark(cluster, &mut self.record, &node),
+            Report::UsersTaken => self.accounts.audience().note_confirmed(session),
             Report::News(token, news) => cluster.tasks.note_news(session, &node, token, *news),
             Report::Finished(token, result) => {
                 if let Err(failure) = &result {

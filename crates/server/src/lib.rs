@@ -19,6 +19,7 @@ mod notice;
 pub mod process;
 mod run;
 mod web;
+mod withdrawals;
 
 pub use address::{Address, refuse_open_address};
 pub use archive_writer::{ARCHIVE_COMMAND, ArchiveOrder, NOTES_COMMAND};
@@ -26,3 +27,4 @@ pub use disk::usable_bytes;
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
 use lock::FolderLock;
 pub use run::{Settings, run};
+pub use withdrawals::WithdrawalNotes;

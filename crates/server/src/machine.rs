@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use rotamax_base::{Error, Result};
 use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
-use rotamax_wire::{Archive, JobId, Opened, name_history::WriteNotes};
+use rotamax_wire::{Archive, JobId, Opened, Withdrawal, name_history::WriteNotes};
 use rotamax_worker::Machine;
 use rustix::{
     fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat},
@@ -22,7 +22,7 @@ use rustix::{
 };
 
 use crate::{
-    ArchiveOrder,
+    ArchiveOrder, WithdrawalNotes,
     archive_writer::{NOTES_COMMAND, run_writer},
     crash, process,
 };
@@ -37,6 +37,8 @@ pub struct ThisMachine {
     pub link: Arc<Link>,
     /// How a process that the node starts reaches the node.
     pub connection: ConnectionFile,
+    /// It is `None` in a cluster without credentials.
+    pub withdrawals: Option<WithdrawalNotes>,
 }
 
 impl Machine for ThisMachine {
@@ -58,6 +60,18 @@ impl Machine for ThisMachine {
 
     fn write_notes(&self, task: WriteNotes) -> BoxFuture<'static, Result<()>> {
         Box::pin(run_writer(NOTES_COMMAND, task))
+    }
+
+    fn note_withdrawals(&self, withdrawals: &[Withdrawal]) {
+        if let Some(Err(error)) = self.withdrawals.as_ref().map(|it| it.add(withdrawals)) {
+            tracing::warn!("cannot note a revocation among the credentials: {error}");
+        }
+    }
+
+    fn withdrawals(&self) -> Vec<Withdrawal> {
+        let warn = |error: &Error| tracing::warn!("cannot read the note of a revocation: {error}");
+        let notes = self.withdrawals.iter().flat_map(WithdrawalNotes::read);
+        notes.filter_map(|note| note.inspect_err(warn).ok()).collect()
     }
 
     fn cores(&self) -> u32 {

@@ -11,7 +11,7 @@ use rotamax_wire::{NodeSpec, Peer, Timeouts};
 use rotamax_worker::{Host, Node};
 
 use crate::{
-    Address, EtcdCluster, EtcdTls, FolderLock,
+    Address, EtcdCluster, EtcdTls, FolderLock, WithdrawalNotes,
     disk::{Folder, check_format},
     disk_budget,
     machine::{DataRoots, ThisMachine},
@@ -155,6 +155,7 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
             output_roots: DataRoots::for_output(&settings.output_roots)?,
             roots: DataRoots::new(&settings.data_roots)?,
             link,
+            withdrawals: settings.credentials.as_ref().map(WithdrawalNotes::of),
             connection: ConnectionFile {
                 nodes: vec![settings.advertise.to_string()],
                 tls: identity,

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminChange, AuditEvent, ClusterView, CompareFiles, Comparison, Destination, DrainNodes,
-    GetJobByKey, GetTally, JobId, JobState, JobView, KeyedJob, Located, ModelView, NodeName,
-    NormalizerShard, Policy, ScoringRequest, Submission, Term, UserView,
+    GetJobByKey, GetTally, GetWithdrawals, JobId, JobState, JobView, KeyedJob, Located, ModelView,
+    NodeName, NormalizerShard, Policy, ScoringRequest, Submission, Term, UserView, Withdrawals,
     name_history::{GetName, NameView},
 };
 
@@ -83,6 +83,7 @@ request_enum! {
         GetParent -> ModelView,
         HoldJob -> (),
         GetTally -> Located,
+        GetWithdrawals -> Withdrawals,
     }
 }
 

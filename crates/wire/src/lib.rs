@@ -45,6 +45,7 @@ mod task;
 mod users;
 pub mod versions;
 mod views;
+mod withdrawals;
 
 pub use api::*;
 pub use block_run::*;
@@ -68,3 +69,4 @@ pub use submission::*;
 pub use task::*;
 pub use users::*;
 pub use views::*;
+pub use withdrawals::*;

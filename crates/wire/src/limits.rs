@@ -9,8 +9,8 @@ use serde_json::Value;
 
 use crate::{
     AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, DrainNodes, ForgetNode, GetJobByKey,
-    PlaceUpload, ReadRanges, Request, ScoreWork, Source, Submission, SubmitJob, WriteBatch,
-    WriteObject,
+    GetWithdrawals, PlaceUpload, ReadRanges, Request, ScoreWork, Source, Submission, SubmitJob,
+    WriteBatch, WriteObject,
 };
 
 /// The most bytes in one message, other than the objects that follow it.
@@ -121,7 +121,8 @@ impl ClientRequest {
             Self::DrainNodes(DrainNodes { nodes, .. }) => nodes
                 .iter()
                 .try_for_each(|(node, _)| check_text("the node's name", node, MAX_TEXT_CHARS)),
-            Self::AdminChange(
+            Self::GetWithdrawals(GetWithdrawals { user: name })
+            | Self::AdminChange(
                 AdminChange::AddUser { certificate: UserCertificate { name, .. }, .. }
                 | AdminChange::RevokeUser(name)
                 | AdminChange::SetQuota(name, _),

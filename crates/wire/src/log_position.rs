@@ -355,6 +355,8 @@ pub struct RecoverOptions {
     pub force: bool,
     /// Use this node's replica, and not the latest one.
     pub from: Option<NodeName>,
+    /// The withdrawals that are noted among the operator's credentials.
+    pub withdrawals: Vec<crate::Withdrawal>,
 }
 
 /// What `rotamax cluster recover` did.
@@ -368,6 +370,8 @@ pub struct Recovery {
     pub records: u64,
     /// The problems that would have stopped the recovery if it had not been forced.
     pub warnings: Vec<String>,
+    /// The users who were revoked again, because the records lacked the withdrawal of their certificates.
+    pub revoked: Vec<String>,
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClientRequest, ClientResponse, DiskPositions, Durability, FencingToken, HandOff, HandOffReply,
     Hello, LogPosition, NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores,
-    Timeouts, Welcome,
+    Timeouts, Welcome, Withdrawal,
 };
 
 request_enum! {
@@ -164,6 +164,8 @@ pub struct ScanReply {
     pub positions: DiskPositions,
     /// The incarnations of the last processes that have started on that disk.
     pub incarnations: Vec<u64>,
+    /// For a recovery, the withdrawals that are noted among the node's credentials.
+    pub withdrawals: Vec<Withdrawal>,
 }
 
 /// Reads a node's replica of the records. Each page is a reply, and an empty page is the last.

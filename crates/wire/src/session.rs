@@ -154,6 +154,8 @@ pub enum Report {
     RemovalFailed,
     /// The node's folder has been marked with a new [`Notice`].
     NoticeMarked,
+    /// The node has taken one more list of the users.
+    UsersTaken,
 }
 
 /// Why a copy has been set aside.

@@ -43,6 +43,11 @@ impl Timeouts {
         5 * self.failure_timeout
     }
 
+    /// How long a node that hears from no leader trusts its list of users. It is far longer than an election takes.
+    pub fn users_trusted_for(&self) -> Duration {
+        self.stretch(Duration::from_secs(60))
+    }
+
     /// Adapts a time limit that suits the default timeouts to these ones.
     ///
     /// An operator who raises the timeouts expects healthy nodes to be silent for longer, and

@@ -23,6 +23,9 @@ pub struct UserRecord {
     /// put their credentials back, and that must not undo a revocation.
     #[serde(default)]
     pub former_authorities: Vec<FormerAuthority>,
+    /// The certificate that the present one has replaced, if any.
+    #[serde(default)]
+    pub replaced: Option<UserCertificate>,
 }
 
 /// An authority that signed an earlier certificate of a user.
@@ -52,7 +55,8 @@ impl UserRecord {
             former_authorities.drain(..surplus);
         }
         let quota_bytes = earlier.and_then(|it| it.quota_bytes);
-        Self { certificate, admin, revoked: false, quota_bytes, former_authorities }
+        let replaced = earlier.map(|it| it.certificate.clone());
+        Self { certificate, admin, revoked: false, quota_bytes, former_authorities, replaced }
     }
 
     /// Returns a record that admits no certificate of this name from `authority`, not even its first admin's.

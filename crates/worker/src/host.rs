@@ -7,7 +7,9 @@ use rotamax_base::{Error, Result};
 use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
-use rotamax_wire::{Archive, JobId, NodeSpec, Opened, Timeouts, name_history::WriteNotes};
+use rotamax_wire::{
+    Archive, JobId, NodeSpec, Opened, Timeouts, Withdrawal, name_history::WriteNotes,
+};
 
 use crate::{departure::Departure, memory::Memory, metrics::Counters};
 
@@ -66,6 +68,14 @@ pub trait Machine: Send + Sync + 'static {
     /// Writes notes in the archive. A simulated machine keeps none, because no simulated client reads them.
     fn write_notes(&self, _task: WriteNotes) -> BoxFuture<'static, Result<()>> {
         Box::pin(async { Ok(()) })
+    }
+
+    /// Notes withdrawals where a restore of the node's folder leaves them alone. It blocks.
+    fn note_withdrawals(&self, _withdrawals: &[Withdrawal]) {}
+
+    /// Returns those that have been noted. It blocks.
+    fn withdrawals(&self) -> Vec<Withdrawal> {
+        Vec::new()
     }
 
     /// Returns how many cores the process may run on, which can be more than the node's threads.

@@ -8,11 +8,15 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result, text_table};
 use rotamax_client::Blocking;
+use rotamax_server::WithdrawalNotes;
 use rotamax_transport::{ConnectionFile, Credentials, Role};
 use rotamax_wire::{AdminChange, UserView};
 use serde_json::json;
 
-use crate::{Global, output::utc_time};
+use crate::{
+    Global,
+    output::{utc_time, warn_of},
+};
 
 const LONGEST_VALIDITY: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
 
@@ -26,7 +30,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Add(AddArgs),
-    /// Stop accepting a user's certificate, at once. Their jobs stay
+    /// Stop accepting a user's certificate, and wait until no node does. Their jobs stay
     Revoke {
         /// The user's name
         name: String,
@@ -88,7 +92,47 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         }
     };
     let cluster = global.connect()?.for_one_command();
-    report_user(&name, cluster.run(cluster.change(change))?.0, global)
+    let is_revocation = matches!(change, AdminChange::RevokeUser(_));
+    let (users, _) = cluster.run(cluster.change(change))?;
+    if is_revocation {
+        let folder = global
+            .cluster
+            .as_deref()
+            .and_then(|it| if it.is_dir() { Some(it) } else { it.parent() });
+        let credentials = folder.map(credentials_in).filter(Credentials::exist);
+        complete_withdrawal(&global.connect()?, &name, credentials.as_ref())?;
+    }
+    report_user(&name, users, global)
+}
+
+/// The credentials in a folder that `rotamax credentials` or `cluster up` has made.
+fn credentials_in(folder: &Path) -> Credentials {
+    let inside = Credentials::at(folder.join("credentials"));
+    if inside.exist() { inside } else { Credentials::at(folder) }
+}
+
+/// If a certificate of the user has been revoked or replaced, notes that among the operator's credentials, and
+/// waits until it holds everywhere.
+fn complete_withdrawal(
+    cluster: &Blocking,
+    name: &str,
+    credentials: Option<&Credentials>,
+) -> Result<()> {
+    let withdrawals = cluster.run(cluster.withdrawals_of(name))?;
+    if withdrawals.is_empty() {
+        return Ok(());
+    }
+    if let Some(Err(error)) = credentials.map(|it| WithdrawalNotes::of(it).add(&withdrawals)) {
+        warn_of(&format!("cannot note the revocation among the credentials: {error}"));
+    }
+    let mut has_said = false;
+    cluster.run(cluster.await_withdrawals(name, |node| {
+        if !std::mem::replace(&mut has_said, true) {
+            warn_of(&format!(
+                "{node} does not answer, so this waits about a minute, until it can serve no user"
+            ));
+        }
+    }))
 }
 
 fn add(args: AddArgs, global: &Global) -> Result<()> {
@@ -99,8 +143,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     if args.out.symlink_metadata().is_ok() {
         return Err(Error::bad_input("it exists already; name a new file").at(args.out.display()));
     }
-    let inside = Credentials::at(args.credentials.join("credentials"));
-    let credentials = if inside.exist() { inside } else { Credentials::at(&args.credentials) };
+    let credentials = credentials_in(&args.credentials);
     let identity = credentials.issue_user(&args.name, args.valid_for)?;
     let certificate = identity.user()?;
 
@@ -114,7 +157,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     if args.as_operator {
         own.tls = Some(credentials.identity(Role::Node)?);
     }
-    let cluster = Blocking::connect_with(&own)?.warning_through(crate::output::warn_of);
+    let cluster = Blocking::connect_with(&own)?.warning_through(warn_of);
     if cluster.user() == args.name && !args.as_operator {
         // A repeat of the request would come with the very certificate that it had just replaced.
         return Err(Error::bad_input("to replace your own certificate, add --as-operator"));
@@ -124,7 +167,10 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
     let added =
         cluster.run(cluster.change(AdminChange::AddUser { certificate, admin: args.admin }));
     match added {
-        Ok((users, _)) => report_user(&args.name, users, global),
+        Ok((users, _)) => {
+            complete_withdrawal(&cluster, &args.name, Some(&credentials))?;
+            report_user(&args.name, users, global)
+        }
         // Only these show that the certificate has not been registered.
         Err(error)
             if matches!(

@@ -1,5 +1,6 @@
 //! The cluster's users, the policy that applies to all of them, and the record of who did what.
 
+mod audience;
 mod audit;
 #[cfg(test)]
 mod tests;
@@ -9,11 +10,12 @@ use std::sync::Arc;
 use rotamax_base::{Caller, Digest, Error, Result, UserCertificate};
 use rotamax_planner::Metadata;
 use rotamax_wire::{
-    AdminChange, AuditAction, AuditEvent, Command, ExpiryStart, Policy, UserRecord, UserView,
-    Users, record::Key,
+    AdminChange, AuditAction, AuditEvent, Command, ExpiryStart, Peer, Policy, UserRecord, UserView,
+    Users, Withdrawal, Withdrawals,
+    record::{ClusterRecord, Key},
 };
 
-use self::audit::AuditLog;
+use self::{audience::Audience, audit::AuditLog};
 use crate::{
     Action, SessionId,
     cluster::Cluster,
@@ -45,6 +47,7 @@ const UNCOUNTED_BYTES: u64 = LEAST_EVENTS as u64 * RECORD_BYTES;
 pub(crate) struct Accounts {
     /// The commands that carry the list to the nodes share it.
     users: Arc<Users>,
+    audience: Audience,
     policy: Policy,
     audit: AuditLog,
     /// The number of the last event at the last call of [`Self::note_review`].
@@ -56,7 +59,35 @@ impl Accounts {
     pub fn restored(users: Users, policy: Policy, events: Vec<AuditEvent>) -> Self {
         let mut audit = AuditLog::default();
         events.into_iter().for_each(|event| audit.add(event));
-        Self { users: Arc::new(users), policy, reviewed_number: audit.next_number() - 1, audit }
+        let reviewed_number = audit.next_number() - 1;
+        Self {
+            users: Arc::new(users),
+            audience: Audience::default(),
+            policy,
+            reviewed_number,
+            audit,
+        }
+    }
+
+    /// Notes the nodes to which an earlier leader may have given a list of the users. The records do not say
+    /// when a node was forgotten, so the last of those counts too.
+    pub fn expect_earlier_lists(&mut self, cluster: &Cluster, record: &ClusterRecord) {
+        let forgotten = record.forgotten_nodes.iter().next_back();
+        let forgotten = forgotten.map(|name| Peer { name: name.clone(), address: "".into() });
+        for node in cluster.members.iter().map(|it| it.spec.peer.clone()).chain(forgotten) {
+            self.audience.note_cut_off(node, cluster.now, cluster.timeouts);
+        }
+    }
+
+    /// Returns the nodes that have lists of the users, which must be told of sessions and of their reports.
+    pub fn audience(&mut self) -> &mut Audience {
+        &mut self.audience
+    }
+
+    /// Answers [`rotamax_wire::GetWithdrawals`], in the cluster with the identity `id`.
+    pub fn withdrawals(&self, cluster: &Cluster, id: u64, name: &str) -> Result<Withdrawals> {
+        let made = Withdrawal::of_user(id, &self.users, &self.user(name)?);
+        Ok(Withdrawals { made, unaware: self.audience.unaware(cluster.now).cloned() })
     }
 
     /// Fails unless the certificate is a user's present one. Returns whether that user is an admin.
@@ -120,7 +151,10 @@ impl Accounts {
         let records = (self.users.iter().count() + events) as u64;
         let long_texts = (event_bytes as u64).saturating_sub(records * USUAL_EVENT_BYTES);
         let authorities: usize = self.users.iter().map(|it| it.former_authorities.len()).sum();
-        let long_texts = long_texts + authorities as u64 * FORMER_AUTHORITY_BYTES;
+        let replaced = self.users.iter().filter(|it| it.replaced.is_some()).count();
+        let long_texts = long_texts
+            + authorities as u64 * FORMER_AUTHORITY_BYTES
+            + replaced as u64 * RECORD_BYTES;
         let bytes = (records * RECORD_BYTES + long_texts).saturating_sub(UNCOUNTED_BYTES);
         Metadata::of_records(bytes, bytes.midpoint(long_texts.min(bytes)))
     }
@@ -182,7 +216,8 @@ impl Accounts {
     }
 
     /// Sends the list of users to a node, once etcd has it. Nodes check certificates by themselves.
-    pub fn send_users(&self, log: &mut WriteLog, session: SessionId) {
+    pub fn send_users(&mut self, log: &mut WriteLog, session: SessionId) {
+        self.audience.note_sent(session);
         let command = match self.policy.default_quota_bytes {
             None => Command::Users(self.users.clone()),
             Some(_) => Command::UsersWithDefaultQuota(self.users.clone()),

@@ -191,6 +191,9 @@ impl RequestHandler<'_> {
                 Ok(self.cluster.term)
             }),
             R::ListUsers(it) => it.answer(|_| Ok(self.list_users(caller))),
+            R::GetWithdrawals(it) => {
+                it.answer(|it| self.accounts.withdrawals(self.cluster, self.record.id, &it.user))
+            }
             R::ListEvents(it) => it.answer(|it| Ok(self.accounts.events(it.after))),
         }
     }

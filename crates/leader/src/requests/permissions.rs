@@ -40,7 +40,9 @@ pub(super) fn check(
             other.map(|job| format!("submit a job for {}", job.submission().user))
         }
         ClientRequest::Guarded(it) => return check(user, &it.change.clone().into(), jobs, members),
-        ClientRequest::AdminChange(_) => Some("change users or the policy".to_owned()),
+        ClientRequest::AdminChange(_) | ClientRequest::GetWithdrawals(_) => {
+            Some("change users or the policy".to_owned())
+        }
         ClientRequest::ForgetNode(_) => Some("forget a node".to_owned()),
         ClientRequest::DrainNodes(_) => Some("drain a node".to_owned()),
         ClientRequest::PlaceUpload(_)

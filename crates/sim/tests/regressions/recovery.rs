@@ -119,7 +119,10 @@ fn a_recovery_waits_for_every_node_unless_it_is_forced() {
         cluster.others(&[away]).into_iter().for_each(|node| cluster.boot(node));
         let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err();
         assert!(refusal.message.contains(&format!("no answer from node{away}")), "{refusal}");
-        let forced = cluster.recover(RecoverOptions { force: true, from: None }).await.unwrap();
+        let forced = cluster
+            .recover(RecoverOptions { force: true, from: None, ..Default::default() })
+            .await
+            .unwrap();
         assert_eq!(forced.warnings.len(), 1);
         cluster.boot(away);
         assert_nothing_was_lost(&cluster).await;
@@ -218,7 +221,7 @@ fn a_node_that_founded_a_cluster_in_the_emptied_etcd_joins_after_an_interrupted_
             assert_eq!(count_of("recoveries of etcd"), 0, "the fault came too late");
             [1, 2].into_iter().for_each(|node| cluster.boot(node));
         };
-        let forced = RecoverOptions { force: true, from: None };
+        let forced = RecoverOptions { force: true, from: None, ..Default::default() };
         assert!(join(cluster.recover(forced), interrupt).await.0.unwrap().recovered);
         cluster.boot(0);
         assert_all_join(&cluster).await;
@@ -426,8 +429,11 @@ fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
         sleep(seconds(30)).await;
         assert_eq!(cluster.client.cluster().await.unwrap().strangers.len(), 2);
 
-        let options =
-            |force, from: Option<&str>| RecoverOptions { force, from: from.map(Into::into) };
+        let options = |force, from: Option<&str>| RecoverOptions {
+            force,
+            from: from.map(Into::into),
+            ..Default::default()
+        };
         for options in [options(false, None), options(true, None), options(false, Some("node1"))] {
             let refusal = cluster.recover(options).await.unwrap_err().message;
             assert!(refusal.contains("the disks of node1, node2 belong to another"), "{refusal}");
@@ -465,7 +471,8 @@ fn a_stray_node_that_comes_first_to_the_emptied_etcd_does_not_choose_the_cluster
         let refusal = cluster.recover(RecoverOptions::default()).await.unwrap_err().message;
         assert!(refusal.contains("(node0) and of (node1, node2) belong to different"), "{refusal}");
         assert_eq!((etcd::record_keys(), saved_files()), (Vec::new(), before));
-        let choice = RecoverOptions { force: true, from: Some("node1".into()) };
+        let choice =
+            RecoverOptions { force: true, from: Some("node1".into()), ..Default::default() };
         assert_eq!(cluster.recover(choice).await.unwrap().warnings, [""; 0]);
         assert_eq!((query(&cluster, 2).await, query(&cluster, 3).await), (Ok(2), Ok(3)));
         assert_eq!(cluster.submit(&JobPlan::default().prepare()).await, Ok(4));
@@ -486,7 +493,8 @@ fn a_stray_node_that_wins_an_election_does_not_make_a_request_bad_input() {
         assert_ne!(error.kind, ErrorKind::BadInput, "{error}");
         cluster.boot(0);
         eventually("it answers", async || cluster.client.ask(ListJobs).await.is_ok()).await;
-        let choice = RecoverOptions { force: true, from: Some("node1".into()) };
+        let choice =
+            RecoverOptions { force: true, from: Some("node1".into()), ..Default::default() };
         cluster.boot(2);
         cluster.recover(choice).await.unwrap();
     });

@@ -62,8 +62,8 @@ struct State {
     users: Option<Arc<Users>>,
     /// Whether that leader gave everyone a quota.
     has_default_quota: bool,
-    /// When the session ended in which the users were given. They may have changed since.
-    users_unconfirmed_since: Option<Duration>,
+    /// When the leader that gave the users was last heard in that session. They may have changed since.
+    users_confirmed_at: Option<Duration>,
     /// Why this node cannot lead, if an operator must act. Clients get this error while there is no
     /// leader.
     obstacle: Option<Error>,

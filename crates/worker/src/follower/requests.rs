@@ -1,15 +1,16 @@
 //! Judges callers by what the latest leader has said, and passes their requests on to the leader.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use rotamax_base::{Caller, Error, ErrorKind, Result};
-use rotamax_wire::{Ask, ChargeUpload, ClientRequest, ClientResponse, FencingToken, Object, Users};
+use rotamax_wire::{
+    Ask, ChargeUpload, ClientRequest, ClientResponse, FencingToken, Object, Report, Users,
+    Withdrawal,
+};
 
 use super::Follower;
+use crate::reports::Reports;
 
-/// A node that has no leader trusts its list of users for this long, which is far longer than an
-/// election takes.
-const USERS_TRUSTED_FOR: Duration = Duration::from_secs(60);
 /// A piece whose owner has a quota waits this many failure timeouts for a slow leader to count it.
 const TIMEOUTS_TO_CHARGE: u32 = 5;
 
@@ -37,8 +38,8 @@ impl Follower {
     /// Fails if this node has been without a leader for so long that it must serve no user's data,
     /// because it would not have heard of a revocation.
     pub fn check_users_are_recent(&self) -> Result<()> {
-        let limit = self.timeouts.stretch(USERS_TRUSTED_FOR);
-        match self.state().users_unconfirmed_since {
+        let limit = self.timeouts.users_trusted_for();
+        match self.state().users_confirmed_at {
             Some(since) if self.runtime.now() > since + limit => Err(Error::unavailable(format!(
                 "{} cannot check the certificate, because it has had no leader for over {} s",
                 self.spec.peer.name,
@@ -132,10 +133,24 @@ impl Follower {
             || users.get(caller.name()).is_some_and(|user| user.quota_bytes.is_some())
     }
 
-    pub(super) fn set_users(&self, users: Arc<Users>, has_default_quota: bool) {
+    pub(super) fn set_users(&self, users: Arc<Users>, has_default_quota: bool, reports: &Reports) {
+        self.note_withdrawals(&users);
         let mut state = self.state();
         (state.users, state.has_default_quota) = (Some(users), has_default_quota);
-        state.users_unconfirmed_since = None;
+        state.users_confirmed_at.get_or_insert(self.runtime.now());
+        reports.send(Report::UsersTaken);
+    }
+
+    /// Has the machine note those withdrawals in a new list of users that the last list did not show.
+    fn note_withdrawals(&self, users: &Users) {
+        let Some(cluster) = self.store.cluster() else { return };
+        let last = self.state().users.clone().unwrap_or_default();
+        let changed = users.iter().filter(|&it| last.get(&it.certificate.name) != Some(it));
+        let news = Vec::from_iter(changed.flat_map(|it| Withdrawal::of_user(cluster, users, it)));
+        if !news.is_empty() {
+            let machine = self.machine.clone();
+            self.runtime.spawn_blocking(Box::new(move || machine.note_withdrawals(&news)));
+        }
     }
 
     async fn why_no_leader(&self) -> Error {

@@ -66,28 +66,33 @@ impl Follower {
             ended = self.watch_own_address() => ended,
         };
         self.departure.end_session();
-        let mut state = self.state();
-        state.leader_address = None;
-        state.users_unconfirmed_since.get_or_insert(self.runtime.now());
+        self.state().leader_address = None;
         ended
     }
 
     async fn take_commands(&self, mut receiver: Receiver, reports: &Reports) -> Result<Infallible> {
         let (mut heard_at, mut is_settled, mut was_held_up) = (self.runtime.now(), false, false);
+        let (mut has_users, mut is_current_from) = (false, heard_at);
         loop {
             let (command, now) = (receiver.receive().await?, self.runtime.now());
             // Only a settled leader tells a position. What is read after a pause may be of any age.
             is_settled |= matches!(command, Command::LogPosition(_));
-            was_held_up |= now > heard_at + self.timeouts.failure_timeout;
+            if now > heard_at + self.timeouts.failure_timeout {
+                (was_held_up, is_current_from) = (true, now + self.timeouts.failure_timeout);
+            }
             heard_at = now;
+            has_users |= matches!(command, Command::Users(_) | Command::UsersWithDefaultQuota(_));
+            if has_users && now >= is_current_from {
+                self.state().users_confirmed_at = Some(now);
+            }
             if is_settled && !was_held_up {
                 self.driver.note_followed();
             }
             match command {
                 Command::Heartbeat => self.records.save_position(),
                 Command::LogPosition(position) => self.records.note_position(position),
-                Command::Users(users) => self.set_users(users, false),
-                Command::UsersWithDefaultQuota(users) => self.set_users(users, true),
+                Command::Users(users) => self.set_users(users, false, reports),
+                Command::UsersWithDefaultQuota(users) => self.set_users(users, true, reports),
                 Command::Start(token, job, task) => {
                     self.tasks.start(token, job, task, reports.clone())
                 }

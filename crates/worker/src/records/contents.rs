@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
-    ExpiryStart, JobId, LogPosition, Policy, RecordChange, RecordLineage, RecordSum,
+    ExpiryStart, JobId, LogPosition, Policy, RecordChange, RecordLineage, RecordSum, Users,
+    Withdrawal,
     record::{ClusterRecord, Key, StoredRecord},
     versions::RECORDS,
 };
@@ -170,7 +171,7 @@ impl Records {
         json.map(|json| serde_json::from_slice(&json).map_err(Error::damaged)).transpose()
     }
 
-    /// Returns the records, other than the lineage, that a recovery may alter.
+    /// Returns the records, other than the lineage, that a recovery may alter if it revokes nobody.
     pub(super) fn altered_by_recovery(&self) -> impl Iterator<Item = RecordChange> {
         let keys = [Key::Cluster, Key::Policy].map(|key| format!("{STATE_PREFIX}{key}"));
         let keys = keys.into_iter().chain([ARCHIVE_KEY.to_owned()]);
@@ -198,6 +199,28 @@ impl Records {
             let json = serde_json::to_vec(&policy).expect("records are plain data");
             self.apply((key, Some(json.into())));
         }
+    }
+
+    /// Revokes the users whose withdrawn certificates these records would accept, and returns their names.
+    pub(super) fn revoke<'a>(
+        &mut self,
+        withdrawals: impl Iterator<Item = &'a Withdrawal>,
+    ) -> Vec<String> {
+        let mut names = Vec::new();
+        for withdrawal in withdrawals {
+            let name = &withdrawal.certificate.name;
+            let key = format!("{STATE_PREFIX}{}", Key::User(name.clone()));
+            let mut users = Users::default();
+            if let Some(user) = self.get(&key).and_then(|it| serde_json::from_slice(&it).ok()) {
+                users.insert(user);
+            }
+            if let Some(user) = withdrawal.missing_from(&users) {
+                let json = serde_json::to_vec(&user).expect("records are plain data");
+                self.apply((key, Some(json.into())));
+                names.push(name.clone());
+            }
+        }
+        names
     }
 
     /// Makes sure that no job number below `next_job` is given out.

@@ -31,7 +31,11 @@ pub(crate) use self::{
     alarm::Alarm, contents::Records, files::RecordFiles, replicator::Replicator,
 };
 use crate::{
-    host::Shared, memory::Memory, metrics::Counters, peer_client::PeerClient, store::ObjectStore,
+    host::{Machine, Shared},
+    memory::Memory,
+    metrics::Counters,
+    peer_client::PeerClient,
+    store::ObjectStore,
 };
 
 /// What this node knows about the records, apart from etcd: the latest log position that it has
@@ -41,6 +45,7 @@ pub(crate) struct RecordReplica {
     spec: Arc<NodeSpec>,
     timeouts: Timeouts,
     runtime: Arc<dyn Runtime>,
+    machine: Arc<dyn Machine>,
     memory: Arc<Memory>,
     counters: Arc<Counters>,
     etcd: Arc<dyn Etcd>,
@@ -61,6 +66,7 @@ impl RecordReplica {
             spec: shared.spec.clone(),
             timeouts: shared.timeouts,
             runtime: shared.runtime.clone(),
+            machine: shared.machine.clone(),
             memory: shared.memory.clone(),
             counters: shared.counters.clone(),
             etcd: etcd.clone(),

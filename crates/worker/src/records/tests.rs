@@ -81,7 +81,10 @@ async fn raise_alarm(world: &World, replica: &RecordReplica, position: LogPositi
 
 async fn recover(replica: &RecordReplica, force: bool) -> Result<Recovery> {
     replica
-        .recover(RecoverOptions { force, from: None }, std::future::pending::<Result<()>>())
+        .recover(
+            RecoverOptions { force, from: None, ..Default::default() },
+            std::future::pending::<Result<()>>(),
+        )
         .await
 }
 
@@ -168,7 +171,8 @@ fn the_operator_chooses_between_the_clusters_of_the_disks_that_come_to_an_empty_
             b.check_alarm().await.unwrap_err();
 
             let recover = |force, from: Option<&str>| {
-                let options = RecoverOptions { force, from: from.map(Into::into) };
+                let options =
+                    RecoverOptions { force, from: from.map(Into::into), ..Default::default() };
                 a.recover(options, std::future::pending::<Result<()>>())
             };
             for (force, from) in [(false, None), (true, None), (false, Some("a"))] {
@@ -387,7 +391,7 @@ fn the_job_numbers_of_a_cluster_that_a_recovery_replaces_are_not_used_again() {
             .map(|(key, value)| put(key, value.unwrap().to_vec()));
         world.etcd.transact(Transaction { when: Vec::new(), then: then.collect() }).await.unwrap();
 
-        let options = RecoverOptions { force: true, from: Some("a".into()) };
+        let options = RecoverOptions { force: true, from: Some("a".into()), ..Default::default() };
         old.recover(options, async { Ok(()) }).await.unwrap();
         assert_eq!(policy_in_etcd(world).await, b"old");
         assert_eq!(Records::from_etcd(world.etcd.peek("").await.unwrap()).next_job(), Ok(6));
@@ -464,7 +468,8 @@ fn naming_a_refused_node_chooses_its_cluster_and_gives_up_no_change() {
                 latest.announce_if_stranger().await.unwrap();
             }
 
-            let options = RecoverOptions { force: true, from: Some("a".into()) };
+            let options =
+                RecoverOptions { force: true, from: Some("a".into()), ..Default::default() };
             let recover = || stale.recover(options.clone(), async { Ok(()) });
             if !is_latest_up {
                 assert_eq!(recover().await.unwrap_err().kind, ErrorKind::NeedsRecovery);
@@ -483,7 +488,7 @@ async fn found_another_cluster(world: &World) {
 }
 
 async fn recover_from(replica: &RecordReplica, node: &str) -> Result<Recovery> {
-    let options = RecoverOptions { force: true, from: Some(node.into()) };
+    let options = RecoverOptions { force: true, from: Some(node.into()), ..Default::default() };
     replica.recover(options, async { Ok(()) }).await
 }
 

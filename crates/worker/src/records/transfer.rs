@@ -93,7 +93,10 @@ impl RecordReplica {
         let files = self.files.clone();
         let scan = self.runtime.blocking(move || files.scan().and_then(|()| files.starts()));
         let starts = wait_for(&mut connection, scan).await?;
+        let machine = recovery.map(|_| self.machine.clone());
+        let read = self.runtime.blocking(move || Ok(machine.map(|it| it.withdrawals())));
         let reply = ScanReply {
+            withdrawals: wait_for(&mut connection, read).await?.unwrap_or_default(),
             name: self.spec.peer.name.clone(),
             positions: self.positions(),
             incarnations: starts.into_iter().map(|(_, incarnation)| incarnation).collect(),

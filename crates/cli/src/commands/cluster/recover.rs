@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_client::Client;
-use rotamax_server::local_cluster::LocalCluster;
+use rotamax_server::{WithdrawalNotes, local_cluster::LocalCluster};
 use rotamax_transport::{ConnectionFile, Credentials, Link, Role, TcpNetwork, TokioRuntime};
 use rotamax_wire::{RecoverOptions, Recovery};
 
@@ -42,13 +42,21 @@ pub fn run(args: Args, path: &Path, global: &Global) -> Result<()> {
     if credentials.is_none() && file.tls.is_some() {
         return Err(Error::bad_input("a recovery needs the nodes' keys; give --credentials DIR"));
     }
+    let warn =
+        |error: &Error| output::warn_of(&format!("cannot read the note of a revocation: {error}"));
+    let notes = credentials.iter().flat_map(|it| WithdrawalNotes::of(it).read());
+    let withdrawals = notes.filter_map(|note| note.inspect_err(warn).ok()).collect();
     let identity = credentials.map(|it| it.identity(Role::Node)).transpose()?;
-    let options = RecoverOptions { force: args.force, from: args.from.map(Into::into) };
+    let options =
+        RecoverOptions { force: args.force, from: args.from.map(Into::into), withdrawals };
     let recovery = block_on(async {
         let network = TcpNetwork::new(identity.as_ref(), Link::new(None))?;
         Client::new(&file.nodes, Arc::new(network), TokioRuntime::current()).recover(options).await
     })?;
     output::warn(recovery.warnings.iter());
+    output::warn(recovery.revoked.iter().map(|name| {
+        format!("{name} is revoked, because the records had a certificate that was later revoked or replaced")
+    }));
     global.report(&recovery, text)
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result, UserCertificate};
 use rotamax_runtime::KeyValue;
-use rotamax_wire::{DiskPositions, LogPosition, NodeName, NodeSpec, RecordLineage};
+use rotamax_wire::{DiskPositions, LogPosition, NodeName, NodeSpec, RecordLineage, Withdrawal};
 
 use crate::records::{alarm::Alarm, contents::Records, value::Value};
 
@@ -19,9 +19,18 @@ pub(super) struct ReplicaScan {
     pub answers: BTreeMap<NodeName, (String, DiskPositions)>,
     /// The incarnations that each node's disk remembers.
     pub incarnations: BTreeMap<NodeName, Vec<u64>>,
+    /// The withdrawals that any of them has noted, by cluster, user and certificate.
+    pub withdrawals: BTreeMap<(u64, String, u64, Digest), Withdrawal>,
 }
 
 impl ReplicaScan {
+    pub(super) fn add_withdrawals(&mut self, withdrawals: Vec<Withdrawal>) {
+        for it in withdrawals {
+            let UserCertificate { name, serial, digest, .. } = it.certificate.clone();
+            self.withdrawals.insert((it.cluster, name, serial, digest), it);
+        }
+    }
+
     /// Returns each node's replica of this cluster's records, or only that of the node `from`, with
     /// the node's address.
     pub(super) fn replicas(

@@ -160,6 +160,8 @@ impl RecordReplica {
             records
                 .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
             records.restart_expiry();
+            let withdrawals = scan.withdrawals.values().chain(&options.withdrawals);
+            recovery.revoked = records.revoke(withdrawals.filter(|it| it.cluster == cluster));
             let replaced = alarm.replaced.map(|it| it.position);
             let mut next = lineage.recovered(known(), &absent, self.runtime.random(), replaced);
             next.count_job_numbers(records.next_job()?);
@@ -169,7 +171,8 @@ impl RecordReplica {
             last.push((LINEAGE_KEY.to_owned(), Some(next.to_json(records.sum()).into())));
             records.0.remove(LINEAGE_KEY);
             (recovery.records, recovery.source) = (records.0.len() as u64, node);
-            if recovery.source.is_some() {
+            // The revocations may be too many for the last transaction.
+            if recovery.source.is_some() || !recovery.revoked.is_empty() {
                 // The old lineage goes in the first page, so nobody takes a mixture for the old
                 // records. The alarm then remembers which cluster they were of.
                 let note = (ALARM_KEY.to_owned(), Some(Value::Plain(alarm.to_json().into())));

@@ -30,7 +30,8 @@ impl RecordReplica {
                 self.scan_all(std::mem::take(&mut addresses), Some(fence)).await
             {
                 match answer {
-                    Ok(ScanReply { name, positions, incarnations }) => {
+                    Ok(ScanReply { name, positions, incarnations, withdrawals }) => {
+                        scan.add_withdrawals(withdrawals);
                         scan.incarnations.insert(name.clone(), incarnations);
                         scan.answers.insert(name, (address, positions));
                     }
