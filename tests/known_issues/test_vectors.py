@@ -9,7 +9,7 @@ import pytest
 from known_issues import known_issue, symptom
 
 from .clusters import run
-from .drawn import quality, split, take, texts, train, vectors
+from .drawn import quality, split, take, train, vectors
 
 VECTOR = ["--vector-column", "photo"]
 
@@ -141,17 +141,6 @@ def test_separable_vectors_among_many_classes() -> None:
 
     fewer, more = top1_of_large_classes(2000), top1_of_large_classes(2100)
     symptom(more < fewer - 0.05, f"top-1 is {more}, and {fewer} with 100 fewer classes")
-
-
-@known_issue("rows-without-vector-are-too-unsure")
-def test_rows_without_vector_are_too_unsure() -> None:
-    table = texts(12_000, 20, 0.25)
-    topics = [[int(word[1:]) // 100 for word in text.split()] for text in table["text"]]
-    counts = np.array([np.bincount(row, minlength=40)[:20] for row in topics]) + 0.1
-    known, new = split(table | {"vector": counts}, 8000)
-    known["vector"][::50] = new["vector"][:] = np.nan
-    excess = quality(train(known), new).excess
-    symptom(excess < -0.15, f"the mean probability is {-excess} under the top-1")
 
 
 def test_large_screened_classes_have_settled_by_the_epoch_that_measures_the_blend() -> None:

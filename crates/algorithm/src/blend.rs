@@ -9,10 +9,13 @@
 //! calibration. Each part alone is one of them, and a model of one part has no other.
 //! The model gets the mean of the directions, weighted by how likely
 //! each is to be the best. The loss is convex in `w`, so that mean is no worse than its members are on
-//! average. `journal/vector-blend.md` has the measurements.
+//! average. Rows that lack a part are fitted apart from those that have it, which gives the [`GapRule`]s.
+//! `journal/vector-blend.md` has the measurements.
 
 use rotamax_kernel::{Blend, Calibration, CandidateLosses, exp, ln};
 use serde::{Deserialize, Serialize};
+
+use crate::GapRule;
 
 /// The directions' shares are multiples of one over this, or coarser if that would make more directions
 /// than the second.
@@ -49,6 +52,9 @@ const MINOR_LOSS: f64 = 1.2;
 /// Wrong labels can hide that too. So beside an inherited part, a new one keeps this much of its first share.
 const KEPT_BY_A_NEW_PART: f64 = 0.7;
 
+/// Chance alone lets a calibration of their own lower some rows' loss by about 1, and seldom by this.
+const GAIN_BY_CHANCE: f64 = 2.0;
+
 /// The blend that has these `weights`, of which the first is the sparse part's if the job `has_sparse`.
 pub(crate) fn with_weights(weights: &[f32], has_sparse: bool) -> Blend {
     let (sum, of_columns) = (weights.iter().sum::<f32>(), &weights[usize::from(has_sparse)..]);
@@ -71,6 +77,15 @@ pub(crate) fn is_left_out(weight: f32, largest: f32) -> bool {
 pub(crate) fn direction_count(parts: usize) -> usize {
     let near_the_first = if parts > FEW_PARTS { 2 * parts } else { 0 };
     lattice_size(parts, lattice_steps(parts)) + usize::from(parts > 1) + near_the_first
+}
+
+/// How many sets of losses a job with this many parts adds up. In their order, they are those of:
+///
+/// 1. Each part alone, on the rows that have no other.
+/// 2. Each direction, on the rows that have several parts, and all that it uses.
+/// 3. Each direction, on the other rows that have several. That takes three parts.
+pub(crate) fn loss_count(parts: usize) -> usize {
+    parts + direction_count(parts) * (parts - 1).min(2)
 }
 
 fn lattice_steps(parts: usize) -> usize {
@@ -123,7 +138,31 @@ pub(crate) struct Part {
     pub may_know_the_rows: bool,
 }
 
+/// The result of a fit.
+pub(crate) struct Fitted {
+    /// Each part's weight.
+    pub weights: Vec<f32>,
+    pub odds_compression: f32,
+    /// Each part's rule, without its `end`. It is empty if the model is to keep those that it has.
+    pub gaps: Vec<GapRule>,
+}
+
 impl BlendFit {
+    /// Returns the function that tells [`Blend::add_losses`] which of the [sets](loss_count) a loss is in.
+    pub fn placer(&self, has_sparse: bool) -> impl Fn(usize, u64) -> Option<usize> {
+        let bits = |it: &Vec<f64>| it.iter().rfold(0, |bits, &it| bits << 1 | u64::from(it > 0.0));
+        let (used, parts) = (Vec::from_iter(self.directions().iter().map(bits)), self.parts.len());
+        move |direction, present| {
+            let present = if has_sparse { present.max(1) } else { present >> 1 };
+            if present.count_ones() > 1 {
+                let lacks_one = used[direction] & !present != 0;
+                return Some(parts + direction + usize::from(lacks_one) * used.len());
+            }
+            let is_its_own = used.iter().position(|&it| it == present) == Some(direction);
+            is_its_own.then(|| present.ilog2() as usize)
+        }
+    }
+
     /// The directions, each of length 1. The first is that of the first weights.
     fn directions(&self) -> Vec<Vec<f64>> {
         let first = Vec::from_iter(self.parts.iter().map(|it| f64::from(it.first_weight)));
@@ -147,29 +186,54 @@ impl BlendFit {
 
     /// What [`Self::fit`] returns if the first direction is `best` with this calibration, on rows that a parent
     /// may have learnt. Those can show that the model is too sure, but not that it is too unsure.
-    fn no_surer_than_at_first(&self, best: Calibration) -> (Vec<f32>, f32) {
+    fn no_surer_than_at_first(&self, best: Calibration) -> Fitted {
         let first = Vec::from_iter(self.parts.iter().map(|it| f64::from(it.first_weight)));
         let factor = (1.0 / (f64::from(best.temperature) * length(&first))).min(1.0);
         let weights = first.iter().map(|weight| (weight * factor) as f32).collect();
-        (weights, if factor < 1.0 { best } else { self.parts[0].usual }.odds_compression)
+        let odds_compression =
+            if factor < 1.0 { best } else { self.parts[0].usual }.odds_compression;
+        Fitted { weights, odds_compression, gaps: Vec::new() }
     }
 
-    /// Returns each part's weight and the odds compression, given what was `measured` in each direction.
+    /// The calibration for rows that have only this `part`. Those have the losses `own`, and other rows would
+    /// have had the losses `others` with it alone. The others count unless the two clearly differ.
+    fn fit_alone(
+        &self,
+        part: &Part,
+        own: &CandidateLosses,
+        others: &CandidateLosses,
+    ) -> Calibration {
+        if !self.on_held_out_rows {
+            return part.usual;
+        }
+        let [(apart, of_own), (_, of_others), (together, of_all), (_, of_none)] =
+            [*own, *others, own.plus(others), CandidateLosses::default()]
+                .map(|it| it.fit(part.usual));
+        let gain = of_all + of_none - of_own - of_others;
+        let share = (1.0 - GAIN_BY_CHANCE / gain.max(GAIN_BY_CHANCE)) as f32;
+        let mix = |apart: f32, together: f32| share * apart + (1.0 - share) * together;
+        Calibration {
+            temperature: 1.0 / mix(1.0 / apart.temperature, 1.0 / together.temperature),
+            odds_compression: mix(apart.odds_compression, together.odds_compression),
+        }
+    }
+
+    /// Fits the model to the [sets of losses](loss_count) that were measured.
     /// `presence` is the share of the rows that have each part, and a part is judged by their loss alone.
     ///
     /// Without held-out rows, the losses are those of parts that had only begun to learn. So they give only
     /// the ratio of the blend's scale to that of its parts, each of which alone would have its usual calibration.
-    pub fn fit(&self, measured: &[CandidateLosses], presence: &[f64]) -> (Vec<f32>, f32) {
+    pub fn fit(&self, sets: &[CandidateLosses], presence: &[f64]) -> Fitted {
         let (directions, usual) = (self.directions(), self.parts[0].usual);
-        let (best, losses): (Vec<Calibration>, Vec<f64>) = (measured.iter())
-            .map(|it| {
-                if self.on_held_out_rows {
-                    it.fit(usual)
-                } else {
-                    it.fit_temperature(EARLY_TEMPERATURES)
-                }
-            })
-            .unzip();
+        let (single, several) = sets.split_at(self.parts.len());
+        let (whole, lacking) = several.split_at_checked(directions.len()).unwrap_or((single, &[]));
+        let fit = |losses: &CandidateLosses| match self.on_held_out_rows {
+            true => losses.fit(usual),
+            false => losses.fit_temperature(EARLY_TEMPERATURES),
+        };
+        let (best, mut losses): (Vec<Calibration>, Vec<f64>) = whole.iter().map(fit).unzip();
+        losses.iter_mut().zip(lacking).for_each(|(sum, lacking)| *sum += fit(lacking).1);
+        let presence = among_rows_with_several(presence);
         if self.on_held_out_rows && self.parts.iter().all(|part| part.may_know_the_rows) {
             return self.no_surer_than_at_first(best[0]);
         }
@@ -221,14 +285,45 @@ impl BlendFit {
             total += likelihood;
         }
 
+        let correction_for = |shares: &[f64]| {
+            exp(shares.iter().zip(&corrections).map(|(share, &it)| share * share * ln(it)).sum())
+        };
         let shares = Vec::from_iter(weights.iter().map(|it| it / length(&weights)));
-        let log_corrections =
-            shares.iter().zip(corrections).map(|(share, it)| share * share * ln(it));
-        let scale = length(&weights) / total * exp(log_corrections.sum());
-        let weights = shares.iter().map(|share| (scale * share.max(LEAST_SHARE)) as f32);
+        let scale = length(&weights) / total * correction_for(&shares);
+        let weights = Vec::from_iter(shares.iter().map(|share| scale * share.max(LEAST_SHARE)));
+
+        // What is left of the blend without a part gets the scale of the nearest direction.
+        let without = |part: usize| {
+            let along = |it: usize| -> f64 {
+                directions[it].iter().zip(&weights).map(|(a, b)| a * b).sum()
+            };
+            let candidates = (0..directions.len()).filter(|&it| directions[it][part] == 0.0);
+            let nearest = candidates.max_by(|&a, &b| along(a).total_cmp(&along(b)))?;
+            let scale = correction_for(&directions[nearest]) / f64::from(best[nearest].temperature);
+            Some((scale / length(&[&weights[..part], &weights[part + 1..]].concat())) as f32)
+        };
+        let rule = |(number, part): (usize, &Part)| {
+            let without = without(number)?;
+            let Calibration { temperature, odds_compression } =
+                self.fit_alone(part, &single[number], &whole[vertex(number)]);
+            let alone = 1.0 / (temperature * weights[number] as f32);
+            Some(GapRule { end: 0, without, alone, odds_compression })
+        };
         let fitted = (compression / total) as f32;
-        (weights.collect(), if self.on_held_out_rows { fitted } else { usual.odds_compression })
+        Fitted {
+            gaps: self.parts.iter().enumerate().filter_map(rule).collect(),
+            weights: weights.iter().map(|&it| it as f32).collect(),
+            odds_compression: if self.on_held_out_rows { fitted } else { usual.odds_compression },
+        }
     }
+}
+
+/// Turns each part's share of all rows into roughly its share of those that have several parts.
+fn among_rows_with_several(presence: &[f64]) -> Vec<f64> {
+    let mut falling = presence.to_vec();
+    falling.sort_by(|a, b| b.total_cmp(a));
+    let of_several = falling.get(1).unwrap_or(&1.0);
+    presence.iter().map(|share| (share / of_several).min(1.0)).collect()
 }
 
 #[cfg(test)]
@@ -258,8 +353,9 @@ mod tests {
                 2000.0 * (1.0 + errors.map(|it| it * it).sum::<f64>())
             }))
         };
-        plan.fit(&Vec::from_iter(plan.directions().into_iter().map(losses)), &vec![1.0; best.len()])
-            .0
+        let mut sets = vec![CandidateLosses::default(); best.len()];
+        sets.extend(plan.directions().into_iter().map(losses));
+        plan.fit(&sets, &vec![1.0; best.len()]).weights
     }
 
     #[test]

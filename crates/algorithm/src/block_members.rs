@@ -23,6 +23,8 @@ pub struct ParentBlock {
     /// Likewise, its [`crate::ClassBlock::vector_weights`], for each of the new data's vector columns. It
     /// has none for a column that is new or has changed.
     pub vector_weights: Vec<Option<f32>>,
+    /// Likewise, its [`crate::ClassBlock::gaps`], for the new data's parts.
+    pub gaps: Vec<crate::GapRule>,
     /// Whether the new data has other vector columns than the parent's, or has gained or lost the rest.
     pub has_other_parts: bool,
     /// Whether the parent had so few rows that most of the new data's must be new to it.

@@ -2,7 +2,7 @@
 //! the hash:
 //!
 //! ```text
-//! header | the rescaled columns that the block has weights for | rows of weights (see `encoding`)
+//! header | the rescaled columns that the block has weights for | any `GapRule`s | rows of weights (see `encoding`)
 //! ```
 //!
 //! A block that has weights for vector columns is of version 4, and has them after its header (see
@@ -16,7 +16,7 @@ use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use rotamax_base::{Buffer, Digest, Error, FormatVersion, Hasher, Result};
 use rotamax_kernel::{Calibration, LANES, ScreenState, WeightRow, nonzero_lanes, set_bits};
 
-use crate::{encoding::RowReader, vector_section::VectorSection};
+use crate::{GapRule, encoding::RowReader, vector_section::VectorSection};
 
 const MAGIC: [u8; 8] = *b"rmxclas3";
 const MAGIC_WITH_VECTORS: [u8; 8] = *b"rmxclas4";
@@ -45,7 +45,8 @@ pub(crate) struct Header {
     pub tiles_done: u32,
     /// How many rows of weights there are.
     pub rows: u32,
-    /// How many [`ScaledColumn`]s follow the header.
+    /// How many [`ScaledColumn`]s follow the header. Each [`GapRule`] after them counts as two more, so a
+    /// reader that knows nothing of those passes over them.
     pub columns: u32,
     /// The value of a stored weight of 1, in training.
     pub unit: f64,
@@ -62,7 +63,9 @@ pub(crate) struct Header {
     pub odds_compression: f32,
     /// How many [`crate::lap_losses`] the block ends with. A finished block has none.
     losses: u32,
-    unused: [u32; 4],
+    /// How many [`GapRule`]s there are.
+    gaps: u32,
+    unused: [u32; 3],
 }
 
 impl Header {
@@ -103,6 +106,7 @@ pub(crate) struct StoredVectors {
     pub section: Vec<u8>,
     /// The weights of the columns after the first, in a finished block.
     pub columns: Vec<ScaledColumn>,
+    pub gaps: Vec<GapRule>,
 }
 
 /// A class block. It never changes: a lap makes a new one.
@@ -139,14 +143,22 @@ impl FeatureWeights<'_> {
 impl ClassBlock {
     pub(crate) fn assemble(
         mut header: Header,
-        vectors: &[u8],
+        StoredVectors { section: vectors, gaps, .. }: &StoredVectors,
         columns: &[ScaledColumn],
         (rows, losses): (&[u8], &[u64]),
     ) -> Self {
-        (header.columns, header.losses) = (columns.len() as u32, losses.len() as u32);
+        (header.gaps, header.losses) = (gaps.len() as u32, losses.len() as u32);
+        header.columns = columns.len() as u32 + 2 * header.gaps;
         header.magic = if vectors.is_empty() { MAGIC } else { MAGIC_WITH_VECTORS };
         let columns_start = HEADER_BYTES + vectors.len();
-        let sections = [bytes_of(&header), vectors, cast_slice(columns), rows, cast_slice(losses)];
+        let sections = [
+            bytes_of(&header),
+            vectors,
+            cast_slice(columns),
+            cast_slice(gaps),
+            rows,
+            cast_slice(losses),
+        ];
         let mut bytes = Buffer::zeroed(sections.iter().map(|section| section.len()).sum());
         let mut start = 0;
         for section in sections {
@@ -162,7 +174,11 @@ impl ClassBlock {
         let front_bytes = Self::front_bytes(&bytes, bytes.len() as u64)?;
         let header: &Header = bytemuck::from_bytes(&bytes[..HEADER_BYTES]);
         let columns_start = front_bytes - header.columns as usize * size_of::<ScaledColumn>();
-        Ok(Self { bytes, columns_start })
+        let block = Self { bytes, columns_start };
+        match GapRule::are_sound(block.gaps()) {
+            true => Ok(block),
+            false => Err(Error::damaged("a class block's factors for missing vectors are damaged")),
+        }
     }
 
     /// Checks the header in `bytes`, which are the start of a block of `block_bytes`. Returns the
@@ -188,6 +204,7 @@ impl ClassBlock {
             + header.columns as usize * size_of::<ScaledColumn>();
         let is_sound = (1..=LANES).contains(&(header.class_count as usize))
             && header.unit.is_normal()
+            && header.gaps <= header.columns / 2
             && header.temperature.is_normal()
             && (0.0..f32::INFINITY).contains(&header.odds_compression)
             && (header.losses == 0 || !header.is_finished())
@@ -269,6 +286,11 @@ impl ClassBlock {
         first.into_iter().chain(further.map(|column| column.factor)).collect()
     }
 
+    /// How rows that lack a part are scored. It is the same in all of a model's blocks.
+    pub fn gaps(&self) -> &[GapRule] {
+        cast_slice(&self.columns_and_gaps()[self.columns().len()..])
+    }
+
     pub(crate) fn vector_section(&self) -> Option<VectorSection<'_>> {
         VectorSection::new(&self.bytes[HEADER_BYTES..self.columns_start])
     }
@@ -308,7 +330,7 @@ impl ClassBlock {
     /// The rows of weights, or their snapshot.
     pub(crate) fn body(&self) -> &[u8] {
         let end = self.bytes.len() - self.header().loss_bytes();
-        &self.bytes[self.columns_start + size_of_val(self.columns())..end]
+        &self.bytes[self.columns_start + size_of_val(self.columns_and_gaps())..end]
     }
 
     /// The bytes of the [`crate::lap_losses`].
@@ -317,6 +339,10 @@ impl ClassBlock {
     }
 
     fn columns(&self) -> &[ScaledColumn] {
+        &self.columns_and_gaps()[..(self.header().columns - 2 * self.header().gaps) as usize]
+    }
+
+    fn columns_and_gaps(&self) -> &[ScaledColumn] {
         let bytes = self.header().columns as usize * size_of::<ScaledColumn>();
         cast_slice(&self.bytes[self.columns_start..][..bytes])
     }

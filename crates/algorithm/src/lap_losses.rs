@@ -32,8 +32,7 @@ pub(crate) struct LapLosses(Vec<u64>);
 impl LapLosses {
     /// How many numbers a job on data of this shape adds up.
     pub fn count(shape: Shape) -> usize {
-        blend::direction_count(shape.model_parts()) * CandidateLosses::COUNT
-            + 2 * shape.model_parts()
+        blend::loss_count(shape.model_parts()) * CandidateLosses::COUNT + 2 * shape.model_parts()
     }
 
     /// The most bytes that they take in a class block.
@@ -63,12 +62,12 @@ impl LapLosses {
         if header.is_finished() { &[] } else { &self.0 }
     }
 
-    /// The losses in each direction, for a model of this many `parts`.
-    pub fn by_direction(&self, parts: usize) -> Vec<CandidateLosses> {
-        let of_direction = |sums: &[u64; CandidateLosses::COUNT]| {
+    /// The [`blend::loss_count`] sets of losses, for a model of this many `parts`.
+    pub fn sets(&self, parts: usize) -> Vec<CandidateLosses> {
+        let of_set = |sums: &[u64; CandidateLosses::COUNT]| {
             CandidateLosses::new(sums.map(|sum| sum as f64 / LOSS_ONE))
         };
-        self.0[..self.0.len() - 2 * parts].as_chunks().0.iter().map(of_direction).collect()
+        self.0[..self.0.len() - 2 * parts].as_chunks().0.iter().map(of_set).collect()
     }
 
     /// The factor by which each part's scores have grown since the losses were measured.

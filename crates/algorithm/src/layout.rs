@@ -433,11 +433,13 @@ fn sparse_shape(exact: bool, shape: Shape) -> Shape {
 /// The bytes that a class block has for this many features of vectors, given whether it is finished.
 fn vector_bytes(features: u32, shape: Shape) -> impl Fn(bool) -> u64 {
     let columns = most_dense_columns(shape);
+    let gaps = u64::from(columns + 1) * size_of::<crate::GapRule>() as u64;
     move |is_finished| match (features, is_finished) {
         (0, _) => 0,
-        (_, false) => VectorSection::bytes(features, Some(columns)),
+        (_, false) => VectorSection::bytes(features, Some(columns)) + gaps,
         (_, true) => {
             VectorSection::bytes(features, None)
+                + gaps
                 + u64::from(columns - 1) * size_of::<ScaledColumn>() as u64
         }
     }

@@ -9,7 +9,8 @@ use rotamax_base::{Error, Result};
 use rotamax_kernel::{LANES, Lanes, VectorWeights, ln};
 
 use crate::{
-    Calibration, ClassBlock, Schedule, VectorBasis, blend,
+    Calibration, ClassBlock, GapRule, Schedule, VectorBasis,
+    blend::{self, Fitted},
     class_block::{Header, ScaledColumn, StoredVectors},
     matrix,
     vector_section::{FinishedColumn, VectorSection},
@@ -34,6 +35,7 @@ pub(crate) struct VectorState {
     pub columns: Vec<VectorWeights>,
     /// The model's scores for each column are training's times this.
     weights: Vec<f32>,
+    gaps: Vec<GapRule>,
 }
 
 impl VectorState {
@@ -43,6 +45,7 @@ impl VectorState {
         (!recipes.is_empty()).then(|| Self {
             columns: recipes.iter().map(|it| VectorWeights::new(it.whitener.length())).collect(),
             weights: recipes.iter().map(|it| it.first_weight).collect(),
+            gaps: schedule.first_gaps.clone(),
         })
     }
 
@@ -78,8 +81,10 @@ impl VectorState {
         let Some(section) = block.vector_section().filter(|_| !is_blank) else {
             self.columns.iter_mut().for_each(VectorWeights::clear);
             self.weights = schedule.vectors.iter().map(|it| it.first_weight).collect();
+            self.gaps.clone_from(&schedule.first_gaps);
             return Ok(());
         };
+        self.gaps = block.gaps().to_vec();
         if section.features() != features(schedule) {
             return Err(foreign());
         }
@@ -104,6 +109,7 @@ impl VectorState {
     /// What a block with this `header` stores. If that is finished, the
     /// state is unusable until the next [`Self::read`].
     pub fn write(&mut self, schedule: &Schedule, header: &mut Header) -> StoredVectors {
+        self.complete_gaps(schedule, header);
         if header.is_finished() {
             if !schedule.layout().blends() && header.epoch > 0 {
                 self.weights[0] = 1.0 / header.temperature;
@@ -117,7 +123,28 @@ impl VectorState {
         }
         let section =
             VectorSection::write_in_lap(features(schedule), self.columns.len() as u32, &parts);
-        StoredVectors { section, columns: Vec::new() }
+        StoredVectors { section, columns: Vec::new(), gaps: self.gaps.clone() }
+    }
+
+    /// Gives the rules their features. Without a sparse part, a row that has no vector gets just the priors.
+    fn complete_gaps(&mut self, schedule: &Schedule, header: &Header) {
+        if schedule.vector_lengths.is_empty() {
+            return self.gaps.clear();
+        }
+        let plain = GapRule::plain(header.odds_compression);
+        if !schedule.layout().blends() {
+            self.gaps = vec![plain];
+        }
+        if !schedule.has_sparse_part() && !self.gaps.is_empty() {
+            let of_priors = GapRule { alone: header.temperature, ..GapRule::plain(0.0) };
+            self.gaps.splice(..self.gaps.len().saturating_sub(self.columns.len()), [of_priors]);
+        }
+        let mut end = header.features - features(schedule);
+        let widths = schedule.vectors.iter().map(|it| it.whitener.length() as u32 + 1);
+        for (rule, width) in self.gaps.iter_mut().zip(std::iter::once(0).chain(widths)) {
+            end += width;
+            rule.end = end;
+        }
     }
 
     fn write_finished(&mut self, schedule: &Schedule, header: &mut Header) -> StoredVectors {
@@ -142,7 +169,7 @@ impl VectorState {
             header.model_intercepts =
                 scores_at_centre(basis, rounded).map(|it| 0.0 - it / self.weights[0]);
         }
-        StoredVectors { section, columns }
+        StoredVectors { section, columns, gaps: self.gaps.clone() }
     }
 
     /// Sets the weights from the model's, which `rows` has for each feature of the vector columns.
@@ -181,16 +208,19 @@ impl VectorState {
     /// log priors. Without other columns, the block's own intercepts hold those.
     fn priors(&self, schedule: &Schedule, header: &Header) -> [f32; LANES] {
         let mut priors = [0.0; LANES];
-        if schedule.layout().blends_sparse_part() {
-            let blend = blend::with_weights(&self.weights_of_parts(schedule, header), true);
+        if !schedule.vector_lengths.is_empty() {
+            let has_sparse = schedule.has_sparse_part();
+            let blend = blend::with_weights(&self.weights_of_parts(schedule, header), has_sparse);
             let share: f32 = blend.columns.iter().map(|&[_, of_prior]| of_prior).sum();
-            let of_all =
-                Calibration { temperature: 1.0 / (blend.sparse + share), ..header.calibration() };
+            let of_all = Calibration {
+                temperature: 1.0 / (1.0 / header.temperature + share),
+                ..header.calibration()
+            };
             let log_classes = ln(schedule.layout().shape.classes.into()) as f32;
             for (prior, &class) in priors.iter_mut().zip(schedule.classes_of(header.index)) {
                 // The block's intercepts are shifted as if they held all of the model's prior.
-                let [needed, made] =
-                    [of_all, header.calibration()].map(|it| schedule.intercept_shift(it, class));
+                let needed = schedule.intercept_shift(of_all, class);
+                let made = schedule.stored_shift(header.calibration(), &self.gaps, class);
                 let added =
                     share * (schedule.log_prior(class) + log_classes) + (needed - made) as f32;
                 *prior = added / self.weights.iter().sum::<f32>();
@@ -199,9 +229,12 @@ impl VectorState {
         priors
     }
 
-    /// Sets the weights that the columns have in the model.
-    pub fn set_weights(&mut self, weights: &[f32]) {
-        self.weights.copy_from_slice(weights);
+    /// Sets the weights that the columns have in the model, and the rules for rows with gaps.
+    pub fn set_fitted(&mut self, Fitted { weights, gaps, .. }: Fitted) {
+        self.weights = weights;
+        if !gaps.is_empty() {
+            self.gaps = gaps;
+        }
     }
 
     /// Adds a share of the change from `start` to `part`, which is the result of one part of a split

@@ -181,7 +181,7 @@ impl Schedule {
             }
         }
         for (intercept, &class) in header.intercepts.iter_mut().zip(self.classes_of(class_block)) {
-            let shift = self.intercept_shift(calibration, class);
+            let shift = self.stored_shift(calibration, &self.first_gaps, class);
             *intercept = (*intercept - shift as f32) * calibration.temperature;
         }
 

@@ -50,14 +50,18 @@ impl Blend {
         scores.prior.mul_add(V::splat(of_prior), sum)
     }
 
-    /// Turns what [`BlendTile`]s have found in an example block into the losses of each of the `blends`.
-    pub fn losses(
+    /// Turns what [`BlendTile`]s have found in an example block into losses, and adds them to `losses`.
+    ///
+    /// `place` says where a row's losses under the blend with some number go, if anywhere. It is also given
+    /// what the row has: the lowest bit stands for sparse features, and each further one for a vector column.
+    pub fn add_losses(
         blends: &[Self],
         (examples, log_classes): (&Examples, f32),
         totals: &[PartialSum],
-    ) -> Vec<CandidateLosses> {
+        place: impl Fn(usize, u64) -> Option<usize>,
+        losses: &mut [CandidateLosses],
+    ) {
         let columns = examples.vector_columns();
-        let mut losses = vec![CandidateLosses::default(); blends.len()];
         let by_row = totals.chunks(Self::sums_of_a_row(blends.len(), columns));
         for (totals, row) in by_row.zip(examples.blend_rows()).filter(|_| !blends.is_empty()) {
             let (sums, own) = totals.split_at(blends.len() * (SCALES + 1));
@@ -70,11 +74,20 @@ impl Blend {
                 prior: own[1].true_score(),
                 columns: (0..columns).map(of_column).collect(),
             };
-            for ((losses, blend), sums) in losses.iter_mut().zip(blends).zip(sums.as_chunks().0) {
-                add_losses(losses, (blend.apply(&own), sums), log_classes, row.weight);
+            let vectors =
+                own.columns.iter().rfold(0, |bits, it| bits << 1 | u64::from(it.is_some()));
+            let present = vectors << 1 | u64::from(row.nonzeros > 0);
+            for (number, (blend, sums)) in blends.iter().zip(sums.as_chunks().0).enumerate() {
+                if let Some(place) = place(number, present) {
+                    add_losses(
+                        &mut losses[place],
+                        (blend.apply(&own), sums),
+                        log_classes,
+                        row.weight,
+                    );
+                }
             }
         }
-        losses
     }
 }
 
@@ -230,7 +243,7 @@ impl Routine for BlendTile<'_> {
         let firsts = (self.rows.first_blend_normalizer()..).step_by(sums);
         let scales = scales_and_levels(self.log_classes);
         for (first, &BlendRow { row, .. }) in firsts.zip(self.rows.blend_rows()) {
-            self.score(row as u16, &mut terms, &mut scores);
+            self.score(row, &mut terms, &mut scores);
             self.record((first, self.rows.view().head(row as usize).target), &scores, &scales);
         }
     }

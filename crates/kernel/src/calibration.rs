@@ -105,6 +105,12 @@ impl CandidateLosses {
         self.0.as_flattened()
     }
 
+    /// The losses of these rows and of some `other` ones together.
+    #[must_use]
+    pub fn plus(&self, other: &Self) -> Self {
+        Self::new(std::array::from_fn(|it| self.values()[it] + other.values()[it]))
+    }
+
     /// Adds a row's losses at the `scale` with this number. `own` is the score of its true class,
     /// `rival` the best of the other classes' scores, and `rest` the `ln Σ exp` of those.
     pub(crate) fn add_row(

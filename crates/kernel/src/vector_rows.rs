@@ -125,7 +125,9 @@ impl<'a> VectorRows<'a> {
 #[repr(C)]
 pub struct BlendRow {
     /// The row's number in its example block.
-    pub row: u32,
+    pub row: u16,
+    /// How many sparse features it has, as far as that fits.
+    pub nonzeros: u16,
     /// How many rows it counts as.
     pub weight: f32,
 }

@@ -2,7 +2,7 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
-use rotamax_algorithm::ClassBlock;
+use rotamax_algorithm::{ClassBlock, GapRule};
 use rotamax_base::{Buffer, Error, Result};
 
 use crate::Weights;
@@ -29,6 +29,8 @@ pub struct BlockWeights {
     pub weights: Vec<Weight>,
     /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     pub odds_compression: f32,
+    /// The model's rules for rows that lack a part.
+    pub gaps: Vec<GapRule>,
 }
 
 impl BlockWeights {
@@ -43,6 +45,7 @@ impl BlockWeights {
             intercepts: block.intercepts().into(),
             weights,
             odds_compression: block.calibration().odds_compression,
+            gaps: block.gaps().into(),
         })
     }
 }

@@ -48,7 +48,15 @@ pub fn explain(
     let mut probes = rows.iter().flat_map(|&(query, class)| {
         let each = usual.reasons(query).into_iter().map(|reason| usual.probe(&reason));
         let all = std::iter::once(Vec::new()).chain(each);
-        all.map(move |nonzeros| Query { class: Some(class), nonzeros })
+        let markers = markers_of_parts(catalogue, query);
+        all.map(move |mut nonzeros| {
+            for &marker in &markers {
+                if nonzeros.iter().all(|&(feature, _)| feature != marker) {
+                    nonzeros.push((marker, 0.0));
+                }
+            }
+            Query { class: Some(class), nonzeros }
+        })
     });
     let batch_rows = model.batch_bytes().div_ceil(row_bytes(usual.longest_probe(), 0));
     let mut scores = Vec::new();
@@ -74,6 +82,15 @@ pub fn explain(
         named.collect()
     });
     Ok(explained.collect())
+}
+
+/// One feature of each of the model's parts that a row has. With a zero in those, a probe gets the row's own
+/// [`rotamax_algorithm::RowScale`].
+fn markers_of_parts(catalogue: &Catalogue, query: &Query) -> Vec<u32> {
+    let mut parts = Vec::from_iter(catalogue.vector_columns().map(|(_, features)| features));
+    parts.extend(parts.first().map(|vector| 0..vector.start));
+    let features = || query.nonzeros.iter().map(|&(feature, _)| feature);
+    parts.iter().filter_map(|part| features().find(|it| part.contains(it))).collect()
 }
 
 /// The name of the vector column that the feature belongs to, if it belongs to one.
@@ -155,6 +172,7 @@ impl<'a> UsualValues<'a> {
 
     fn longest_probe(&self) -> usize {
         let vectors = self.catalogue.vector_columns().map(|(_, features)| features.len());
-        2 + self.average_cells.values().map(Vec::len).chain(vectors).max().unwrap_or(0)
+        3 + self.catalogue.vector_columns().count()
+            + self.average_cells.values().map(Vec::len).chain(vectors).max().unwrap_or(0)
     }
 }

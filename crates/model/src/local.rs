@@ -100,8 +100,9 @@ impl LocalModel {
     /// Like [`Self::fill_scores`], but lowers each row's best score so that the row's softmax gives
     /// the model's probabilities. See [`rotamax_algorithm::Calibration`].
     pub fn fill_logits(&self, queries: &[Query], table: &mut [f32]) -> Result<()> {
-        let compression = self.fill_scores_and_compression(queries, table)?;
-        table.par_chunks_mut(self.catalogue().labels().len()).for_each(|scores| {
+        let compressions = self.fill_scores_and_compression(queries, table)?;
+        let rows = table.par_chunks_mut(self.catalogue().labels().len());
+        rows.zip(compressions).for_each(|(scores, compression)| {
             let best = (0..scores.len()).max_by(|&a, &b| scores[a].total_cmp(&scores[b]));
             let best = best.expect("a model has classes");
             let others = scores[..best].iter().chain(&scores[best + 1..]);
@@ -111,9 +112,13 @@ impl LocalModel {
         Ok(())
     }
 
-    /// Does the work of [`Self::fill_scores`], and returns the model's odds compression.
-    fn fill_scores_and_compression(&self, queries: &[Query], table: &mut [f32]) -> Result<f32> {
-        let mut compression = 0.0;
+    /// Does the work of [`Self::fill_scores`], and returns each query's odds compression.
+    fn fill_scores_and_compression(
+        &self,
+        queries: &[Query],
+        table: &mut [f32],
+    ) -> Result<Vec<f32>> {
+        let mut compressions = Vec::new();
         let (classes, rows) = (self.catalogue().labels().len(), rows_per_task(queries));
         assert_eq!(table.len(), queries.len() * classes);
         self.each_group(queries, |tables| {
@@ -121,9 +126,11 @@ impl LocalModel {
             tasks.for_each(|(queries, table)| {
                 tables.iter().for_each(|weights| weights.fill_scores(queries, classes, table));
             });
-            compression = tables.first().map_or(compression, |it| it.odds_compression());
+            if let Some(first) = tables.first() {
+                compressions = queries.iter().map(|query| first.odds_compression(query)).collect();
+            }
         })?;
-        Ok(compression)
+        Ok(compressions)
     }
 
     /// Reads every class block from the disk in turn, and shows it to `visit`.

@@ -250,7 +250,7 @@ impl JobPlan {
         let parent = parent.zip(inheritance);
         let parent_blocks = parent.iter().flat_map(|(parent, inheritance)| {
             let describe = |it: &ClassBlock| {
-                let scales = (it.calibration(), it.vector_weights());
+                let scales = (it.calibration(), it.vector_weights(), it.gaps().to_vec());
                 inheritance.parent_block(it.classes(), it.as_bytes().len() as u64, &scales)
             };
             parent.blocks.iter().map(describe)

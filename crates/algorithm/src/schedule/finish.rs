@@ -5,8 +5,8 @@ use rotamax_kernel::{Calibration, LANES, WeightRow, hash_words, nonzero_lanes};
 
 use super::Schedule;
 use crate::{
-    ClassBlock, Column,
-    blend::{self, BlendFit},
+    ClassBlock, Column, GapRule,
+    blend::{self, BlendFit, Fitted},
     class_block::{FINISHED, HEADER_BYTES, Header, ScaledColumn, StoredVectors},
     columns::Units,
     encoding::RowWriter,
@@ -30,22 +30,19 @@ impl Schedule {
     }
 
     /// Marks the header of a block that has met every example block as finished. If its lap has
-    /// collected `losses`, it fits the calibration, and returns the weights of the vector columns.
-    pub(crate) fn finish_header(
-        &self,
-        header: &mut Header,
-        losses: &LapLosses,
-    ) -> Option<Vec<f32>> {
+    /// collected `losses`, it fits the calibration, and returns the fit with only the vector columns' weights.
+    pub(crate) fn finish_header(&self, header: &mut Header, losses: &LapLosses) -> Option<Fitted> {
         (header.part, header.tiles_done) = (FINISHED, 0);
         let (fit, has_sparse) = (self.fit_in(header.epoch)?, self.has_sparse_part());
         let parts = fit.parts.len();
         let mut presence = vec![1.0; parts - self.vector_facts.len()];
         presence.extend(self.vector_facts.iter().map(|it| it.share));
-        let (mut weights, odds_compression) = fit.fit(&losses.by_direction(parts), &presence);
+        let Fitted { mut weights, odds_compression, gaps } =
+            fit.fit(&losses.sets(parts), &presence);
         weights.iter_mut().zip(losses.growth(parts)).for_each(|(weight, growth)| *weight /= growth);
         let temperature = 1.0 / blend::with_weights(&weights, has_sparse).sparse;
         header.set_calibration(Calibration { temperature, odds_compression });
-        Some(weights.split_off(has_sparse.into()))
+        Some(Fitted { weights: weights.split_off(has_sparse.into()), odds_compression, gaps })
     }
 
     /// Makes the block that ends a lap or a part of one. `write_rows` must give the rows to its
@@ -65,6 +62,7 @@ impl Schedule {
         let (bounds, columns) = (self.layout.block(header.index), &self.recipe.units.columns);
         let overhead = HEADER_BYTES
             + vectors.section.len()
+            + size_of_val(&*vectors.gaps)
             + (columns.len() + vectors.columns.len()) * size_of::<ScaledColumn>();
         let mut kept_features = self.common_features(header.index);
         loop {
@@ -92,12 +90,13 @@ impl Schedule {
                 let correction = f64::from(header.model_intercepts[lane]);
                 let shift = rows.centre_sums[lane] * header.unit - correction;
                 let intercept = f64::from(header.intercepts[lane]) - shift;
-                let shift = self.intercept_shift(header.calibration(), header.classes[lane]);
+                let shift =
+                    self.stored_shift(header.calibration(), &vectors.gaps, header.classes[lane]);
                 header.model_intercepts[lane] =
                     (intercept / f64::from(header.temperature) + shift) as f32;
             }
             let columns = [&rows.used_columns[..], &vectors.columns].concat();
-            return Ok(ClassBlock::assemble(header, &vectors.section, &columns, (bytes, losses)));
+            return Ok(ClassBlock::assemble(header, vectors, &columns, (bytes, losses)));
         }
     }
 
@@ -108,6 +107,19 @@ impl Schedule {
         let shift = calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit);
         let balancing = self.balancing.get(class as usize);
         balancing.map_or(shift, |it| shift + f64::from(it / calibration.temperature))
+    }
+
+    /// The shift that a block's own intercept has. It suits the rows without any vector, whose scores the `gaps`
+    /// multiply. Other rows get the rest of theirs from their vectors' features.
+    pub(crate) fn stored_shift(
+        &self,
+        calibration: Calibration,
+        gaps: &[GapRule],
+        class: u32,
+    ) -> f64 {
+        let factor = GapRule::without_vectors(gaps);
+        let alone = Calibration { temperature: calibration.temperature / factor, ..calibration };
+        self.intercept_shift(alone, class) / f64::from(factor)
     }
 
     /// The extra penalty on common features, if this block is ending a lap in which it has learnt

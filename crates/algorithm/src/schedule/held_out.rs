@@ -75,7 +75,11 @@ impl<'a> HeldOutRows<'a> {
             *rows += 1.0;
         } else if self.measured.len() < self.most_measured {
             self.measured_draws.insert(draw, (self.measured.len(), 1.0));
-            self.measured.push(BlendRow { row: number as u32, weight: weight.min(MOST_WEIGHT) });
+            self.measured.push(BlendRow {
+                row: number as u16,
+                nonzeros: row.count().min(u16::MAX.into()) as u16,
+                weight: weight.min(MOST_WEIGHT),
+            });
         }
         is_held_out
     }

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::normalizers::LossSum;
 use crate::{
-    ClassBlock, ClassOrder, ClassWeight, Config, DataStats, InheritedColumns, Layout, Limit,
-    Novelty, ParentBlock, RECIPE, Recurrence,
+    ClassBlock, ClassOrder, ClassWeight, Config, DataStats, GapRule, InheritedColumns, Layout,
+    Limit, Novelty, ParentBlock, RECIPE, Recurrence,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
@@ -96,6 +96,9 @@ pub struct Schedule {
     /// One for each vector column that is trained apart.
     #[serde(skip)]
     pub(crate) vector_facts: Vec<VectorFacts>,
+    /// The parent's rules for rows with gaps, which a warm start has until it fits its own.
+    #[serde(skip)]
+    pub(crate) first_gaps: Vec<GapRule>,
     /// Each class's [`balancing`] shift, if the job has any.
     #[serde(skip)]
     pub(crate) balancing: Vec<f32>,
@@ -189,6 +192,7 @@ impl Schedule {
             recipe_number: RECIPE,
             repeats: 0,
             vector_facts,
+            first_gaps: of_parent.map(|it| it.gaps.clone()).unwrap_or_default(),
             mean_copies: mean_copies(stats),
             recurrence: stats.copies.recurrence,
             mean_weight: weights.mean / weights.unit,

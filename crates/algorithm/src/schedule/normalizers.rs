@@ -1,11 +1,12 @@
 //! The normalizers that a job starts from, and those that each epoch makes, with its loss.
 
-use rotamax_kernel::{Blend, Drift, Examples, Summing, Target};
+use rotamax_kernel::{Blend, CandidateLosses, Drift, Examples, Summing, Target};
 use serde::{Deserialize, Serialize};
 
 use super::Schedule;
 use crate::{
     Normalizer, PartialSum,
+    blend::loss_count,
     lap_losses::{LapLosses, score_size},
 };
 
@@ -131,7 +132,10 @@ impl Schedule {
             return Vec::new();
         };
         if fit.epoch == epoch {
-            let losses = Blend::losses(&self.blends(), (examples, self.log_classes()), total);
+            let mut losses = vec![CandidateLosses::default(); loss_count(fit.parts.len())];
+            let (rows, place) =
+                ((examples, self.log_classes()), fit.placer(self.has_sparse_part()));
+            Blend::add_losses(&self.blends(), rows, total, place, &mut losses);
             let losses = losses.iter().flat_map(|it| it.values());
             let losses = losses.map(|&loss| Normalizer::holding(loss as f32));
             return losses.chain(sizes.iter().flat_map(|&size| [size; 2])).collect();

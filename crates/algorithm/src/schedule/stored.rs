@@ -21,7 +21,8 @@ impl Schedule {
             front = front.and_then(|bytes| postcard::to_extend(&since_recipe_9, bytes));
         }
         if self.recipe_number >= 10 {
-            front = front.and_then(|bytes| postcard::to_extend(&self.recurrence, bytes));
+            front = front
+                .and_then(|bytes| postcard::to_extend(&(self.recurrence, &self.first_gaps), bytes));
         }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
@@ -56,8 +57,8 @@ impl Schedule {
             ..9 => ((None, 1.0, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
-        let (recurrence, rest) = match recipe_number {
-            ..10 => (Recurrence::default(), rest),
+        let ((recurrence, first_gaps), rest) = match recipe_number {
+            ..10 => ((Recurrence::default(), Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
@@ -69,6 +70,7 @@ impl Schedule {
             balancing,
             mean_copies,
             recurrence,
+            first_gaps,
             mean_weight,
             vector_facts,
             ..schedule

@@ -10,6 +10,7 @@ use std::{
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use rayon::prelude::*;
+use rotamax_algorithm::GapRule;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 
@@ -66,6 +67,9 @@ pub(super) struct Description {
     /// The source's odds compression. See [`rotamax_algorithm::Calibration`].
     #[serde(default)]
     pub odds_compression: f32,
+    /// The source's rules for rows that lack a part.
+    #[serde(default)]
+    pub gaps: Vec<GapRule>,
     pub source_weights: u64,
     pub kept_weights: u64,
     pub prune: f64,

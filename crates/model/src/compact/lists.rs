@@ -3,6 +3,7 @@
 //! Three [passes](super::pass) over the class blocks choose the threshold and the features' units, size their
 //! lists and fill them. Memory holds a few blocks, and a few numbers for each feature and class.
 
+use rotamax_algorithm::GapRule;
 use rotamax_base::Result;
 use rotamax_features::CatalogueHeader;
 use rotamax_kernel::ROUNDER;
@@ -176,6 +177,7 @@ pub(super) struct Lists<'a> {
     pub classes: Vec<u32>,
     pub intercepts: Vec<f32>,
     pub odds_compression: f32,
+    pub gaps: Vec<GapRule>,
     /// Each feature's unit.
     pub units: Vec<f32>,
     /// The size of each feature's list in bytes.
@@ -190,11 +192,13 @@ impl<'a> Lists<'a> {
             (scales.len(), catalogue.stats().shape.sparse_features() as usize);
         let (mut source_weights, mut classes, mut intercepts, mut odds_compression) =
             (0, Vec::new(), Vec::new(), 0.0);
+        let mut gaps = Vec::new();
         let note_block = |block: &BlockWeights, weights: &[Weight]| {
             source_weights += weights.len() as u64;
             classes.extend(&block.classes);
             intercepts.extend(&block.intercepts);
             odds_compression = block.odds_compression;
+            gaps.clone_from(&block.gaps);
         };
         let mut own_squares = vec![(0.0, 0); features_of_unknown_size(catalogue) as usize];
         let mut squares = vec![Squares([const { None }; _]); shares(features).len()];
@@ -232,6 +236,7 @@ impl<'a> Lists<'a> {
             classes,
             intercepts,
             odds_compression,
+            gaps,
             units,
             lengths,
         })

@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytemuck::{pod_collect_to_vec, pod_read_unaligned};
+use rotamax_algorithm::GapRule;
 use rotamax_base::{Digest, Error, FormatVersion, Result, address::in_s3};
 use rotamax_features::Catalogue;
 use rotamax_sources::bucket::Key;
@@ -131,6 +132,7 @@ impl CompactModel {
         let list_bytes: usize = (0..numbers.features()).map(|it| numbers.length(it)).sum();
         if (shape.classes, shape.features.into()) != (header.classes, header.features)
             || list_bytes != sections.lists.len()
+            || !GapRule::are_sound(&description.gaps)
             || !has_each_class_once(&classes)
         {
             return Err(damaged("it contradicts itself"));
@@ -139,6 +141,7 @@ impl CompactModel {
             classes,
             intercepts,
             odds_compression: description.odds_compression,
+            gaps: description.gaps.clone(),
             numbers,
             first_vector_feature: shape.sparse_features(),
             start: sections.lists.start,

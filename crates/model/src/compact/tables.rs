@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use rotamax_algorithm::{FeatureWeights, LANES};
+use rotamax_algorithm::{FeatureWeights, GapRule, LANES};
 use rotamax_base::Result;
 
 use super::{
@@ -26,6 +26,7 @@ pub(super) struct Layout {
     pub classes: Vec<u32>,
     pub intercepts: Vec<f32>,
     pub odds_compression: f32,
+    pub gaps: Vec<GapRule>,
     pub numbers: FeatureNumbers,
     pub first_vector_feature: u32,
     /// Where the first list starts in the file.
@@ -90,6 +91,7 @@ impl Layout {
         let finish = |((classes, intercepts), builder): (_, SortedBuilder)| {
             let mut columns = Columns::default();
             columns.add(classes, intercepts, self.odds_compression);
+            columns.gaps.clone_from(&self.gaps);
             match self.estimates {
                 true => builder.finish_to_estimate(columns, self.numbers.features() as u32),
                 false => builder.finish(columns, self.numbers.features() as u32),

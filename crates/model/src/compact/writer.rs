@@ -86,6 +86,7 @@ fn write(
         squared_norm: source.squared_norm()?,
         penalty: source.penalty(),
         odds_compression: lists.odds_compression,
+        gaps: lists.gaps.clone(),
         source_weights: lists.source_weights,
         // The true number is not known yet. This one is at least as long in JSON.
         kept_weights: lists.source_weights,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice;
-use rotamax_algorithm::{Calibration, ClassBlock, FeatureWeights, LANES};
+use rotamax_algorithm::{Calibration, ClassBlock, FeatureWeights, GapRule, LANES};
 use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use safetensors::Dtype;
 
@@ -94,6 +94,13 @@ impl Weights for StoredBlock {
         match self {
             Self::Sparse(block) => block.vector_weights(),
             Self::Dense(_) => Vec::new(),
+        }
+    }
+
+    fn gaps(&self) -> &[GapRule] {
+        match self {
+            Self::Sparse(block) => block.gaps(),
+            Self::Dense(_) => &[],
         }
     }
 

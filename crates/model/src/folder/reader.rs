@@ -193,7 +193,7 @@ impl Folder {
     ) -> Result<Vec<ParentBlock>> {
         let describe = |(index, entry): (usize, &super::BlockEntry)| {
             let block = self.block(index as u32)?;
-            let scales = (block.calibration(), block.vector_weights());
+            let scales = (block.calibration(), block.vector_weights(), block.gaps().to_vec());
             Ok(inheritance.parent_block(block.classes(), entry.bytes, &scales))
         };
         let blocks = &self.saved.manifest.class_blocks;

@@ -6,7 +6,7 @@ mod column_range;
 mod vectors;
 
 use rotamax_algorithm::{
-    Calibration, ClassBlock, ClassChange, DataStats, InheritedColumns, LANES, ParentBlock,
+    Calibration, ClassBlock, ClassChange, DataStats, GapRule, InheritedColumns, LANES, ParentBlock,
     RowChanges, RowFate, Schedule, Shape,
 };
 use rotamax_base::{Error, Result};
@@ -68,7 +68,7 @@ impl Inheritance {
         &self,
         classes: &[u32],
         bytes: u64,
-        (calibration, vector_weights): &(Calibration, Vec<f32>),
+        (calibration, vector_weights, gaps): &(Calibration, Vec<f32>, Vec<GapRule>),
     ) -> ParentBlock {
         let classes = classes.iter().filter_map(|&class| self.child_class(class));
         ParentBlock {
@@ -76,6 +76,7 @@ impl Inheritance {
             bytes,
             calibration: *calibration,
             vector_weights: self.vectors.weights_in_child(vector_weights),
+            gaps: self.vectors.gaps_in_child(gaps, calibration.odds_compression),
             has_other_parts: self.vectors.has_other_parts,
             had_few_rows: self.vectors.had_few_rows,
             had_many_rows: self.vectors.had_many_rows,

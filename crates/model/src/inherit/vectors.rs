@@ -1,7 +1,7 @@
 //! Converts a parent's weights for vector columns to the child's units. Each data set centres and
 //! scales its vectors by its own [`VectorBasis`].
 
-use rotamax_algorithm::{LANES, VectorBasis};
+use rotamax_algorithm::{GapRule, LANES, VectorBasis};
 use rotamax_features::CatalogueHeader;
 
 /// The most that the mean square of the changes of a column's centres, in spreads, and of its spreads'
@@ -99,6 +99,14 @@ impl VectorChanges {
             true => weights.iter().copied().map(Some).collect(),
             false => self.known.iter().map(|column| column.and_then(of_column)).collect(),
         }
+    }
+
+    /// Turns a parent block's `gaps` into [`rotamax_algorithm::ParentBlock::gaps`].
+    pub fn gaps_in_child(&self, gaps: &[GapRule], odds_compression: f32) -> Vec<GapRule> {
+        let Some((&sparse, columns)) = gaps.split_first() else { return Vec::new() };
+        let known = self.known.iter().map(|&column| columns.get(column?).copied());
+        let columns = known.map(|rule| rule.unwrap_or(GapRule::plain(odds_compression)));
+        std::iter::once(sparse).chain(columns).collect()
     }
 
     /// Converts the `weights` of the parent's feature `from`, which is the child's feature `to`, if it

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_algorithm::{FeatureWeights, LANES};
+use rotamax_algorithm::{FeatureWeights, GapRule, LANES};
 use rotamax_base::Result;
 
 use super::{
@@ -24,9 +24,16 @@ pub struct TableBuilder {
 }
 
 impl TableBuilder {
-    /// Adds the classes of a block, and returns their first column.
-    pub(super) fn add_classes(&mut self, block: &impl Weights, first_vector_feature: u32) -> usize {
-        self.first_vector_feature = first_vector_feature;
+    /// Adds the classes of a block, and returns their first column. `count_before` says how many of the table's
+    /// features come before one of the model's.
+    pub(super) fn add_classes(
+        &mut self,
+        block: &impl Weights,
+        count_before: impl Fn(u32) -> u32,
+    ) -> usize {
+        self.first_vector_feature = count_before(block.first_vector_feature());
+        let renumbered = |&rule: &GapRule| GapRule { end: count_before(rule.end), ..rule };
+        self.columns.gaps = block.gaps().iter().map(renumbered).collect();
         self.columns.add(block.classes(), block.intercepts(), block.calibration().odds_compression)
     }
 
@@ -46,7 +53,7 @@ impl TableBuilder {
         block: &impl Weights,
         wanted: impl FnMut(u32) -> bool,
     ) -> Result<()> {
-        let first = self.add_classes(block, block.first_vector_feature());
+        let first = self.add_classes(block, |feature| feature);
         block.each_stored_row(
             wanted,
             #[inline(always)]

@@ -1,9 +1,10 @@
 //! The classes of one score table.
 
 use foldhash::HashMap;
+use rotamax_algorithm::{GapRule, RowScale};
 use rotamax_kernel::LANES;
 
-use super::{block_sums::NO_SCORE, entries::MAX_COLUMNS};
+use super::{Query, block_sums::NO_SCORE, entries::MAX_COLUMNS};
 
 /// Each block has [`LANES`] *columns*, of which its classes take the first.
 #[derive(Debug, Default)]
@@ -15,6 +16,8 @@ pub(crate) struct Columns {
     pub(super) intercepts: Vec<f32>,
     /// The model's odds compression. See [`rotamax_algorithm::Calibration`].
     pub(super) odds_compression: f32,
+    /// The model's rules for rows that lack a part, with the features numbered as in the queries.
+    pub gaps: Vec<GapRule>,
 }
 
 impl Columns {
@@ -28,6 +31,11 @@ impl Columns {
         assert!(self.intercepts.len() <= MAX_COLUMNS, "too many class blocks share a table");
         self.column_by_class.extend(classes.iter().copied().zip(first as u16..));
         first
+    }
+
+    #[inline(always)]
+    pub fn scale_of(&self, query: &Query) -> RowScale {
+        RowScale::of(&query.nonzeros, &self.gaps, self.odds_compression)
     }
 
     pub fn blocks(&self) -> usize {

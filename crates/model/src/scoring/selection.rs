@@ -5,7 +5,7 @@ use rotamax_algorithm::{BlockStream, FeatureWeights, LANES, STREAM_PIECE_BYTES};
 use rotamax_base::Result;
 
 use super::{
-    Partial, Query, TableBuilder, TableSize, Weights,
+    Partial, Query, TableBuilder, TableSize,
     weights::{Squares, with_row},
 };
 
@@ -96,9 +96,8 @@ impl Selection {
         builder: &mut TableBuilder,
     ) -> Result<()> {
         let (front, place) = (block.front(), std::cell::Cell::new(0));
-        let first_vector = Weights::first_vector_feature(front);
-        let first_vector = self.features.partition_point(|&feature| feature < first_vector);
-        let first = builder.add_classes(front, first_vector as u32);
+        let count_before = |end| self.features.partition_point(|&feature| feature < end) as u32;
+        let first = builder.add_classes(front, count_before);
         let is_selected = |feature: u32| {
             let passed = self.features[place.get()..].iter().take_while(|&&f| f < feature).count();
             place.set(place.get() + passed);

@@ -1,6 +1,6 @@
 //! The weights of several class blocks, arranged by feature so that a query reads only its own.
 
-use std::cell::RefCell;
+use std::{borrow::Cow, cell::RefCell};
 
 use pulp::{Simd, WithSimd};
 use rotamax_kernel::{LANES, prefetch};
@@ -67,9 +67,9 @@ impl ScoreTable {
         self.run(pulp::Arch::new(), queries, Output::Partials(partials));
     }
 
-    /// Returns the model's odds compression. See [`rotamax_algorithm::Calibration`].
-    pub fn odds_compression(&self) -> f32 {
-        self.columns.odds_compression
+    /// Returns a query's odds compression. See [`rotamax_algorithm::Calibration`].
+    pub fn odds_compression(&self, query: &Query) -> f32 {
+        self.columns.scale_of(query).odds_compression
     }
 
     /// Writes the blocks' columns of `all_scores`, which has `classes` scores for each query.
@@ -90,6 +90,18 @@ impl ScoreTable {
             (Method::Estimate(_), _) => unreachable!("only a folder is asked for every score"),
         }
     }
+}
+
+/// Applies each query's [`rotamax_algorithm::RowScale::of_values`].
+fn with_scaled_values<'a>(queries: &'a [Query], columns: &Columns) -> Cow<'a, [Query]> {
+    let mut scaled = Cow::Borrowed(queries);
+    for (row, query) in queries.iter().enumerate() {
+        let factor = columns.scale_of(query).of_values;
+        if factor != 1.0 {
+            scaled.to_mut()[row].nonzeros.iter_mut().for_each(|(_, value)| *value *= factor);
+        }
+    }
+    scaled
 }
 
 /// What is wanted for each query.
@@ -128,6 +140,7 @@ impl WithSimd for Scoring<'_> {
                 Some(matrix) => {
                     if next.is_multiple_of(ROWS_AT_ONCE) {
                         let queries = &queries[next..queries.len().min(next + ROWS_AT_ONCE)];
+                        let queries = &with_scaled_values(queries, columns);
                         matrix.multiply(simd, queries, &columns.intercepts, &mut products);
                     }
                     &products[next % ROWS_AT_ONCE * width..][..width]
@@ -158,6 +171,12 @@ impl Scoring<'_> {
     ) -> usize {
         let columns = self.columns;
         let scores = &mut self.scores.0[..columns.intercepts.len()];
+        let scale = columns.scale_of(&self.queries[row]);
+        if scale.of_scores != 1.0 {
+            for (scores, classes) in scores.chunks_mut(LANES).zip(&columns.classes) {
+                scores[..classes.len()].iter_mut().for_each(|score| *score *= scale.of_scores);
+            }
+        }
         let partial = match &mut self.output {
             Output::Partials(partials) => &mut partials[row],
             Output::Scores { classes, all_scores } => {
@@ -167,7 +186,7 @@ impl Scoring<'_> {
                 return 0;
             }
         };
-        partial.expect(columns.class_count(), columns.odds_compression);
+        partial.expect(columns.class_count(), scale.odds_compression);
         if let Some(column) = columns.column_of(self.queries[row].class) {
             partial.set_true_score(finished(scores[column]));
         }

@@ -1,6 +1,6 @@
 //! What scoring and warm starts need of a class block, however it is stored.
 
-use rotamax_algorithm::{BlockStream, Calibration, ClassBlock, FeatureWeights, LANES};
+use rotamax_algorithm::{BlockStream, Calibration, ClassBlock, FeatureWeights, GapRule, LANES};
 use rotamax_base::Result;
 use rotamax_kernel::nonzero_lanes;
 
@@ -26,6 +26,10 @@ pub trait Weights {
     /// Returns the block's [`ClassBlock::vector_weights`].
     fn vector_weights(&self) -> Vec<f32> {
         Vec::new()
+    }
+    /// Returns the block's [`ClassBlock::gaps`].
+    fn gaps(&self) -> &[GapRule] {
+        &[]
     }
     /// Calls `visit` for each feature that has weights here, in rising order.
     fn each_row(&self, visit: impl FnMut(Row)) -> Result<()>;
@@ -85,6 +89,10 @@ impl Weights for ClassBlock {
 
     fn vector_weights(&self) -> Vec<f32> {
         self.vector_weights()
+    }
+
+    fn gaps(&self) -> &[GapRule] {
+        self.gaps()
     }
 
     #[inline]

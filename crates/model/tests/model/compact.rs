@@ -92,6 +92,7 @@ impl Scorer for Listed {
             weights.extend((0..shape.features).flat_map(row).filter(|it| it.value != 0.0));
             Ok(BlockWeights {
                 odds_compression: 0.0,
+                gaps: Vec::new(),
                 classes: classes.to_vec(),
                 intercepts: classes.iter().map(|&class| intercept(class)).collect(),
                 weights,

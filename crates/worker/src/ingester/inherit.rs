@@ -37,8 +37,9 @@ pub(super) async fn read_parent(
     let smallest =
         smallest.ok_or_else(|| Error::damaged("the parent model has no class blocks"))?;
     cx.reserve(held_bytes + smallest.object.bytes)?;
-    let (scales, epoch) = ClassBlock::from_buffer(cx.fetch(smallest).await?)
-        .map(|block| ((block.calibration(), block.vector_weights()), block.epoch()))?;
+    let (scales, epoch) = ClassBlock::from_buffer(cx.fetch(smallest).await?).map(|block| {
+        ((block.calibration(), block.vector_weights(), block.gaps().to_vec()), block.epoch())
+    })?;
     let schedule = cx.fetch(&parent.schedule).await?;
     let sizes = Vec::from_iter(blocks.iter().map(|block| block.object.bytes));
     let (config, stats) = (config.clone(), stats.clone());

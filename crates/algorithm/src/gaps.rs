@@ -1,0 +1,109 @@
+//! How a model scores a row that has *gaps*, which is to say that it lacks some of the model's
+//! [parts](crate::blend).
+//!
+//! Parts that say the same thing share their weight. So if one is missing, the others must count for more.
+//! `journal/bugs/rows-without-vector-are-too-unsure.md` has the measurements.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+/// What one part means for rows with gaps. A model has either none of these, or one for its sparse features
+/// (even if there are no such features) and then one for each vector column.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(C)]
+pub struct GapRule {
+    /// The part's features end before this one. A row has the part if it has any of them.
+    pub end: u32,
+    /// The factor for a row that lacks this part, and has several others.
+    pub without: f32,
+    /// The factor for a row that has no other part.
+    pub alone: f32,
+    /// The odds compression of a row that has no other part.
+    pub odds_compression: f32,
+}
+
+/// How one row's scores differ from the plain sum of its terms and the intercept.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowScale {
+    /// The factor on its values. It is 1 if the row has sparse features.
+    pub of_values: f32,
+    /// The factor on its whole scores. The intercepts belong to the sparse part, so they grow only with that.
+    pub of_scores: f32,
+    /// The row's odds compression. See [`crate::Calibration`].
+    pub odds_compression: f32,
+}
+
+impl GapRule {
+    /// The rule of a part that changes nothing, in a model with this `odds_compression`. It has no features yet.
+    pub fn plain(odds_compression: f32) -> Self {
+        Self { end: 0, without: 1.0, alone: 1.0, odds_compression }
+    }
+
+    /// Whether these could be a model's rules.
+    pub fn are_sound(rules: &[Self]) -> bool {
+        let is_sound = |rule: &Self| {
+            [rule.without, rule.alone].iter().all(|it| it.is_normal() && *it > 0.0)
+                && (0.0..f32::INFINITY).contains(&rule.odds_compression)
+        };
+        rules.len() <= 1 + crate::RowVector::MOST_COLUMNS
+            && rules.is_sorted_by_key(|rule| rule.end)
+            && rules.iter().all(is_sound)
+    }
+
+    /// The factor on the scores of a row that has no vector.
+    pub(crate) fn without_vectors(rules: &[Self]) -> f32 {
+        rules.first().map_or(1.0, |rule| rule.alone)
+    }
+}
+
+impl RowScale {
+    /// The scale of a row with these `nonzeros`, in a model that has these `rules` and this `odds_compression`.
+    #[inline]
+    pub fn of(nonzeros: &[(u32, f32)], rules: &[GapRule], odds_compression: f32) -> Self {
+        if rules.is_empty() {
+            return Self { of_values: 1.0, of_scores: 1.0, odds_compression };
+        }
+        let (mut present, mut start) = (0_u64, 0);
+        for (part, rule) in rules.iter().enumerate() {
+            let features = std::mem::replace(&mut start, rule.end)..rule.end;
+            present |= u64::from(nonzeros.iter().any(|it| features.contains(&it.0))) << part;
+        }
+        let present = present.max(1);
+        let (factor, odds_compression) = if present.is_power_of_two() {
+            let rule = rules[present.ilog2() as usize];
+            (rule.alone, rule.odds_compression)
+        } else {
+            let lacking = rules.iter().enumerate().filter(|(part, _)| present >> part & 1 == 0);
+            (lacking.map(|(_, rule)| rule.without).product(), odds_compression)
+        };
+        let (of_values, of_scores) = if present & 1 == 1 { (1.0, factor) } else { (factor, 1.0) };
+        Self { of_values, of_scores, odds_compression }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rows_scale_follows_the_parts_that_it_has() {
+        let rules = [(10, 2.0), (14, 3.0), (18, 5.0), (22, 7.0)].map(|(end, without)| GapRule {
+            end,
+            without,
+            alone: 10.0 * without,
+            odds_compression: 0.5,
+        });
+        for (features, [of_values, of_scores, odds_compression]) in [
+            (&[21, 0, 10, 17][..], [1.0, 1.0, 0.1]),
+            (&[9, 13], [1.0, 35.0, 0.1]),
+            (&[13, 14, 18], [2.0, 1.0, 0.1]),
+            (&[14, 17], [50.0, 1.0, 0.5]),
+            (&[3], [1.0, 20.0, 0.5]),
+            (&[], [1.0, 20.0, 0.5]),
+        ] {
+            let nonzeros = Vec::from_iter(features.iter().map(|&it| (it, 0.0)));
+            let expected = RowScale { of_values, of_scores, odds_compression };
+            assert_eq!(RowScale::of(&nonzeros, &rules, 0.1), expected);
+        }
+    }
+}
