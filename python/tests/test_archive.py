@@ -1,5 +1,6 @@
 """A cluster's archive of finished models."""
 
+import glob
 import os
 import shutil
 import signal
@@ -40,20 +41,27 @@ def start_wait(job: int) -> subprocess.Popen[bytes]:
     return subprocess.Popen([COMMAND, "wait", str(job)], stdout=subprocess.PIPE)
 
 
-def writers() -> dict[str, int]:
-    """The id of the archive's writer on each node that has one."""
-    found = {}
-    for node in command("cluster", "status")["nodes"]:
-        for children in Path(f"/proc/{node['pid']}/task").glob("*/children"):
-            found.update((node["name"], int(it)) for it in children.read_text().split())
-    return found
-
-
-def has_ended(process: int) -> bool:
+def of_process(file: Path) -> bytes:
+    """A file in /proc, which is empty if its process or thread has ended."""
     try:
-        return not Path(f"/proc/{process}/cmdline").read_bytes()
+        return file.read_bytes()
     except OSError:
-        return True
+        return b""
+
+
+def command_line(process: int) -> bytes:
+    return of_process(Path(f"/proc/{process}/cmdline"))
+
+
+def writers() -> dict[str, int]:
+    """The process that writes a model, on each node that has one. Other children write notes."""
+    return {
+        node["name"]: child
+        for node in command("cluster", "status")["nodes"]
+        for children in glob.glob(f"/proc/{node['pid']}/task/*/children")
+        for child in map(int, of_process(Path(children)).split())
+        if b"write-to-archive" in command_line(child)
+    }
 
 
 def test_a_model_outlives_its_job_and_its_cluster(
@@ -149,7 +157,7 @@ def test_a_bucket_gets_the_model_although_the_writer_and_the_leader_are_lost(
             os.kill(
                 next(it["pid"] for it in cluster["nodes"] if it["name"] == node), signal.SIGKILL
             )
-            eventually(lambda writer=writer: has_ended(writer), seconds=25)
+            eventually(lambda writer=writer: not command_line(writer), seconds=25)
         eventually(writers)
         assert wait.poll() is None
     finally:
