@@ -249,8 +249,7 @@ impl Key {
                 }
             }
         })?;
-        let error = Error::unavailable("the store says that another write is in the way");
-        is_written.then_some(()).ok_or(Failure { error, cause: Cause::Other })
+        is_written.then_some(()).ok_or(Failure { error: another_write(), cause: Cause::Other })
     }
 
     /// Fails if the object could not be written. It begins an upload and abandons it, which changes
@@ -297,9 +296,19 @@ impl Key {
             (self.bucket.clone(), self.path.clone(), whole.clone().into());
         let mut options = PutOptions::default();
         options.extensions.insert(SendOnce::default());
-        let read_back = || Ok((self.present_version()? != old).then_some(()));
+        // Only an object that is seen proves anything. A store that is in trouble may call any object missing.
+        let read_back = || {
+            let now = self.present_version()?;
+            match (&old, now.1) {
+                (_, None) => Ok(None),
+                ((_, Some(_)), _) => Ok((now != old).then_some(())),
+                _ if self.is_copy_of(file, bytes)? => Ok(Some(())),
+                ((PutMode::Create, _), _) => Err(self.explain(another_write())),
+                _ => Ok(None),
+            }
+        };
         let first = wait_for(async move { bucket.put_opts(&path, payload, options).await });
-        if first.is_ok() || read_back() == Ok(Some(())) {
+        if first.is_ok() || read_back()?.is_some() {
             return Ok(());
         }
         self.settle(|| self.send_swap(&old.0, &whole), read_back)
@@ -442,6 +451,10 @@ impl Key {
         let result = write(&file)?;
         self.upload_once(&file).map(|()| result)
     }
+}
+
+fn another_write() -> Error {
+    Error::unavailable("the store says that another write is in the way")
 }
 
 /// Whether a conditional write has failed because the store, or its settings, have no such writes.
