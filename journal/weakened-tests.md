@@ -1,4 +1,4 @@
-# Tests that the fixes of release 0.7.0 made weaker
+# Tests that the fixes of releases 0.7.0 and 0.8.0 made weaker
 
 A developer who had written none of these changes compared each test with its earlier form. The figures are from the programs of 0.6.0 and
 0.7.0. The tests in Rust were read, and not run.
@@ -8,7 +8,6 @@ A developer who had written none of these changes compared each test with its ea
 | Test | What changed | What it can now miss | What would restore it |
 |---|---|---|---|
 | The chain of warm starts in `warm_start.rs` | The cold start's floor fell from 0.3 to 0.25. | The warm start must reach 0.7 of the cold one, so its floor fell too, from 0.21 to 0.175. | A floor of 0.3 for the mean of several seeds, and 0.7 of that mean for the warm start. |
-| `one-sweep-ends-anothers-hold`, which was new in 0.7.0 | The paused sweep had to finish. Now it is killed, and its parent must only still be listed. | Any harm to the sweep but the parent's expiry, such as the loss of its own trials. It still shows the bug that it was written for. | Pausing the sweep only once etcd shows its newest trial as `held`, and then letting it finish. |
 
 The lower floor hides no large loss. The test has only 83 rows of new classes, so each is worth 0.012. On rows that `synth` makes with the test's sizes:
 
@@ -17,8 +16,23 @@ The lower floor hides no large loss. The test has only 83 rows of new classes, s
 | 0.6.0 | 0.337, 0.361, 0.325, 0.313, 0.325, 0.361 | 0.337 | 0.325 |
 | 0.7.0 | 0.289, 0.337, 0.301, 0.313, 0.337, 0.337 | 0.319 | 0.349 |
 
-The sweep's failures have a cause in the product. `tune` holds a trial only after `submit` has returned, so a client that is paused in between
-for longer than the age of expiry loses that trial. A hold lapses after 15 minutes anyway, so the gap matters only under a shorter age.
+## Restored in 0.8.0
+
+Another reviewer read the changes of 0.8.0 too. The simulator's checks and `tests/faults` were as strict as before, or stricter.
+
+| Test | What was wrong | What it does now |
+|---|---|---|
+| `one-sweep-ends-anothers-hold` | The paused sweep no longer had to finish. | It has its first form again, since `tune` now submits an expired trial again. That passed 36 of 36 runs. |
+| `hung-archive-mount-stalls-a-wait` | It passed on 0.7.0, which has the bug. Its pipe caught the writer of notes, and not the model's. | It waits for the notes first, and fails on 0.7.0. |
+| The finished job in `tests/upgrades` | Any model passed. | It demands the recorded fingerprint. |
+| `warm-week-starts-from-a-strangers-job` | A week that failed counted as right. | The week must succeed. |
+| The drawn files of `bad_rows.rs` and `tables.rs` | A file with a quote could be refused. | Their former forms run too, with `multiline-csv`. Each passed 20,000 draws. |
+| Swapped classes in `warm_start.rs` | The job need no longer be short, and nothing checked its length. | It must be the cold job and one more epoch. That is longer than in 0.6.0, for up to 8 points more. |
+
+Three scripts could miss their moment on a slow machine. Two now score more files, and one repeats a set-up that came too late.
+
+`test_a_bucket_gets_the_model_although_the_writer_and_the_leader_are_lost` failed now and then. It took any child of a node for the model's
+writer. If it caught the writer of notes, it killed two of four nodes during a training that needs three. It now reads the command line.
 
 ## As strict as they were
 

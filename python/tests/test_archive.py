@@ -129,7 +129,7 @@ def test_a_wait_ends_when_the_archive_is_given_up(
     up: Callable[..., None], catalogue: Catalogue
 ) -> None:
     up("--archive", "archive")
-    shutil.rmtree("archive")
+    Path("archive").rename("unmounted")
     tuned = "--validation", catalogue.test, "--epochs", 1, "-C", 1, "--out", "tuned"
     command("tune", catalogue.train, *tuned, timeout=120)
     job = command("submit", catalogue.test)["job"]
@@ -323,7 +323,7 @@ def test_only_force_deletes_a_model_that_cannot_be_archived(
     up: Callable[..., None], catalogue: Catalogue
 ) -> None:
     up("--archive", "archive")
-    shutil.rmtree("archive")
+    Path("archive").rename("unmounted")
     client = Client("cluster")
     for job in [client.submit(catalogue.test, seed=seed) for seed in (1, 2)]:
         status_once(job.id, lambda it: it["archive_error"])

@@ -67,7 +67,10 @@ def check_unstarted_jobs_finish(cluster: OldCluster) -> None:
     for name, arguments in UNREAD.items():
         job = cluster.run("wait", name)
         # One of 0.7.0's had just finished when the nodes were killed, and so keeps its recipe.
-        if json.loads(records[f"rotamax/state/jobs/{job['job']}/progress"])["committed_epoch"]:
+        if (version(), name) == ("0.7.0", "ingesting"):
+            saved = json.loads(records[f"rotamax/state/jobs/{job['job']}/epochs/3"])
+            found = cluster.run("evaluate", name, "data/test.csv")["fingerprint"]
+            assert job["fingerprint"] == found == saved["fingerprint"]
             assert (job["committed_epoch"], job["options"]["recipe"]) == (3, 9), name
         else:
             expected = run("train", *arguments, "--epochs", 3, "--no-save")["fingerprint"]

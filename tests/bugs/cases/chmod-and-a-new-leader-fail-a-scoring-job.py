@@ -12,6 +12,9 @@ shape = ["--rows", 100000, "--features", 500, "--classes", 2000, "--nnz", 10, "-
 run("synth", *shape, "--out", "volume")
 volume, out = SCRATCH / "volume", SCRATCH / "out"
 out.mkdir()
+for file in list((volume / "train").iterdir()):  # So that a job lasts for seconds.
+    for copy in range(11):
+        file.with_name(f"{copy}-{file.name}").hardlink_to(file)
 cluster = Machines(3, "--output-root", out, volume=volume)
 ask("submit", "volume/test.svm", "--epochs", 1, "--wait")
 
@@ -28,7 +31,7 @@ def score(job, files):
     for file in files:
         file.chmod(0o644)
     cluster.start(leader, volume)
-    return cluster.ended(job, 60)
+    return cluster.ended(job, 300)
 
 
 if (control := score(2, [])).get("state") != "done":

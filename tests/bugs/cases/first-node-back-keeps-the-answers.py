@@ -19,7 +19,7 @@ bed.isolate()
 rows, scored, root = synth(rows=20000, classes=500), SCRATCH / "data/scored", SCRATCH / "answers"
 scored.mkdir(), root.mkdir()
 lines = Path("data/test.svm").read_text() * 10
-for number in range(12):
+for number in range(36):
     (scored / f"part-{number}.svm").write_text(lines)
 cluster = Cluster(3, "--data-root", SCRATCH / "data", "--output-root", root)
 model = ask("submit", rows, "--epochs", 2, "--wait")["job"]
@@ -57,7 +57,7 @@ def score(name, first):
     return scoring.result(), count, sorted(it.name for it in root.glob(f"{name}/_*"))
 
 
-total = 12 * lines.count("\n")
+total = 36 * lines.count("\n")
 call, count, others = score("control", "true")
 if (call.status, count, others) != (0, total, ["_SUCCESS"]):
     no_case(f"control: status {call.status}, {count} answers and {others}: {call.said}")

@@ -5,10 +5,24 @@ Right: another node is soon asked, and `wait` returns. With the bug, that takes 
 
 import os
 from contextlib import suppress
+from pathlib import Path
 
 from bed import SCRATCH, Cluster, ask, attempt, bug, no_case, right, synth, until
 
-Cluster(3, "--archive", SCRATCH / "archive")
+cluster = Cluster(3, "--archive", SCRATCH / "archive")
+
+
+def children(node):
+    with suppress(OSError):  # A thread has ended, so look again.
+        return any(
+            it.read_text() for it in Path(f"/proc/{cluster.pid(node)}").glob("task/*/children")
+        )
+    return True
+
+
+# Otherwise the pipe would catch the process that lists the cluster, and not the model's writer.
+until((SCRATCH / "archive/.rotamax-clusters").exists, 60) or no_case("the cluster is not listed")
+until(lambda: not any(map(children, cluster.nodes)), 60) or no_case("the listing did not end")
 mark = SCRATCH / "archive/.rotamax-archive"
 mark.rename("mark")
 os.mkfifo(mark)

@@ -1,7 +1,7 @@
 """Two sweeps start from one job, which passes its age while they hold it. The shorter sweep ends,
 and so ends the longer one's hold too. The parent expires, and the longer sweep fails half-way.
 
-Right: the parent stays, as it does if there is only one sweep."""
+Right: it finishes, as it does if it is the only sweep."""
 
 import signal
 import subprocess
@@ -57,13 +57,14 @@ def long_sweep(case, has_other):
         run(*tune("short", "7,8"))
     run("policy", "--expire-after", "5s")
     time.sleep(8)
-    is_held = any(it["job"] == parent for it in ask("jobs")["jobs"])
-    sweep.kill()
-    return is_held
+    sweep.send_signal(signal.SIGCONT)
+    said = sweep.communicate(timeout=80)[1]
+    return sweep.returncode, said[-200:]
 
 
-if not long_sweep("control", False):
-    no_case("control: a sweep by itself did not hold its parent")
-if not long_sweep("case", True):
-    bug("the parent expired while the longer sweep needed it")
-right("the longer sweep still holds its parent")
+if (control := long_sweep("control", False))[0] != 0:
+    no_case(f"control: {control}")
+status, said = long_sweep("case", True)
+if status != 0:
+    bug(f"the longer sweep ended with {status}: {said}")
+right("both sweeps finished")

@@ -52,7 +52,7 @@ def bytes_read():
     return sum(int(file.read_text().split()[1]) for file in files)
 
 
-def job_whose_file_is_replaced(ahead):
+def job_with_a_swap(ahead):
     restart(cluster, cluster.nodes, ahead)
     sh("rm", "-rf", "week", "former")
     sh("cp", "-r", "old", "week"), sh("cp", "-r", "new", "next")
@@ -63,6 +63,15 @@ def job_whose_file_is_replaced(ahead):
     os.rename("week", "former"), os.rename("next", "week")
     output = child.communicate(timeout=60)
     return Call(child.returncode, *output)
+
+
+def job_whose_file_is_replaced(ahead):
+    """A job that had read all the old files before the swap shows nothing, and is repeated."""
+    for _ in range(5):
+        call = job_with_a_swap(ahead)
+        if call.status != 0 or call.json["fingerprint"] != versions[0]:
+            return call
+    no_case("every swap came too late")
 
 
 versions = export("old", 2001), export("new", 2002)

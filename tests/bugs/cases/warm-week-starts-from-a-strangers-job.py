@@ -27,9 +27,10 @@ run("policy", "--archive", SCRATCH / "archive")
 trial = os.path.abspath(listings("trial.csv", 4000, 9))
 for seed in range(3):
     run("submit", trial, "--wait", "--seed", seed, *COLUMNS.split(), "--number-column", "price")
-done = retrain(week(3))
+if (done := retrain(week(3))).returncode:
+    bug(f"on the new cluster, week 3 ended with {done.returncode}: {done.stderr[-300:]}")
 status = run("status", "listings")
 is_cold = "parent=" not in status and "the job to replace: none" in done.stderr
-if done.returncode == 0 and f"parent={in_use[:12]}" not in status and not is_cold:
+if f"parent={in_use[:12]}" not in status and not is_cold:
     bug("with status 0, week 3 started from an unrelated trial's model, and is being served")
 right("the week did not start from another model")

@@ -181,4 +181,20 @@ proptest! {
         prop_assert_eq!(shared_report(&path, piece_bytes, &options), report);
         prop_assert_eq!(upload(&path, piece_bytes, 1, &options), whole.map(|it| it.hash()));
     }
+
+    #[test]
+    fn no_file_of_bad_rows_is_refused_if_its_values_may_have_several_lines(
+        lines in prop::collection::vec("[ab\"\u{feff}]{0,3},?[ab,\"\0]{0,3}\r?", 1..12),
+        piece_bytes in 1..40_u64,
+    ) {
+        let folder = Folder::new();
+        let path = folder.write("a.csv", format!("label,x\nc,a\nd,\"a\nb\"\n{}", lines.join("\n")));
+        let options = options(
+            json!({"category_column": "x", "min_count": 1, "max_bad_rows": 99, "format": "multiline-csv"}),
+        );
+        let whole = load_with(&path, &options).unwrap();
+        prop_assert!(rows_of(&whole).len() >= 2);
+        prop_assert_eq!(shared_report(&path, piece_bytes, &options), Ok(whole.report().clone()));
+        prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
+    }
 }

@@ -381,11 +381,14 @@ proptest! {
             false => cell.to_owned(),
         };
         let rows = cells.iter().enumerate().map(|(i, (x, y))| format!("{},{i},{}\n", quoted(x), quoted(y)));
-        let folder = Folder::new();
-        let path = folder.write("a.csv", format!("x,label,y\na,first,\"b\nb\"\n{}", String::from_iter(rows)));
-        let options = options(json!({"category_column": ["x", "y"], "min_count": 1}));
-        let whole = load_with(&path, &options).unwrap();
-        prop_assert_eq!(rows_of(&whole).len(), cells.len() + 1);
-        prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
+        let rows = String::from_iter(rows);
+        for (first, format) in [("b\nb", "auto"), ("b,", "multiline-csv")] {
+            let folder = Folder::new();
+            let path = folder.write("a.csv", format!("x,label,y\na,first,\"{first}\"\n{rows}"));
+            let options = options(json!({"category_column": ["x", "y"], "min_count": 1, "format": format}));
+            let whole = load_with(&path, &options).unwrap();
+            prop_assert_eq!(rows_of(&whole).len(), cells.len() + 1);
+            prop_assert_eq!(upload(&path, piece_bytes, 1, &options), Ok(whole.hash()));
+        }
     }
 }

@@ -169,7 +169,7 @@ fn a_few_classes_that_were_swapped_or_merged_are_learnt_as_in_a_cold_start() {
     let swapped = relabelled(|class| if (60..64).contains(&class) { class ^ 1 } else { class });
     let merged = relabelled(|class| if (60..64).contains(&class) { class + 4 } else { class });
     for [warm, cold] in [after_a_change(swapped), after_a_change(merged)] {
-        assert_eq!(warm.1, cold.1);
+        assert_eq!(warm, (cold.0 + 1, cold.1));
     }
 }
 
