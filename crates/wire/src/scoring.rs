@@ -61,6 +61,9 @@ pub struct ScoringProgress {
 pub struct ScoringPlan {
     /// Identifies the files and their versions.
     pub files: Digest,
+    /// The same, without what a `chmod` changes.
+    #[serde(default)]
+    pub last_writes: Option<Digest>,
     /// About how many of their bytes a part has.
     pub part_bytes: u64,
     /// How many parts that makes.

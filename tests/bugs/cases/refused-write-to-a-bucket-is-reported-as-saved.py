@@ -1,7 +1,8 @@
-"""The store begins to refuse requests just as a compact file or a file of answers is sent: the token has
-expired, or a gateway answers 404 while the store behind it restarts. Nothing is written.
+"""The store begins to refuse requests just as a compact file or a file of answers is sent: the
+token has expired, or a gateway answers 404 while the store behind it restarts. Nothing is written.
 
-Right: the command fails, or the new object is there. With the bug it ends with 0, and last week's object stays."""
+Right: the command fails, or the new object is there. With the bug it ends with 0, and last week's
+object stays."""
 
 from pathlib import Path
 
@@ -22,7 +23,8 @@ FAULTS = {
 
 
 def write(key, answer):
-    """Returns the exit status, and whether the object is new. From the first PUT on, the store gives `answer`."""
+    """Returns the exit status, and whether the object is new. From the first PUT on, the store
+    gives `answer`."""
     store.put(key, OLD[key])
     seen = set()
     store.fault = lambda request: seen.add(request.command) or ("PUT" in seen and answer)

@@ -91,10 +91,13 @@ impl FileVersion {
             && (self.inode == found.inode || self.changed == found.changed)
     }
 
-    /// A hash of all but the `ctime`, and then that.
+    /// A hash of all but the `ctime`.
+    pub fn last_write(&self) -> u64 {
+        xxh3_64_with_seed([self.sample, self.modified, self.inode].as_flattened(), 0)
+    }
+
     fn key(&self) -> [u64; 2] {
-        let file = xxh3_64_with_seed([self.sample, self.modified, self.inode].as_flattened(), 0);
-        [file, u64::from_le_bytes(self.changed)]
+        [self.last_write(), u64::from_le_bytes(self.changed)]
     }
 }
 

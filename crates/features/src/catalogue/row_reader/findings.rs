@@ -11,6 +11,8 @@ pub struct Findings {
     pub(super) evidence: Evidence,
     pub(super) lines: LineCounts,
     pub(super) warning: Option<String>,
+    /// Whether a file may have been overwritten since it was listed, although it has the same version.
+    pub was_touched: bool,
 }
 
 impl Findings {
@@ -19,6 +21,7 @@ impl Findings {
         self.bad_rows.merge(other.bad_rows);
         self.evidence.merge(other.evidence);
         self.lines.merge(other.lines);
+        self.was_touched |= other.was_touched;
         self.warning = self.warning.take().into_iter().chain(other.warning).min();
     }
 

@@ -62,6 +62,7 @@ pub struct RowReader<'a> {
     bad_rows: BadRowLog,
     /// What the files that have ended have shown of their dialect.
     evidence: Evidence,
+    was_touched: bool,
     header_doubt: HeaderDoubt,
     format_warning: Option<String>,
     warns: bool,
@@ -92,6 +93,7 @@ impl<'a> RowReader<'a> {
             needs_labels: false,
             bad_rows: BadRowLog::default(),
             evidence: Evidence::default(),
+            was_touched: false,
             header_doubt: HeaderDoubt::default(),
             open: None,
             longest_line: None,
@@ -112,8 +114,8 @@ impl<'a> RowReader<'a> {
 
     /// Returns what the pieces have shown, once they have been read to their end.
     pub fn into_findings(self) -> Findings {
-        let Self { bad_rows, evidence, lines, format_warning: warning, .. } = self;
-        Findings { bad_rows, evidence, lines, warning }
+        let Self { bad_rows, evidence, lines, format_warning: warning, was_touched, .. } = self;
+        Findings { bad_rows, evidence, lines, warning, was_touched }
     }
 
     /// Makes it refuse a line of more than `bytes` bytes.
@@ -217,6 +219,7 @@ impl<'a> RowReader<'a> {
                     self.header_doubt.end_file()?;
                     if let Some(mut ended) = self.current.take() {
                         self.evidence.merge(ended.take_evidence());
+                        self.was_touched |= self.open.is_some() && ended.was_touched();
                         ended.end_of_piece().into_iter().for_each(|end| self.lines.add(end));
                     }
                     let Some(piece) = self.waiting.next() else {

@@ -17,18 +17,16 @@ mod id_types;
 mod other_inputs;
 mod parts;
 mod plan;
+mod planning;
+mod sharing;
 mod tallies;
 mod trial;
 mod writers;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_model::ScoredRows;
-use rotamax_planner::ScoringNeeds;
-use rotamax_sources::{BadRows, compare_names};
-use rotamax_wire::{
-    AnswerPlace, FolderAction, ScoringPlan, ScoringProgress, Source, Submission,
-    record::ScoringRecord,
-};
+use rotamax_sources::BadRows;
+use rotamax_wire::{AnswerPlace, FolderAction, ScoringProgress, Submission, record::ScoringRecord};
 
 pub(crate) use self::parts::HeldBytes;
 pub(super) use self::tallies::Tallies;
@@ -38,6 +36,7 @@ use self::{
     folder::Errands,
     other_inputs::OtherInputs,
     parts::Parts,
+    planning::FreshStart,
     trial::Trial,
     writers::{Readiness, Writers},
 };
@@ -51,6 +50,9 @@ use crate::{cluster::Cluster, repair::DesiredObjects};
 
 /// One step makes this many parts visible.
 const PARTS_PUBLISHED_AT_ONCE: usize = 64;
+/// The first look at touched files hashes them, and the second compares. More would keep a job from ending
+/// while something touches its files all the time.
+const MOST_CHECKS: u32 = 2;
 
 /// What a scoring job was submitted with.
 #[derive(Clone, Copy)]
@@ -73,6 +75,9 @@ pub(crate) struct Scoring {
     listing: Listing,
     replacements: Replacements,
     trial: Option<Trial>,
+    fresh_start: Option<FreshStart>,
+    /// How often this leader has looked at the files again because they had been touched.
+    checks: u32,
     parts: Option<Parts>,
     tallies: Tallies,
     adoption: Adoption,
@@ -98,6 +103,8 @@ impl Default for Scoring {
             listing,
             replacements: Replacements::default(),
             trial: None,
+            fresh_start: None,
+            checks: 0,
             parts,
             tallies,
             writers,
@@ -143,10 +150,10 @@ impl Scoring {
         }
         cluster.ingest_notes.note_ingesting();
         if self.parts.is_none() {
-            let was_planned = progress.plan.is_some();
+            let admitted = progress.plan.clone();
             self.parts = self.plan(cluster, job, progress)?;
-            if !was_planned {
-                self.writers.is_new = job.place().is_some();
+            if admitted.is_none() || progress.plan != admitted {
+                self.writers.is_new = admitted.is_none() && job.place().is_some();
                 return Ok(None);
             }
         }
@@ -206,6 +213,11 @@ impl Scoring {
         if !parts.are_done() {
             return Ok(None);
         }
+        // A `chmod` looks like an overwrite that has put the file's time back. A new leader tells them apart.
+        if parts.summary().findings.iter().any(|it| it.was_touched) && self.checks < MOST_CHECKS {
+            *self = Self { checks: self.checks + 1, ..Self::default() };
+            return self.advance(cluster, job, progress);
+        }
         let judged = parts.summary().findings.iter().map(|it| it.judge(&job.submission.options));
         let findings = judged.collect::<Result<Vec<_>>>()?.pop().unwrap_or_default();
         if let Some(place) = job.place() {
@@ -252,74 +264,6 @@ impl Scoring {
         self.listing.readers.iter_mut().try_for_each(|readers| readers.advance(&mut cx))?;
         let found = self.replacements.advance(&mut cx, !lacking.is_empty())?;
         Ok(!lacking.is_empty() && (are_gone || found.is_some_and(|it| parts.are_among(&it))))
-    }
-
-    /// Lists the files and cuts them into parts, as an earlier leader has if there was one.
-    fn plan(
-        &mut self,
-        cluster: &mut Cluster,
-        job: ScoringJob,
-        progress: &mut ScoringProgress,
-    ) -> Result<Option<Parts>> {
-        let needs = ScoringNeeds::new(job.record);
-        if progress.plan.is_none() {
-            plan::check_memory(cluster, &needs, &None)?;
-        }
-        if let Some(mut trial) = self.trial.take() {
-            if trial.advance(cluster, &mut self.steps, job)? {
-                progress.plan = Some(trial.plan);
-                return Ok(Some(Parts::new(trial.parts, needs)));
-            }
-            self.trial = Some(trial);
-            return Ok(None);
-        }
-        let (submission, steps) = (job.submission, &mut self.steps);
-        let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
-        // Releases before 0.7.0 sorted all the files together. That order is wrong only for written answers.
-        let was_sorted = progress.plan.as_ref().is_some_and(|it| it.input.is_none());
-        self.listing.in_turn = !was_sorted || job.record.request.out.is_some();
-        // Once a machine is lost, only these hashes can show that a copy of its files is a true one.
-        self.listing.reads_contents = matches!(submission.source, Source::Local { .. });
-        if let Some(plan) = &progress.plan {
-            self.listing.look_for(plan.input.as_ref(), plan.names.as_ref());
-        }
-        let files = self.listing.list_files(&mut cx, progress.plan.is_some())?;
-        self.waiting_for = cx.waiting_for;
-        let Some(files) = files else { return Ok(None) };
-        let part_bytes = progress
-            .plan
-            .as_ref()
-            .map_or_else(|| plan::part_bytes(cluster, &needs, &files), |it| it.part_bytes);
-        let breaks = progress.plan.as_ref().map_or(&[][..], |it| &it.breaks);
-        let is_reordered = was_sorted
-            && self.listing.in_turn
-            && matches!(submission.source, Source::Shared(_))
-            && !files
-                .is_sorted_by(|a, b| compare_names(&a.0.full_name(), &b.0.full_name()).is_le());
-        if is_reordered {
-            return Err(Error::bad_input(
-                "an earlier release began this job, and put its answers in the order of the files' \
-                 names, not the order in which they were given; run it again",
-            ));
-        }
-        let (plan, parts) = plan::cut(files, part_bytes, breaks);
-        let plan = ScoringPlan {
-            names: self.listing.only.take(),
-            input: self.listing.input.take(),
-            ..plan
-        };
-        let Some(admitted) = &progress.plan else {
-            let mut local = parts.iter().filter(|it| it.site.is_some());
-            local.try_for_each(|it| plan::check_memory(cluster, &needs, &it.site))?;
-            self.trial = Some(Trial::new(plan, parts, needs.least_bytes()));
-            return self.plan(cluster, job, progress);
-        };
-        if !plan::have_same_parts(&plan, admitted) {
-            return Err(Error::bad_input(
-                "the files have changed since the job began; run it again",
-            ));
-        }
-        Ok(Some(Parts::new(parts, needs)))
     }
 
     /// Gives a new job the paths that the other jobs read, once.

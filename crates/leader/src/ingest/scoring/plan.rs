@@ -83,9 +83,10 @@ pub(super) fn cut(
 ) -> (ScoringPlan, Vec<Part>) {
     let most_files = files.len().div_ceil(FEWEST_JOINED_PARTS).min(MOST_JOINED_FILES);
     let (mut parts, mut hasher) = (Vec::<Part>::new(), Hasher::default());
-    let (mut breaks, mut piece_number) = (Vec::new(), 0);
+    let (mut breaks, mut piece_number, mut last_writes) = (Vec::new(), 0, Hasher::default());
     for (file, origin) in files {
         let site = if let Origin::Machine(nodes) = origin { Some(nodes) } else { None };
+        last_writes.update(&file.version.unwrap_or_default().last_write().to_le_bytes());
         // A file that is only a little larger is not cut once more.
         for piece in cut_pieces(&[file.read_by_any_model()], part_bytes + part_bytes / 8) {
             let has_room = |last: &Part| {
@@ -110,6 +111,7 @@ pub(super) fn cut(
     (
         ScoringPlan {
             files: hasher.finish(),
+            last_writes: Some(last_writes.finish()),
             part_bytes,
             parts: parts.len() as u32,
             names: None,
@@ -120,10 +122,25 @@ pub(super) fn cut(
     )
 }
 
-/// Whether two plans give each part the same rows. They may be of two machines' copies of the files.
-pub(super) fn have_same_parts(ours: &ScoringPlan, theirs: &ScoringPlan) -> bool {
+/// Whether two plans give each part the same rows.
+#[derive(Debug, PartialEq)]
+pub(super) enum Likeness {
+    /// They may be of two machines' copies of the files.
+    Same,
+    /// Nothing shows that the files have changed, but answers under the two plans must not be mixed.
+    Unproven,
+    Changed,
+}
+
+pub(super) fn compare(ours: &ScoringPlan, theirs: &ScoringPlan) -> Likeness {
     let inputs = ours.input.as_ref().zip(theirs.input.as_ref());
     let are_copies =
         inputs.and_then(|(ours, theirs)| ours.survey.has_same_bytes_as(&theirs.survey));
-    ours.parts == theirs.parts && (ours.files == theirs.files || are_copies == Some(true))
+    match are_copies {
+        _ if ours.parts != theirs.parts => Likeness::Changed,
+        _ if ours.files == theirs.files => Likeness::Same,
+        Some(true) => Likeness::Same,
+        None if ours.last_writes == theirs.last_writes => Likeness::Unproven,
+        _ => Likeness::Changed,
+    }
 }

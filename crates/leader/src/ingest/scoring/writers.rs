@@ -17,7 +17,10 @@ use rotamax_model::MayMake;
 use rotamax_sources::is_s3_address;
 use rotamax_wire::{AnswerPlace, FolderAction, NodeName, ScoringProgress, TendAnswers};
 
-use super::plan::{Site, members_of};
+use super::{
+    plan::{Site, members_of},
+    sharing::{Marked, Sharing},
+};
 use crate::{
     cluster::Cluster,
     ingest::steps::{Slot, StepScheduler},
@@ -40,6 +43,9 @@ const TIMEOUTS_TO_RETURN: u32 = 20;
 pub(super) struct Writers {
     sites: BTreeMap<Site, SiteWriters>,
     trouble: Trouble,
+    sharing: Sharing,
+    /// Whether no site lacks a folder that most of them share.
+    do_sites_agree: bool,
     /// Whether this leader has planned the job, and its folder has never been ready. A refusal then ends it.
     pub is_new: bool,
 }
@@ -151,11 +157,39 @@ impl Writers {
                 }
             }
         }
+        if readiness != Readiness::Ready {
+            (self.sharing, self.do_sites_agree) = Default::default();
+        } else if !self.do_sites_agree {
+            self.do_sites_agree = self.compare_sites(cluster, steps, place);
+            readiness = if self.do_sites_agree { Readiness::Ready } else { Readiness::NotYet };
+        }
         self.is_new &= readiness != Readiness::Ready;
         if readiness == Readiness::Emptied {
             self.sites.clear();
         }
         Ok(readiness)
+    }
+
+    /// Returns whether the sites are known to agree. One that lacks the others' folder must make it again.
+    fn compare_sites(
+        &mut self,
+        cluster: &mut Cluster,
+        steps: &mut StepScheduler,
+        place: &AnswerPlace,
+    ) -> bool {
+        let machines = self.sites.iter().map(|(site, writers)| {
+            let (node, _) = writers.looks.iter().find(|(_, it)| it.sight == Sight::Sees)?;
+            Some(Marked { site, node, mark: writers.mark? })
+        });
+        let machines = machines.collect::<Option<Vec<_>>>();
+        let faults = machines.and_then(|it| self.sharing.advance(cluster, steps, place, &it));
+        let Some(faults) = faults else { return false };
+        self.sharing = Sharing::default();
+        for (site, node, error) in &faults {
+            self.sites.insert(site.clone(), SiteWriters::default());
+            self.trouble.note(cluster, node, error.clone());
+        }
+        faults.is_empty()
     }
 
     /// Lets each node whose step has failed for the folder's sake rest, and then look again.
@@ -272,7 +306,8 @@ impl SiteWriters {
             trouble.is_rested(cluster, node) && (have_all_tried || !self.makers.contains(*node))
         };
         let Some(on) = steps.pick(cluster, nodes.iter().filter(may_try), 0) else { return };
-        let mark = mix(mix(cluster.unix_seconds()) ^ cluster.now.as_nanos() as u64);
+        let time = mix(cluster.unix_seconds()) ^ cluster.now.as_nanos() as u64;
+        let mark = on.node.as_bytes().iter().fold(time, |mark, &byte| mix(mark ^ u64::from(byte)));
         let (node, mut slot) = (on.node.clone(), Slot::default());
         let action = FolderAction::Prepare(inputs.to_vec(), mark, may_make);
         steps.start(cluster, &mut slot, on, TendAnswers { place: place.clone(), action });
