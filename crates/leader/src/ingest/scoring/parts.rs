@@ -270,6 +270,10 @@ impl Parts {
                 waiting_for =
                     Some(format!("{}, which is down and has some of the files", nodes[0]));
             }
+            // Such a node may be too busy even to look at this job's files and folder.
+            let crowded = members.iter().map(|it| it.name());
+            let crowded = crowded.filter(|it| self.is_crowded_out(cluster, steps, it, of_others));
+            let crowded = BTreeSet::from_iter(crowded.cloned());
             members.retain(|it| {
                 steps.may_read(it.name()) && writers.may_write(cluster, &site, it.name())
             });
@@ -285,9 +289,7 @@ impl Parts {
             });
             let (nodes, mut any_holds) =
                 (Vec::from_iter(members.iter().map(|it| it.name().clone())), false);
-            let (crowded, nodes): (Vec<_>, Vec<_>) =
-                nodes.iter().partition(|node| self.is_crowded_out(cluster, steps, node, of_others));
-            for node in nodes {
+            for node in nodes.iter().filter(|it| !crowded.contains(*it)) {
                 let may_stream = !any_holds && crowded.is_empty();
                 while self.start_part(cluster, steps, job, (&site, node), may_stream) {}
                 any_holds |= self.workers.get(node).is_some_and(|it| it.hold.is_some());
