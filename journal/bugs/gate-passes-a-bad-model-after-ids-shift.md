@@ -12,6 +12,6 @@ never be replaced.
 
 **Test.** `tests/bugs/cases/gate-passes-a-bad-model-after-ids-shift.py`.
 
-**Cost.** A shift of only some small classes is not noticed.
+**Cost.** A shift of only some small classes was not noticed [at first](gate-misses-a-shift-among-tiny-classes.md).
 
 **Found by:** a tester.

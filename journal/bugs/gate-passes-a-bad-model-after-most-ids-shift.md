@@ -9,6 +9,6 @@ just those that a worse model has broken.
 
 **Test.** `tests/bugs/cases/gate-passes-a-bad-model-after-most-ids-shift.py`.
 
-**Cost.** A comparison's tally is larger. A partial shift is still missed where classes have only one or two test rows.
+**Cost.** A comparison's tally is larger. A partial shift was [still missed](gate-misses-a-shift-among-tiny-classes.md) where classes have only one or two test rows.
 
 **Found by:** a tester.

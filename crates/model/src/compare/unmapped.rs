@@ -22,6 +22,9 @@ const ROWS_OF_A_MOVE: u64 = 3;
 /// If the old model has more right answers than this for each row of such classes, each needs more rows.
 const RIGHT_ROWS_FOR_EACH_MOVED: u64 = 4;
 const ROWS_OF_A_LONE_MOVE: u64 = 20;
+/// Neighbours are confused in both directions alike, so this many go one way by chance once in 1,000 times. Each
+/// that goes the other way raises it by three.
+const CLASSES_OF_A_SHIFT: u64 = 10;
 
 /// If the rows have a label that the old model's map has retired, and the new model answers that and
 /// never its new name, says so. The map may have been forgotten, or the rename undone.
@@ -63,19 +66,37 @@ pub(super) fn why_a_map_may_be_missing(
             *heir = (*heir).max((fixed + wrong, fixed, place));
         }
     }
-    heirs.retain(|&class, &mut (rows, _, place)| {
+    let own_and_right_rows = |class| {
         let own = counts.by_label.get(name_of(class));
-        let (own_rows, right) =
-            own.map_or((0, 0), |it| (it.rows, it.both_right + it.broken.rows()));
+        own.map_or((0, 0), |it| (it.rows, it.both_right + it.broken.rows()))
+    };
+    // A new id moves all later ones by the same distance, so classes that are too small to show that do so together.
+    let labels = Vec::from_iter(counts.by_label.keys());
+    let shift_of = |class, place: usize| {
+        distance(name_of(class), labels[place]).filter(|_| own_and_right_rows(class).1 == 0)
+    };
+    let mut shifts = BTreeMap::<i64, u64>::new();
+    for (&class, &(.., place)) in &heirs {
+        shift_of(class, place).inspect(|&shift| *shifts.entry(shift).or_default() += 1);
+    }
+    let is_shifted = |class, place| {
+        let classes = |shift| shifts.get(&shift).map_or(0, |it| *it);
+        shift_of(class, place)
+            .is_some_and(|it| classes(it) >= CLASSES_OF_A_SHIFT + 3 * classes(-it))
+    };
+    heirs.retain(|&class, &mut (rows, _, place)| {
+        let (own_rows, right) = own_and_right_rows(class);
         let has_moved = rows.min(own_rows) >= ROWS_OF_A_MOVE * (1 + 3 * right)
             && 2 * rows > fates[place].outcomes.rows;
-        has_moved || (right < rows && is_gone(name_of(class)))
+        has_moved || is_shifted(class, place) || (right < rows && is_gone(name_of(class)))
     });
     // Among many classes that are hard to tell apart, a few small ones seem to have moved by chance.
     let moved_rows: u64 = heirs.iter().filter(|it| !is_gone(name_of(*it.0))).map(|it| it.1.0).sum();
     let right_rows: u64 = fates.iter().map(|it| it.outcomes.both_right + it.outcomes.broken).sum();
     if RIGHT_ROWS_FOR_EACH_MOVED * moved_rows < right_rows {
-        heirs.retain(|&class, it| it.0 >= ROWS_OF_A_LONE_MOVE || is_gone(name_of(class)));
+        heirs.retain(|&class, it| {
+            it.0 >= ROWS_OF_A_LONE_MOVE || is_shifted(class, it.2) || is_gone(name_of(class))
+        });
     }
     for (class, &(rows, fixed, place)) in &heirs {
         let Fate { outcomes, freed_rows, .. } = &mut fates[place];
@@ -98,6 +119,13 @@ pub(super) fn why_a_map_may_be_missing(
          may have been to `{label}`; give the renames with --label-map",
         name_of(class)
     ))
+}
+
+/// The difference between two ids, which are the same but for the numbers in which they end.
+fn distance(from: &str, to: &str) -> Option<i64> {
+    let stem = from.trim_end_matches(|it: char| it.is_ascii_digit());
+    let number = |id: &str| id.strip_prefix(stem)?.parse::<u32>().ok().map(i64::from);
+    Some(number(to)? - number(from)?)
 }
 
 fn is_worse(fates: &[Fate], margin: f64) -> bool {
