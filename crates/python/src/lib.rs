@@ -48,7 +48,7 @@ fn check_address(name: std::path::PathBuf, may_be_in_s3: bool) -> PyResult<bool>
 /// Fails if `path` is inside a model, or another folder that rotamax keeps.
 #[pyfunction]
 fn check_output_place(py: Python, path: PathBuf) -> PyResult<()> {
-    py.detach(|| rotamax_model::check_output_place(&path)).map_err(exception)
+    task::on_path(py, &path, rotamax_model::check_output_place)
 }
 
 #[pyfunction]
@@ -77,7 +77,7 @@ fn vector_text(floats: &[u8]) -> String {
 /// Returns the pairs of a label map's file, as a JSON object.
 #[pyfunction]
 fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
-    let map = py.detach(|| rotamax_sources::read_label_map(&path)).map_err(exception)?;
+    let map = task::on_path(py, &path, rotamax_sources::read_label_map)?;
     Ok(to_json(&std::collections::BTreeMap::from_iter(map.pairs())))
 }
 

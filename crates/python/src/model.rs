@@ -21,7 +21,7 @@ use crate::{
     data::Matrix,
     exception,
     fork::ProcessLocal,
-    task::{Task, carry_on},
+    task::{Task, carry_on, on_path},
     to_json,
 };
 
@@ -67,9 +67,9 @@ type LabelPairs = std::collections::BTreeMap<String, String>;
 impl Model {
     #[new]
     fn new(py: Python, path: PathBuf, memory: Option<String>) -> PyResult<Self> {
-        if !py.detach(|| CompactModel::is_at(&path)).map_err(exception)? {
-            let model = py.detach(|| LocalModel::open(&path, parse_size(memory)?));
-            return Ok(Self(Home::Folder(Box::new(model.map_err(exception)?))));
+        if !on_path(py, &path, CompactModel::is_at)? {
+            let model = on_path(py, &path, |it| LocalModel::open(it, parse_size(memory)?))?;
+            return Ok(Self(Home::Folder(Box::new(model))));
         }
         if memory.is_some() {
             let problem = "memory applies only to a model's folder, not to a compact file";

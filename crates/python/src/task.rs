@@ -3,6 +3,7 @@
 
 use std::{
     cell::OnceCell,
+    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +13,7 @@ use std::{
 };
 
 use pyo3::prelude::*;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, address::in_s3};
 
 use crate::exception;
 
@@ -40,6 +41,7 @@ impl Task {
         on_progress: Option<&Py<PyAny>>,
         work: impl FnOnce(&Self) -> Result<T> + Send,
     ) -> PyResult<T> {
+        rotamax_sources::let_waits_be_interrupted(carry_on);
         let task = Arc::new(Self::default());
         let shared = task.clone();
         let pool = rayon::ThreadPoolBuilder::new()
@@ -96,4 +98,16 @@ impl Task {
 /// Calls [`Task::carry_on`] for the task that this thread belongs to.
 pub fn carry_on() -> Result<()> {
     CURRENT.with(|current| current.get().map_or(Ok(()), |task| task.carry_on()))
+}
+
+/// Runs brief work on `path` without the GIL. It is a [`Task`] only in a bucket, whose store may keep it waiting.
+pub fn on_path<T: Send>(
+    py: Python,
+    path: &Path,
+    work: impl FnOnce(&Path) -> Result<T> + Send,
+) -> PyResult<T> {
+    match in_s3(path) {
+        Some(_) => Task::run(py, 0, None, |_| work(path)),
+        None => py.detach(|| work(path)).map_err(exception),
+    }
 }

@@ -247,9 +247,14 @@ impl LastRead {
         let [first, longest] = RETRY_PAUSES;
         let last_pause = self.failure.filter(|_| self.stamp == stamp).map(|(_, pause)| pause);
         let shows_repairs = !matches!(stamp, Stamp::InBucket { objects: None, .. });
+        let doubled = |longest: Duration| last_pause.map_or(first, |pause| longest.min(2 * pause));
         let pause = error.map(|error| match error.kind {
+            // A store's refusal is of this kind too, and may end with no change to the objects.
+            ErrorKind::BadInput if matches!(stamp, Stamp::InBucket { objects: Some(_), .. }) => {
+                doubled(DAMAGED_PAUSE)
+            }
             ErrorKind::Damaged | ErrorKind::BadInput if shows_repairs => DAMAGED_PAUSE,
-            _ => last_pause.map_or(first, |pause| longest.min(2 * pause)),
+            _ => doubled(longest),
         });
         *self = Self { stamp, failure: pause.map(|pause| (now, pause)) };
     }

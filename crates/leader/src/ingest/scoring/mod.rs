@@ -149,6 +149,7 @@ impl Scoring {
             return Ok(None);
         }
         cluster.ingest_notes.note_ingesting();
+        self.steps.faults.is_scoring = progress.plan.is_some();
         if self.parts.is_none() {
             let admitted = progress.plan.clone();
             self.parts = self.plan(cluster, job, progress)?;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_sources::has_expired_credentials;
 
 use crate::{cluster::Cluster, retries::RetryLimit, tasks::Fault};
 
@@ -36,6 +37,8 @@ pub(crate) struct Faults {
     /// An admitted job has been promised that it fits, so it waits for memory and disk, and does
     /// not fail for lack of them.
     is_admitted: bool,
+    /// Whether it is a scoring job that has begun. Like an admitted job, it waits for new credentials.
+    pub is_scoring: bool,
     is_on_trial: bool,
     /// For a job on trial, its refusal in case a step has too little memory on every member.
     refusal_on_trial: Option<Error>,
@@ -58,6 +61,7 @@ impl Faults {
     pub fn new(is_admitted: bool) -> Self {
         Self {
             is_admitted,
+            is_scoring: false,
             is_on_trial: false,
             refusal_on_trial: None,
             least_memory_bytes: 1 << 20,
@@ -140,6 +144,14 @@ impl Faults {
     /// must fail.
     pub fn record(&mut self, cluster: &mut Cluster, fault: &Fault, faults: u32) -> Result<()> {
         let error = &fault.failure.error;
+        if (self.is_admitted || self.is_scoring)
+            && error.kind == ErrorKind::BadInput
+            && has_expired_credentials(error)
+        {
+            let fault =
+                Fault { node: fault.node.clone(), failure: Error::unavailable(error).into() };
+            return self.record(cluster, &fault, faults);
+        }
         tracing::warn!("an ingest step failed on {}: {error}", fault.node);
         cluster.members.blame(&fault.node, &fault.failure);
         if let Some(peer) = fault.failure.peer.clone().filter(|peer| *peer != fault.node) {

@@ -54,7 +54,23 @@ impl HttpService for CheckingClient {
         }
         let is_head = request.method() == "HEAD";
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+        let has = |header: &str| request.headers().contains_key(header);
+        // Unsigned requests may go to a plain web server, which has no listings and no error codes.
+        let expects_no_404 = has("authorization")
+            && !is_head
+            && (is_listing
+                || has("if-match")
+                || (matches!(request.method().as_str(), "PUT" | "POST")
+                    && !has("x-amz-copy-source")));
         let answer = self.0.send(request).await?;
+        if answer.status() == 404 && expects_no_404 {
+            let (head, body) = answer.into_parts();
+            let body = body.bytes().await?;
+            if body.is_empty() || text_in(&body, "Code").is_some() {
+                return Ok(HttpResponse::from_parts(head, body.into()));
+            }
+            return Err(Flaw::NotTheStore { has_served: self.0.has_served() }.into());
+        }
         if answer.status() == 301 {
             let region = answer.headers().get("x-amz-bucket-region");
             return Err(Flaw::Moved(region.and_then(|it| Some(it.to_str().ok()?.into()))).into());

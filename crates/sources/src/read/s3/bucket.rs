@@ -15,7 +15,6 @@ use futures::future::try_join_all;
 use object_store::{
     Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
     aws::AmazonS3,
-    list::{PaginatedListOptions, PaginatedListStore},
     multipart::{MultipartStore, PartId},
     path::Path,
 };
@@ -28,7 +27,7 @@ use super::{
     failure::{Cause, Failure, source_of, status_of},
     flaw::Flaw,
     listing::every_key,
-    object::describe,
+    object::{describe, is_any_listed},
 };
 
 /// A larger file is sent in parts of this size, or in [`MOST_PARTS`] larger ones.
@@ -69,23 +68,7 @@ pub fn names_under(folder: &str) -> Result<Vec<String>> {
 /// Whether any object's address is seen to begin with `prefix`. None is in a store that refuses the listing.
 pub fn has_key_starting(prefix: &str) -> Result<bool> {
     let (_, bucket, key) = resolve(prefix)?;
-    let mut page_token = None;
-    loop {
-        let options = PaginatedListOptions { page_token, max_keys: Some(1), ..Default::default() };
-        let answer = ask(|| {
-            let (bucket, key, options) = (bucket.clone(), key.to_owned(), options.clone());
-            async move { bucket.list_paginated(Some(&key), options).await }
-        });
-        page_token = match answer {
-            Ok(page) if !page.result.objects.is_empty() => return Ok(true),
-            Ok(page) => page.page_token.filter(|token| !token.is_empty()),
-            Err(Failure { cause: Cause::Missing | Cause::Refused | Cause::Faulty, .. }) => None,
-            Err(failure) => return Err(failure.error.at(prefix)),
-        };
-        if page_token.is_none() || page_token == options.page_token {
-            return Ok(false);
-        }
-    }
+    is_any_listed(&bucket, key).map_err(|error| error.at(prefix))
 }
 
 impl Key {

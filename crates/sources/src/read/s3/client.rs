@@ -32,6 +32,10 @@ const BACKOFF: Duration = Duration::from_millis(50);
 /// full.
 const THREADS: usize = 2;
 const STACK_BYTES: usize = 512 << 10;
+/// No shorter wait is interrupted, so that interrupted work can still clean up in a store that answers.
+const UNBROKEN_WAIT: Duration = Duration::from_secs(1);
+
+static CARRY_ON: OnceLock<fn() -> Result<()>> = OnceLock::new();
 
 /// The threads and connections through which one process reaches S3.
 pub(super) struct Connections {
@@ -127,7 +131,10 @@ pub(super) fn ask<
             Some(Cause::Passing)
                 if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
             {
-                crate::read::reading_thread::while_waiting(|| thread::sleep(pause));
+                wait_for(async move {
+                    tokio::time::sleep(pause).await;
+                    Ok(())
+                })?;
                 pause = longest_pause.min(2 * pause);
             }
             _ => return answer,
@@ -143,8 +150,25 @@ pub(super) fn wait_for<T: Send + 'static>(
     let (sender, receiver) = mpsc::sync_channel(1);
     let runtime = Connections::of_this_process().runtime.as_ref();
     let runtime = runtime.map_err(|error| failure(Error::unavailable(error)))?;
-    runtime.spawn(async move { sender.send(work.await).is_ok() });
-    let stopped =
-        |_| failure(Error::unavailable("the S3 client stopped before it answered a request"));
-    Ok(crate::read::reading_thread::while_waiting(|| receiver.recv()).map_err(stopped)??)
+    let request = runtime.spawn(async move { sender.send(work.await).is_ok() });
+    let error = loop {
+        match crate::read::reading_thread::while_waiting(|| receiver.recv_timeout(UNBROKEN_WAIT)) {
+            Ok(answer) => return Ok(answer?),
+            Err(mpsc::RecvTimeoutError::Disconnected) => {
+                break Error::unavailable("the S3 client stopped before it answered a request");
+            }
+            Err(mpsc::RecvTimeoutError::Timeout) => {
+                if let Some(Err(error)) = CARRY_ON.get().map(|carry_on| carry_on()) {
+                    break error;
+                }
+            }
+        }
+    };
+    request.abort();
+    Err(failure(error))
+}
+
+/// Has every thread that waits long for a store call `carry_on` now and then, and stop if that fails.
+pub fn let_waits_be_interrupted(carry_on: fn() -> Result<()>) {
+    CARRY_ON.get_or_init(|| carry_on);
 }

@@ -36,6 +36,7 @@ const FAULTY_ANSWERS: [&str; 5] = [
     "non-partial response",
     "Content-Range header",
 ];
+const RENEW: &str = "; renew the credentials";
 
 /// Why a request has failed.
 pub(super) struct Failure {
@@ -69,6 +70,9 @@ impl From<object_store::Error> for Failure {
         let (error, cause) = match (source_of::<Flaw>(&error), status_of(&error)) {
             (Some(flaw @ Flaw::Moved(_)), _) => (Error::bad_input(flaw), Cause::Other),
             (Some(Flaw::Faulty(_)), _) => (Error::unavailable(error), Cause::Faulty),
+            (Some(Flaw::NotTheStore { has_served: true }), _) => {
+                (Error::unavailable(error), Cause::Passing)
+            }
             (Some(_), _) => (Error::unavailable(error), Cause::Other),
             (None, Some(status)) => sort_answer(status, &error),
             (None, None) => (Error::unavailable(&error), sort_lack_of_answer(&error)),
@@ -121,6 +125,7 @@ pub(super) fn status_of(error: &object_store::Error) -> Option<u16> {
 fn refusal(status: u16, code: &str, message: &str) -> Error {
     let advice = match code {
         "InvalidObjectState" => "; restore the object from its archive first",
+        "ExpiredToken" | "TokenRefreshRequired" => RENEW,
         "" | "AccessDenied" => "; check the credentials, and what their policy allows",
         "InvalidAccessKeyId" | "SignatureDoesNotMatch" => {
             "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
@@ -132,6 +137,11 @@ fn refusal(status: u16, code: &str, message: &str) -> Error {
         (_, "") => format!("the store refuses, with status {status}"),
         _ => format!("the store refuses, with {code} ({}){advice}", message.trim_end_matches('.')),
     })
+}
+
+/// Whether a store has refused credentials that have expired, and which may yet be renewed.
+pub fn has_expired_credentials(error: &Error) -> bool {
+    error.message.ends_with(RENEW)
 }
 
 pub(super) fn changed() -> Error {

@@ -13,6 +13,9 @@ pub enum Flaw {
     /// The store has never answered this process, so its address may be wrong.
     #[error(transparent)]
     NeverReached(HttpError),
+    /// A gateway answers so while the store behind it restarts.
+    #[error("the endpoint has answered 404, and not as an S3 store does")]
+    NotTheStore { has_served: bool },
     #[error("the request has failed, and may not be repeated")]
     NotRepeated,
 }

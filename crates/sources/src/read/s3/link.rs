@@ -32,6 +32,7 @@ pub(super) struct Link {
     usual: HttpClient,
     slow: Mutex<Option<SlowWrites>>,
     has_answered: AtomicBool,
+    has_served: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -44,7 +45,13 @@ struct SlowWrites {
 impl Link {
     pub fn new(options: ClientOptions) -> object_store::Result<Self> {
         let usual = ReqwestConnector::default().connect(&options)?;
-        Ok(Self { options, usual, slow: Mutex::default(), has_answered: AtomicBool::default() })
+        let (slow, has_answered, has_served) = Default::default();
+        Ok(Self { options, usual, slow, has_answered, has_served })
+    }
+
+    /// Whether any request has succeeded.
+    pub fn has_served(&self) -> bool {
+        self.has_served.load(Ordering::Relaxed)
     }
 
     pub async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -57,6 +64,7 @@ impl Link {
         match answer {
             Ok(answer) => {
                 self.has_answered.store(true, Ordering::Relaxed);
+                self.has_served.fetch_or(answer.status().is_success(), Ordering::Relaxed);
                 slow().take_if(|it| is_write && bytes >= it.bytes && took < USUAL_LIMIT / 2);
                 Ok(answer)
             }

@@ -8,7 +8,11 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use futures::{TryStreamExt, stream::BoxStream};
-use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, aws::AmazonS3};
+use object_store::{
+    GetOptions, GetResult, ObjectMeta, ObjectStore,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+};
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
@@ -47,6 +51,27 @@ pub(super) fn describe(bucket: &Arc<AmazonS3>, key: &str) -> Result<ObjectMeta, 
     }
 }
 
+/// Whether a listing shows any key that begins with `key`.
+pub(super) fn is_any_listed(bucket: &Arc<AmazonS3>, key: &str) -> Result<bool> {
+    let mut page_token = None;
+    loop {
+        let options = PaginatedListOptions { page_token, max_keys: Some(1), ..Default::default() };
+        let answer = ask(|| {
+            let (bucket, key, options) = (bucket.clone(), key.to_owned(), options.clone());
+            async move { bucket.list_paginated(Some(&key), options).await }
+        });
+        page_token = match answer {
+            Ok(page) if !page.result.objects.is_empty() => return Ok(true),
+            Ok(page) => page.page_token.filter(|token| !token.is_empty()),
+            Err(Failure { cause: Cause::Missing | Cause::Refused | Cause::Faulty, .. }) => None,
+            Err(failure) => return Err(failure.error),
+        };
+        if page_token.is_none() || page_token == options.page_token {
+            return Ok(false);
+        }
+    }
+}
+
 /// One version of an object. Reading fails if the object has been replaced since it was opened.
 #[derive(Clone)]
 pub struct Object {
@@ -58,8 +83,16 @@ impl Object {
     /// Asks for the version that is at `address` now.
     pub fn open(address: &str) -> Result<Self> {
         let (_, bucket, key) = resolve(address)?;
-        let about = describe(&bucket, key).map_err(|failure| failure.error.at(address))?;
-        Ok(Self { bucket, about })
+        let about = match describe(&bucket, key) {
+            // A gateway's 404 to `HEAD` looks like the store's own.
+            Err(Failure { cause: Cause::Missing, .. })
+                if is_any_listed(&bucket, key).map_err(|it| it.at(address))? =>
+            {
+                describe(&bucket, key)
+            }
+            about => about,
+        };
+        Ok(Self { bucket, about: about.map_err(|failure| failure.error.at(address))? })
     }
 
     /// Returns its size in bytes.
