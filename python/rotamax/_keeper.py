@@ -1,6 +1,7 @@
 """The code that runs on Ray's machines: a `Keeper` actor for each node and each etcd member."""
 
 import fcntl
+import json
 import os
 import random
 import shutil
@@ -28,6 +29,7 @@ _RESTART_SECONDS = 0.5, 10.0
 _CHECK_SECONDS, _CHECKS_BEFORE_A_SWEEP = 1.0, 5
 _STOP_SECONDS = 20
 _LOCK_FILE = "keeper.lock"
+PLACE_FILE = "place.json"
 
 
 @dataclass(frozen=True)
@@ -64,12 +66,16 @@ class Run:
     name: str
     token: Any
     """A reference to an object of that program's. Ray drops the object when the program ends."""
+    owner: str
+    """Ray's id of that program's machine."""
+    nodes: int
 
 
 class Sweeper:
     """Deletes a run's folders on one machine if its program ends without doing so.
 
-    Keepers cannot, because Ray kills them with the program. A sweeper is detached from it.
+    Keepers cannot, because Ray kills them with the program. A sweeper is detached from it. If the
+    program's machine has gone too, nobody has ended the program, and the folders stay.
     """
 
     def __init__(self, parent: Path, run: Run) -> None:
@@ -80,7 +86,7 @@ class Sweeper:
         """Returns the run's sweeper on this machine, and starts it if there is none."""
         machine = ray.get_runtime_context().get_node_id()
         sweeper: Any = ray.remote(cls).options(
-            name=f"sweeper-{machine}",
+            name=f"sweeper-{machine}-{run.owner}",
             namespace=run.name,
             get_if_exists=True,
             lifetime="detached",
@@ -95,14 +101,30 @@ class Sweeper:
         while checks < _CHECKS_BEFORE_A_SWEEP:
             time.sleep(_CHECK_SECONDS)
             # A fault of the network can look like the program's end, but it does not end a keeper.
-            checks = checks + 1 if _has_ended(run) and not _has_keeper(parent, run) else 0
-        for folder in (it for each in parents for it in each.glob(f"{run.name}-*")):
-            shutil.rmtree(folder, ignore_errors=True)
+            checks = checks + 1 if _has_ended(run) and not has_keeper(parent, run.name) else 0
+        if _answers(run.owner):
+            for folder in (it for each in parents for it in each.glob(f"{run.name}-*")):
+                shutil.rmtree(folder, ignore_errors=True)
         os._exit(0)
 
 
-def _has_keeper(parent: Path, run: Run, address: str = "*") -> bool:
-    for path in parent.glob(f"{run.name}-*-{address}/{_LOCK_FILE}"):
+def parent_folder(root: str | None) -> Path:
+    """Returns the folder in which this machine keeps those of its processes."""
+    return Path(root or tempfile.gettempdir())
+
+
+def write_place(folder: Path, place: dict[str, Any]) -> None:
+    """Saves what a later program needs in order to take the folder over."""
+    with (folder / f"{PLACE_FILE}.new").open("w") as draft:
+        json.dump(place, draft)
+        draft.flush()
+        os.fsync(draft)
+    os.replace(draft.name, folder / PLACE_FILE)
+
+
+def has_keeper(parent: Path, run: str, address: str = "*") -> bool:
+    """Whether a keeper is using one of the run's folders."""
+    for path in parent.glob(f"{run}-*-{address}/{_LOCK_FILE}"):
         try:
             with path.open() as file:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -118,6 +140,17 @@ def _has_ended(run: Run) -> bool:
         # Nothing else shows that the files are no longer wanted.
         return isinstance(error, ray.exceptions.OwnerDiedError)
     return False
+
+
+def _answers(machine: str) -> bool:
+    """Whether a machine still runs tasks. Ray lists a dead one as alive for some time."""
+    there = NodeAffinitySchedulingStrategy(machine, soft=False)
+    try:
+        task = ray.remote(lambda: None).options(num_cpus=0, scheduling_strategy=there)
+        ray.get(task.remote(), timeout=60)
+    except ray.exceptions.RayError:
+        return False
+    return True
 
 
 class Keeper:
@@ -143,7 +176,7 @@ class Keeper:
 
     def start(self, process: Process) -> None:
         """Starts the process, with the files that it has on this machine."""
-        address, parent = ray.util.get_node_ip_address(), Path(self._root or tempfile.gettempdir())
+        address, parent = ray.util.get_node_ip_address(), parent_folder(self._root)
         self._sweeper = Sweeper.on_this_machine(parent.absolute(), self._run)
         self._folder = parent / f"{self._run.name}-{process.name}-{address}"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -151,6 +184,10 @@ class Keeper:
         fcntl.flock(self._in_use, fcntl.LOCK_SH)
         for name, content in self._credentials.items():
             (self._folder / name).write_bytes(content)
+        place = {"run": self._run.name, "owner": self._run.owner, "nodes": self._run.nodes}
+        write_place(
+            self._folder, place | {"node": process.name, "address": address, "port": process.port}
+        )
         folders = "--dir", str(self._folder / "state"), "--credentials", str(self._folder)
         self._command = tethered([*process.command_at(address), *folders], process.memory_bytes)
         self._lock, self._stopping = threading.Lock(), threading.Event()
@@ -215,7 +252,7 @@ class Keeper:
         """Ends the process and deletes its folder."""
         self.halt()
         shutil.rmtree(self._folder, ignore_errors=True)
-        if not _has_keeper(self._folder.parent, self._run, ray.util.get_node_ip_address()):
+        if not has_keeper(self._folder.parent, self._run.name, ray.util.get_node_ip_address()):
             ray.kill(self._sweeper)
 
 

@@ -13,17 +13,25 @@ import weakref
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import cycle, islice
+from itertools import count, cycle, islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from . import _native, errors
+from . import _native, _orphans, errors
 from .__main__ import PROGRAM
 from ._client import Client
-from ._keeper import Keeper, Process, Run, endpoint, free_ports, pinned_to, stop_all
+from ._keeper import (
+    Keeper,
+    Process,
+    Run,
+    endpoint,
+    free_ports,
+    pinned_to,
+    stop_all,
+)
 from ._supervisor import Node, Supervisor
 
 __all__ = ["RayClient", "start"]
@@ -100,6 +108,9 @@ def start(
 ) -> RayClient:
     """Starts three etcd members and some nodes, and returns once they are all up.
 
+    If an earlier program went with Ray's head or with its own machine, and left its nodes' files in
+    `folder`, the new cluster has that program's jobs.
+
     memory
         Each node's hard memory budget, such as "8GiB". It is reserved from Ray.
     nodes
@@ -130,17 +141,21 @@ def start(
         )
     member_homes = list(islice(cycle({m.address: m for m in machines}.values()), _MEMBERS))
     [caller] = (it for it in machines if it.id == ray.get_runtime_context().get_node_id())
-    ports = _ports(member_homes + node_homes + [caller] * _RELAY_PORTS)
+    addresses = {machine.id: machine.address for machine in machines}
+    left = _orphans.take_over(folder, addresses, [it.address for it in node_homes], caller.id)
+    ports = _ports(member_homes + node_homes + [caller] * _RELAY_PORTS, [it.port for it in left])
     relay = [(caller, next(ports[caller.address])) for _ in range(_RELAY_PORTS)]
     members = [(home, next(ports[home.address])) for home in member_homes]
-    node_places = [(home, next(ports[home.address])) for home in node_homes]
+    node_places = _node_places(node_homes, left, ports)
 
     etcd = "--etcd", _endpoints(members)
     arguments = ["node", *etcd, f"--memory={memory_bytes}"]
     arguments += [f"--data-root={root}" for root in data_roots]
     arguments += [f"--{key.replace('_', '-')}={v}" for key, v in (node_options or {}).items()]
-    run = Run(f"rotamax-{secrets.token_hex(6)}", ray.put(None))
-    here = _credentials(run, *etcd, "--nodes", _endpoints(node_places[:_NODES_FOR_CLIENTS] + relay))
+    run_name = left[0].run if left else f"rotamax-{secrets.token_hex(6)}"
+    run = Run(run_name, ray.put(None), caller.id, len(node_places))
+    listed = [place[1:] for place in node_places[:_NODES_FOR_CLIENTS]] + relay
+    here = _credentials(run, *etcd, "--nodes", _endpoints(listed))
     client = RayClient(here, keepers := [])
 
     def read(files: Sequence[str]) -> dict[str, bytes]:
@@ -157,10 +172,10 @@ def start(
             keys = read(_MEMBER_CREDENTIALS)
             launch(Keeper, folder, run, keys, member, **pinned_to(home.address))
         sharing, wanted = Counter(node_homes), []
-        for number, (home, port) in enumerate(node_places):
+        for name, home, port in node_places:
             cpus = threads or max(home.cpus // sharing[home], 1)
             own = [*arguments, f"--threads={cpus}"]
-            node = Process(f"node-{number}", port, own, memory_bytes, simulated_hosts)
+            node = Process(name, port, own, memory_bytes, simulated_hosts)
             wanted.append(Node(node, cpus, home.address, home.id))
         supervisor = launch(
             Supervisor,
@@ -174,8 +189,12 @@ def start(
             num_cpus=0,
             scheduling_strategy=NodeAffinitySchedulingStrategy(caller.id, soft=False),
         )
+        if left:
+            _orphans.recover(left, here, timeout_seconds)
         client._wait_for_nodes(supervisor, len(wanted), timeout_seconds)
     except BaseException:
+        if left:
+            _orphans.give_back(folder, left, set(addresses.values()), keepers)
         client.stop()
         raise
     return client
@@ -193,10 +212,27 @@ def _machines() -> list[_Machine]:
     ]
 
 
-def _ports(homes: list[_Machine]) -> dict[str, Iterator[int]]:
+def _node_places(
+    homes: list[_Machine], left: list[_orphans.NodeFolder], ports: dict[str, Iterator[int]]
+) -> list[tuple[str, _Machine, int]]:
+    """Gives each node a name and a port. One that takes a folder over keeps those that it had."""
+    taken = {folder.node for folder in left}
+    names = (name for number in count() if (name := f"node-{number}") not in taken)
+    places, unplaced = [], list(left)
+    for home in homes:
+        if folder := next((it for it in unplaced if it.address == home.address), None):
+            unplaced.remove(folder)
+            places.append((folder.node, home, folder.port))
+        else:
+            places.append((next(names), home, next(ports[home.address])))
+    return places
+
+
+def _ports(homes: list[_Machine], taken: list[int]) -> dict[str, Iterator[int]]:
     """Finds, for each machine's address, a free port for each process that will be there."""
-    counts, find = Counter(home.address for home in homes), ray.remote(free_ports)
-    asked = {at: find.options(**pinned_to(at)).remote(count) for at, count in counts.items()}
+    counts = Counter(home.address for home in homes)
+    find: Any = ray.remote(free_ports)
+    asked = {at: find.options(**pinned_to(at)).remote(counts[at], taken) for at in counts}
     return {address: iter(ray.get(ports)) for address, ports in asked.items()}
 
 
