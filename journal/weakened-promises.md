@@ -28,7 +28,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | JB13: stalled after 6 seconds | Manual | `TIMEOUTS_BEFORE_STALLED` is 2. `a_job_that_cannot_move_is_shown_as_stalled_until_it_can`. |
 | QU9: a reader may pause for four minutes | Manual | `LONGEST_READER_PAUSE` and `READ_PIN_TIME` have the former figures. |
 | US2: an event shares its change's transaction | Manual | `a_change_and_its_event_share_a_transaction_and_then_every_node_is_told`. |
-| SV9: nothing is rebuilt for a failed job, or for a parent whose job is gone | Open for the first, inherent for the second | A failed job keeps its data, so its last epoch could be computed again. A deleted parent's data has gone at its owner's request. |
+| SV9: nothing is rebuilt for a failed job, or for a parent whose job is gone | Fixed for the first, inherent for the second | [A failed job's last epoch is computed again](bugs/failed-job-is-not-rebuilt.md). A deleted parent's data has gone at its owner's request. |
 | Rounding is no longer within a thousandth | Open | Text and tables are rounded to 127 steps of a row's largest value, and vectors to bytes. That was done for speed, and no bound has taken the old one's place. |
 | `balanced` makes classes count only "about" equally | Open | The default recipe shifts scores, and only `--exact` weights the rows. `--help` now says what the manual does. |
 
@@ -49,7 +49,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | A short warm start learns new rows less well | Open | The loss no longer adds up along a chain, but each short job has it. |
 | Disk to read the files again is not always reserved | Open | The job is warned, and can then stall, but [no later job takes that room](bugs/lost-data-is-read-again-for-ever.md). |
 | An upgrade fails a partly trained job, and old jobs' losses are not rebuilt | Open | A release could keep the former recipes. It keeps only one. |
-| A new archive lacks the dropped models | Open | They could be copied while the old archive can be read. |
+| A new archive lacks the dropped models | Fixed | [They are copied from the former archive](bugs/new-archive-lacks-the-dropped-models.md). Those of deleted jobs are not. |
 | A node may end undrained after SIGTERM | Inherent if the others have no room, and otherwise open | The copies then have nowhere to go. But a node also gives up if it has no leader, and could wait for as long as its notice lasts. |
 | A drain moves no etcd member | Open | Members are replaced by hand. |
 | DA22: numbers that vary little hardly count | Open | Each could be scaled by itself, as number columns are. |
@@ -108,7 +108,7 @@ CV8, CV9, CV16, CV25 and the limit on US8 are back in the table of docs/known-is
 | A recovery undoes changes from when under two machines could write | Fixed for revocations, and otherwise open | [`user revoke` fails then](bugs/revoke-returns-before-it-holds.md). Only deletions need to go on, so `keep`, a policy and a submission could fail too, in place of a warning. |
 | A restored backup readmits revoked users | Fixed while any later copy of the credentials is left | [Revocations are noted among the credentials](bugs/restored-backup-readmits-revoked-users.md). Without any, nothing knows of them, and only suspending every user would help. |
 | Deleting a job before it is archived loses its model | Fixed | [`delete` waits for the archive](bugs/delete-loses-model-that-awaits-archive.md). |
-| The death of Ray's head deletes the cluster's files | Open | The files could stay for the next `start`. |
+| The death of Ray's head deletes the cluster's files | Fixed | [The next `start` takes them over](bugs/death-of-rays-head-loses-the-cluster.md). |
 | Every user can read every job, and any file under a data root | Open | There are no rights for each user. `--data-readers admins` closes the second. |
 | A node that is cut off serves a revoked user for a minute | Fixed | [`user revoke` waits for that minute](bugs/revoke-returns-before-it-holds.md). |
 | `cluster up` without roots lets admins read and write anywhere | Open | It could have no roots by default. |

@@ -9,6 +9,6 @@ for the process to end.
 
 **Tests.** The case of this name.
 
-**Cost.** A mount that begins to hang in the middle of a write still takes the ten minutes.
+**Cost.** None. A mount that begins to hang later has [an entry of its own](mount-that-hangs-in-a-write-stalls-a-wait.md).
 
 **Found by:** reading the code.

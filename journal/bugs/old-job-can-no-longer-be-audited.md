@@ -8,7 +8,7 @@
 
 **The fix.** A job of an earlier recipe is exported with its stored bytes, and with its release's version. A model without limits has them cut out of the stored header, whose version stays. The programs of 0.3.0, 0.4.0 and 0.5.0 passed all 17 such exports that were tried: text, tables, warm starts, `--exact` and vectors.
 
-**What remains.** A folder that 0.6.0 has already written for an earlier job keeps its form. See [that bug](model-that-was-exported-after-an-upgrade-cannot-be-audited.md).
+**What remains.** A folder that 0.6.0 has already written for an earlier job keeps its form until it is copied. See [that bug](model-that-was-exported-after-an-upgrade-cannot-be-audited.md).
 
 **The test.** `test_old_jobs_are_exported_as_their_release_can_audit_them` compares each file with the checksum of the release's own export.
 

@@ -7,7 +7,7 @@ with.
 
 **Fix.** A leader gives it the first job's record of the files.
 
-**Test.** The tester's script needs the program of 0.7.0, and was run by hand.
+**Test.** `the_rows_of_an_earlier_releases_job_with_data_of_are_a_cache_too`.
 
 **Cost.** If the first job has gone, the rows stay until this one is deleted or expires.
 

@@ -140,6 +140,14 @@ def test_old_jobs_are_exported_as_their_release_can_audit_them(cluster: OldClust
     check_exports(cluster, "exports.json")
 
 
+def test_an_old_job_and_its_export_give_one_compact_file(cluster: OldCluster) -> None:
+    cluster.upgrade()
+    cluster.run("export", "adopted", "--out", "export")
+    cluster.run("compact", "adopted", "--out", "job.rmx")
+    run("compact", "export", "--out", "folder.rmx")
+    assert Path("job.rmx").read_bytes() == Path("folder.rmx").read_bytes()
+
+
 def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> None:
     cluster.upgrade()
     same = ["data/train.csv", *TABLE, "--validation", "data/test.csv", "--epochs", 3]

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from known_issues import known_issue, symptom
 from known_issues.clusters import ROOT, attempt, run
 
 import rotamax
@@ -124,14 +123,24 @@ def test_a_model_of_vectors_that_the_release_before_had_stored_opens() -> None:
         assert run("evaluate", model, "data/test-vectors.jsonl")["top5"] > 0.9
 
 
-@known_issue("model-that-was-exported-after-an-upgrade-cannot-be-audited")
 @pytest.mark.parametrize("models", ["0.6.0"], indirect=True)
 def test_a_later_export_of_an_earlier_job_is_turned_back() -> None:
     unpack("upgraded.tar.xz")
     rotamax.Model.load("upgraded/dense").save("again")
     manifest = json.loads(Path("again/manifest.json").read_text())
-    assert manifest["config"]["recipe"] == 7
-    symptom(manifest["format"] > 5, "release 0.5.0 reads only up to format 5")
+    own = json.loads((RELEASE / "../0.5.0/answers/archived-exports.json").read_text())["dense"]
+    assert own["manifest"].items() <= manifest.items()
+    unpack("../0.5.0/archive.tar.xz", "archive")
+    (original,) = Path("archive/dense").glob("2*")
+    assert Path("again/schedule.bin").read_bytes() == (original / "schedule.bin").read_bytes()
+
+    def catalogue(folder: Path) -> tuple[bytes, object, bytes]:
+        """Its mark and version, its options, whose order may differ, and all the rest."""
+        stored = (folder / "catalogue.bin").read_bytes()
+        end = 21 + (stored[19] & 127) + (stored[20] << 7)
+        return stored[:19], json.loads(stored[21:end]), stored[end:]
+
+    assert catalogue(Path("again")) == catalogue(original)
 
 
 def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None:

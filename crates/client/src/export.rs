@@ -12,7 +12,7 @@ use rotamax_model::{BlockSpool, CatalogueWriter, Manifest, ModelWriter, Parts};
 use crate::{StoredModel, normalizers::read_normalizers};
 
 /// The memory for class blocks on their way to the disk, and as much again for normalizers.
-const IN_FLIGHT_BYTES: u64 = 256 << 20;
+pub(crate) const IN_FLIGHT_BYTES: u64 = 256 << 20;
 const MOST_IN_FLIGHT: u64 = 12;
 /// How many epochs' normalizers are fetched side by side.
 const EPOCHS_IN_FLIGHT: usize = 4;

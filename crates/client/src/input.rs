@@ -144,6 +144,18 @@ impl Input {
         Ok(tables.into_iter().map(|bytes| Self::from_bytes(&name, bytes)).chain(blocks).collect())
     }
 
+    /// The same for a warm start's parent, which the cluster must be able to write to its archive. If those
+    /// pieces do not give its folder, its packed files follow them.
+    pub(crate) fn of_parent(folder: &Arc<Folder>) -> Result<Vec<Self>> {
+        let (name, mut pieces) = (folder.path().display().to_string(), Self::of_model(folder)?);
+        if rotamax_algorithm::Schedule::from_bytes(&folder.schedule_for_child()?).is_err() {
+            pieces.extend(
+                rotamax_model::pack(folder)?.into_iter().map(|it| Self::from_bytes(&name, it)),
+            );
+        }
+        Ok(pieces)
+    }
+
     fn of_piece(mut piece: Piece, is_text: bool) -> Result<Self> {
         if piece.bytes > 0 {
             return Ok(Self {

@@ -7,7 +7,6 @@ use rotamax_algorithm::{Layout, Schedule, fingerprint};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 use rotamax_model::Provenance;
-use rotamax_wire::JobId;
 
 use crate::{Client, ModelName, read_pin::ReadPin};
 
@@ -37,12 +36,7 @@ impl Client {
         self.open_pinned(ReadPin::take(self, name).await?).await
     }
 
-    /// Does the same for the model that this job started from. It has no normalizers.
-    pub async fn stored_parent(&self, job: JobId) -> Result<StoredModel> {
-        self.open_pinned(ReadPin::on_parent(self, job).await?).await
-    }
-
-    async fn open_pinned(&self, read_pin: ReadPin) -> Result<StoredModel> {
+    pub(crate) async fn open_pinned(&self, read_pin: ReadPin) -> Result<StoredModel> {
         let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
         let has_limits = read_pin.view().config.has_limits();
         let has_earlier_data = read_pin.view().has_earlier_data;

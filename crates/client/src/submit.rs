@@ -111,7 +111,7 @@ impl Client {
         }
         if let Some(folder) = job.parent_folder.clone() {
             job.start_from(folder.manifest().provenance.fingerprint, folder.path().display())?;
-            parent_inputs = self.runtime.blocking(move || Input::of_model(&folder)).await?;
+            parent_inputs = self.runtime.blocking(move || Input::of_parent(&folder)).await?;
         }
         let key = job.key.unwrap_or_else(|| self.runtime.random());
         let nonce = self.runtime.random();

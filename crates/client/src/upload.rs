@@ -9,7 +9,6 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use rotamax_algorithm::{RECIPE, Schedule};
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_features::ReadingNeeds;
 use rotamax_model::Folder;
@@ -376,18 +375,18 @@ impl<'a> Upload<'a> {
 /// Describes a model whose [pieces](Input::of_model) have become these objects.
 fn record_of(folder: &Folder, objects: &[Object]) -> ParentRecord {
     let entries = &folder.manifest().class_blocks;
-    let (tables, blocks) = objects.split_at(objects.len() - entries.len());
-    let (&schedule, catalogue) = tables.split_last().expect("a model has a schedule");
+    let (catalogue, rest) = objects.split_at(folder.catalogue().part_count());
+    let (&schedule, rest) = rest.split_first().expect("a model has a schedule");
+    let (blocks, packed_files) = rest.split_at(entries.len());
     let rotamax_model::Provenance { config, data_hash, .. } = &folder.manifest().provenance;
     let losses = folder.manifest().losses.clone();
     let origin = ParentOrigin { config: config.clone(), data_hash: *data_hash, losses };
-    let has_own_schedule = config.recipe == RECIPE
-        || folder.schedule_for_child().is_ok_and(|it| Schedule::from_bytes(&it).is_ok());
     ParentRecord {
         catalogue: catalogue.into(),
         catalogue_digest: folder.manifest().catalogue_digest,
         ignores_limits: false,
-        origin: has_own_schedule.then_some(origin.into()),
+        origin: Some(origin.into()),
+        packed_files: packed_files.into(),
         schedule,
         blocks: blocks.into(),
         shape: folder.catalogue().shape(),

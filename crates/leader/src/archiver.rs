@@ -43,6 +43,7 @@ struct Attempts {
     not_before: Duration,
     /// How many tasks were ended for taking too long.
     timeouts: u32,
+    failures: u32,
 }
 
 struct Running {
@@ -154,6 +155,7 @@ impl Attempts {
     ) -> Option<Running> {
         let node = nodes.choose(cluster, self.writer.as_ref().map(|it| &it.0))?;
         let task = job.archive_task(cluster, self.writer.is_none(), record)?;
+        let task = Archive { failures: self.failures, ..task };
         let (address, task) = (task.address.clone(), cluster.start(&node, task, 0));
         nodes.busy.push(node.clone());
         Some(Running { task, node, address, began: cluster.now })
@@ -169,6 +171,7 @@ impl Attempts {
             Err(failure) => failure,
         };
         job.note_archive_error(&error);
+        self.failures = self.failures.saturating_add(1);
         nodes.failed_at.retain(|node, _| cluster.members.get(node).is_some());
         nodes.failed_at.insert(culprit, cluster.now);
         self.pause = (2 * self.pause).clamp(PAUSES[0], PAUSES[1]);
@@ -189,14 +192,12 @@ impl Attempts {
         let failure = |error: Error| (error.at(node), node.clone());
         let writer = self.writer.as_ref().map_or(node, |it| &it.0);
         match cluster.tasks.poll(task).map_err(|fault| failure(fault.failure.error))? {
-            Some(Opened::Here | Opened::InFormer)
-                if self.writer.is_none() && !is_one_machine(cluster) =>
-            {
+            Some(Opened::Here) if self.writer.is_none() && !is_one_machine(cluster) => {
                 (self.writer, self.running) = (Some((node.clone(), cluster.now)), None);
             }
-            Some(opened @ (Opened::Here | Opened::InFormer)) => {
+            Some(Opened::Here) => {
                 nodes.failed_at.retain(|it, _| it != node && it != writer);
-                job.note_archived(cluster, address.clone(), opened == Opened::Here);
+                job.note_archived(cluster, address.clone());
                 return Ok(true);
             }
             Some(Opened::Nowhere) if self.writer.is_none() => {

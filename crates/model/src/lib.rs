@@ -49,7 +49,7 @@ pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, Manifest, ModelWriter,
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
-    UnloadedFolder, set_remains_aside, version_in_bucket,
+    UnloadedFolder, Unpacker, pack, set_remains_aside, version_in_bucket,
 };
 pub use inherit::Inheritance;
 pub use local::{LocalModel, default_memory};

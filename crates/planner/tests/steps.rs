@@ -9,6 +9,7 @@ use rotamax_wire::{Measured, Object, record::ParentRecord};
 fn making_a_warm_starts_schedule_has_room_to_match_the_features() {
     let (shape, object) = (Shape::new(1_000_000, 50_000_000, 8_000_000, 10), Object::of(b"small"));
     let parent = ParentRecord {
+        packed_files: Vec::new(),
         catalogue: vec![object],
         catalogue_digest: None,
         ignores_limits: false,

@@ -338,6 +338,9 @@ pub struct Progress {
     /// a node waits for one, even if that member has been forgotten.
     #[serde(default)]
     pub admitted_memory_bytes: u64,
+    /// Whether an earlier release had admitted it. It is measured again, but keeps its input and its quota.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_admitted_earlier: bool,
     /// Whether the job has left the queue, and so has its disk reserved.
     pub started: bool,
     /// Whether a user has stopped the job.
@@ -538,10 +541,13 @@ pub struct ParentRecord {
     /// Whether `catalogue` is its data's, and has limits that the model itself does not.
     #[serde(default)]
     pub ignores_limits: bool,
-    /// What the model's manifest needs when it is written as a folder again. It is missing for a scoring job's models, for a
-    /// folder that is too old for that, and in the records of releases before 0.7.0.
+    /// What the model's manifest needs when it is written as a folder again. It is missing for a scoring job's models, in the
+    /// records of releases before 0.7.0, and in those of 0.7.0 for a folder that it could not write.
     #[serde(default)]
     pub origin: Option<Box<ParentOrigin>>,
+    /// The packed files of an uploaded folder that cannot be written from the other objects.
+    #[serde(default)]
+    pub packed_files: Vec<Object>,
 }
 
 /// What a parent's manifest says, and its objects do not.
@@ -558,7 +564,7 @@ pub struct ParentOrigin {
 impl ParentRecord {
     /// Every object that the model consists of.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        self.catalogue.iter().chain([&self.schedule]).chain(&self.blocks)
+        self.catalogue.iter().chain([&self.schedule]).chain(&self.blocks).chain(&self.packed_files)
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Archive {
     pub archive: crate::archive::ChosenArchive,
     /// The model's address, which is inside that.
     pub address: String,
-    /// Where a former archive has it, if the nodes can no longer write it to this one.
+    /// Where a former archive has it, if the nodes have dropped it. It is then copied from there.
     pub former_address: Option<String>,
     /// The fingerprint of its parent, if that must be in the archive too.
     pub parent: Option<Digest>,
@@ -57,6 +57,8 @@ pub struct Archive {
     pub knows_parents_origin: bool,
     /// Whether to write the model first, if it is missing or damaged.
     pub may_write: bool,
+    /// How many attempts in a row have failed before this one.
+    pub failures: u32,
     /// The cluster's identity.
     pub cluster: u64,
     /// The note that is written with the model, if its job has a name.
@@ -68,9 +70,7 @@ pub struct Archive {
 pub enum Opened {
     /// At its address in the present archive.
     Here,
-    /// Only at its [former address](Archive::former_address).
-    InFormer,
-    /// At neither.
+    /// Not there, and it could not be copied from a [former address](Archive::former_address).
     Nowhere,
 }
 

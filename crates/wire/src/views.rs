@@ -195,7 +195,7 @@ pub struct ModelView {
     pub shape: Shape,
     /// The hash that identifies that data.
     pub data_hash: Digest,
-    /// Whether an earlier release stored that data.
+    /// Whether that data was stored by an earlier release than the one that trained the model.
     pub has_earlier_data: bool,
     /// Where that data was read.
     pub sources: Vec<rotamax_sources::DataSource>,
@@ -207,6 +207,8 @@ pub struct ModelView {
     /// The class blocks, in order. A block whose every copy is down or lost has no storage nodes.
     #[serde(with = "crate::located_list")]
     pub blocks: Vec<Located>,
+    /// See [`crate::record::ParentRecord::packed_files`].
+    pub packed_files: Vec<Located>,
     /// The running loss of each epoch, from the first up to this one.
     pub losses: Vec<f64>,
 }

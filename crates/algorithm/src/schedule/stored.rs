@@ -91,6 +91,14 @@ impl Schedule {
         Ok(schedule)
     }
 
+    /// Turns what release 0.6.0 wrote for a schedule of an earlier recipe back into that recipe's own form. It
+    /// had added the fields of recipe 8.
+    pub fn turned_back(bytes: &[u8]) -> Result<Vec<u8>> {
+        let ((recipe_number, ..), rest): ((u32, WarmSteps, u8, Vec<f32>), _) =
+            postcard::take_from_bytes(bytes).map_err(Error::damaged)?;
+        Ok([&postcard::to_stdvec(&recipe_number).expect("it can be serialized"), rest].concat())
+    }
+
     /// The bytes that stand in for the schedule of a parent model whose own is of an earlier recipe.
     /// They hold only the classes of each class block, which is all that a warm start reads.
     pub fn stand_in_bytes(classes_by_block: &[Vec<u32>]) -> Vec<u8> {

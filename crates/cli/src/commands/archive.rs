@@ -7,14 +7,14 @@ use std::{
     io::{self, Write},
     path::Path,
     process,
-    sync::mpsc,
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::Duration,
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
-use rotamax_model::{Folder, Parts, set_remains_aside};
+use rotamax_model::{Folder, Parts, SavedBlocks, set_remains_aside};
 use rotamax_server::ArchiveOrder;
 use rotamax_wire::{
     AdminChange, Opened, Policy,
@@ -29,6 +29,7 @@ use crate::output;
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
 const TIME_FOR_THE_MARK: Duration = Duration::from_secs(10);
+const TIME_BETWEEN_PROBES: Duration = Duration::from_secs(5);
 const IF_UNMARKED: &str = "mount the archive on every node or, to begin a new one there, create that \
                            file and run `rotamax policy --archive` again";
 
@@ -106,33 +107,70 @@ fn check_mark(folder: &Path, archive: &ChosenArchive) -> Result<()> {
     Err(Error::not_found(problem).at(&archive.address))
 }
 
-/// Like [`check_mark`], but gives up on a mount that hangs, so that another node is soon asked.
-fn check_mark_in_time(archive: &ChosenArchive) -> Result<()> {
-    let ((sender, receiver), own) = (mpsc::channel(), archive.clone());
-    thread::Builder::new().spawn(move || sender.send(check_mark(own.address.as_ref(), &own)))?;
-    receiver.recv_timeout(TIME_FOR_THE_MARK).unwrap_or_else(|_| {
-        let problem =
-            format!("it has not answered for {TIME_FOR_THE_MARK:?}; check this node's mount");
-        Err(Error::unavailable(problem).at(&archive.address))
+/// Runs `work` on another thread, and returns the channel on which its result will come.
+fn start<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<mpsc::Receiver<T>> {
+    let (sender, receiver) = mpsc::channel();
+    thread::Builder::new().spawn(move || drop(sender.send(work())))?;
+    Ok(receiver)
+}
+
+/// Fails if `probe`, which uses the archive's folder, does not return within `limit`.
+fn in_time<T: Send + 'static>(
+    archive: &ChosenArchive,
+    limit: Duration,
+    probe: fn(&ChosenArchive) -> T,
+) -> Result<T> {
+    let own = archive.clone();
+    start(move || probe(&own))?.recv_timeout(limit).map_err(|_| {
+        let problem = format!("it has not answered for {limit:?}; check this node's mount");
+        Error::unavailable(problem).at(&archive.address)
     })
+}
+
+/// Runs `work`, but gives up on a mount that begins to hang, so that another node is soon asked. A mount that
+/// is only very busy must get the model in the end, so the patience doubles with the earlier `failures`.
+fn unless_it_hangs<T: Send + 'static>(
+    archive: &ChosenArchive,
+    failures: u32,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if address::is_address(&archive.address) {
+        return work();
+    }
+    // A mount may go on reading from its cache, so this writes too. Its errors are for `work` to find.
+    let probe = |it: &ChosenArchive| {
+        check_mark(it.address.as_ref(), it).is_ok() && tempfile::tempfile_in(&it.address).is_ok()
+    };
+    let result = start(work)?;
+    loop {
+        match result.recv_timeout(TIME_BETWEEN_PROBES) {
+            Ok(result) => return result,
+            Err(RecvTimeoutError::Disconnected) => {
+                return Err(Error::internal("the writer has panicked"));
+            }
+            Err(RecvTimeoutError::Timeout) => {
+                in_time(archive, TIME_FOR_THE_MARK * (1 << failures.min(10)), probe)?
+            }
+        };
+    }
 }
 
 /// See [`rotamax_server::ARCHIVE_COMMAND`].
 pub fn write_for_node() -> Result<()> {
     serve_node(|order: ArchiveOrder| {
-        let task = &order.task;
-        in_archive(&task.archive, |top, check_marks| {
-            let place = Path::new(&task.address).strip_prefix(&task.archive.address);
-            let is_there =
-                open_or_write(&order, &top.join(place.map_err(Error::internal)?), check_marks)?;
-            if task.may_write {
-                Archive::at(top).write_notes(task.cluster, task.note.as_slice())?;
-            }
-            let former = task.former_address.as_deref().map(Path::new);
-            Ok(match former {
-                _ if is_there => Opened::Here,
-                Some(it) if open(it, task.fingerprint, Parts::All).is_ok() => Opened::InFormer,
-                _ => Opened::Nowhere,
+        let (archive, failures) = (order.task.archive.clone(), order.task.failures);
+        unless_it_hangs(&archive, failures, move || {
+            in_archive(&order.task.archive, |top, check_marks| {
+                let task = &order.task;
+                let place = Path::new(&task.address).strip_prefix(&task.archive.address);
+                let is_there =
+                    open_or_write(&order, &top.join(place.map_err(Error::internal)?), check_marks)?;
+                if task.may_write && is_there {
+                    Archive::at(top).write_notes(task.cluster, task.note.as_slice())?;
+                }
+                Ok(if is_there { Opened::Here } else { Opened::Nowhere })
             })
         })
     })
@@ -141,7 +179,11 @@ pub fn write_for_node() -> Result<()> {
 /// See [`rotamax_server::NOTES_COMMAND`].
 pub fn note_for_node() -> Result<()> {
     serve_node(|task: WriteNotes| {
-        in_archive(&task.archive, |top, _| Archive::at(top).write_notes(task.cluster, &task.notes))
+        unless_it_hangs(&task.archive.clone(), 0, move || {
+            in_archive(&task.archive, |top, _| {
+                Archive::at(top).write_notes(task.cluster, &task.notes)
+            })
+        })
     })
 }
 
@@ -166,7 +208,7 @@ fn in_archive<T>(
         return work(archive.address.trim_end_matches('/').as_ref(), &|| Ok(()));
     }
     let folder = Path::new(&archive.address);
-    check_mark_in_time(archive)?;
+    in_time(archive, TIME_FOR_THE_MARK, |it| check_mark(it.address.as_ref(), it))??;
     // The working folder stays on the marked volume, whatever is mounted at its path later.
     env::set_current_dir(folder)?;
     let check_marks = || check_mark(Path::new("."), archive).and(check_mark(folder, archive));
@@ -181,23 +223,39 @@ fn open_or_write(
     out: &Path,
     check_marks: impl Fn() -> Result<()>,
 ) -> Result<bool> {
+    let former = task.former_address.as_deref().map(Path::new);
     let provide = |out: &Path, fingerprint: Digest, is_parent: bool| {
         let parts = if is_parent { Parts::WithoutNormalizers } else { Parts::All };
         let is_there = open(out, fingerprint, parts).is_ok();
         if is_there || !task.may_write {
             return Ok(is_there);
         }
-        let (cluster, job) = (Blocking::connect_with(cluster)?, task.job);
-        let model = match is_parent {
-            true => cluster.run(cluster.stored_parent(job))?,
-            false => cluster.run(cluster.stored_model(ModelName { job, epoch: None }))?,
+        let prepare = |found: Digest| match found == fingerprint {
+            true => check_marks().and_then(|()| set_remains_aside(out)),
+            false => Err(Error::fenced(format!("job {} has another model now", task.job))),
         };
-        if model.provenance().fingerprint != fingerprint {
-            return Err(Error::fenced(format!("job {job} has another model now")));
+        if let Some(former) = former {
+            let source = match is_parent {
+                true => Archive::around(former).and_then(|it| it.find(fingerprint, None).ok()?),
+                false => Some(former.to_owned()),
+            };
+            let Some(source) = source.filter(|it| open(it, fingerprint, parts).is_ok()) else {
+                return Ok(false);
+            };
+            prepare(fingerprint)?;
+            SavedBlocks::open(&source)?.copy_to(out, parts)?;
+        } else if is_parent {
+            let cluster = Blocking::connect_with(cluster)?;
+            let parent = cluster.run(cluster.stored_parent(task.job))?;
+            prepare(parent.fingerprint())?;
+            cluster.run(parent.export_within(IN_FLIGHT_BYTES, out))?;
+        } else {
+            let (cluster, name) =
+                (Blocking::connect_with(cluster)?, ModelName { job: task.job, epoch: None });
+            let model = cluster.run(cluster.stored_model(name))?;
+            prepare(model.provenance().fingerprint)?;
+            cluster.run(model.export_within(IN_FLIGHT_BYTES, out, parts, &|| ()))?;
         }
-        check_marks()?;
-        set_remains_aside(out)?;
-        cluster.run(model.export_within(IN_FLIGHT_BYTES, out, parts, &|| ()))?;
         open(out, fingerprint, parts).map(|()| true)
     };
     let has_model = provide(out, task.fingerprint, false)?;

@@ -123,7 +123,7 @@ fn export_parent(job: JobId, global: &Global) -> Result<Option<(PathBuf, Option<
     };
     let scratch = WorkFolder::temporary()?;
     let folder = scratch.path().canonicalize()?.join("parent");
-    cluster.run(parent.export(&folder, Parts::WithoutNormalizers, &|| ()))?;
+    cluster.run(parent.export(&folder))?;
     Ok(Some((folder, Some(scratch))))
 }
 

@@ -158,6 +158,11 @@ impl Catalogue {
         [self.header.to_bytes()].into_iter().chain(self.each_page().map(<[u8]>::to_vec)).collect()
     }
 
+    /// How many [parts](Self::to_parts) it has.
+    pub fn part_count(&self) -> usize {
+        1 + self.each_page().count()
+    }
+
     /// The header, which is everything but the names of the features.
     pub fn header(&self) -> &CatalogueHeader {
         &self.header

@@ -251,6 +251,36 @@ fn options_of_version_3(mut keys: Map<String, Value>) -> Option<ReadOptions> {
     Some(ReadOptions { uncomposed_text: true, ..serde_json::from_value(keys.into()).ok()? })
 }
 
+/// Turns the options that release 0.6.0 wrote back into those of version 3, 4 or 5, which refuse unknown keys.
+pub(super) fn options_for_version(
+    json: &str,
+    version: u8,
+    header: &CatalogueHeader,
+) -> Option<String> {
+    const ADDED: [(u8, &[&str]); 3] = [
+        (4, &["mark_classes", "missing_label"]),
+        (5, &["label_map", "vector_column", "vector_lengths"]),
+        (6, &["own_label_map"]),
+    ];
+    let mut keys: Map<String, Value> = serde_json::from_str(json).ok()?;
+    keys.retain(|key, _| {
+        !ADDED.iter().any(|(since, new)| *since > version && new.contains(&&**key))
+    });
+    if version == 3 {
+        let has_limits = (!header.stats().limits.is_empty()).then_some("has_limits");
+        let flags =
+            ["exact_numbers", "decoded_cells", "decoded_fields"].into_iter().chain(has_limits);
+        keys.extend(flags.map(|flag| (flag.to_owned(), true.into())));
+        let inherited = match header.inherited {
+            Inherited::Nothing => None,
+            Inherited::Names => Some("names"),
+            Inherited::Order(_) => Some("order"),
+        };
+        keys.extend(inherited.map(|kind| ("inherited".to_owned(), kind.into())));
+    }
+    Some(Value::from(keys).to_string())
+}
+
 /// Returns the spelling that a label of a model with these options has today. Release 0.3.0 did not
 /// compose a label. Earlier ones kept all its spelling, with the quotes round it in raw text.
 pub(super) fn present_label<'a>(label: &'a str, options: &ReadOptions) -> Cow<'a, str> {

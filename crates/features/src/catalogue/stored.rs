@@ -105,6 +105,35 @@ impl CatalogueHeader {
         Ok(stored)
     }
 
+    /// Turns the stored catalogue that release 0.6.0 made of an earlier one back into that `version`, which
+    /// is 3, 4 or 5. Only the options are written afresh, so no value can change.
+    pub fn turned_back(bytes: &[u8], version: u8) -> Result<Vec<u8>> {
+        let (6, rest) = split_version(bytes) else { return Err(damaged()) };
+        let (header, pages) = Self::take(6, rest)?.ok_or_else(damaged)?;
+        let (options, fields): (&str, _) =
+            postcard::take_from_bytes(rest).map_err(|_| damaged())?;
+        let options =
+            old_versions::options_for_version(options, version, &header).ok_or_else(damaged)?;
+        let contents = skip::<(bool, Names, Inherited)>(fields)?;
+        let limits = skip::<Contents>(contents)?;
+        let spreads = skip::<Vec<Limit>>(limits)?;
+        let end = skip::<(Vec<SeenSpread>, Vec<CellTypes>)>(spreads)?;
+        let start = [MARK, &[version]].concat();
+        let (stored, from, to) = match version {
+            3 => {
+                let names = match &header.inherited {
+                    Inherited::Order(names) => names,
+                    Inherited::Nothing | Inherited::Names => &header.index_names,
+                };
+                let to = if header.stats().limits.is_empty() { limits } else { spreads };
+                (postcard::to_extend(&(options, names), start), contents, to)
+            }
+            4 => (postcard::to_extend(&options, start), fields, end),
+            _ => (postcard::to_extend(&options, start), fields, skip::<StoredEnd>(end)?),
+        };
+        Ok([&stored.expect("it is plain data"), &from[..from.len() - to.len()], pages].concat())
+    }
+
     /// Reads what follows the version, which must be one that has its pages after its header, and
     /// returns what is left too. Returns `None` if the bytes are damaged or cut short.
     pub(super) fn take(version: u8, bytes: &[u8]) -> Result<Option<(Self, &[u8])>> {

@@ -223,6 +223,7 @@ mod tests {
 
     fn parent(catalogue_parts: usize) -> ParentRecord {
         ParentRecord {
+            packed_files: Vec::new(),
             catalogue: vec![object(); catalogue_parts],
             catalogue_digest: None,
             ignores_limits: false,

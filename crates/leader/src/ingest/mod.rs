@@ -341,7 +341,9 @@ impl Ingest {
         self.steps.begin_round();
         let (waiting_for, steps) = (self.steps.faults.last_fault(), &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for, ended: Vec::new() };
-        if let (State::Listing(listing), true) = (&mut self.state, is_admitted) {
+        if let (State::Listing(listing), true) =
+            (&mut self.state, is_admitted || progress.was_admitted_earlier)
+        {
             listing.look_for(progress.input.as_ref(), progress.file_names.as_ref());
         }
         if let State::Listing(listing) = &mut self.state

@@ -1,10 +1,11 @@
 //! Lists a job's files again, to find out whether its rows could still be read from them.
 
 use rotamax_base::Result;
-use rotamax_wire::{Submission, record::Progress};
+use rotamax_wire::{NodeName, Submission, record::Progress};
 
 use super::{
     Context,
+    input::Origin,
     listing::{Listing, digest_of_versions},
     steps::StepScheduler,
 };
@@ -26,7 +27,7 @@ impl Relisting {
     }
 
     /// Returns whether the nodes have found those very files, once that is known. It waits for no machine
-    /// that is down, and for no volume.
+    /// that is down, and for no volume. The files on a machine that is leaving do not count.
     pub fn advance(&mut self, cluster: &mut Cluster, progress: &Progress) -> Result<Option<bool>> {
         let Self { steps, listing, submission } = self;
         steps.begin_round();
@@ -34,12 +35,47 @@ impl Relisting {
         let Some(files) = listing.list_files(&mut cx, true)? else {
             return Ok(cx.waiting_for.map(|_| false));
         };
+        let stays =
+            |node: &NodeName| cx.cluster.members.get(node).is_some_and(|it| it.leaving.is_none());
+        if files
+            .iter()
+            .any(|it| matches!(&it.1, Origin::Machine(nodes) if !nodes.iter().any(stays)))
+        {
+            return Ok(Some(false));
+        }
         Ok(Some(match (&progress.input, &listing.input) {
             (Some(was), Some(is)) => was.survey.has_same_bytes_as(&is.survey) == Some(true),
             _ => {
-                let versions = files.iter().map(|(part, _)| (&part.name, part.version));
+                // Releases before 0.7.0 recorded no names. Files that have been added since are the newest.
+                let count =
+                    progress.sources.iter().map(|it| it.files as usize).reduce(|a, b| a + b);
+                let parts =
+                    files.iter().map(|(part, _)| (part.version.map(|it| it.changed_at()), part));
+                let versions = oldest(parts, count.unwrap_or(files.len()))
+                    .map(|part| (&part.name, part.version));
                 progress.files_digest.is_some_and(|was| digest_of_versions(versions) == Some(was))
             }
         }))
+    }
+}
+
+/// Returns the `count` files with the earliest times, in the order in which they are given.
+fn oldest<T>(
+    files: impl Iterator<Item = (Option<i64>, T)>,
+    count: usize,
+) -> impl Iterator<Item = T> {
+    let mut files = Vec::from_iter(files.enumerate());
+    files.sort_by_key(|&(_, (time, _))| time);
+    files.truncate(count);
+    files.sort_by_key(|&(place, _)| place);
+    files.into_iter().map(|(_, (_, file))| file)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn files_that_were_added_later_are_left_out_wherever_their_names_put_them() {
+        let files = [(2, "a"), (9, "b"), (1, "c"), (8, "d")].map(|(time, name)| (Some(time), name));
+        assert_eq!(Vec::from_iter(super::oldest(files.into_iter(), 2)), ["a", "c"]);
     }
 }

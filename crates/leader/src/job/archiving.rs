@@ -130,6 +130,15 @@ impl Job {
     pub fn needs_archiver(&self) -> bool {
         (self.is_sought_in_archive() && self.archiving.inquiries.is_any_open())
             || self.is_to_be_archived()
+            || self.is_to_be_moved()
+    }
+
+    /// Whether only a former archive has its model, and may still be there to copy it from.
+    pub(super) fn is_to_be_moved(&self) -> bool {
+        self.has_archive()
+            && self.progress.dropped.is_some()
+            && !self.has_been_archived()
+            && self.archiving.misses < FAILURES_OF_THE_ARCHIVE
     }
 
     fn is_to_be_archived(&self) -> bool {
@@ -194,27 +203,30 @@ impl Job {
         let name = self.submission.name.as_deref().map_or(UNNAMED.to_owned(), file_name);
         let (model, note) = (self.archived_model()?, self.name_note(&record.names));
         let address = format!("{}/{name}/{model}", archive.address.trim_end_matches('/'));
+        let is_dropped = self.progress.dropped.is_some();
+        let former_address =
+            self.progress.archive_address.clone().filter(|it| is_dropped && *it != address);
+        let former_parent = self.submission.config.parent.filter(|_| former_address.is_some());
         Some(Archive {
             job: self.id,
             fingerprint,
             archive,
-            former_address: (self.progress.dropped.and(self.progress.archive_address.clone()))
-                .filter(|it| *it != address),
             address,
-            parent: self.parent_to_archive(cluster),
-            knows_parents_origin: self.parent.iter().all(|it| it.origin.is_some()),
-            may_write: may_write && self.progress.dropped.is_none(),
+            parent: self.parent_to_archive(cluster).or(former_parent),
+            knows_parents_origin: self.parent.iter().any(|it| it.origin.is_some()),
+            may_write: may_write && (!is_dropped || former_address.is_some()),
+            former_address,
+            failures: 0,
             cluster: record.id,
             note,
         })
     }
 
-    /// Records that two machines have just opened its model. Unless it `is_there`, that was not at
-    /// `address` but in a former archive.
-    pub fn note_archived(&mut self, cluster: &mut Cluster, address: String, is_there: bool) {
+    /// Records that two machines have just opened its model at `address`.
+    pub fn note_archived(&mut self, cluster: &mut Cluster, address: String) {
         let is_news =
             !self.is_archived() || self.progress.archive_address.as_ref() != Some(&address);
-        if is_news && is_there {
+        if is_news {
             cluster.log.announce(format!("job {} is archived at {address}", self.id));
             self.progress.archive_address = Some(address);
             self.progress.archive_mark =

@@ -176,7 +176,7 @@ impl Job {
             .chain(self.scheduled_objects())
             .chain(self.damage.iter().flat_map(|damage| damage.objects()))
             .chain(self.uploads().filter(|_| self.is_deferred()));
-        let may_rebuild = self.progress.failure.is_none() && self.progress.committed_epoch > 0;
+        let may_rebuild = !self.is_halted() && self.progress.committed_epoch > 0;
         let rebuild = (self.progress.shape.filter(|_| may_rebuild))
             .map(|shape| self.needs(shape).reservation_for(self.written_bytes(), nodes));
         Reservation {

@@ -138,6 +138,10 @@ impl Job {
             (Some(read), _) => self.progress.rows_digest = Some(read),
             (None, _) => {}
         }
+        if self.has_other_files_than_earlier() {
+            return Err(changed_files());
+        }
+        let Phase::Ingesting(ingest) = &self.work.phase else { return Ok(()) };
         if let Some(listed) = ingest.listed_files().filter(|_| self.progress.shape.is_none()) {
             self.progress.files_digest = listed.digest;
             self.progress.sources.clone_from(&listed.sources);

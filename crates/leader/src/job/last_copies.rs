@@ -53,7 +53,7 @@ impl Job {
         let has_rows_of_archived_model =
             self.has_archive() && self.progress.dropped == Some(Dropped::Model);
         let (purpose, at_stake) = match removal {
-            Removal::Expiry if self.is_held() || cluster.now < self.awaited_until => {
+            Removal::Expiry if self.is_held() || self.is_in_use(cluster) => {
                 return Verdict::Stays(model());
             }
             Removal::Deletion if self.has_archive() && self.may_hide_a_model() => {
@@ -111,6 +111,15 @@ impl Job {
         self.is_damaged()
             && matches!(self.state(), JobState::Done | JobState::Damaged)
             && self.progress.committed_epoch > 0
+    }
+
+    /// Whether its expiry would break off something that could not be done again: a wait, the tidying of its folder
+    /// of answers, its model's move to a new archive, or the reading of a model that no archive has.
+    fn is_in_use(&self, cluster: &Cluster) -> bool {
+        cluster.now < self.awaited_until
+            || self.has_folder_to_settle()
+            || self.is_to_be_moved()
+            || (self.is_being_read() && !self.has_been_archived())
     }
 
     /// Whether a user wants all that it has stored to stay on the nodes.

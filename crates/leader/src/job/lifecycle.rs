@@ -71,7 +71,7 @@ impl Job {
 
     /// Like [`Self::fail`]. If the error is a refusal, `shape` is the size that was refused.
     pub fn fail_at_size(&mut self, cluster: &mut Cluster, error: Error, shape: Option<Shape>) {
-        if self.progress.failure.is_some() {
+        if self.progress.failure.is_some() && self.is_halted() {
             return;
         }
         if !self.is_active() {

@@ -39,7 +39,7 @@ impl Job {
         let text_bytes = text_bytes + names.as_ref().map_or(0, |it| it.record_bytes());
         let text_bytes = text_bytes + input.as_ref().map_or(0, |it| it.record_bytes());
         let text_bytes = text_bytes + plan.map_or(0, |it| 8 * it.breaks.len() as u64);
-        let parent = self.parent.iter().map(|it| it.catalogue.len() + it.blocks.len() + 1);
+        let parent = self.parent.iter().map(|it| it.objects().count());
         let header = usize::from(progress.model_header.is_some());
         let objects =
             self.uploads().chain(self.scoring_objects()).count() + parent.sum::<usize>() + header;

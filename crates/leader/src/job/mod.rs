@@ -348,7 +348,8 @@ impl Job {
 
     /// Whether nothing is run for it any more, not even to rebuild what it has lost.
     fn is_halted(&self) -> bool {
-        self.progress.failure.is_some() || self.progress.crashes.len() >= MAX_CRASHES
+        (self.progress.failure.is_some() && self.progress.committed_epoch == 0)
+            || self.progress.crashes.len() >= MAX_CRASHES
     }
 
     /// Whether admission has promised that it fits. It may still be queued behind other jobs.

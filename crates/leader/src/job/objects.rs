@@ -80,6 +80,7 @@ impl Job {
         let losses = epochs.map(|it| it.view.loss).collect();
         let origin = ParentOrigin { config: self.config(), data_hash: data.hash, losses };
         Ok(ParentRecord {
+            packed_files: Vec::new(),
             // JSON has no other numbers.
             origin: origin.losses.iter().all(|it| it.is_finite()).then(|| origin.into()),
             ignores_limits: !self.submission.config.has_limits(),

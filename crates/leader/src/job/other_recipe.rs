@@ -5,6 +5,7 @@
 
 use rotamax_algorithm::{RECIPE, program_with_recipe};
 use rotamax_base::Error;
+use rotamax_sources::DataSource;
 use rotamax_wire::{
     PINNED_RECIPE,
     record::{JobKey, Progress},
@@ -30,6 +31,27 @@ impl Job {
         (own.files_digest, own.input, own.file_names) =
             (first.files_digest, first.input, first.file_names);
         self.save_progress(cluster);
+    }
+
+    /// Whether the nodes have found other files than those with which an earlier release admitted it. That
+    /// release may have read them differently, so the rows cannot be compared.
+    pub(super) fn has_other_files_than_earlier(&self) -> bool {
+        let Progress { was_admitted_earlier: true, input, sources, .. } = &self.progress else {
+            return false;
+        };
+        let Some(listed) = self.work.ingest().and_then(|it| it.listed_files()) else {
+            return false;
+        };
+        let bytes = |all: &[DataSource]| all.iter().map(|it| it.bytes).sum::<u64>();
+        match input.as_ref().zip(listed.input.as_ref()) {
+            _ if self.is_admitted() => false,
+            Some((was, is)) => was.survey.has_same_bytes_as(&is.survey) == Some(false),
+            None => {
+                listed.input.is_some()
+                    && !sources.is_empty()
+                    && bytes(sources) != bytes(&listed.sources)
+            }
+        }
     }
 
     /// What the owner of a new job on such data must know.
@@ -84,10 +106,23 @@ impl Job {
         (self.schedule, self.progress.model_header) = (None, None);
         if self.data.is_none() {
             // This release may read the files into other rows, so the job is admitted again.
-            let Progress { turn, kept, revision, submitted_at, submitted_by, .. } =
-                std::mem::take(&mut self.progress);
-            self.progress =
-                Progress { turn, kept, revision, submitted_at, submitted_by, ..Default::default() };
+            let was = std::mem::take(&mut self.progress);
+            self.progress = Progress {
+                was_admitted_earlier: was.was_admitted_earlier || was.shape.is_some(),
+                turn: was.turn,
+                kept: was.kept,
+                held: was.held,
+                revision: was.revision,
+                submitted_at: was.submitted_at,
+                submitted_by: was.submitted_by,
+                expired_namesake: was.expired_namesake,
+                input: was.input,
+                file_names: was.file_names,
+                files_digest: was.files_digest,
+                sources: was.sources,
+                input_names: was.input_names,
+                ..Default::default()
+            };
         }
         cluster.log.atomically(vec![
             put(self.key(JobKey::Submission), &self.submission),

@@ -70,6 +70,7 @@ impl Job {
             catalogue: cluster.locate_all(&parent.catalogue),
             schedule: cluster.locate(parent.schedule),
             blocks: cluster.locate_all(&parent.blocks),
+            packed_files: cluster.locate_all(&parent.packed_files),
             losses: origin.losses,
         })
     }

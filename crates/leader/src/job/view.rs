@@ -257,6 +257,7 @@ impl Job {
     /// This keeps promise 4, because it reads only `committed_epochs`, to which only a commit adds.
     pub fn read_model(&mut self, cluster: &mut Cluster, epoch: Option<u32>) -> Result<ModelView> {
         self.check_model_is_on_nodes()?;
+        let has_earlier_data = self.has_earlier_data() && !self.has_other_recipe();
         let (id, config, committed_epochs) = (self.id, self.config(), &mut self.committed_epochs);
         let epoch = epoch.unwrap_or(committed_epochs.last_epoch());
         let (Some(committed), Some(data), Some(schedule)) =
@@ -283,7 +284,8 @@ impl Job {
             config,
             shape: data.shape,
             data_hash: data.hash,
-            has_earlier_data: data.is_of_earlier_release(),
+            has_earlier_data,
+            packed_files: Vec::new(),
             sources: self.progress.sources.clone(),
             catalogue: cluster.locate_all(&self.progress.catalogue(data)),
             schedule: cluster.locate(*schedule),

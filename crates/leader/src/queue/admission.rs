@@ -89,7 +89,9 @@ impl Judge {
         // Adding up a user's disk is slow, so it is not repeated for a job that goes on waiting.
         let goes_on_waiting =
             job.is_deferred() && matches!(judgement, Judgement::Verdict(Verdict::Undecided(_), _));
-        let quota_bytes = quota_bytes.filter(|_| !job.is_admitted() && !goes_on_waiting);
+        let quota_bytes = quota_bytes.filter(|_| {
+            !job.is_admitted() && !job.progress().was_admitted_earlier && !goes_on_waiting
+        });
         let is_refused = matches!(judgement, Judgement::Verdict(Verdict::Never(_), _));
         match quota_bytes.and_then(|it| excess_of_quota(jobs, cluster, job, &needs, it)) {
             Some(Verdict::Undecided(_)) if is_refused => Some(judgement),

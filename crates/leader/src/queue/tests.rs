@@ -172,6 +172,7 @@ fn warm_start(parent_blocks: u32, seed: u32) -> JobRecords {
     let block =
         |block: u32| Object { bytes: 1000, ..Object::of(format!("{seed} {block}").as_bytes()) };
     let parent = ParentRecord {
+        packed_files: Vec::new(),
         catalogue: vec![object()],
         catalogue_digest: None,
         ignores_limits: false,

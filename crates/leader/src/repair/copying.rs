@@ -284,19 +284,19 @@ impl Plan {
 
     /// Moves a copy of each finished model, and of all that cannot be replaced, to a node whose notice is earlier
     /// than those of its holders, or that has none. If they all have a notice even then, the first node that an
-    /// admin has drained gets a copy as well. It leaves a quarter of each disk free.
+    /// admin has drained gets a copy as well, while a quarter of its disk stays free.
+    ///
+    /// The first copy may crowd its disk. That disk then sheds the copies of objects which have another as safe.
     fn outlast_drained_machines(
         &mut self,
         cluster: &Cluster,
         objects: &[(Object, DesiredReplicas)],
     ) {
-        let has_room =
-            |it: &Member, bytes: u64| it.free_disk_bytes() > it.spec.disk_bytes / 4 + bytes;
         if cluster.members.staying().all(|it| it.notice == 0) {
             return;
         }
         let mut receivers = receivers_of_moves(cluster);
-        receivers.retain(|it| it.leaving.is_none() && has_room(it, 0));
+        receivers.retain(|it| it.leaving.is_none());
         receivers.sort_by_key(|it| it.notice);
         let drained =
             &receivers[receivers.partition_point(|it| !Notice::is_by_an_admin(it.notice))..];
@@ -309,14 +309,20 @@ impl Plan {
             let notices = || holders(cluster, object).map(|it| it.notice);
             let Some(earliest @ 1..) = notices().min() else { continue };
             let earliest_drain = notices().filter(|&it| Notice::is_by_an_admin(it)).min();
-            let earlier = receivers.iter().take_while(|it| it.notice < earliest);
-            let drained_earlier =
-                drained.iter().take_while(|it| earliest_drain.is_none_or(|own| it.notice < own));
-            let is_suitable = |it: &&&Member| {
-                has_room(it, self.load(it).1 + object.file_bytes())
+            let has_space = |it: &&&Member| {
+                cluster.members.spare_disk_bytes(it) > self.load(it).1
+                    && it.free_disk_bytes() > self.load(it).1 + object.file_bytes()
+            };
+            let has_ample_space = |it: &&&Member| {
+                it.free_disk_bytes()
+                    > it.spec.disk_bytes / 4 + self.load(it).1 + object.file_bytes()
                     && self.can_take(cluster, it, object)
             };
-            if let Some(receiver) = earlier.chain(drained_earlier).find(is_suitable)
+            let earlier = receivers.iter().take_while(|it| it.notice < earliest).filter(has_space);
+            let drained_earlier =
+                drained.iter().take_while(|it| earliest_drain.is_none_or(|own| it.notice < own));
+            let mut suitable = earlier.chain(drained_earlier.filter(has_ample_space));
+            if let Some(receiver) = suitable.find(|it| self.could_add(cluster, it, object))
                 && self.can_move(cluster, object, desired)
             {
                 self.add_another(cluster, receiver, object);
@@ -441,7 +447,12 @@ impl Plan {
     /// copy would be the one that is removed, and the move would be repeated for ever.
     fn can_take(&self, cluster: &Cluster, member: &Member, object: Object) -> bool {
         cluster.members.spare_disk_bytes(member) > self.load(member).1 + object.file_bytes()
-            && self.can_list_more(member)
+            && self.could_add(cluster, member, object)
+    }
+
+    /// Whether the node could add a machine to those that have the object, if its disk had room.
+    fn could_add(&self, cluster: &Cluster, member: &Member, object: Object) -> bool {
+        self.can_list_more(member)
             && !cluster.replicas.saved_on(&object).contains(member.spec.host.as_str())
     }
 }

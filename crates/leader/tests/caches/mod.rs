@@ -78,6 +78,44 @@ fn an_earlier_recipes_rows_are_a_cache_too_unless_their_files_have_changed() {
 }
 
 #[test]
+fn the_rows_of_an_earlier_releases_job_with_data_of_are_a_cache_too() {
+    let mut etcd = repeated(archived_job(), 6);
+    let progress = |etcd: &BTreeMap<_, Vec<u8>>| {
+        serde_json::from_slice::<Progress>(&etcd[&Key::Job(2, JobKey::Progress)]).unwrap()
+    };
+    let mut taker = Submission { source: Source::SameAs(1), ..submission(10) };
+    taker.config.recipe -= 1;
+    for (key, json) in [
+        (JobKey::Submission, serde_json::to_vec(&taker)),
+        (JobKey::Files, serde_json::to_vec(&submission(10).source)),
+        (JobKey::Progress, serde_json::to_vec(&Progress { input: None, ..progress(&etcd) })),
+    ] {
+        etcd.insert(Key::Job(2, key), json.unwrap());
+    }
+    let mut leader = leader_of_two(etcd.clone());
+    for seconds in 1..60 {
+        tell_at(Duration::from_secs(seconds), &mut leader, [], &mut etcd);
+    }
+    assert_eq!(progress(&etcd).dropped, Some(Dropped::ModelAndData));
+}
+
+#[test]
+fn a_job_that_an_earlier_release_admitted_takes_no_other_files() {
+    let (mut etcd, mut submission) = (repeated(BTreeMap::new(), 1), submission(10));
+    submission.config.recipe -= 1;
+    let survey = Survey::of([&Part { bytes: 1, ..Part::default() }]);
+    let input = Some(FixedInput { survey, table_versions: Default::default() });
+    let admitted = Progress { shape: Some(shape(4)), started: true, input, ..Progress::default() };
+    etcd.extend([record(JobKey::Submission, &submission), record(JobKey::Progress, &admitted)]);
+    let mut leader = leader_of_two(etcd.clone());
+    for seconds in 1..10 {
+        tell_at(Duration::from_secs(seconds), &mut leader, [], &mut etcd);
+    }
+    let job = ask(&mut leader, ListJobs).unwrap().remove(0);
+    assert!(job.error.as_ref().is_some_and(|it| it.message.contains("have changed")), "{job:?}");
+}
+
+#[test]
 fn one_user_keeps_a_year_of_retrains_and_can_submit_more() {
     let mut etcd = repeated(archived_job(), 5);
     let mut leader = leader_of_two(etcd.clone());

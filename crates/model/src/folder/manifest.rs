@@ -127,6 +127,13 @@ impl Manifest {
             .ok_or_else(|| Error::damaged("it contradicts itself"))
     }
 
+    /// If release 0.6.0 wrote this folder for an earlier release's job, the format that the latter needs for an
+    /// audit. Its catalogue has a version of the same number.
+    pub(super) fn format_to_turn_back_to(&self) -> Option<u8> {
+        let own = format_of_recipe(self.provenance.config.recipe);
+        (self.format == 6 && own < 6).then_some(own as u8)
+    }
+
     /// Whether the folder has format 1.
     pub(super) fn is_dense(&self) -> bool {
         self.format == DENSE_FORMAT

@@ -9,6 +9,7 @@ mod in_bucket;
 mod manifest;
 mod normalizers;
 mod own_files;
+mod packed;
 mod reader;
 mod remains;
 mod staging;
@@ -21,6 +22,7 @@ pub use self::{
     files::version_in_bucket,
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
+    packed::{Unpacker, pack},
     reader::{Folder, SavedBlocks, UnloadedFolder},
     remains::set_remains_aside,
     staging::Durability,

@@ -107,6 +107,10 @@ impl Folder {
         &self.saved.files.path
     }
 
+    pub(super) fn files(&self) -> &Files {
+        &self.saved.files
+    }
+
     /// Returns the contents of `manifest.json`.
     pub fn manifest(&self) -> &Manifest {
         &self.saved.manifest
@@ -141,10 +145,16 @@ impl Folder {
         if config.recipe != RECIPE {
             let (recipe, program) = (config.recipe, program_with_recipe(config.recipe));
             let which = if recipe < RECIPE { "an earlier" } else { "a later" };
+            let on_a_copy = match self.manifest().format_to_turn_back_to() {
+                Some(_) => {
+                    " on a copy in its format, which `rotamax.Model.load(MODEL).save(COPY)` makes in Python"
+                }
+                None => "",
+            };
             let problem = format!(
                 "the model was trained with {which} recipe, number {recipe}, and this build has \
                  recipe {RECIPE}, so it cannot train the model again to check it; to audit it, use \
-                 {program}"
+                 {program}{on_a_copy}"
             );
             return Err(Error::bad_input(problem).at(self.path().display()));
         }
@@ -247,15 +257,7 @@ impl Folder {
             rotamax_base::guard::check_not_input(destination, &[self.path()])?;
         }
         crate::check_output_place(destination)?;
-        let staging = Staging::begin(destination, Durability::Synced)?;
-        let names = self.saved.files.checksums.0.par_iter().map(|(name, _)| name);
-        let wanted = names.filter(|name| parts == Parts::All || !name.starts_with(NORMALIZERS));
-        wanted.try_for_each(|name| {
-            let mut copy = staging.create(name)?;
-            self.saved.files.stream(name, |bytes| copy.write(bytes))?;
-            copy.finish().map(drop)
-        })?;
-        staging.commit(|copy| SavedBlocks::open(copy)?.verify())
+        self.saved.copy_to(destination, parts)
     }
 }
 
@@ -356,6 +358,40 @@ impl SavedBlocks {
         let check = |(name, _): (&String, _)| self.files.stream(name, |_| Ok(())).err();
         self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)?;
         weights_of(&self.manifest).iter().try_for_each(|name| self.check_listed(name))
+    }
+
+    /// Does what [`Folder::copy_to`] does, wherever `destination` is. The copy has the format of the release
+    /// that trained the model, even if release 0.6.0 has given the original its own.
+    pub fn copy_to(&self, destination: &Path, parts: Parts) -> Result<()> {
+        let staging = Staging::begin(destination, Durability::Synced)?;
+        let format = self.manifest.format_to_turn_back_to();
+        let names = self.files.checksums.0.par_iter().map(|(name, _)| name);
+        let wanted = names.filter(|name| parts == Parts::All || !name.starts_with(NORMALIZERS));
+        wanted.try_for_each(|name| {
+            let mut copy = staging.create(name)?;
+            match format.and_then(|format| self.turned_back(name, format)) {
+                Some(bytes) => copy.write(&bytes?)?,
+                None => drop(self.files.stream(name, |bytes| copy.write(bytes))?),
+            }
+            copy.finish().map(drop)
+        })?;
+        staging.commit(
+            |copy| if format.is_some() { read_back(copy) } else { Self::open(copy)?.verify() },
+        )
+    }
+
+    /// Returns a file in that earlier format, if it differs there.
+    fn turned_back(&self, name: &str, format: u8) -> Option<Result<Vec<u8>>> {
+        let turn_back = |bytes: Buffer| match name {
+            CATALOGUE => CatalogueHeader::turned_back(&bytes, format),
+            SCHEDULE => Schedule::turned_back(&bytes),
+            _ => {
+                let [was, is] =
+                    [self.manifest.format, format.into()].map(|it| format!("\"format\": {it},"));
+                Ok(String::from_utf8_lossy(&bytes).replacen(&was, &is, 1).into_bytes())
+            }
+        };
+        [CATALOGUE, SCHEDULE, MANIFEST].contains(&name).then(|| self.files.parse(name, turn_back))
     }
 
     fn check_listed(&self, name: &str) -> Result<()> {

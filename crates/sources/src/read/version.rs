@@ -73,6 +73,11 @@ impl FileVersion {
         [self.sample, self.modified, self.changed, self.inode]
     }
 
+    /// The file's `ctime`, in nanoseconds.
+    pub fn changed_at(&self) -> i64 {
+        i64::from_le_bytes(self.changed)
+    }
+
     /// Whether the two have the same size and the same sample.
     pub fn looks_like(&self, other: &Self) -> bool {
         self.sample == other.sample
