@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+from sklearn.linear_model import LogisticRegression
 
 from .clusters import run
 
@@ -38,3 +39,30 @@ def test_a_warm_start_that_gets_other_bins_is_as_good_as_a_cold_one() -> None:
     top1(numbers, labels, 6350, out="parent")
     warm = top1(numbers, labels, 6450, "--warm-start", "parent", out="warm")
     assert warm > top1(numbers, labels, 6450, out="cold") - 0.01
+
+
+def test_a_small_noisy_table_is_learnt_as_well_as_by_a_plain_regression() -> None:
+    draw = np.random.default_rng(0)
+    numbers = draw.normal(size=(5000, 20))
+    scores = numbers @ draw.normal(size=(20, 5)) / 20**0.5
+    labels = (scores + draw.gumbel(size=(5000, 5))).argmax(axis=1)
+    plain = LogisticRegression().fit(numbers[:1000], labels[:1000])
+    wanted = plain.score(numbers[1000:], labels[1000:])
+    assert top1(numbers, labels, 1000, out="model") > wanted - 0.02
+
+
+def test_a_product_of_columns_keeps_the_bins_that_bend_their_trends() -> None:
+    sides = np.random.default_rng(0).uniform(1, 10, (12_000, 4))
+    labels = np.searchsorted([250, 600, 1200], sides.prod(axis=1))
+    assert top1(sides, labels, 8000, out="model") > 0.93
+
+
+def test_a_weighted_sum_outlasts_a_warm_start_and_a_compact_file() -> None:
+    draw = np.random.default_rng(0)
+    numbers = draw.normal(size=(24_400, 20))
+    labels = np.searchsorted([-4, -1, 1, 4], numbers @ draw.normal(size=20))
+    parent = top1(numbers, labels, 20_000, out="parent")
+    warm = top1(numbers, labels, 20_400, "--warm-start", "parent", out="warm")
+    run("compact", "warm", "--out", "warm.rmx")
+    compact = run("evaluate", "warm.rmx", "test.parquet")["top1"]
+    assert parent > 0.92 and warm > parent - 0.01 and compact > warm - 0.005

@@ -289,6 +289,8 @@ impl Counts {
             let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, self.summary.rows()));
             let first = Feature { number: chosen.features, group, factor };
             chosen.shards[shard].push(KeptRanks { first_rank, count, first });
+            let trends = u32::from(groups.is_some_and(|it| it.has_trend(group)));
+            let bins = bins + trends;
             let features = count.max(bins);
             chosen.features = (chosen.features.checked_add(features).filter(|&it| it < u32::MAX))
                 .ok_or_else(|| {
@@ -298,6 +300,7 @@ impl Counts {
             })?;
             push_run(&mut chosen.runs, FeatureRun { features, group, rows, factor });
             let nonzeros = candidate.nonzeros().saturating_mul(count.into());
+            let nonzeros = nonzeros.saturating_add(terms.rows * u64::from(trends));
             chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
             chosen.page_bytes =
                 chosen.page_bytes.saturating_add(terms.page_bytes) + u64::from(bins);

@@ -199,7 +199,8 @@ impl<'a> Parser<'a> {
             self.chunk.add(row, label_key, hash, |bytes| ask(limit, Holding::Chunk, bytes))?;
         self.summary.add_length(terms);
         // A number is shared between two bins.
-        self.most_nonzeros += (terms + row.text.as_ref().map_or(0, |it| it.numbers.len())) as u64;
+        self.most_nonzeros +=
+            (terms + row.text.as_ref().map_or(0, |it| 2 * it.numbers.len())) as u64;
         Ok(())
     }
 

@@ -111,10 +111,10 @@ impl<'a> Survey<'a> {
         let long = |bytes: usize| Some(bytes as u64).filter(|&it| it > SHORT_NAME_BYTES);
         let (mut nonzeros, mut name_bytes) = (row.keys.len() as u64, 0);
         if let Some(terms) = &row.text {
-            // A number is shared between two bins.
-            nonzeros += terms.numbers.len() as u64;
+            // A number is shared between two bins, and has a trend.
+            nonzeros += 2 * terms.numbers.len() as u64;
             name_bytes += terms.text.len() as u64;
-            let bins = (MOST_DOUBLED_BINS * terms.numbers.len()) as u64;
+            let bins = ((MOST_DOUBLED_BINS + 1) * terms.numbers.len()) as u64;
             self.size.bins = self.size.bins.max(bins);
             let names = terms.places.iter().filter_map(|place| long(place.bytes as usize));
             self.size.long_name_bytes += names.sum::<u64>();

@@ -115,7 +115,9 @@ impl<'a> UsualValues<'a> {
         let mut average_cells = HashMap::<usize, Nonzeros>::new();
         let counted = |feature| Some((feature, catalogue.rows_with(feature)?));
         for (feature, rows) in (0..catalogue.shape().features).filter_map(counted) {
-            if let Some(column) = catalogue.single_valued_column(feature) {
+            if let Some(column) = catalogue.single_valued_column(feature)
+                && !catalogue.is_trend(feature)
+            {
                 average_cells.entry(column).or_default().push((feature, rows as f32));
             }
         }
@@ -128,8 +130,8 @@ impl<'a> UsualValues<'a> {
         Self { catalogue, centres, average_cells }
     }
 
-    /// Cuts a row into the parts that are explained. Each is one feature, except that the two bins
-    /// of a number go together, with the nearer one first, and so do all the features of a vector.
+    /// Cuts a row into the parts that are explained. Each is one feature, except that the features
+    /// of a number go together, with its nearer bin first, and so do all the features of a vector.
     fn reasons(&self, query: &Query) -> Vec<Nonzeros> {
         let (mut reasons, mut cells) = (Vec::new(), BTreeMap::<usize, Nonzeros>::new());
         let mut vectors = BTreeMap::<&str, Nonzeros>::new();
@@ -143,7 +145,10 @@ impl<'a> UsualValues<'a> {
                 None => reasons.push(vec![(feature, value)]),
             }
         }
-        cells.values_mut().for_each(|cell| cell.sort_by(|a, b| b.1.total_cmp(&a.1)));
+        for cell in cells.values_mut() {
+            cell.sort_by(|a, b| b.1.total_cmp(&a.1));
+            cell.sort_by_key(|&(feature, _)| self.catalogue.is_trend(feature));
+        }
         reasons.extend(cells.into_values().chain(vectors.into_values()));
         reasons
     }
@@ -162,7 +167,8 @@ impl<'a> UsualValues<'a> {
         };
         // A column's values share one scale, and each has a further factor of its own.
         let factor = |feature: u32| self.catalogue.idf().map_or(1.0, |all| all[feature as usize]);
-        let size: f32 = reason.iter().map(|&(feature, value)| value / factor(feature)).sum();
+        let bins = reason.iter().filter(|it| !self.catalogue.is_trend(it.0));
+        let size: f32 = bins.map(|&(feature, value)| value / factor(feature)).sum();
         let mut probe = BTreeMap::from_iter(reason.iter().copied());
         for &(feature, share) in average {
             *probe.entry(feature).or_default() -= size * share * factor(feature);

@@ -285,7 +285,7 @@ impl CatalogueHeader {
         let shape = stats.shape;
         let run_is_sound = |run: &FeatureRun| match groups {
             Some(groups) if usize::from(run.group) < groups.len() => {
-                [0, run.features].contains(&groups.bins(run.group))
+                [0, run.features].contains(&groups.features_of_number(run.group))
             }
             Some(_) => false,
             None => run.group == 0 || *run == FeatureRun::of_absence(run.rows),

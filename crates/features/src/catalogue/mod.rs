@@ -339,6 +339,13 @@ impl Catalogue {
         is_bin.then(|| feature - first)
     }
 
+    /// Whether the feature is a number column's trend, which is zero for the column's average cell.
+    pub fn is_trend(&self, feature: u32) -> bool {
+        let group = self.run(feature).group;
+        self.groups()
+            .is_some_and(|it| it.has_trend(group) && self.bin_of(feature) == Some(it.bins(group)))
+    }
+
     /// Whether the model was trained on a matrix whose columns have names, or has its parent's.
     pub fn has_index_names(&self) -> bool {
         self.header.has_index_names()

@@ -21,7 +21,7 @@ const ENTRY_BYTES: usize = 32;
 
 /// The usual number of bins is between these two. It may then be doubled.
 const FEWEST_BINS: u64 = 4;
-const MOST_BINS: u64 = 32;
+pub(super) const MOST_BINS: u64 = 32;
 
 /// With more rows in a class, a model can learn detail that is too faint for the sample to show. So no column
 /// then gets fewer bins. `journal/bugs/number-columns-miss-a-weighted-sum.md` has the measurements.
@@ -215,9 +215,9 @@ impl NumberSamples {
         3 * ENTRY_BYTES * SAMPLE_VALUES * self.by_group.len()
     }
 
-    /// The most bins that the columns can get, in all.
+    /// The most bins and trends that the columns can get, in all.
     pub fn most_bins(&self) -> u64 {
-        (MOST_DOUBLED_BINS * self.by_group.len()) as u64
+        ((MOST_DOUBLED_BINS + 1) * self.by_group.len()) as u64
     }
 
     /// Chooses the centres of a column's bins, in ascending order.

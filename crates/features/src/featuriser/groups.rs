@@ -1,6 +1,6 @@
 //! How the counts and numbers in a table's row become the values of its features.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,28 @@ impl FeatureGroups {
         self.centres[usize::from(group)].len() as u32
     }
 
+    /// The centres of a number column's bins, in ascending order.
+    pub fn centres(&self, group: u16) -> &[f32] {
+        &self.centres[usize::from(group)]
+    }
+
+    /// Whether the group is a number column with a [trend](super::trend), which is the feature after its bins.
+    /// No model of release 0.7.0 or earlier has one.
+    pub fn has_trend(&self, group: u16) -> bool {
+        self.trend_at(group, 0).is_some()
+    }
+
+    /// How many features a number column has. It is 0 for any other group.
+    pub fn features_of_number(&self, group: u16) -> u32 {
+        self.bins(group) + u32::from(self.has_trend(group))
+    }
+
+    /// The value of a column's trend at the centre of this bin, without the group's scale.
+    fn trend_at(&self, group: u16, bin: u32) -> Option<f32> {
+        let factors = self.damping.get(usize::from(group)).filter(|_| self.bins(group) > 0)?;
+        factors.get(&u64::from(self.bins(group) + bin)).copied()
+    }
+
     /// Whether the group is a number column, and `number` is beyond its outermost centres.
     pub fn is_outside_bins(&self, group: u16, number: f32) -> bool {
         let centres = &self.centres[usize::from(group)];
@@ -162,7 +184,7 @@ impl FeatureGroups {
 
     /// The [`Self::damping`] of one of a number column's bins.
     pub fn bin_damping(&self, group: u16, bin: u32) -> f32 {
-        self.look_up_damping(group, bin.into())
+        if bin < self.bins(group) { self.look_up_damping(group, bin.into()) } else { 1.0 }
     }
 
     fn look_up_damping(&self, group: u16, feature: u64) -> f32 {
@@ -177,10 +199,10 @@ impl FeatureGroups {
     /// The squared length of a long row. It is far over the typical one if a number column has rare
     /// values that say much, and the other columns say little.
     pub fn long_norm(&self) -> f32 {
-        let groups = self.groups.iter().zip(self.scales.iter().zip(&self.damping));
-        let bins = groups.filter(|(group, _)| group.kind == Kind::Number);
-        let values =
-            bins.flat_map(|(_, (scale, damping))| damping.values().map(move |it| it * scale));
+        let groups = self.centres.iter().zip(self.scales.iter().zip(&self.damping));
+        let values = groups.flat_map(|(centres, (scale, damping))| {
+            damping.range(..centres.len() as u64).map(move |(_, it)| it * scale)
+        });
         values.map(|value| value * value).fold(self.typical_norm, f32::max)
     }
 
@@ -188,7 +210,7 @@ impl FeatureGroups {
     pub fn largest_value(&self) -> f32 {
         let of_group = |group: usize| {
             let dampings = self.damping.get(group).into_iter().flat_map(|it| it.values());
-            self.scale(group as u16) * dampings.copied().fold(1.0, f32::max)
+            self.scale(group as u16) * dampings.map(|it| it.abs()).fold(1.0, f32::max)
         };
         (0..self.len()).map(of_group).fold(1.0, f32::max)
     }
@@ -228,10 +250,14 @@ impl FeatureGroups {
             let index = usize::from(group);
             let scale = self.scale(group);
             if self.bins(group) > 0 {
-                let (bin, value, of_next) = self.share_between_bins(group, values[i]);
-                (features[i], values[i]) = (features[i] + bin, value);
-                features.extend(of_next.map(|_| features[i] + 1));
-                values.extend(of_next);
+                let (first, mut nonzeros) =
+                    (features[i], self.nonzeros_of_number(group, values[i]));
+                let (bin, value) = nonzeros.next().expect("a number is in some bin");
+                (features[i], values[i]) = (first + bin, value);
+                for (place, value) in nonzeros {
+                    features.push(first + place);
+                    values.push(value);
+                }
             } else if self.is_text(group) {
                 values[i] = scale * (values[i] / lengths[self.scaled_with(index)]);
             } else {
@@ -251,17 +277,34 @@ impl FeatureGroups {
         if let Kind::Words(longest) = self.groups[usize::from(group)].kind { longest } else { 1 }
     }
 
-    /// Returns the bin at or below a number, its value, and that of the next bin unless the column has
-    /// only one. The values have the group's scale.
+    /// A number's features, by their places in its column, with their values. They are the bin at or below it,
+    /// the next bin and the trend, as far as the column has those. The values have the group's scale.
     #[inline]
-    pub fn share_between_bins(&self, group: u16, number: f32) -> (u32, f32, Option<f32>) {
+    pub fn nonzeros_of_number(
+        &self,
+        group: u16,
+        number: f32,
+    ) -> impl Iterator<Item = (u32, f32)> + use<> {
         let (centres, scale) = (&self.centres[usize::from(group)], self.scale(group));
         if centres.len() < 2 {
-            return (0, scale * self.bin_damping(group, 0), None);
+            return [Some((0, scale * self.bin_damping(group, 0))), None, None]
+                .into_iter()
+                .flatten();
         }
         let (below, share) = bins::locate(centres, number);
         let [own, next] = [0, 1].map(|step| self.bin_damping(group, below as u32 + step));
-        (below as u32, scale * ((1.0 - share) * own), Some(scale * share * next))
+        let below = below as u32;
+        let ends = self.trend_at(group, below).zip(self.trend_at(group, below + 1));
+        let trend = ends.map(|(low, high)| {
+            (centres.len() as u32, scale * ((1.0 - share) * low + share * high))
+        });
+        [
+            Some((below, scale * ((1.0 - share) * own))),
+            Some((below + 1, scale * share * next)),
+            trend,
+        ]
+        .into_iter()
+        .flatten()
     }
 
     /// A term's name for people: `red cup`, `title: [ re]` or `brand = Acme`.
@@ -277,9 +320,12 @@ impl FeatureGroups {
         }
     }
 
-    /// A bin's name for people, such as `price near 9.5`.
+    /// A bin's name for people, such as `price near 9.5`. The trend's is `price is high`.
     pub fn bin_name(&self, group: u16, bin: u32) -> String {
-        self.term_name(group, &self.centres[usize::from(group)][bin as usize].to_string())
+        match self.centres[usize::from(group)].get(bin as usize) {
+            Some(centre) => self.term_name(group, &centre.to_string()),
+            None => format!("{} is high", self.groups[usize::from(group)].column),
+        }
     }
 
     /// For each of `parent`'s groups, the group here that makes the same kind of features from the
@@ -305,21 +351,50 @@ impl FeatureGroups {
         parent.groups.iter().map(matching_group).collect()
     }
 
-    /// Whether some number column has clearly more or fewer bins than in `parent`. The arguments are those of
-    /// [`Self::matches_for`].
+    /// Whether the bins cannot hold what `parent`'s have learnt. So it is if some number column has clearly more
+    /// or fewer, or if the columns that make up half of a row's length have been cut anew. The arguments are those
+    /// of [`Self::matches_for`].
     pub fn has_other_bins(&self, options: &ReadOptions, parent: (&Self, &ReadOptions)) -> bool {
-        (0..).zip(self.matches_for(options, parent)).any(|(old, group)| {
-            let before = parent.0.bins(old);
-            let now = group.map_or(before, |it| self.bins(it));
-            2 * now.max(before) > 3 * now.min(before)
-        })
+        let mut moved = 0.0;
+        for (old, group) in (0..).zip(self.matches_for(options, parent)) {
+            let Some(group) = group else { continue };
+            let (before, now) = (parent.0.bins(old), self.bins(group));
+            if 2 * now.max(before) > 3 * now.min(before) {
+                return true;
+            } else if now != before {
+                let shares =
+                    self.centres(group).iter().map(|&it| bins::locate(parent.0.centres(old), it).1);
+                // Unrelated centres are a quarter of a bin apart on average.
+                let distances = shares.map(|share| 4.0 * share.min(1.0 - share));
+                moved +=
+                    distances.sum::<f32>() / now as f32 * self.mean_square(group, 0..now.into());
+            }
+        }
+        let length = |group: u16| match u64::from(self.bins(group)) {
+            0 => self.mean_square(group, 0..u64::MAX),
+            bins if self.has_trend(group) => 2.0 * self.mean_square(group, 0..2 * bins),
+            bins => self.mean_square(group, 0..bins),
+        };
+        2.0 * moved > (0..with_terms(&self.groups).len() as u16).map(length).sum()
+    }
+
+    /// The mean square of a group's scale times those of its further factors that have these `keys`.
+    fn mean_square(&self, group: u16, keys: Range<u64>) -> f32 {
+        let factors =
+            self.damping.get(usize::from(group)).into_iter().flat_map(|it| it.range(keys.clone()));
+        let (count, sum) =
+            factors.fold((0.0, 0.0), |(count, sum), (_, it)| (count + 1.0, sum + it * it));
+        self.scale(group) * self.scale(group) * if count > 0.0 { sum / count } else { 1.0 }
     }
 
     /// The bin of `group` that stands for a bin of one of `parent`'s groups. The quantiles move
-    /// from week to week, so two bins match if each is the other's nearest.
+    /// from week to week, so two bins match if each is the other's nearest. A trend matches a trend.
     pub fn matching_bin(&self, group: u16, parent: &Self, old: (u16, u32)) -> Option<u32> {
         let (old_centres, old_bin) = (&parent.centres[usize::from(old.0)], old.1 as usize);
         let new_centres = &self.centres[usize::from(group)];
+        if old_bin == old_centres.len() {
+            return self.has_trend(group).then_some(self.bins(group));
+        }
         let new_bin = bins::nearest(new_centres, *old_centres.get(old_bin)?);
         let is_mutual = bins::nearest(old_centres, *new_centres.get(new_bin)?) == old_bin;
         is_mutual.then_some(new_bin as u32)

@@ -17,6 +17,7 @@ mod smoothness;
 mod text_cost;
 mod together;
 mod tokens;
+mod trend;
 mod word_runs;
 
 use std::{collections::BTreeSet, ops::Range};

@@ -18,6 +18,7 @@ use super::{
     class_sample::{ClassSample, SampledRow},
     overlap::{self, NumberColumn, SampledText},
     together::{self, Cells},
+    trend::{self, Factors, Trend},
 };
 
 /// A text has its full length from this relevance on. Its terms are many and rare, so even a text
@@ -30,6 +31,9 @@ const FULL_CATEGORY: f64 = 0.25;
 /// The square of a relevant bin's value. A number is shared between two bins that are common, so
 /// its column has about half of this squared length.
 const FULL_BIN: f64 = 2.0;
+
+/// A trend's squared length counts this many times in a row's, since every row's step changes its weights.
+const WEIGHT_OF_A_TREND: f64 = 1.5;
 
 /// A group of no measurable relevance still keeps about this variance, because the sample may have
 /// missed the classes that it tells apart. So the rare values of a nearly constant column are not
@@ -107,6 +111,13 @@ impl Scaling {
             scaling.scale *= share.sqrt();
             scaling.squared_length *= share;
         }
+        let with_trend = |index: usize| Some((index, Trend::new(sample, index, &centres[index])?));
+        let trends = Vec::from_iter((0..groups.len()).filter_map(with_trend));
+        let factors =
+            trend::divide(&Vec::from_iter(trends.iter().map(|(it, trend)| (trend, gains[it]))));
+        for ((index, trend), factors) in trends.iter().zip(factors) {
+            scalings[*index].add_trend(trend, factors);
+        }
         Self { groups: scalings }
     }
 
@@ -116,7 +127,8 @@ impl Scaling {
     }
 
     /// For each group, a further factor of at most 1 on each category that the sample has, by its
-    /// key, or on each bin, by its number. The factor is lower the more rows have the feature. The
+    /// key, or on each bin, by its number. The factor is lower the more rows have the feature. After
+    /// a column's bins come the values that its trend has at their centres, if it has one. The
     /// result is empty if there is only one group.
     pub fn damping(&self) -> Vec<BTreeMap<u64, f32>> {
         let narrow = |(&feature, &factor): (&u64, &f64)| (feature, factor as f32);
@@ -127,9 +139,11 @@ impl Scaling {
     ///
     /// Groups mostly repeat what the others say, so each limits the step less than its length
     /// suggests. This is the geometric mean of a row's squared length and of its longest group's.
+    /// Every row has every trend, as it has every number of a vector, so the trends count as one group.
     pub fn typical_norm(&self) -> f32 {
         let lengths = || self.groups.iter().map(|group| group.squared_length);
-        let longest = lengths().reduce(f64::max);
+        let of_trends: f64 = self.groups.iter().map(|group| group.of_trend).sum();
+        let longest = lengths().reduce(f64::max).map(|longest| longest.max(of_trends));
         longest.map_or(1.0, |longest| (longest * lengths().sum::<f64>()).sqrt() as f32)
     }
 }
@@ -166,6 +180,8 @@ struct GroupScaling {
     damping: Vector,
     /// What the group adds to the mean squared length of a row.
     squared_length: f64,
+    /// The part of that which is a trend's.
+    of_trend: f64,
 }
 
 impl GroupScaling {
@@ -175,7 +191,18 @@ impl GroupScaling {
         rows.apply_tf_idf();
         let share = if is_only_column { 1.0 } else { rows.evidence().share(FULL_TEXT_RELEVANCE) };
         let squared_length = full * share * rows.mean(|row| dot(row, row));
-        Self { scale: (full * share).sqrt(), damping: Vector::new(), squared_length }
+        Self { scale: (full * share).sqrt(), damping: Vector::new(), squared_length, of_trend: 0.0 }
+    }
+
+    /// Divides a number column between its bins and a `trend`.
+    fn add_trend(&mut self, trend: &Trend, factors: Factors) {
+        let length = self.squared_length;
+        self.scale *= factors.bins;
+        let factor = factors.trend * length.sqrt() / self.scale;
+        let places = trend.values.len() as u64..;
+        self.damping.extend(places.zip(trend.values.iter().map(|value| value * factor)));
+        self.of_trend = WEIGHT_OF_A_TREND * factors.trend * factors.trend * length;
+        self.squared_length = factors.bins * factors.bins * length + self.of_trend;
     }
 
     /// Scales a group of categories or bins. If a share `p` of the rows have a value, its square is
@@ -195,7 +222,7 @@ impl GroupScaling {
         damping.values_mut().for_each(|p| *p = value(p.max(least_share)) / scale);
         let damped = |(feature, x): (&u64, &f64)| x * damping[feature] * scale;
         let squared_length = rows.mean(|row| row.iter().map(damped).map(|x| x * x).sum());
-        Self { scale, damping, squared_length }
+        Self { scale, damping, squared_length, of_trend: 0.0 }
     }
 }
 

@@ -22,7 +22,7 @@ pub(super) fn suffice(sample: &ClassSample, group: usize, coarse: &[f32], fine: 
 }
 
 /// Pearson's χ² of the classes and the bins with these `centres`, for rows that are shared between two bins.
-fn chi_squared(sample: &ClassSample, group: usize, centres: &[f32]) -> f64 {
+pub(super) fn chi_squared(sample: &ClassSample, group: usize, centres: &[f32]) -> f64 {
     let (mut products, mut by_class) = (vec![vec![0.0; centres.len()]; centres.len()], Vec::new());
     for class in sample.classes() {
         let mut sums = vec![0.0; centres.len()];

@@ -75,11 +75,8 @@ impl<'a> TextRows<'a> {
                 (Weighing::Number, _) => {
                     let number =
                         bytemuck::pod_read_unaligned(records.split_off(..4).ok_or_else(damaged)?);
-                    let (bin, value, of_next) =
-                        self.groups.share_between_bins(group as u16, number);
-                    row.push(replies.first_bins[group] + bin, value);
-                    if let Some(value) = of_next {
-                        row.push(replies.first_bins[group] + bin + 1, value);
+                    for (place, value) in self.groups.nonzeros_of_number(group as u16, number) {
+                        row.push(replies.first_bins[group] + place, value);
                     }
                 }
             }

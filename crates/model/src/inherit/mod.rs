@@ -3,6 +3,7 @@
 
 mod changes;
 mod column_range;
+mod numbers;
 mod vectors;
 
 use rotamax_algorithm::{
@@ -12,7 +13,7 @@ use rotamax_algorithm::{
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
 
-use self::{changes::ColumnChanges, vectors::VectorChanges};
+use self::{changes::ColumnChanges, numbers::NumberChanges, vectors::VectorChanges};
 use crate::Weights;
 
 /// The correspondence between a parent model's classes and features and those of the new job, its
@@ -29,6 +30,7 @@ pub struct Inheritance {
     /// For each of the parent's features, the child's feature or `NO_MATCH`.
     child_features: Vec<u32>,
     columns: ColumnChanges,
+    numbers: NumberChanges,
     vectors: VectorChanges,
     row_changes: Option<RowChanges>,
 }
@@ -47,9 +49,17 @@ impl Inheritance {
             return Err(Error::bad_input("the parent model has none of the data's labels"));
         }
         let columns = ColumnChanges::new(child, parent);
+        let numbers = NumberChanges::new(child, parent);
         let vectors = VectorChanges::new(child, parent);
         let row_changes = row_changes(child, parent, &child_classes);
-        Ok(Self { child_classes, child_features: Vec::new(), columns, vectors, row_changes })
+        Ok(Self {
+            child_classes,
+            child_features: Vec::new(),
+            columns,
+            numbers,
+            vectors,
+            row_changes,
+        })
     }
 
     /// How the rows have changed, if that is known, for [`Schedule::novelty`].
@@ -118,7 +128,12 @@ impl Inheritance {
         let wanted = lanes.iter().fold(0_u64, |wanted, lane| wanted | 1 << lane);
         let (mut rows, mut shift) = (Vec::new(), [0.0; LANES]);
         let mut intercepts = Vec::from_iter(lanes.iter().map(|&lane| parent.intercepts()[lane]));
+        let mut of_numbers = Vec::new();
         parent.each_row(|row| {
+            if self.numbers.has(row.feature) {
+                let weight = |lane| lanes.get(lane).map_or(0.0, |&from| row.weights[from]);
+                return of_numbers.push((row.feature, std::array::from_fn(weight)));
+            }
             let feature = self.child_features[row.feature as usize];
             let stand_in = self.columns.stand_in(schedule, row.feature, feature);
             if (feature != NO_MATCH || stand_in.is_some()) && row.lanes & wanted != 0 {
@@ -133,6 +148,7 @@ impl Inheritance {
                 }
             }
         })?;
+        self.numbers.convert(&of_numbers, &mut rows);
         Ok(schedule.inherited_block(class_block, parent.calibration(), &intercepts, rows))
     }
 
@@ -149,6 +165,7 @@ impl Inheritance {
             + size_of_val(&self.child_features[..])
             + self.row_changes().map_or(0, |it| size_of_val(&it.classes[..]))
             + self.columns.memory_bytes()
+            + self.numbers.memory_bytes()
     }
 
     /// Returns a bound on [`Self::memory_bytes`] for a parent of this shape, before anything is
