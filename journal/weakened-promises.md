@@ -42,7 +42,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | Chains of warm starts lose 2 points | Fixed | [Such a parent becomes outdated](bugs/chain-of-warm-starts-falls-behind.md). |
 | Copies count towards `--min-count` | Open | (`copies-count-towards-min-count`) |
 | Vectors of uneven length | Fixed | [They are scaled to one length](bugs/vectors-of-uneven-length.md). |
-| Separable vectors beyond 2,048 classes | Open | (`separable-vectors-among-many-classes`) |
+| Separable vectors beyond 2,048 classes | Fixed | [Large rivals score all of each other's rows](bugs/separable-vectors-among-many-classes.md). |
 | `train` is slow with little memory | Fixed | [The sums stay in memory](bugs/short-memory-rewrites-all-rows-for-each-block.md). |
 | Over 126 copies of each row | Fixed | [The histogram has no end](bugs/hundreds-of-copies.md). |
 | A warm start misses rare corrections | Open | (`rare-corrections-hide-in-large-data`) |
@@ -62,7 +62,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | Item | Verdict | Why |
 |---|---|---|
 | `early-advice-is-not-enough` | As AD2 | [Rows that cannot be counted are now bounded](bugs/early-advice-is-not-enough.md). |
-| `separable-vectors-are-underfitted` | Open | It is listed again, with a test (`separable-vectors-among-many-classes`). |
+| `separable-vectors-are-underfitted` | Fixed | So is [the same fault among many classes](bugs/separable-vectors-among-many-classes.md). |
 | `few-new-tiny-columns-are-learnt-slowly` | Fixed | We repeated the removed test. The log-losses of the warm and the cold start were 1.028 and 1.028 with 0.6.0, and 1.024 and 1.027 with 0.7.0. `tiny_columns_that_were_constant_for_the_parent_are_learnt` has the same bound. A parent of 0.3.0 lacks the record that the fix needs, and that case is open. |
 | The two `unreleased-builds-*` | Inherent | Those builds wrote the same version numbers for different things, which nothing can change afterwards. They came before 0.3.0, the oldest release whose clusters open. |
 | CV8: tasks that keep failing fail the job | Inherent | A task that fails on sound input on every node cannot finish. The only other outcome is to hang. |

@@ -6,8 +6,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from known_issues import known_issue, symptom
-
 from .clusters import run
 from .drawn import quality, split, take, train, vectors
 
@@ -129,7 +127,6 @@ def test_separable_vectors_are_fitted() -> None:
     assert found >= 0.85, "each vector's sum gives its class"
 
 
-@known_issue("separable-vectors-among-many-classes")
 def test_separable_vectors_among_many_classes() -> None:
     def top1_of_large_classes(small_classes: int) -> float:
         draw = np.random.default_rng(0)
@@ -139,8 +136,9 @@ def test_separable_vectors_among_many_classes() -> None:
         known, new = split({"label": np.r_[12 + small, large], "vector": numbers}, 115_000)
         return quality(train(known), new).top1
 
-    fewer, more = top1_of_large_classes(2000), top1_of_large_classes(2100)
-    symptom(more < fewer - 0.05, f"top-1 is {more}, and {fewer} with 100 fewer classes")
+    unscreened = top1_of_large_classes(2000)
+    for small_classes in 2100, 6000:
+        assert top1_of_large_classes(small_classes) >= unscreened - 0.02
 
 
 def test_large_screened_classes_have_settled_by_the_epoch_that_measures_the_blend() -> None:

@@ -52,12 +52,15 @@ impl VectorRunner {
     /// Starts or resumes the lap of `block`.
     pub fn open(&mut self, schedule: &Schedule, block: &ClassBlock) -> Result<()> {
         let (index, classes) = (block.index(), schedule.classes_of(block.index()));
+        let mean_rows =
+            schedule.layout().shape.rows as f32 / schedule.layout().shape.classes as f32;
         for (column, recipe) in self.columns.iter_mut().zip(&schedule.vectors) {
             column.window_share = recipe.screen(index, &mut column.near_classes);
             column.classes = schedule.block_classes(index);
             let rows = classes.iter().map(|&it| schedule.class_rows(it));
             let is_screened = !column.near_classes.is_empty();
-            column.factors = class_factors(rows, schedule.layout().block(index).parts, is_screened);
+            column.factors =
+                class_factors(rows, (schedule.layout().block(index).parts, mean_rows), is_screened);
             for (margin, &class) in column.classes.margins.iter_mut().zip(classes) {
                 *margin = recipe.margins[class as usize];
             }

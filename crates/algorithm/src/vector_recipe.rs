@@ -30,6 +30,7 @@ const LARGEST_STEP: f64 = 8.0;
 
 /// See [`class_factors`].
 const ROWS_IN_FULL: f32 = 64.0;
+const MOST_MEAN_CLASSES: f32 = 8.0;
 
 /// The margin of a class of 32 rows among many classes. It falls with this power of its rows.
 const MARGIN: f64 = 3.0;
@@ -270,20 +271,23 @@ pub(crate) fn plan_blend(
     })
 }
 
-/// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`.
+/// The factors of a block whose classes have these numbers of `rows`, and whose lap has these `parts`. The job's
+/// classes have `mean_rows` on average.
 ///
 /// Beyond [`ROWS_IN_FULL`] rows they keep two sums from growing: the variance of a class's steps, and what
 /// it passes on to its neighbours. Screening pushes a stray class back only weakly, so either would carry
-/// classes off. Without screening the steps stay whole, which nearly separable classes need.
+/// classes off. Without screening the steps stay whole, which nearly separable classes need. A class that is far
+/// larger than the mean is drawn more often, so its step falls no further than that of [`MOST_MEAN_CLASSES`].
 /// `journal/vector-runaways.md` has the measurements.
 pub(crate) fn class_factors(
     rows: impl Iterator<Item = f32>,
-    parts: u32,
+    (parts, mean_rows): (u32, f32),
     is_screened: bool,
 ) -> ClassFactors {
     let mut factors = ClassFactors::default();
     for (lane, rows) in rows.enumerate() {
-        let bounded = (ROWS_IN_FULL * parts as f32 / rows).min(1.0).sqrt();
+        let least = ROWS_IN_FULL / (MOST_MEAN_CLASSES * mean_rows);
+        let bounded = (ROWS_IN_FULL * parts as f32 / rows).max(least).min(1.0).sqrt();
         factors.steps.0[lane] = if is_screened { bounded } else { 1.0 };
         factors.passed_on.0[lane] = (ROWS_IN_FULL / rows).min(1.0);
     }

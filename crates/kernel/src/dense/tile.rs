@@ -29,7 +29,8 @@ const ROWS_AHEAD: usize = 2 * ROWS_AT_ONCE;
 
 /// A near class of another block is *thinned* if it has over one in this many of an example block's rows,
 /// and at least as many. Only one in [`THINNING`] of them is scored, or its neighbours' laps would be by
-/// far the longest.
+/// far the longest. Its rows then push too weakly, so a block thins no class that it can afford to score: the
+/// rows that are left must outnumber the block's own.
 const THINNED_FROM: usize = 128;
 const THINNING: usize = 8;
 
@@ -109,11 +110,14 @@ impl VectorScratch {
         // Each pass makes one of the two dependent reads from main memory, and prefetches the next.
         screen.near_classes.iter().for_each(|&class| rows.prefetch_class(class));
         screen.near_classes.iter().for_each(|&it| prefetch(rows.rows_of_class(it).as_ptr(), 1));
+        let own = screen.near_classes.iter().filter(|&class| class / LANES as u32 == class_block);
+        let affordable =
+            || THINNING * own.clone().map(|&it| rows.rows_of_class(it).len()).sum::<usize>();
         let (mut large, mut large_count) = ([0; THINNED_FROM], 0);
         for &class in screen.near_classes {
             let of_class = rows.rows_of_class(class);
             if of_class.len() > THINNED_FROM.max(count / THINNED_FROM)
-                && class / LANES as u32 != class_block
+                && of_class.len() > affordable()
             {
                 large[large_count] = class;
                 large_count += 1;
