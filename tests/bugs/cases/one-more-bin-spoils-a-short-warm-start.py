@@ -1,4 +1,4 @@
-"""A table of number columns in 40 classes gains 2% more rows, and so its columns go from 11 bins to 12.
+"""A table of number columns in 40 classes gains 2% more rows, and so goes from 11 bins to 12.
 All the centres move, but the warm start is short, and ends well behind its own parent.
 
 Right: it is about as good as its parent and a cold start, as it is a week earlier (the control)."""
@@ -24,7 +24,7 @@ def top1(rows, *options):
 
 def week(before, after):
     parent, cold, warm = top1(before), top1(after), top1(after, "--warm-start", f"model-{before}")
-    said = f"from {before} rows to {after}, top-1 is {warm:.1f} warm, {cold:.1f} cold, and {parent:.1f} in the parent"
+    said = f"at {after} rows, top-1 is {warm:.1f} warm, {cold:.1f} cold and {parent:.1f} before"
     return warm < min(parent, cold) - 1.5, said
 
 
