@@ -8,7 +8,7 @@
 with small coefficients were also [too short](column-that-matters-only-with-another-is-lost.md), which mattered far less.
 
 **The fix.** With up to 1,280 rows in a class, a column gets 5, 9 or 17 bins unless a χ² test on the sample shows that the usual
-ones say more. **Larger data still has the bug,** as `larger-tables-miss-a-weighted-sum`.
+ones say more. Larger data was [mended later](larger-tables-miss-a-weighted-sum.md).
 
 | Top-1, with both fixes | Before | Now |
 |---|---|---|

@@ -105,6 +105,26 @@ def test_numpy_alone_clamps_as_the_model_does(tmp_path):
         assert found == pytest.approx(list(expected.values()), abs=1e-4)
 
 
+@pytest.mark.parametrize(("columns", "classes", "missing"), [(4, 3, 0), (6, 40, 0.1), (40, 5, 0)])
+def test_numpy_alone_agrees_where_large_terms_cancel(
+    columns: int, classes: int, missing: float, tmp_path: Path
+) -> None:
+    random = np.random.default_rng(1)
+    X = random.normal(size=(3000, columns))
+    scores = 2 * X @ random.normal(size=(columns, classes)) / columns**0.5
+    X = (2000 + X) * (random.random(X.shape) >= missing)
+    fitted = rotamax.SoftmaxClassifier().fit(
+        X, (scores + random.gumbel(size=scores.shape)).argmax(1)
+    )
+    fitted.model_.save(tmp_path)
+    recipe: dict = {}
+    exec(examples("model-format.md")["Without rotamax"], recipe)
+    model = recipe["load"](tmp_path)
+    for row, found in zip(X[:50], fitted.predict_proba(X[:50]), strict=True):
+        expected = recipe["predict"](model, dict(enumerate(row)))
+        assert found == pytest.approx([expected[str(it)] for it in fitted.classes_], abs=1e-5)
+
+
 def test_a_model_of_the_first_format_predicts_compares_and_starts_a_new_one():
     fixtures = Path(__file__).parents[2] / "crates/model/tests/format-1"
     old, rows = Model.load(fixtures / "numbers"), fixtures / "numbers.svm"

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from . import drawn
 from .clusters import attempt, run
 
 
@@ -53,3 +54,16 @@ def test_a_warm_start_learns_both(before: float, now: float) -> None:
     parent = train(write("old.svm", before, 30_000), out="parent")
     child = train(write("new.svm", now, 31_000), "--warm-start", parent, "--same-indices")
     assert_both_kinds_of_row_are_answered(child)
+
+
+@pytest.mark.parametrize(("columns", "share"), [(24, 0.05), (60, 0.02), (60, 0.4), (200, 0.1)])
+def test_any_number_of_such_columns_are_learnt(columns: int, share: float) -> None:
+    labels = np.arange(12_000) % 10
+    numbers = drawn.vectors(labels, columns, 2.5 / columns**0.5)
+    is_known = np.random.default_rng(1).random(numbers.shape) >= share
+
+    def top1(centre: float) -> float:
+        known, new = drawn.split({"label": labels, "values": (centre + numbers) * is_known}, 8000)
+        return drawn.quality(drawn.train(known), new).top1
+
+    assert top1(2000) > top1(0) - 0.03

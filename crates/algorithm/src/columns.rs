@@ -91,9 +91,12 @@ impl<'de> Deserialize<'de> for Limit {
 }
 
 impl Limit {
-    /// A query that lacks a column is given it if zero is beyond its limit. No memory is reserved for
-    /// that, so a model has at most this many such limits.
-    pub const MOST_WITHOUT_ZERO: usize = 16;
+    /// A row that lacks a column is given it if zero is beyond its limit. That must not make sparse data
+    /// dense, so data with this mean `row_length` has at most so many such limits. It is enough for all the
+    /// columns that a quarter of the rows have.
+    pub fn most_without_zero(row_length: f64) -> usize {
+        16 + (4.0 * row_length) as usize
+    }
 
     /// Whether zero is beyond the limit, or stands for a missing value.
     pub fn excludes_zero(&self) -> bool {

@@ -74,7 +74,9 @@ impl LabelledRows {
     /// Returns the figures that `rotamax evaluate` would give, except that `objective` has no
     /// penalty. The rows may have been read [without](Catalogue::without_limits) the model's limits.
     pub fn evaluate(&self, model: &dyn Scorer) -> Result<Metrics> {
-        let batches = self.memory_bytes().div_ceil(model.batch_bytes());
+        let filled = self.queries.len() * model.catalogue().most_filled_nonzeros();
+        let batches =
+            (self.memory_bytes() + filled * size_of::<(u32, f32)>()).div_ceil(model.batch_bytes());
         let (mut evaluation, mut first) = (Evaluation::default(), 0);
         let top = EVALUATED_TOP.min(model.catalogue().shape().classes);
         for queries in self.queries.chunks(self.queries.len().div_ceil(batches)) {

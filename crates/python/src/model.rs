@@ -363,7 +363,8 @@ impl Model {
         max_bad_rows: u64,
         mut visit: impl FnMut(usize, &[Query]) -> Result<()>,
     ) -> Result<ReadLog> {
-        let batch_rows = (self.batch_bytes() / row_bytes(rows.mean_nonzeros(), top)).max(1);
+        let nonzeros = rows.mean_nonzeros() + self.catalogue().most_filled_nonzeros();
+        let batch_rows = (self.batch_bytes() / row_bytes(nonzeros, top)).max(1);
         let (catalogue, mut log) = (self.catalogue(), ReadLog::new(max_bad_rows));
         for first in (0..rows.len()).step_by(batch_rows) {
             carry_on()?;

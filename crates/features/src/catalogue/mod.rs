@@ -433,21 +433,33 @@ impl Catalogue {
     pub fn clamp(&self, features: &mut Vec<u32>, values: &mut Vec<f32>) {
         let limits = &self.stats().limits;
         // A feature that the row lacks is zero, which may be beyond its limit too.
+        let mut sorted = Vec::new();
+        if limits.iter().any(Limit::excludes_zero) {
+            sorted.extend(features.iter().copied().zip(values.iter().copied()));
+            sorted.sort_by_key(|&(feature, _)| feature);
+        }
+        let value_of =
+            |feature| Some(sorted[sorted.binary_search_by_key(&feature, |it| it.0).ok()?].1);
         for limit in limits.iter().filter(|limit| limit.excludes_zero()) {
-            let place = features.iter().position(|&it| it == limit.feature);
-            if place.is_none() {
+            let value = value_of(limit.feature);
+            if value.is_none() {
                 features.push(limit.feature);
                 values.push(0.0);
             }
             if let Some(absence) = limit.absence
-                && place.is_none_or(|place| values[place] == 0.0)
-                && !features.contains(&absence)
+                && value.is_none_or(|value| value == 0.0)
+                && value_of(absence).is_none()
             {
                 features.push(absence);
                 values.push(1.0);
             }
         }
         Limit::clamp(limits, features, values);
+    }
+
+    /// The most non-zeros that [`clamp`](Self::clamp) adds to a row.
+    pub fn most_filled_nonzeros(&self) -> usize {
+        2 * self.stats().limits.iter().filter(|limit| limit.excludes_zero()).count()
     }
 
     /// Whether an encoded row has only what [`clamp`](Self::clamp) gives a row with no known feature.

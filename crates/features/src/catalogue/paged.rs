@@ -66,6 +66,7 @@ impl<T: Send> PagedEncoder<T> {
         bytes: usize,
         keep: impl Fn(&RawRow) -> (T, usize) + Sync,
     ) -> Result<()> {
+        let filled = self.catalogue.most_filled_nonzeros();
         let wait = |raw: &RawRow, EncodedRow { class, counts, .. }| {
             let (kept, kept_bytes) = keep(raw);
             let row =
@@ -75,8 +76,10 @@ impl<T: Send> PagedEncoder<T> {
             let (nonzeros, counts_bytes) =
                 (raw.keys.len() + raw.vectors.numbers().len(), row.counts.memory_bytes());
             let waiting = (kept, row, Box::<[u64]>::from(&raw.keys[..]), vectors);
-            let bytes =
-                kept_bytes + size_of_val(&waiting) + counts_bytes + NONZERO_BYTES * nonzeros;
+            let bytes = kept_bytes
+                + size_of_val(&waiting)
+                + counts_bytes
+                + NONZERO_BYTES * (nonzeros + filled);
             ((waiting, bytes), bytes)
         };
         let (features, mut row_bytes) = (&mut self.search.features, 0);

@@ -23,8 +23,14 @@ pub(crate) struct Absence {
     pub factor: f32,
 }
 
+/// The [`Limit::most_without_zero`] of data whose columns have these `profiles`.
+pub(super) fn most_without_zero(profiles: &[Profile]) -> usize {
+    let density = |it: &Profile| it.spikes.as_ref().map_or(it.density, |it| it.whole.density);
+    Limit::most_without_zero(profiles.iter().map(density).sum())
+}
+
 /// Takes the zeros of such columns for missing values, and returns how many columns that was done for. If
-/// there are too many, those whose values say most of the `labels` come first. The data has this many
+/// there are too many, the common ones come first, and then those whose values say most of the `labels`. The data has this many
 /// `rows`, and each sampled one stands for `row_weight`.
 pub(super) fn leave_out_far_zeros(
     profiles: &mut [Profile],
@@ -54,7 +60,8 @@ pub(super) fn leave_out_far_zeros(
     found.sort_by(|a, b| b.0.total_cmp(&a.0));
     // Filling a column in makes the rows longer, so one that most of them lack must be seen to matter.
     found.retain(|&(share, place)| share > 0.0 || profiles[place].density >= 0.5);
-    found.truncate(Limit::MOST_WITHOUT_ZERO);
+    found.sort_by_key(|&(_, place)| profiles[place].density < 0.25);
+    found.truncate(most_without_zero(profiles));
     for &(_, place) in &found {
         let core = core_of(&profiles[place]).expect("it was found before");
         profiles[place].leave_out_zeros(core);

@@ -3,6 +3,7 @@
 use rotamax_algorithm::Limit;
 
 use super::{
+    gaps::most_without_zero,
     noise::Verdict,
     profile::{LIMIT_SPREADS, Profile, SMALL_SHARE, SPIKE_RATIO, usual_reach},
     scale::Scale,
@@ -30,6 +31,7 @@ pub(super) fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
     });
     let usual_reach = usual_reach(others.into_iter().filter(|profile| profile.is_varied()));
     let mut without_zero = limited.iter().filter(|profile| profile.has_far_zeros()).count();
+    let most = most_without_zero(&scan.profiles);
     let limit_of = |profile: &Profile| {
         let far = SPIKE_RATIO.max(4.0 * usual_reach) * profile.variation();
         let is_clamped = profile.spikes.is_some()
@@ -41,7 +43,7 @@ pub(super) fn limits(scan: &ColumnScan, scale: &Scale) -> Vec<Limit> {
             .map(|it| ((f64::from(profile.centre) + it) as f32).clamp(f32::MIN, f32::MAX));
         if (low > 0.0 || high < 0.0) && !profile.has_far_zeros() {
             without_zero += 1;
-            if without_zero > Limit::MOST_WITHOUT_ZERO {
+            if without_zero > most {
                 (low, high) = (low.min(0.0), high.max(0.0));
             }
         }

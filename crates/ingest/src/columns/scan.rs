@@ -5,7 +5,7 @@ use rotamax_algorithm::{Column, ColumnSummary, Limit, SeenSpread};
 use super::{
     cells::SampleColumns,
     collinearity::collinearity,
-    gaps::leave_out_far_zeros,
+    gaps::{leave_out_far_zeros, most_without_zero},
     noise::{SampledLabels, Verdict},
     profile::{
         DENSE_SHARE, KeptIndex, LEAST_SMALL_VALUES, LEAST_SPREAD, LEAST_USEFUL_SPREAD, Profile,
@@ -120,6 +120,7 @@ impl<'a> ColumnScan<'a> {
             }
             RowKind::Unit => 0,
         };
+        let most = most_without_zero(&scan.profiles);
         let mut has_changed = without_zero > 0;
         // Whether a column says more of the labels as this profile has it than it does as it stands.
         let says_more = |profile: &Profile| {
@@ -139,7 +140,7 @@ impl<'a> ColumnScan<'a> {
                 (is_tiny || is_hidden || would_shift) && !profile.has_telling_spikes(&scan.cells);
             if may_clamp && profile.has_far_zeros() {
                 without_zero += 1;
-                may_clamp = without_zero <= Limit::MOST_WITHOUT_ZERO;
+                may_clamp = without_zero <= most;
             }
             if let Some(spikes) = profile.spikes.take_if(|_| !may_clamp) {
                 (*profile, has_changed) = (spikes.whole, true);

@@ -188,8 +188,12 @@ impl<'a> Lists<'a> {
     /// Makes the first three passes, on the current rayon pool.
     pub fn measure(blocks: Blocks<'a>, catalogue: &CatalogueHeader, prune: f64) -> Result<Self> {
         let scales = Scale::of_each_feature(catalogue);
+        let shape = catalogue.stats().shape;
+        // A dense matrix is a vector in all but name.
+        let is_matrix = !catalogue.is_text()
+            && shape.nonzeros / shape.rows.max(1) >= u64::from(shape.features / 2);
         let (features, sparse_features) =
-            (scales.len(), catalogue.stats().shape.sparse_features() as usize);
+            (scales.len(), if is_matrix { 0 } else { shape.sparse_features() as usize });
         let (mut source_weights, mut classes, mut intercepts, mut odds_compression) =
             (0, Vec::new(), Vec::new(), 0.0);
         let mut gaps = Vec::new();

@@ -137,20 +137,22 @@ impl CompactModel {
         {
             return Err(damaged("it contradicts itself"));
         }
+        let is_matrix = numbers.features() > 0 && numbers.length(0) == 2 * classes.len();
+        let first_vector_feature = if is_matrix { 0 } else { shape.sparse_features() };
         let layout = Layout {
             classes,
             intercepts,
             odds_compression: description.odds_compression,
             gaps: description.gaps.clone(),
             numbers,
-            first_vector_feature: shape.sparse_features(),
+            first_vector_feature,
             start: sections.lists.start,
             has_wide_entries: header.version == 1,
             // An earlier release's file goes on giving that release's probabilities. The time of a vector
             // column is in its product of matrices, which estimating would not save.
             estimates: header.version >= 5
                 && shape.classes >= ESTIMATED_FROM_CLASSES
-                && shape.vector_features == 0,
+                && first_vector_feature == shape.features,
         };
         let (path, checksum) = (path.to_owned(), Digest(header.checksum));
         Ok(Self {

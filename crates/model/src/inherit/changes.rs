@@ -156,7 +156,9 @@ impl ColumnChanges {
             if limit.excludes_zero() && own.is_none() {
                 without_zero += 1;
                 // Training does not clamp the zero of a row that lacks the column, so predictions must not.
-                if without_zero > Limit::MOST_WITHOUT_ZERO || feature >= self.full_features {
+                if without_zero > Limit::most_without_zero(stats.row_length)
+                    || feature >= self.full_features
+                {
                     (limit.low, limit.high) = (limit.low.min(0.0), limit.high.max(0.0));
                 }
             }
