@@ -17,6 +17,9 @@ use super::{
 /// A trend is cut off at this many times its spread, so that a few huge values cannot flatten it.
 const MOST_SPREADS: f64 = 6.0;
 
+/// With fewer rows than this beyond each class's first, a sample cannot show that the bins are not needed.
+const LEAST_FURTHER_ROWS: f64 = 100.0;
+
 /// The bins keep their whole length if they add this share of what their column says. Below that their values
 /// fall in proportion, down to the second of these.
 const TELLING_DETAIL: f64 = 0.2;
@@ -100,6 +103,9 @@ impl Trend {
         }
         let located = Located::new(sample, group, centres);
         let counts = located.counts(centres.len());
+        if counts.iter().sum::<f64>() - (located.0.len() as f64) < LEAST_FURTHER_ROWS {
+            return None;
+        }
         let judged = |values: Vec<f64>| {
             let values = located.standardised(cut_off(located.standardised(values)?))?;
             Some((located.chi_squared(&values), values))

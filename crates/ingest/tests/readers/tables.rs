@@ -288,7 +288,7 @@ fn bins_do_not_depend_on_how_many_rows_are_shared_among_parsers() {
     let (folder, options) = (Folder::new(), options(json!({"number_column": ["x", "y"]})));
     let path = folder.write("a.csv", table);
     let data = load_with(&path, &options).unwrap();
-    assert_eq!(data.catalogue().shape().features, 32 + 2);
+    assert_eq!(data.catalogue().shape().features, 32 + 2 + 1);
     for piece_bytes in [5000, 40_000] {
         assert_eq!(upload(&path, piece_bytes, 999, &options), Ok(data.hash()));
     }
