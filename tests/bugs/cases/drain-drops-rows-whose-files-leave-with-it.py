@@ -5,6 +5,7 @@ the argument `control`, the files are removed before the drain."""
 
 import shutil
 import sys
+import time
 
 from bed import SCRATCH, ask, attempt, bug, no_case, right, run, synth
 from core_bed import DATA, Machines
@@ -17,13 +18,33 @@ for node in cluster.nodes:
     (cluster.own(node) / "rows").mkdir()
 shutil.move("own/train/part-00000.svm", cluster.own(leaving) / "rows")
 job = ask("submit", DATA / "rows", "--local-parts", 1, "--epochs", 1, "--wait")["job"]
-for week in range(18):
+run("keep", job)  # Or its cache might go while the disks are being filled.
+
+
+def shares_in_use():
+    return [it["stored_bytes"] / (24 << 20) for it in ask("cluster", "status")["nodes"]]
+
+
+def are_too_full_for_two():
+    """Whether the caches have come to rest, and would fill over three quarters of two disks."""
+    shares = shares_in_use()
+    while sum(shares) > 1.65:
+        time.sleep(2)
+        if shares == (shares := shares_in_use()):
+            return max(shares) < 0.74
+    return False
+
+
+for week in range(100):
     shutil.copytree(
         synth(f"week-{week}", rows=8000, seed=week + 2),
         cluster.own(cluster.leader()) / f"week-{week}",
     )
     files = len(list((cluster.own(cluster.leader()) / f"week-{week}").iterdir()))
     run("submit", DATA / f"week-{week}", "--local-parts", files, "--epochs", 1, "--wait")
+    if are_too_full_for_two():
+        break
+run("keep", job, "--undo")
 if cluster.job(job)["only_in_archive"]:
     no_case("the cache went before the drain")
 if "control" in sys.argv:
