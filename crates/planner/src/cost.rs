@@ -91,10 +91,13 @@ pub fn plausible_workloads(workload: Workload) -> [Workload; 2] {
 /// The work of a job with the layout `to`, if a job on similar data with the layout `from` had `workload`.
 #[must_use]
 pub fn rescaled_workload(workload: Workload, from: &Layout, to: &Layout) -> Workload {
+    let growth_of_bound = to.max_model_bytes() as f64 / from.max_model_bytes().max(1) as f64;
     let (from, to) = (estimated_workload(from), estimated_workload(to));
+    // The estimate is of the sparse weights, of which a job of vectors alone has none.
+    let growth = Some(to.model_bytes / from.model_bytes).filter(|it| it.is_finite());
     Workload {
         core_seconds: workload.core_seconds * to.core_seconds / from.core_seconds,
-        model_bytes: workload.model_bytes * to.model_bytes / from.model_bytes,
+        model_bytes: workload.model_bytes * growth.unwrap_or(growth_of_bound),
     }
 }
 

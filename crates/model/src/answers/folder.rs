@@ -292,6 +292,12 @@ impl AnswerFolder {
 
     /// Makes `_SUCCESS` visible, and removes the staging folder. Call it once every part is published.
     pub fn finish(&self) -> Result<()> {
+        // Any node may be asked, and one that lacks the mount may see another folder in this one's place.
+        if let Some(Err(error)) = self.held.as_ref().map(|_| self.staging())
+            && !self.has_finished()?
+        {
+            return Err(error);
+        }
         if !self.check_contents()? {
             self.reveal(SUCCESS, SUCCESS)?;
         }
