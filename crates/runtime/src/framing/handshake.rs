@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use rotamax_base::{FormatVersion, Result};
+use rotamax_base::{Error, FormatVersion, Result};
 
 use super::{Connection, append_frame};
 
@@ -52,9 +52,10 @@ impl Connection {
         failure_timeout: Duration,
     ) -> Result<Handshake> {
         let frame = self.receiver.receive_header(failure_timeout).await?;
-        let body = match frame.bytes {
-            ..=MAX_HANDSHAKE_BYTES => self.receiver.receive_body(frame).await?,
-            _ => self.receiver.skip_rest(frame).await.map(|()| Vec::new())?,
+        let is_checked = frame.bytes <= MAX_HANDSHAKE_BYTES;
+        let body = match is_checked {
+            true => self.receiver.receive_body(frame).await?,
+            false => self.receiver.skip_rest(frame).await.map(|()| Vec::new())?,
         };
         let (version, rest) = match postcard::take_from_bytes(&body) {
             Ok(((HANDSHAKE_MAGIC, VERSION_3_AS_SENT), rest)) => (3, rest),
@@ -65,6 +66,8 @@ impl Connection {
         else {
             return Ok(Handshake { may_be_slow: rest.first() == Some(&SLOW_LINK) });
         };
+        // A frame whose checksum was skipped may be a handshake with a damaged length, so the caller may try again.
+        let refusal = if is_checked { refusal } else { Error::unavailable(refusal) };
         self.reply::<()>(Err(refusal.clone())).await?;
         // Closing a socket that has unread bytes resets it, and the caller could lose the refusal.
         if let Ok(request) = self.receiver.receive_header(self.receiver.timeout.limit).await {

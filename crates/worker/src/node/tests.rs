@@ -153,6 +153,22 @@ fn a_caller_of_another_release_is_told_both_versions() {
 }
 
 #[test]
+fn a_handshake_whose_length_is_damaged_is_worth_another_try() {
+    World::run(async |world| {
+        let alone = Alone::start(world).await;
+        let mut stream = alone.open(Caller::Node, 1 << 16);
+        let handshake = [&b"rotamax"[..], &[PROTOCOL.number() as u8, 0]].concat();
+        let header =
+            [handshake.len() as u32 ^ 64, crc32fast::hash(&handshake)].map(u32::to_le_bytes);
+        stream.write_all(&[header.as_flattened(), &handshake, &[0; 64]].concat()).await.unwrap();
+        let mut reply = Vec::new();
+        tokio::io::AsyncReadExt::read_to_end(&mut stream, &mut reply).await.unwrap();
+        let refusal: rotamax_base::Error = postcard::from_bytes(&reply[10..]).unwrap();
+        assert_eq!(refusal.kind, ErrorKind::Unavailable);
+    });
+}
+
+#[test]
 fn a_node_takes_only_a_share_of_one_users_unfinished_messages() {
     const BYTES: usize = 1 << 20;
     World::run(async |world| {
