@@ -40,6 +40,8 @@ def raylets():
         cluster = Cluster()
         try:
             dashboard = {"include_dashboard": True, "dashboard_port": 0}
+            # Any connection may have the usual port of the agent, which then takes no jobs.
+            dashboard["dashboard_agent_listen_port"] = 0
             cluster.add_node(node_ip_address=HEAD, num_cpus=0, **dashboard, **SMALL)
             for address in WORKERS:
                 cluster.add_node(node_ip_address=address, num_cpus=1, **SMALL)
