@@ -16,10 +16,12 @@ const COLUMNS: RangeInclusive<u32> = 8..=4096;
 const FEWEST_COSTLY_COLUMNS: usize = 32;
 
 /// From this [`DataStats::collinearity`] on, sparse tiles hardly learn what the columns do not share. Whitening
-/// then matters more than a falling step, for all but the most uneven rows.
+/// then matters more than a falling step.
 /// `journal/bugs/curves-in-a-plain-matrix-are-not-learnt.md` has the measurements.
-const HARMFUL_COLLINEARITY: f32 = 0.97;
-const LONGEST_COLLINEAR_ROWS: f64 = 256.0;
+pub(crate) const HARMFUL_COLLINEARITY: f32 = 0.97;
+
+/// The spread of such a column counts as at most this many times its [`crate::SeenSpread`], which sentinels do not raise.
+const MOST_MEDIAN_DISTANCES: f32 = 3.0;
 
 /// Rows whose `‖x‖²` is over this many times the typical one need the sparse recipe's falling step.
 const LONGEST_ROWS: f64 = 4.0;
@@ -56,15 +58,19 @@ pub(crate) fn is_allowed(config: &Config) -> bool {
 pub(crate) fn basis(stats: &DataStats) -> Option<VectorBasis> {
     let columns = stats.shape.features as usize;
     let is_collinear = stats.collinearity >= HARMFUL_COLLINEARITY;
-    let longest_rows = if is_collinear { LONGEST_COLLINEAR_ROWS } else { LONGEST_ROWS };
     let is_suited = has_matrix_shape(stats.shape)
         && stats.summaries.len() >= columns / 2
         && (1.0 / LARGEST_PLAIN_NORM..=LARGEST_PLAIN_NORM).contains(&stats.typical_norm)
         && (is_collinear || columns >= FEWEST_COSTLY_COLUMNS)
-        && stats.long_norm <= longest_rows * stats.typical_norm;
+        && (is_collinear || stats.long_norm <= LONGEST_ROWS * stats.typical_norm);
     let rescale = |summary: &ColumnSummary| {
         let column = column_of(&stats.columns, summary.feature);
-        (summary.feature as usize, column.rescale(summary.centre), summary.spread * column.factor)
+        let seen = stats.seen_spreads.binary_search_by_key(&summary.feature, |it| it.feature).ok();
+        let most = seen.map(|place| MOST_MEDIAN_DISTANCES * stats.seen_spreads[place].spread);
+        let spread = most
+            .filter(|&it| is_collinear && it > 0.0)
+            .map_or(summary.spread, |it| it.min(summary.spread));
+        (summary.feature as usize, column.rescale(summary.centre), spread * column.factor)
     };
     let mut known = is_suited.then(|| Vec::from_iter(stats.summaries.iter().map(rescale)))?;
     known.sort_by(|a, b| a.2.total_cmp(&b.2));
