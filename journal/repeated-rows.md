@@ -105,3 +105,18 @@ tested on others. Cells are as above, for each factor on `r`.
 
 No factor keeps both kinds within 15 points, and only the new rows differ between them. Too sure an answer does more harm than too unsure a one. So with few features, the factor is 1 only for rows of up to
 four values, which are the likeliest to be equal by chance. It falls with the square of the length, to a sixth. The rest is a known issue, `resampled-rows-look-like-recurring-ones`.
+
+### No calibration serves both
+
+A table of four categories is far too sure after resampling, where 0.7.0 was not. So we trained on one file, and tested that one model on both kinds of new rows.
+Cells have top-1 and the mean probability. The last column is the best rising function of the stated probability, fitted on the test rows themselves.
+
+| The file | Release | Other products | Further orders | The best errors |
+|---|---|---|---|---|
+| 18,000 draws from 3,000, with a signal | 0.7.0 | 24.6, 28.4 | 89.3, 27.5 | +32, −32 |
+| | 0.8.0 | 24.7, 75.8 | 89.9, 81.6 | +29, −29 |
+| 10,000 draws from 1,000, with random labels | 0.7.0 | 5.1, 12.7 | 100, 14.2 | +35, −35 |
+| | 0.8.0 | 5.0, 82.7 | 100, 99.7 | +18, −18 |
+
+The file is the same, so no rule in training can tell the two uses apart. Nor do the answers' probabilities tell a known product from a new one. Release 0.7.0's worse error is
+larger than the present one on both files. Only a model that looked each query up among its training rows could serve both.

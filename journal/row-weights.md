@@ -95,3 +95,34 @@ The temperature has divided the log prior that the shift is to take out, which i
 
 On made-up rows with a very long tail, the shift keeps a top-1 of 32.2, where weights gave 20.2, but its macro recall is 10.7 against 13.3. On 400,000 made-up listings with a title and a vector, it gives 81.0 and 71.7, and weights 79.5 and 73.0.
 With few classes the shift costs more top-1 than the weights did, because it really balances them: the model had memorised the heavy rows. Weights that are given by label or by row stay weights.
+
+## Light rows teach first
+
+We swept seven units over seven data sets and eight kinds of weights. None suits all: text wants its light rows learnt in full, and tables want their heavy
+rows learnt only once. Nor can a histogram say whether light rows are sound, outdated or wrong.
+
+So the weights now change over the job. A typical row counts as one copy throughout. For the first quarter of the job, lighter rows are *lifted* to one copy too, and
+by two fifths they have their true weights again. What they taught remains unless heavier rows contradict it.
+
+Cells have top-1 with 0.7.0, before this change and after it, from one run. *Wrong* rows have shuffled labels. With *drift*, half of the classes had another meaning
+in the older rows.
+
+| Weights | A table | `wordnet-topics` | `wordnet` | 4,000 vectors |
+|---|---|---|---|---|
+| None | 49.7 | 68.4 | 38.3 | 69.2 |
+| 15% at 0.01 | 47.8, 47.8, 49.3 | 65.5, 65.6, 68.0 | 36.2, 36.2, 37.3 | 65.9, 66.0, 68.9 |
+| Half at 0.01 | 45.9, 45.8, 47.5 | 65.2, 65.3, 66.8 | 36.0, 36.1, 36.6 | 62.5, 62.6, 68.1 |
+| Those, and wrong | 45.7, 45.6, 47.1 | 54.4, 54.4, 63.2 | 23.8, 23.8, 29.0 | 61.7, 61.6, 66.3 |
+| Half at 0.001 | 42.9, 46.9, 47.3 | 62.7, 64.3, 66.5 | 35.2, 30.8, 36.4 | 59.8, 66.9, 68.0 |
+| Those, and wrong | 43.0, 46.6, 46.7 | 55.0, 64.3, 63.0 | 24.6, 30.2, 28.9 | 59.4, 66.2, 66.4 |
+| Decay to e⁻⁵ | 45.9, 45.9, 46.7 | 66.0, 66.2, 66.6 | 37.1, 37.0, 36.9 | 63.0, 62.8, 66.4 |
+| Decay to e⁻²⁰ | 37.9, 39.2, 42.7 | 63.0, 60.5, 63.1 | 32.6, 29.5, 34.0 | 62.5, 55.3, 64.2 |
+| That, with drift | 35.1, 39.1, 41.2 | 55.4, 57.2, 59.0 | 27.1, 26.5, 28.2 | 44.2, 47.0, 51.5 |
+
+A longer lift suits sound rows, and a shorter one wrong rows. With half of `wordnet` at 0.01, a lift that ends at 0.2, 0.4 and 0.7 of the job gave 34.7, 36.6 and 37.5 if they
+were sound, and 30.4, 28.6 and 26.1 if not. It must also end before the calibration is measured. With three epochs and mild weights, `wordnet` loses up to 0.5 points.
+
+**The lift alone failed for weights that go by class.** With half of the topics at 100, top-1 fell from 62.7 to 55.7, because the heavy classes undid what the light ones had
+learnt. So as far as the classes explain the weights, text keeps the light unit, and has 62.7 again.
+
+Rows now count as switched off only beyond a gap of 4,096 times, and light classes need no rule of their own.

@@ -40,12 +40,12 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | A job fails for a catalogue that it could make again | Fixed | A copy was left that the leader [did not know of](bugs/unremoved-copy-is-hidden.md). |
 | A former leader runs out of memory | Open | The README lists it, and it has no test. |
 | Chains of warm starts lose 2 points | Fixed | [Such a parent becomes outdated](bugs/chain-of-warm-starts-falls-behind.md). |
-| Copies count towards `--min-count` | Open | (`copies-count-towards-min-count`) |
+| Copies count towards `--min-count` | Open for uneven copies | [Popular rows need their terms](bugs/copies-count-towards-min-count.md). |
 | Vectors of uneven length | Fixed | [They are scaled to one length](bugs/vectors-of-uneven-length.md). |
 | Separable vectors beyond 2,048 classes | Fixed | [Large rivals score all of each other's rows](bugs/separable-vectors-among-many-classes.md). |
 | `train` is slow with little memory | Fixed | [The sums stay in memory](bugs/short-memory-rewrites-all-rows-for-each-block.md). |
 | Over 126 copies of each row | Fixed | [The histogram has no end](bugs/hundreds-of-copies.md). |
-| A warm start misses rare corrections | Open | (`rare-corrections-hide-in-large-data`) |
+| A warm start misses rare corrections | Open beside very many new rows | [A sketch shows all others](bugs/rare-corrections-hide-in-large-data.md). |
 | A short warm start learns new rows less well | Open | The loss no longer adds up along a chain, but each short job has it. |
 | Disk to read the files again is not always reserved | Open | The job is warned, and can then stall, but [no later job takes that room](bugs/lost-data-is-read-again-for-ever.md). |
 | An upgrade fails a partly trained job, and old jobs' losses are not rebuilt | Open | A release could keep the former recipes. It keeps only one. |

@@ -67,3 +67,16 @@ def test_any_number_of_such_columns_are_learnt(columns: int, share: float) -> No
         return drawn.quality(drawn.train(known), new).top1
 
     assert top1(2000) > top1(0) - 0.03
+
+
+@pytest.mark.parametrize(("before", "now"), [(0, 0.3), (0.97, 0.1)])
+def test_a_few_new_rows_teach_what_the_parent_hardly_saw(before: float, now: float) -> None:
+    old, new = write("old.svm", before, 12_000), write("new.svm", now, 600)
+    Path("all.svm").write_text(Path(old).read_text() + Path(new).read_text())
+
+    def log_loss(*options: object) -> float:
+        return float(
+            run("evaluate", train("all.svm", *options), write("test.svm", now))["log_loss"]
+        )
+
+    assert log_loss("--warm-start", train(old, out="parent")) <= 1.05 * log_loss()

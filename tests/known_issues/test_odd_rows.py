@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from .drawn import quality, split, take, texts, train, vectors
+from .drawn import Table, quality, split, take, texts, train, vectors
 
 
 @pytest.mark.parametrize("column", ["text", "vector"])
@@ -33,6 +33,37 @@ def test_nearly_weightless_rows_do_not_spoil_the_others(share: float, weight: fl
     without = quality(train(take(known, ~is_light)), new).top1
     weighted = known | {"weight": 70 * np.where(is_light, weight, 1.0)}
     assert quality(train(weighted), new).top1 > without - 0.02
+
+
+@pytest.mark.parametrize("column", ["text", "vector"])
+@pytest.mark.parametrize("share", [0.15, 0.5])
+def test_rows_of_a_hundredth_cost_the_others_nothing(column: str, share: float) -> None:
+    known, new = split(with_one_column(column), 4000)
+    is_light = np.arange(4000) < 4000 * share
+    without = quality(train(take(known, ~is_light)), new).top1
+    weighted = known | {"weight": np.where(is_light, 0.01, 1.0)}
+    assert quality(train(weighted), new).top1 > without - 0.01
+
+
+@pytest.mark.parametrize("column", ["text", "vector"])
+@pytest.mark.parametrize(("decay", "allowed"), [(5, 0.04), (20, 0.07)])
+def test_old_rows_still_teach_when_weights_decay(column: str, decay: float, allowed: float) -> None:
+    known, new = split(with_one_column(column), 4000)
+    weighted = known | {"weight": np.exp(-np.linspace(0, decay, 4000))}
+    assert quality(train(weighted), new).top1 > quality(train(known), new).top1 - allowed
+
+
+def test_heavy_rows_outvote_light_ones_that_contradict_them() -> None:
+    known, new = split(texts(9000, 10, 0.7), 6000)
+    is_old = np.arange(6000) < 3600
+    known["label"] = (known["label"] + is_old) % 10
+    assert quality(train(known | {"weight": np.where(is_old, 0.01, 1.0)}), new).top1 > 0.95
+
+
+def with_one_column(column: str) -> Table:
+    table = texts(12_000, 30, 0.4)
+    table["vector"] = vectors(table["label"], 64, 0.35)
+    return {name: table[name] for name in ("label", column)}
 
 
 @pytest.mark.parametrize(("filler", "share"), [(0, 0.002), (0, 0.05), (0, 0.3), (9999, 0.005)])

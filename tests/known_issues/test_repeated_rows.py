@@ -89,6 +89,23 @@ def test_copies_of_every_row_do_not_change_the_features() -> None:
     assert terms(3) == terms(1001)
 
 
+def serial_numbers_that_are_kept(copies: int | np.ndarray, rows: int = 1000) -> int:
+    table = texts(rows, 5, 0.9)
+    table["text"] = np.array([f"{it} serial{row}" for row, it in enumerate(table["text"])])
+    train(repeated(table, copies), "--min-count", 2)
+    return Path("model/words.json").read_text().count("serial")
+
+
+def test_copies_of_a_few_rows_keep_their_terms() -> None:
+    assert serial_numbers_that_are_kept(50, rows=10) == 10
+
+
+@known_issue("uneven-copies-count-towards-min-count")
+def test_uneven_copies_count_towards_min_count() -> None:
+    kept = serial_numbers_that_are_kept(np.arange(1000) % 6 + 1)
+    symptom(kept > 0, f"{kept} words are kept that only one distinct row has")
+
+
 def test_terms_with_one_key_stay_apart() -> None:
     """Rows that differ only in these two words must not pass for copies."""
     twins = ["fjhndpjnjncclhej", "kmncgnbnpfjbhhbj"]

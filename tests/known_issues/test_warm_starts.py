@@ -44,9 +44,39 @@ def test_corrections_do_not_hide_among_new_rows() -> None:
     assert warm == cold > 0.9
 
 
-@known_issue("rare-corrections-hide-in-large-data")
-def test_rare_corrections_hide_in_large_data() -> None:
+def test_rare_corrections_do_not_hide_in_large_data() -> None:
     warm, cold = top1_on_corrected_rows(300_000, range(2))
+    assert warm == cold > 0.9
+
+
+@known_issue("rare-corrections-hide-among-very-many-new-rows")
+def test_rare_corrections_hide_among_very_many_new_rows() -> None:
+    """The other rows all differ, and none has a feature of the two that are corrected."""
+    for name, rows in ("old", range(6_000_000)), ("new", range(6_000_000, 6_720_000)):
+        with open(f"{name}.svm", "w") as file:
+            file.writelines(
+                f"{it % 50} {it % 50}:1 {100 + it % 2999}:1 {4000 + it // 2999 % 1999}:1\n"
+                for it in rows
+            )
+    for name, label in ("wrong", 7), ("corrected", 0):
+        Path(f"{name}.svm").write_text(f"{label} 90:1 91:1 92:1\n" * 2)
+
+    def top1(*options: object) -> float:
+        run(
+            "train",
+            "old.svm",
+            "new.svm",
+            "corrected.svm",
+            *options,
+            "--threads",
+            4,
+            "--out",
+            "model",
+        )
+        return float(run("evaluate", "model", "corrected.svm")["top1"])
+
+    run("train", "old.svm", "wrong.svm", "--threads", 4, "--out", "parent")
+    warm, cold = top1("--warm-start", "parent"), top1()
     symptom(warm < cold - 0.1, f"top-1 on the corrected rows is {warm}, and {cold} if cold")
 
 
@@ -129,3 +159,13 @@ def test_a_chain_of_short_warm_starts_does_not_fall_behind() -> None:
         shutil.rmtree("parent")
         Path("child").rename("parent")
     assert_warm_is_as_good_as_cold(known, new)
+
+
+@pytest.mark.parametrize("classes", [2, 10])
+def test_a_few_new_rows_do_not_spoil_a_noisy_table(classes: int) -> None:
+    draw = np.random.default_rng(0)
+    table = {name: draw.integers(300, size=40_000) for name in ("town", "postcode")}
+    scores = sum(draw.normal(size=(300, classes))[it] for it in table.values())
+    table["label"] = (scores + draw.gumbel(size=(40_000, classes))).argmax(axis=1)
+    train(take(table, slice(20_000)), out="parent")
+    assert_warm_is_as_good_as_cold(*split(table, 20_600))

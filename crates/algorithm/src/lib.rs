@@ -45,6 +45,7 @@ mod reference;
 mod row_coding;
 mod row_groups;
 mod row_sample;
+mod row_set_sketch;
 mod row_vector;
 mod schedule;
 mod shape;
@@ -59,6 +60,7 @@ mod vector_section;
 mod vector_state;
 mod warm_start;
 mod weight_histogram;
+mod weight_sketches;
 
 pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
@@ -86,11 +88,13 @@ pub use rotamax_kernel::{
 };
 pub use row_coding::{RowCoding, RowKey};
 pub use row_sample::{RowFate, RowSample};
+pub use row_set_sketch::RowSetSketch;
 pub use row_vector::RowVector;
 pub use schedule::{LossSum, Schedule};
 pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};
 pub use vector_basis::VectorBasis;
 pub use weight_histogram::WeightHistogram;
+pub use weight_sketches::WeightSketches;
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

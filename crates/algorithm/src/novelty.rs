@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataStats, ParentBlock, vector_facts::VectorFacts};
+use crate::{DataStats, ParentBlock, WeightSketches, vector_facts::VectorFacts};
 
 /// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
 /// and that for 100 classes of 6%.
@@ -98,6 +98,16 @@ impl Novelty {
         share * share.max(1.0 / 3.0)
     }
 
+    /// Whether the parent has recorded what its vectors were like, as it has since release 0.7.0.
+    pub fn knows_parents_vectors(&self) -> bool {
+        !self.parent_vectors.0.is_empty()
+    }
+
+    /// Lets the parent's weights stand for that record. They cover this `share` of the child's classes.
+    pub fn judge_vectors_by(&mut self, weights: WeightSketches, share: f64) {
+        self.parent_vectors = (weights.into_facts(), share.sqrt());
+    }
+
     /// A `block` of the parent, without the weights of the columns that the data's `facts` contradict.
     pub(crate) fn without_other_encoders(
         &self,
@@ -123,6 +133,10 @@ pub struct RowChanges {
     pub relabelled: f64,
     /// The share that are [`crate::RowFate::Gone`].
     pub gone: f64,
+    /// Whether some of them have certainly been relabelled, edited or removed, however few.
+    pub has_lost_rows: bool,
+    /// How new it is, from 0 to 1, that rows lack a column such as a year, or that they have it.
+    pub of_absences: f64,
     /// Whether a number column is cut so differently that the parent's weights do not suit its bins.
     pub has_other_bins: bool,
 }
@@ -173,9 +187,6 @@ pub struct ClassChange {
     pub parent_rows: u64,
     /// About how many rows only one of the two data sets has.
     pub differing_rows: f64,
-    /// Whether some of its rows have certainly been relabelled, edited or removed. Either one of the
-    /// [`crate::RowSample`] is gone, or more rows differ than the class has grown by.
-    pub has_lost_rows: bool,
 }
 
 #[cfg(test)]

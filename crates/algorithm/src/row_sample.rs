@@ -77,6 +77,12 @@ impl RowSample {
         self.rows.len() as f64 * (u64::MAX as f64 / self.reach() as f64)
     }
 
+    /// The share of the sampled rows that differ from an earlier one only in their label.
+    pub fn share_with_further_label(&self) -> f64 {
+        let further = self.rows.windows(2).filter(|pair| pair[0] >> 32 == pair[1] >> 32);
+        further.count() as f64 / self.rows.len().max(1) as f64
+    }
+
     /// The sample has every row up to this one.
     #[inline]
     fn reach(&self) -> u64 {

@@ -40,12 +40,15 @@ impl MeansSketch {
 
     /// Adds the `mean` of the class that has this [`crate::ClassStats::label_key`].
     pub fn add(&mut self, label_key: u64, mean: impl Iterator<Item = f64>) {
+        (0..).zip(mean).for_each(|(dimension, value)| self.add_number(label_key, dimension, value));
+    }
+
+    /// Adds one dimension of such a mean.
+    pub fn add_number(&mut self, label_key: u64, dimension: u64, value: f64) {
         self.0.resize(SKETCH_NUMBERS, 0.0);
-        for (dimension, value) in (0..).zip(mean) {
-            let draw = mix(label_key.wrapping_add(dimension));
-            let sign = if draw >> 63 == 0 { 1.0 } else { -1.0 };
-            self.0[draw as usize % SKETCH_NUMBERS] += sign * value as f32;
-        }
+        let draw = mix(label_key.wrapping_add(dimension));
+        let sign = if draw >> 63 == 0 { 1.0 } else { -1.0 };
+        self.0[draw as usize % SKETCH_NUMBERS] += sign * value as f32;
     }
 
     fn cosine(&self, other: &Self) -> Option<f64> {

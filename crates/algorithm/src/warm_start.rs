@@ -68,9 +68,8 @@ impl Schedule {
         let has_fallen_behind = novelty.left_over > 0.0
             && novelty.left_over + novelty.of_all_rows * (1.0 - novelty.effort())
                 > ALLOWED_LEFT_OVER;
-        let has_much_to_unlearn = changes.classes.iter().any(|class| class.has_lost_rows)
-            || of_options >= FULL_EFFORT_NOVELTY
-            || has_fallen_behind;
+        let has_much_to_unlearn =
+            changes.has_lost_rows || of_options >= FULL_EFFORT_NOVELTY || has_fallen_behind;
         let is_parent_whole = parent.warm_steps.learns_all && parent_epoch >= parent.epochs();
         if has_much_to_unlearn || !is_parent_whole || config.step.is_some() {
             novelty = Novelty::ALL;
@@ -114,6 +113,7 @@ impl Schedule {
             .max(has_new_features.into())
             .max(changes.has_other_bins.into())
             .max(of_weights)
+            .max(changes.of_absences)
             .max(is_rebalanced.into());
         let of_all_rows = (1.0 - shared_rows / (old_shape.rows + shape.rows) as f64)
             .max(difference(old_shape.nonzeros as f64, shape.nonzeros as f64))

@@ -18,12 +18,6 @@ impl WeightHistogram {
         self.0.is_empty()
     }
 
-    /// The share of the rows that are lighter than this `weight`.
-    pub(crate) fn share_under(&self, weight: f64) -> f64 {
-        let rows = |counts: &[(f32, u64)]| counts.iter().map(|it| it.1 as f64).sum::<f64>();
-        rows(&self.0[..self.0.partition_point(|it| f64::from(it.0) < weight)]) / rows(&self.0)
-    }
-
     /// Of the rows that weigh at least `least`, the weight that this `share` do not exceed.
     pub(crate) fn quantile(&self, share: f64, least: f64) -> Option<f64> {
         let counts = &self.0[self.0.partition_point(|it| f64::from(it.0) < least)..];
@@ -33,6 +27,20 @@ impl WeightHistogram {
             left <= 0.0
         });
         found.map(|it| it.0.into())
+    }
+
+    /// The variance of the weights, divided by the square of their mean.
+    pub(crate) fn relative_variance(&self) -> f64 {
+        let sum =
+            |of: fn(f64) -> f64| self.0.iter().map(|it| of(it.0.into()) * it.1 as f64).sum::<f64>();
+        sum(|it| it * it) * sum(|_| 1.0) / (sum(|it| it) * sum(|it| it)) - 1.0
+    }
+
+    /// Goes down from `weight`, and returns the last before one that is under this `ratio` of it.
+    pub(crate) fn above_gap(&self, weight: f64, ratio: f64) -> f64 {
+        let descending = self.0.iter().rev().map(|it| f64::from(it.0));
+        descending
+            .fold(weight, |last, next| if next < ratio * last { last } else { last.min(next) })
     }
 
     /// The mean weight of a row that is drawn by its weight, if the heaviest `odd_share` of the rows weigh

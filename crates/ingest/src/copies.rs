@@ -94,6 +94,12 @@ pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
     (entries, rows.drain(..).map(|(hash, _, position)| HashedRow { hash, position }).collect())
 }
 
+/// With fewer distinct rows than this, new rows are bound to be copies too, and so every copy counts.
+const FEWEST_DISTINCT_ROWS: u64 = 256;
+
+/// See [`CopyCounts::are_evidence`].
+const LEAST_DISAGREEMENT: f64 = 1.0 / 8.0;
+
 /// How many distinct rows have each number of copies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CopyCounts {
@@ -145,16 +151,37 @@ impl CopyCounts {
         exactly
     }
 
-    /// The histogram as it was before all the data was repeated, if it was.
-    fn lowest_terms(&self) -> BTreeMap<u32, u64> {
-        let histogram = self.histogram();
-        let divisor = histogram.keys().fold(0, |mut a, &(mut b)| {
+    /// The greatest common divisor of the rows' numbers of copies.
+    fn common_divisor(&self) -> u32 {
+        self.histogram().keys().fold(0, |mut a, &(mut b)| {
             while b > 0 {
                 (a, b) = (b, a % b);
             }
             a
-        });
-        histogram.into_iter().map(|(copies, rows)| (copies / divisor, rows)).collect()
+        })
+    }
+
+    /// The histogram as it was before all the data was repeated, if it was.
+    fn lowest_terms(&self) -> BTreeMap<u32, u64> {
+        let divisor = self.common_divisor();
+        self.histogram().into_iter().map(|(copies, rows)| (copies / divisor, rows)).collect()
+    }
+
+    /// How many copies every row has only because the rows were repeated. It is 1 if they were not.
+    pub fn of_every_row(&self) -> u64 {
+        match self.distinct_rows() {
+            ..FEWEST_DISTINCT_ROWS => 1,
+            _ => self.common_divisor().max(self.repeats()[1]).into(),
+        }
+    }
+
+    /// Whether a row's copies say more of its label than one of them does. They do if each got its label by
+    /// itself, and equal rows then often disagree. `disagreeing` is the share of the distinct rows that
+    /// do, and `by_chance` is how often two unrelated rows would.
+    pub fn are_evidence(&self, disagreeing: f64, by_chance: f64) -> bool {
+        let distinct = self.distinct_rows();
+        let copied = 1.0 - self.single as f64 / distinct as f64;
+        distinct < FEWEST_DISTINCT_ROWS || disagreeing >= LEAST_DISAGREEMENT * by_chance * copied
     }
 
     /// Whether the rows may have been drawn independently, and then perhaps all repeated equally often.

@@ -85,6 +85,8 @@ impl LeastSize {
         let (rows, nonzeros) = (extrapolate(rows), extrapolate(nonzeros));
         // If `--max-features` applies, it is not known which of the sample's terms are kept.
         let (nonzeros, features) = match options.max_features {
+            // Nor is it if `--min-count` is given, because the rows may all have been repeated.
+            _ if options.min_count > Some(1) => (0, 0),
             Some(_) => (0, most_terms.min(features.into()) as u32),
             None => (nonzeros, features),
         };

@@ -79,6 +79,13 @@ impl Labels {
         None
     }
 
+    /// The probability that two rows which are drawn at random have different labels.
+    pub fn chance_of_disagreeing(&self) -> f64 {
+        let rows = || self.totals.iter().map(|it| it.rows as f64);
+        let all: f64 = rows().sum();
+        1.0 - rows().map(|it| it * it).sum::<f64>() / (all * all)
+    }
+
     /// Adds the other table's rows to this one's.
     pub fn merge(&mut self, other: &Self) {
         let mut merged = Self { totals: Vec::with_capacity(self.len()), ..Self::default() };

@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_algorithm::{ClassStats, Copies, DataStats, Limit, Shape, VectorBasis};
+use rotamax_algorithm::{ClassStats, Copies, DataStats, Limit, RowSetSketch, Shape, VectorBasis};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -199,19 +199,20 @@ impl Counts {
     /// The approximate memory that numbering the features takes, including these counts.
     pub fn memory_bytes(&self) -> u64 {
         let histograms: usize = self.shards.iter().map(|it| 128 * it.histogram.len()).sum();
+        let row_sets: usize = self.shards.iter().map(|it| it.row_set.memory_bytes()).sum();
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
         let kept_terms: usize = terms.clone().sum();
         let at_once = kept_terms.min(INDICES_AT_ONCE + terms.max().unwrap_or(0));
         let search = ColumnSearch::memory_bytes(&self.summary, kept_terms);
         let indices = if search == 0 { 0 } else { 22 * at_once };
         let (labels, summary_bytes) = (self.summary.labels.len(), self.summary.memory_bytes());
-        crate::numbering_memory_bytes(labels as u64, summary_bytes as u64)
+        crate::numbering_memory_bytes(labels as u64, (summary_bytes + row_sets) as u64)
             + (histograms + indices + search) as u64
     }
 
     /// Whether the data exceeds any of the bounds that the user has declared.
     pub fn exceed(&self, bounds: &Bounds) -> bool {
-        let least_rows = self.options.least_rows(self.is_text());
+        let least_rows = self.least_rows();
         let histograms = self.shards.iter().flat_map(|shard| &shard.histogram);
         let common = histograms.filter(|terms| terms.rows >= least_rows);
         let common_terms: u64 = common.map(|terms| u64::from(terms.terms)).sum();
@@ -227,11 +228,32 @@ impl Counts {
         CopyCounts::sum(self.shards.iter().map(|shard| &shard.copies))
     }
 
+    /// How many rows must have a term, with their copies. A `--min-count` that the user gives is of rows
+    /// before they were all repeated. The default is not, because repeated rows would then give a worse model.
+    fn least_rows(&self) -> u64 {
+        match self.options.min_count {
+            Some(given @ 2..) => given.saturating_mul(self.copies().of_every_row()),
+            _ => self.options.least_rows(self.is_text()),
+        }
+    }
+
+    fn row_set(&self) -> RowSetSketch {
+        let mut all = RowSetSketch::default();
+        if self.copies().distinct_rows() >= RowSetSketch::FEWEST_ROWS {
+            self.shards.iter().for_each(|shard| all.append(&shard.row_set));
+        }
+        all
+    }
+
     /// Chooses the features and numbers them. It fails if nothing could be learnt from the data.
-    pub fn number_features(self) -> Result<NumberedFeatures> {
+    pub fn number_features(mut self) -> Result<NumberedFeatures> {
         self.summary.check_bad_rows(&self.options)?;
         self.summary.check_vector_lengths(&self.options)?;
         self.check_trainable()?;
+        let disagreeing = self.summary.row_sample.share_with_further_label();
+        if !self.copies().are_evidence(disagreeing, self.summary.labels.chance_of_disagreeing()) {
+            self.summary.by_class.count_copies_once();
+        }
         let Self { summary, options, .. } = &self;
         let rows_per_class = summary.rows() / summary.labels.len() as u64;
         let groups = self.is_text().then(|| {
@@ -246,7 +268,7 @@ impl Counts {
 
     /// The entries of all the histograms, in the order in which they get their numbers.
     fn candidates(&self, groups: Option<&FeatureGroups>) -> Result<Vec<Candidate>> {
-        let mut candidates = Vec::new();
+        let (mut candidates, least_rows) = (Vec::new(), self.least_rows());
         for (shard, summary) in self.shards.iter().enumerate() {
             let mut first_rank = 0_u32;
             for &terms in &summary.histogram {
@@ -261,7 +283,9 @@ impl Counts {
                         ));
                     }
                 };
-                candidates.push(Candidate { shard, first_rank, terms, bins });
+                if bins > 0 || terms.rows >= least_rows {
+                    candidates.push(Candidate { shard, first_rank, terms, bins });
+                }
                 first_rank = first_rank.saturating_add(terms.terms);
             }
         }
@@ -344,7 +368,7 @@ impl Counts {
             *unseen = *all;
         }
         let limit = chosen.over_the_limit.map_or(0, |(_, rows)| rows);
-        let least_rows = self.options.least_rows(self.is_text()).max(limit);
+        let least_rows = self.least_rows().max(limit);
         for run in &chosen.runs {
             let Some((_, unseen)) = counts.occurrences.get_mut(&run.group) else { continue };
             if groups.is_some_and(|groups| groups.bins(run.group) > 0) {
@@ -428,7 +452,7 @@ impl Counts {
         let repeated = sorted_names.windows(2).find(|pair| pair[0] == pair[1]);
         let highest_index = self.summary.highest_index;
         let problem = if chosen.features == 0 && self.distinct_terms() > 0 {
-            let least_rows = self.options.least_rows(self.is_text());
+            let least_rows = self.least_rows();
             format!(
                 "no feature is in {least_rows} rows or more, so none is left; lower --min-count"
             )
@@ -464,7 +488,7 @@ impl NumberedFeatures {
             .ok()
             .filter(|it: &Indices| [it.0.len(), it.1.len()] == [shard.kept_terms(); 2])
             .ok_or_else(|| Error::damaged("a shard's indices are damaged"))?;
-        // `--max-features` does not apply to numbered features, so the whole histogram is kept.
+        // `--max-features` does not apply to numbered features, so each entry is kept whole, or is among the last.
         for (ranks, terms) in kept.iter().zip(&shard.histogram) {
             for (rank, feature) in (ranks.first_rank as usize..).zip(ranks.features()) {
                 let (index, largest) = (indices[rank], largest[rank]);
@@ -609,6 +633,7 @@ impl NumberedFeatures {
         let had_indices = summary.lists.is_some_and(|it| it.indices);
         options.indexed_width =
             if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
+        let row_set = counts.row_set();
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
         let column_types = counts.summary.column_types;
         let header = CatalogueHeader {
@@ -619,6 +644,7 @@ impl NumberedFeatures {
             column_types,
             sketches,
             row_sample: counts.summary.row_sample,
+            row_set,
             has_earlier_blocks: false,
         };
         for kept in &mut chosen.shards {

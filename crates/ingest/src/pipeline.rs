@@ -275,7 +275,7 @@ impl<'a> Ingest<'a> {
             }
         };
         summary.check_vector_lengths(read)?;
-        let shards = self.count(&parsed, read)?;
+        let shards = self.count(&parsed, read, summary.rows())?;
         let last = parsed.chunks().count() as u32;
         let read_summary = |shard| parsed.store.sections(shard, last..last + 1);
         let summaries: Vec<_> = shards.iter().map(read_summary).collect::<Result<_>>()?;
@@ -373,7 +373,7 @@ impl<'a> Ingest<'a> {
 
     /// Counts the terms, and returns each shard's result, which is kept in the same store as the
     /// chunks.
-    fn count(&self, parsed: &Parsed, read: &ReadOptions) -> Result<Vec<Item>> {
+    fn count(&self, parsed: &Parsed, read: &ReadOptions, rows: u64) -> Result<Vec<Item>> {
         let Parsed { store, buckets, .. } = parsed;
         let list_bytes: u64 = parsed.chunks().map(|chunk| chunk.term_list.len() as u64).sum();
         let all_bytes = list_bytes + counting_memory_bytes(list_bytes);
@@ -384,7 +384,11 @@ impl<'a> Ingest<'a> {
             let buckets = first_bucket(shard)..first_bucket(shard + 1);
             let lists = parsed.chunks().map(|it| store.sections(&it.term_list, buckets.clone()));
             let lists: Vec<_> = lists.collect::<Result<_>>()?;
-            store.put(count_terms(&Vec::from_iter(lists.iter().map(|list| list.all())), read)?)
+            store.put(count_terms(
+                &Vec::from_iter(lists.iter().map(|list| list.all())),
+                read,
+                rows,
+            )?)
         })
     }
 

@@ -12,6 +12,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use rotamax_algorithm::RowSetSketch;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::prefetch;
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,7 @@ pub(crate) struct ShardSummary {
     /// dropped.
     pub occurrences: BTreeMap<u16, u64>,
     pub copies: CopyCounts,
+    pub row_set: RowSetSketch,
 }
 
 impl ShardSummary {
@@ -118,7 +120,8 @@ struct BucketCounter {
     totals: Vec<Total>,
     /// For each distinct row, the rest of its [`ListedRows::identity`], above its copies so far.
     copies: Table<u64, 20>,
-    rows: usize,
+    /// The [`RowSetSketch::key`] of each distinct row.
+    row_keys: Vec<u32>,
 }
 
 impl BucketCounter {
@@ -159,13 +162,13 @@ impl BucketCounter {
     /// Appends the number of each entry's earlier copies to `reply`.
     fn add_rows(&mut self, listed: &[ListedRows], reply: &mut Vec<u32>, counts: &mut CopyCounts) {
         for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
-            self.copies.reserve(self.rows + listed.len());
+            self.copies.reserve(self.row_keys.len() + listed.len());
             listed.iter().for_each(|entry| self.copies.prefetch(entry.identity().0));
             reply.extend(listed.iter().map(|entry| {
                 let (hash, check) = entry.identity();
                 let slot = self.copies.find_by(hash, |value| value >> 32 == u64::from(check));
                 let copies = slot.value as u32;
-                self.rows += usize::from(slot.is_free());
+                self.row_keys.extend(slot.is_free().then(|| RowSetSketch::key(hash)));
                 counts.add(copies, entry.copies);
                 // Numbers that wrap are still the same ones in any order.
                 slot.value =
@@ -179,7 +182,7 @@ impl BucketCounter {
     fn finish(&mut self) -> &mut [Total] {
         self.places.clear();
         self.copies.clear();
-        self.rows = 0;
+        self.row_keys.clear();
         &mut self.totals[..std::mem::take(&mut self.terms)]
     }
 }
@@ -208,8 +211,12 @@ pub fn term_list_bytes(listed_terms: u64) -> u64 {
 }
 
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for
-/// every chunk in order, and for the shard's buckets in order.
-pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<Vec<u8>> {
+/// every chunk in order, and for the shard's buckets in order. The chunks have `all_rows` together.
+pub fn count_terms(
+    term_lists: &[Vec<&[u8]>],
+    options: &ReadOptions,
+    all_rows: u64,
+) -> Result<Vec<u8>> {
     let number_groups = Featuriser::new(options).number_groups();
     let least_rows = |group| {
         if number_groups.contains(&group) { 1 } else { options.least_rows(group != NUMBERED) }
@@ -243,6 +250,9 @@ pub fn count_terms(term_lists: &[Vec<&[u8]>], options: &ReadOptions) -> Result<V
                 "one shard of the vocabulary has over 2 billion distinct terms, which are \
                  too many to count; use shorter n-grams",
             ));
+        }
+        if all_rows >= RowSetSketch::FEWEST_ROWS {
+            summary.row_set.extend(&mut counter.row_keys);
         }
         let totals = counter.finish();
         let mut count = 0;

@@ -104,7 +104,11 @@ for name, column, wrong in [
 write("bad-type", {"label": labels, "indices": values})
 
 # One page of 8 MB in each of two columns, which pack to almost nothing.
-long = {"label": labels[:1000], "indices": [list(range(1000))] * 1000, "values": [[1.0] * 1000] * 1000}
+long = {
+    "label": labels[:1000],
+    "indices": [list(range(1000))] * 1000,
+    "values": [[1.0] * 1000] * 1000,
+}
 write("large-pages", long, use_dictionary=False, data_page_size=1 << 30, compression="zstd")
 
 # Small files whose values take much memory once they are decoded.

@@ -60,13 +60,20 @@ const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
 pub const UNUSED_LANE: f32 = -1e30;
 
-/// How rows change the weights. It is the same for all of a job's tiles.
+pub(crate) fn no_lift() -> f32 {
+    1.0
+}
+
+/// How rows change the weights. Most of it is the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UpdateRule {
     /// The intercepts' step, as a multiple of the weights' step.
     pub intercept_share: f32,
     /// The step of a row of weight 1 is at most this divided by the row's `‖x‖²`.
     pub step_cap: f32,
+    /// A weight under 1 is multiplied by this, but only up to 1. It changes from tile to tile.
+    #[serde(skip, default = "no_lift")]
+    pub lift_of_light_rows: f32,
     /// The threshold `τ` below which updates are sampled, for rows whose true class is in another
     /// block.
     pub sample_other_rows_below: f32,
@@ -116,6 +123,8 @@ pub struct BlockClasses {
     /// For each lane of a warm start, the factor on the step of the rare features of a row that the parent has
     /// evidently not learnt. It is 1 otherwise.
     pub unseen_row_factors: [f32; LANES],
+    /// For each class, the first feature that is rare enough to get that factor.
+    pub first_rare_features: [u32; LANES],
 }
 
 /// Everything that one tile reads and writes. [`Tile::run_on`] runs it.
@@ -353,7 +362,8 @@ impl Tile<'_> {
                 work.other_nonzeros += u64::from(is_other) * rows.nonzeros(row).len() as u64;
             }
             work.other_rows += u64::from(is_other);
-            let passes = largest * boost * target.weight > draw * self.rule.sample_other_rows_below;
+            let weight = target.lifted_weight(self.rule.lift_of_light_rows);
+            let passes = largest * boost * weight > draw * self.rule.sample_other_rows_below;
             needed |=
                 u32::from(passes & self.learns_from(target) | !is_other | is_out_of_range) << place;
         }
@@ -451,10 +461,10 @@ impl Tile<'_> {
         let rule = self.rule;
         let sample_below =
             if is_own { rule.sample_own_rows_below } else { rule.sample_other_rows_below };
-        let size = largest * target.weight;
+        let weight = target.lifted_weight(rule.lift_of_light_rows);
+        let size = largest * weight;
         if size > draw * sample_below && self.learns_from(target) {
-            let step =
-                (rule.step_cap / head.squared_norm()).min(self.step * target.weight.min(1.0));
+            let step = (rule.step_cap / head.squared_norm()).min(self.step * weight.min(1.0));
             if target.weight > 1.0 {
                 let reach = step * (head.squared_norm() + rule.intercept_share);
                 gradient = loss.gradient_of_copies(target.weight, reach);
@@ -487,7 +497,8 @@ impl Tile<'_> {
                 >= LEAST_UNSEEN_SHARE
         {
             let change = -gradient * step * further / self.weights.unit as f32;
-            let least_feature = self.rule.admission_steps[0];
+            let least_feature =
+                self.classes.first_rare_features[lane].max(self.rule.admission_steps[0]);
             batch.add_where_lacking::<S>(terms, self.weights, (lane, least_feature), change);
         }
     }

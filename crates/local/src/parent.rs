@@ -6,7 +6,7 @@ use rotamax_algorithm::{ClassBlock, Config, DataStats, InheritedColumns, Novelty
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::FeatureMatcher;
 use rotamax_ingest::Dataset;
-use rotamax_model::{BlockEntry, Folder, Inheritance};
+use rotamax_model::{BlockEntry, EncoderCheck, Folder, Inheritance};
 use rotamax_sources::ReadOptions;
 
 use crate::budget::{Budget, ParentMemory};
@@ -111,11 +111,18 @@ impl Parent {
         // No earlier schedule has anything that a child uses.
         let is_of_use = provenance.config.recipe >= 9;
         let schedule = if is_of_use { self.folder.schedule_for_child()? } else { Vec::new() };
-        Schedule::novelty(
+        let mut novelty = Schedule::novelty(
             (config, stats),
             self.inheritance.row_changes(),
             (&schedule, provenance.epoch),
-        )
+        )?;
+        if let Some(mut check) = EncoderCheck::new((config, stats), &self.inheritance, &novelty) {
+            for index in 0..self.folder.manifest().class_blocks.len() as u32 {
+                check.add(stats, &self.inheritance, &self.folder.block(index)?)?;
+            }
+            check.finish(stats, &mut novelty);
+        }
+        Ok(novelty)
     }
 
     /// Returns what it takes during training.

@@ -51,7 +51,7 @@ pub use folder::{
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
     UnloadedFolder, Unpacker, pack, set_remains_aside, version_in_bucket,
 };
-pub use inherit::Inheritance;
+pub use inherit::{EncoderCheck, Inheritance};
 pub use local::{LocalModel, default_memory};
 pub use output_guard::{ARCHIVE_CLUSTERS, ARCHIVE_MARK, check_output_place};
 pub use part::{

@@ -2,7 +2,7 @@
 //!
 //! The leader gives these sums what it has measured, and `rotamax plan` gives them what is usual.
 
-use rotamax_algorithm::{RowSample, RowSketch, Sampler, Shape};
+use rotamax_algorithm::{RowSample, RowSetSketch, RowSketch, Sampler, Shape};
 use rotamax_ingest::{LABEL_BYTES, numbering_memory_bytes};
 use rotamax_wire::{Measured, ShuffleSizes};
 
@@ -60,20 +60,24 @@ pub fn assembling_bytes(stats_bytes: u64, section_bytes: u64) -> u64 {
     STATS_MEMORY_FACTOR * stats_bytes + 3 * section_bytes
 }
 
+/// What a catalogue's header takes to show a warm start which rows are gone.
+fn row_record_bytes(shape: Shape) -> u64 {
+    RowSample::bytes_for(shape.rows) + RowSetSketch::bytes_for(shape.rows)
+}
+
 /// The memory to number the features of data whose labels have about this length.
 pub(crate) fn numbering_bytes(shape: Shape, name_bytes: u64) -> u64 {
     let labels = u64::from(shape.classes);
     numbering_memory_bytes(
         labels,
-        labels * (SUMMARY_LABEL_BYTES + name_bytes) + RowSample::bytes_for(shape.rows),
+        labels * (SUMMARY_LABEL_BYTES + name_bytes) + row_record_bytes(shape),
     )
 }
 
 /// The mean length of the labels, going by the size of the catalogue's header.
 pub(crate) fn name_bytes(shape: Shape, measured: Measured) -> u64 {
-    (measured.header_bytes.saturating_sub(RowSample::bytes_for(shape.rows))
-        / u64::from(shape.classes))
-    .saturating_sub(2 * STATS_CLASS_BYTES + SKETCH_BYTES)
+    (measured.header_bytes.saturating_sub(row_record_bytes(shape)) / u64::from(shape.classes))
+        .saturating_sub(2 * STATS_CLASS_BYTES + SKETCH_BYTES)
 }
 
 /// Adds what admission will measure of data of this shape to the sizes that are `known`.
@@ -82,9 +86,7 @@ pub(crate) fn with_usual_sizes(shape: Shape, known: Measured) -> Measured {
     let stats_bytes = STATS_CLASS_BYTES * classes;
     if known.header_bytes == 0 {
         measured = known.with_catalogue(
-            stats_bytes
-                + (USUAL_NAME_BYTES + SKETCH_BYTES) * classes
-                + RowSample::bytes_for(shape.rows),
+            stats_bytes + (USUAL_NAME_BYTES + SKETCH_BYTES) * classes + row_record_bytes(shape),
             0,
             stats_bytes,
         );

@@ -428,8 +428,14 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
     let lists = chunks
         .iter()
         .map(|it| (0..bucket_count(0)).map(|bucket| section(&it.term_list, bucket)).collect());
-    let (shard, count) =
-        (count_terms(&lists.collect::<Result<Vec<_>>>()?, options)?, chunks.len() as u32);
+    let (shard, count) = (
+        count_terms(
+            &lists.collect::<Result<Vec<_>>>()?,
+            options,
+            chunks.iter().map(|it| it.rows).sum(),
+        )?,
+        chunks.len() as u32,
+    );
     let Numbered { header, numbering, page_bytes, .. } =
         Counts::new(summary, [section(&shard, count)?], options)?
             .number_features()?

@@ -1,5 +1,6 @@
 //! What has been measured of a job. The leader records it, and the planner calculates with it.
 
+use rotamax_algorithm::RowSetSketch;
 use rotamax_ingest::rank_bytes;
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +93,8 @@ impl Measured {
             summary_bytes,
             chunks: chunks().count() as u64,
             largest_chunk_bytes: chunk_bytes().max().unwrap_or(0),
-            rank_bytes: rank_bytes(chunks().map(|chunk| chunk.term_list.bytes).sum()),
+            rank_bytes: rank_bytes(chunks().map(|chunk| chunk.term_list.bytes).sum())
+                + RowSetSketch::bytes_for(pieces.clone().map(|parsed| parsed.rows).sum()),
             ..Self::default()
         }
     }

@@ -193,6 +193,8 @@ pub struct CountTerms {
     pub buckets: Range<u32>,
     /// The term lists of all the chunks, in the order of their rows.
     pub term_lists: Sources,
+    /// How many rows the chunks have together.
+    pub rows: u64,
     /// The options that the rows were read with.
     pub options: ReadOptions,
     /// Where to save the result.

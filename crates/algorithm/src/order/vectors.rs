@@ -134,6 +134,11 @@ impl SampledColumn {
     }
 }
 
+/// How many of each column's first dimensions its [`MeansSketch`] covers.
+pub(crate) fn sketched_lengths(stats: &DataStats) -> impl Iterator<Item = usize> {
+    SampledColumn::all(stats).into_iter().map(|column| column.mean_places.len())
+}
+
 /// Summarises the sampled `rows` of one class. Returns their mean, and then at most the `wanted` number
 /// of *residuals*, which are the first rows less that mean. A missing vector is zeros, in rows and in
 /// residuals.

@@ -167,6 +167,7 @@ impl Recipe {
                 intercept_share: (intercept_share * norm * (scale * boost) * (scale * boost))
                     .min(1e30) as f32,
                 step_cap: (STEP_CAP * step) as f32,
+                lift_of_light_rows: 1.0,
                 sample_other_rows_below: SAMPLE_BELOW,
                 sample_own_rows_below: 0.0,
                 least_first_change: 0.0,

@@ -1,6 +1,6 @@
 //! What the recipe needs to know of the rows' weights.
 
-use rotamax_kernel::ln;
+use rotamax_kernel::{exp, ln};
 
 use super::class_rule::rows_per_class;
 use crate::{Config, DataStats, Shape};
@@ -9,10 +9,12 @@ use crate::{Config, DataStats, Shape};
 const DAMPING_PER_VARIANCE: f64 = 10.0;
 const CURVATURE_OF_A_ROW: f64 = 0.025;
 
-/// For each row that one of the model's weights learns from, the light rows' step may be divided by the
-/// first of these, and the typical rows' by the second. `journal/bugs/heavy-row-starves-the-others.md` has
-/// the measurements.
-const STEPS_TO_SPARE_PER_ROW: [f64; 2] = [5.0, 0.2];
+/// For each row that one of the model's weights learns from, the typical rows' step may be divided by
+/// this. `journal/bugs/heavy-row-starves-the-others.md` has the measurements.
+const STEPS_TO_SPARE_PER_ROW: f64 = 0.2;
+
+/// A model with up to this many rows for each weight can fit them all, so heavy classes add little noise to it.
+const ROWS_THAT_A_WEIGHT_FITS: f64 = 0.2;
 
 /// This share of the rows may be lighter than what counts as the light weight.
 const LIGHT_SHARE: f64 = 0.1;
@@ -22,13 +24,8 @@ const LIGHT_SHARE: f64 = 0.1;
 /// `journal/bugs/light-rows-spoil-the-others.md` has the measurements for this and the next.
 const SUFFICIENT_SHARES: [f64; 2] = [1.0 / 3.0, 0.1];
 
-/// A row that is this much lighter than a typical one has no say in the step. Nor has a class that is, but
-/// its limit is lower, because no other rows can teach it.
-const NEGLIGIBLE_ROW: f64 = 1.0 / 128.0;
-const NEGLIGIBLE_CLASS: f64 = 1.0 / 4096.0;
-
-/// A class of only light rows has a say if chance would give any such class less often than this.
-const CHANCE: f64 = 0.01;
+/// Rows that are this much lighter than the next heavier ones count as switched off, and so do not decide the lift.
+const SWITCHED_OFF: f64 = 1.0 / 4096.0;
 
 /// Statistics of the rows' weights. A row's weight is its sample weight times its class's weight.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +36,8 @@ pub(crate) struct RowWeights {
     /// of the weights do not matter. Unlike the mean, it is not raised by some heavy rows, which would
     /// leave all the others too small a step, nor lowered by nearly weightless ones.
     pub unit: f64,
+    /// The logarithm of the first [`crate::Schedule::lift_of_light_rows`], which makes a light row one copy.
+    pub log_lift: f64,
     /// The unit of the classes' factors, or `None` if the recipe is exact, and goes by the mean.
     unit_of_factors: Option<f64>,
     /// The variance of the weights between classes, divided by the square of their mean.
@@ -59,7 +58,10 @@ impl RowWeights {
         let lightest = factors.iter().copied().filter(|&it| it > 0.0).fold(f64::MAX, f64::min);
         let unit_of_factors = (!config.exact).then_some(lightest.max(1.0));
         let relative_variance = squares.sum::<f64>() / all_rows;
-        let weights = Self { mean, unit_of_factors, unit: mean, relative_variance };
+        let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
+        let lifted = light_and_one_copy(stats, rows_per_weight).filter(|_| !config.exact);
+        let log_lift = lifted.map_or(0.0, |[light, one_copy]| ln((one_copy / light).min(1e30)));
+        let weights = Self { mean, unit_of_factors, unit: mean, log_lift, relative_variance };
         Self {
             unit: weights.unit_for(stats, rows_per_class(stats.shape), stats.shape.features),
             ..weights
@@ -72,14 +74,13 @@ impl RowWeights {
     pub fn unit_for(self, stats: &DataStats, rows_per_class: f64, features: u32) -> f64 {
         let Some(unit_of_factors) = self.unit_of_factors else { return self.mean };
         let rows_per_weight = rows_per_class / f64::from(features.max(1));
-        let Some([light, typical]) = light_and_typical(stats, rows_per_weight) else {
+        let Some([_, one_copy]) = light_and_one_copy(stats, rows_per_weight) else {
             return self.mean;
         };
-        let [to_typical, to_mean] =
-            STEPS_TO_SPARE_PER_ROW.map(|it| (it * rows_per_weight).max(1.0));
+        let to_mean = (STEPS_TO_SPARE_PER_ROW * rows_per_weight).max(1.0);
         // Light rows lower the mean, which must not give the others a larger step.
-        let most = self.mean * (typical / stats.mean_sample_weight()).max(1.0);
-        (unit_of_factors * (light * to_typical).min(typical) * to_mean).min(most)
+        let most = self.mean * (one_copy / stats.mean_sample_weight()).max(1.0);
+        (unit_of_factors * one_copy * to_mean).min(most)
     }
 
     /// Chooses [`super::Recipe::damping`], for a job whose first step times its number of epochs is
@@ -96,20 +97,29 @@ impl RowWeights {
     }
 }
 
-/// The sample weight of the lightest rows that must be learnt, and that of the rows which teach the most.
-fn light_and_typical(stats: &DataStats, rows_per_weight: f64) -> Option<[f64; 2]> {
+/// The share of the variance of the sample weights that the classes explain, beyond chance.
+fn share_by_class(stats: &DataStats) -> f64 {
+    let classes = || stats.classes.iter().filter(|class| class.weight > 0.0);
+    let rows: f64 = classes().map(|class| class.rows as f64).sum();
+    let total: f64 = classes().map(|class| class.weight).sum();
+    let squares: f64 = classes().map(|it| it.weight * it.weight / it.rows as f64).sum();
+    let between = squares * rows / (total * total) - 1.0;
+    let share = between / stats.sample_weights().relative_variance().max(1e-9);
+    let by_chance = (classes().count() as f64 - 1.0) / rows;
+    ((share - by_chance) / (1.0 - by_chance)).clamp(0.0, 1.0)
+}
+
+/// The sample weight of the lightest rows that must be learnt, and the one that counts as one copy.
+///
+/// That is the weight of the rows which teach the most. But heavy classes would undo what light ones have
+/// learnt while they were lifted. So as far as the weights go by class, it is the light weight.
+fn light_and_one_copy(stats: &DataStats, rows_per_weight: f64) -> Option<[f64; 2]> {
     let of_rows = stats.sample_weights();
     let [always, by_rows] = SUFFICIENT_SHARES;
     let typical = of_rows.typical(always.min(by_rows / rows_per_weight.sqrt()))?;
-    let light_row = of_rows.quantile(LIGHT_SHARE, NEGLIGIBLE_ROW * typical)?;
-
-    let log_share = ln(of_rows.share_under(NEGLIGIBLE_ROW * typical).max(f64::MIN_POSITIVE));
-    let fewest_rows = ln(CHANCE / f64::from(stats.shape.classes)) / log_share;
-    let classes = stats.classes.iter().filter(|class| class.rows as f64 >= fewest_rows);
-    let means = classes.map(|class| class.weight / class.rows as f64);
-    let overlooked =
-        means.filter(|mean| (NEGLIGIBLE_CLASS..NEGLIGIBLE_ROW).contains(&(mean / typical)));
-    // Even a class must not decide the step if light rows are few.
-    let least = of_rows.quantile(LIGHT_SHARE, 0.0)?;
-    Some([overlooked.fold(light_row, f64::min).max(least), typical])
+    let light =
+        of_rows.quantile(LIGHT_SHARE, of_rows.above_gap(typical, SWITCHED_OFF))?.min(typical);
+    let towards_light =
+        share_by_class(stats) * (ROWS_THAT_A_WEIGHT_FITS / rows_per_weight).min(1.0);
+    Some([light, typical * exp(towards_light * ln(light / typical))])
 }

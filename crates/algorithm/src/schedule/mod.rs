@@ -93,6 +93,9 @@ pub struct Schedule {
     /// How many copies a row is learnt as, on average, because of its weight.
     #[serde(skip)]
     mean_weight: f64,
+    /// See [`RowWeights::log_lift`].
+    #[serde(skip)]
+    first_log_lift: f64,
     /// One for each vector column that is trained apart.
     #[serde(skip)]
     pub(crate) vector_facts: Vec<VectorFacts>,
@@ -132,7 +135,11 @@ impl Schedule {
         let vector_facts = vector_facts(config, stats, order);
         let of_parent = parent.first().map(|it| novelty.without_other_encoders(it, &vector_facts));
         let of_parent = of_parent.as_ref();
-        if of_parent.is_some_and(|it| does_better_cold((config, stats, order), it, novelty)) {
+        let has_other_encoder =
+            of_parent.map(|it| &it.vector_weights) != parent.first().map(|it| &it.vector_weights);
+        if has_other_encoder
+            || of_parent.is_some_and(|it| does_better_cold((config, stats, order), it, novelty))
+        {
             let cold = Self::new(&Config { parent: None, ..config.clone() }, stats, order, &[])?;
             return Ok(cold.after_an_idle_epoch());
         }
@@ -196,6 +203,7 @@ impl Schedule {
             mean_copies: mean_copies(stats),
             recurrence: stats.copies.recurrence,
             mean_weight: weights.mean / weights.unit,
+            first_log_lift: weights.log_lift,
             balancing: balancing(config, stats),
             warm_steps: steps.of_inherited_classes(novelty),
             averages_penalty: config.c.is_some()
@@ -375,6 +383,13 @@ impl Schedule {
         self.class_rules[class as usize].rows()
     }
 
+    /// The first feature that is too rare to be in this class by chance. A commoner one may lack a weight
+    /// there because its other rows have outvoted the class, and not because a row is new.
+    fn first_rare_feature(&self, class: u32) -> u32 {
+        let rows = self.layout.shape.rows as f32 / self.class_rows(class);
+        self.recipe.frequency_steps.get((rows as u64).max(1).ilog2() as usize).copied().unwrap_or(0)
+    }
+
     pub(crate) fn block_classes(&self, index: u32) -> BlockClasses {
         let classes = self.classes_of(index);
         let mut block = BlockClasses {
@@ -384,6 +399,7 @@ impl Schedule {
             admission: [1.0; LANES],
             step_factors: [1.0; LANES],
             unseen_row_factors: [1.0; LANES],
+            first_rare_features: [0; LANES],
         };
         for (lane, &class) in classes.iter().enumerate() {
             let rule = &self.class_rules[class as usize];
@@ -399,6 +415,7 @@ impl Schedule {
                 block.step_factors[lane] *= self.warm_steps.factor(class);
                 if self.layout.screened {
                     block.unseen_row_factors[lane] = self.warm_steps.unseen_row_factor(class);
+                    block.first_rare_features[lane] = self.first_rare_feature(class);
                 }
             }
         }

@@ -21,8 +21,12 @@ impl Schedule {
             front = front.and_then(|bytes| postcard::to_extend(&since_recipe_9, bytes));
         }
         if self.recipe_number >= 10 {
-            front = front
-                .and_then(|bytes| postcard::to_extend(&(self.recurrence, &self.first_gaps), bytes));
+            front = front.and_then(|bytes| {
+                postcard::to_extend(
+                    &(self.recurrence, &self.first_gaps, self.first_log_lift),
+                    bytes,
+                )
+            });
         }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
@@ -57,8 +61,8 @@ impl Schedule {
             ..9 => ((None, 1.0, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
-        let ((recurrence, first_gaps), rest) = match recipe_number {
-            ..10 => ((Recurrence::default(), Vec::new()), rest),
+        let ((recurrence, first_gaps, first_log_lift), rest) = match recipe_number {
+            ..10 => ((Recurrence::default(), Vec::new(), 0.0), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
@@ -71,6 +75,7 @@ impl Schedule {
             mean_copies,
             recurrence,
             first_gaps,
+            first_log_lift,
             mean_weight,
             vector_facts,
             ..schedule

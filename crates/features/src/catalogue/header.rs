@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
     ClassStats, Column, ColumnSummary, Copies, DataStats, InheritedColumns, Limit,
-    MAX_EXAMPLE_BLOCKS, MutedColumns, RowCoding, RowSample, RowSketch, SeenSpread, Shape,
-    VectorBasis,
+    MAX_EXAMPLE_BLOCKS, MutedColumns, RowCoding, RowSample, RowSetSketch, RowSketch, SeenSpread,
+    Shape, VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
@@ -45,6 +45,9 @@ pub struct CatalogueHeader {
     pub sketches: Vec<RowSketch>,
     /// The hashes of some rows, which show a warm start what is gone. It is empty if the `sketches` are.
     pub row_sample: RowSample,
+    /// It shows a warm start the loss of a row that is not sampled. It is empty in a compact file, for small
+    /// data, and if a release before 0.8.0 read the data.
+    pub row_set: RowSetSketch,
     /// Whether an earlier release than the model's own read the data. The same rows may then give other
     /// example blocks, statistics or an order of classes, so an audit may be unable to check the model.
     pub has_earlier_blocks: bool,
@@ -204,6 +207,12 @@ impl CatalogueHeader {
         !self.is_text() && self.contents.runs[run].group != 0
     }
 
+    /// How many rows have each [`Limit::absence`].
+    pub fn rows_of_absences(&self) -> impl Iterator<Item = u64> {
+        let runs = self.contents.runs.iter().enumerate();
+        runs.filter(|&(run, _)| self.is_absence(run)).map(|(_, run)| run.rows)
+    }
+
     /// See [`crate::Catalogue::has_index_names`].
     pub fn has_index_names(&self) -> bool {
         !self.index_names.is_empty()
@@ -238,6 +247,7 @@ impl CatalogueHeader {
         let tables = size_of_val(&runs[..])
             + size_of_val(&self.sketches[..])
             + self.row_sample.memory_bytes()
+            + self.row_set.memory_bytes()
             + size_of_val(&stats.columns[..])
             + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.seen_spreads[..])

@@ -534,6 +534,7 @@ mod tests {
             column_types: Vec::new(),
             sketches: Vec::new(),
             row_sample: Default::default(),
+            row_set: Default::default(),
             has_earlier_blocks: false,
         };
         assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use rotamax_algorithm::{Limit, RowSample, RowSketch, SeenSpread, VectorBasis};
+use rotamax_algorithm::{Limit, RowSample, RowSetSketch, RowSketch, SeenSpread, VectorBasis};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_sources::{CellTypes, Names, ReadOptions};
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ struct Stored<'a> {
 }
 
 /// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches and the
-/// sample of the rows follow it.
+/// sample of the rows follow it, and from version 8 the sketch of all rows.
 #[derive(Serialize, Deserialize)]
 struct StoredEnd<'a> {
     bases: Cow<'a, [VectorBasis]>,
@@ -53,15 +53,19 @@ fn skip<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<&'a [u8]> {
 impl CatalogueHeader {
     /// The stored form, which starts with its version.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.to_bytes_with((&self.sketches, &self.row_sample))
+        self.to_bytes_with((&self.sketches, &self.row_sample), &self.row_set)
     }
 
     /// The stored form for a model from which no job can start.
     pub fn to_bytes_without_sketches(&self) -> Vec<u8> {
-        self.to_bytes_with((&[], &RowSample::default()))
+        self.to_bytes_with((&[], &RowSample::default()), &RowSetSketch::default())
     }
 
-    fn to_bytes_with(&self, sketches: (&[RowSketch], &RowSample)) -> Vec<u8> {
+    fn to_bytes_with(
+        &self,
+        sketches: (&[RowSketch], &RowSample),
+        row_set: &RowSetSketch,
+    ) -> Vec<u8> {
         let stored = Stored {
             options: serde_json::to_string(&self.options).expect("the options are plain data"),
             uncomposed_text: self.options.uncomposed_text,
@@ -77,7 +81,8 @@ impl CatalogueHeader {
             has_earlier_blocks: self.has_earlier_blocks,
         };
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&(stored, end, sketches), start).expect("a header is plain data")
+        postcard::to_extend(&(stored, end, sketches, row_set), start)
+            .expect("a header is plain data")
     }
 
     /// Reads a header that was stored without its pages, by this release or by 0.3.0.
@@ -161,7 +166,11 @@ impl CatalogueHeader {
             postcard::take_from_bytes::<(Stored, _, _)>(bytes)
         };
         Ok(taken.ok().and_then(|((stored, end, sketches), rest)| {
-            Some((stored.into_header(end, sketches)?, rest))
+            let (row_set, rest) = match version {
+                ..8 => (RowSetSketch::default(), rest),
+                _ => postcard::take_from_bytes(rest).ok()?,
+            };
+            Some((stored.into_header(end, sketches, row_set)?, rest))
         }))
     }
 }
@@ -171,6 +180,7 @@ impl Stored<'_> {
         self,
         end: StoredEnd,
         (sketches, row_sample): (Vec<RowSketch>, RowSample),
+        row_set: RowSetSketch,
     ) -> Option<CatalogueHeader> {
         let options = serde_json::from_str(&self.options).ok()?;
         let mut contents = self.contents.into_owned();
@@ -185,6 +195,7 @@ impl Stored<'_> {
             column_types: self.column_types.into_owned(),
             sketches,
             row_sample,
+            row_set,
             has_earlier_blocks: end.has_earlier_blocks,
         })
     }

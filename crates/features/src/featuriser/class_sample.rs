@@ -74,6 +74,11 @@ impl ClassSample {
         }
     }
 
+    /// Forgets how often each row occurs.
+    pub fn count_copies_once(&mut self) {
+        self.classes.values_mut().flat_map(BTreeMap::values_mut).for_each(|row| row.copies = 1);
+    }
+
     /// The approximate memory that the sample takes.
     pub fn memory_bytes(&self) -> usize {
         self.bytes + 512 * self.classes.len()

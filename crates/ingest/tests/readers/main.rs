@@ -132,7 +132,7 @@ impl Steps {
             let lists = chunks
                 .iter()
                 .map(|chunk| buckets.clone().map(|it| section(&chunk.term_list, it)).collect());
-            count_terms(&lists.collect::<Result<Vec<_>>>()?, read)
+            count_terms(&lists.collect::<Result<Vec<_>>>()?, read, u64::MAX)
         };
         let shards = vec![count(0..1)?, count(1..3)?, count(3..BUCKETS)?];
         let counts = Counts::new(summary, sections_of(&shards, chunks.len() as u32)?, read)?;

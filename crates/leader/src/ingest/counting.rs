@@ -197,6 +197,7 @@ impl Counting {
             let step = CountTerms {
                 term_lists: self.term_lists.sources(cx.cluster, &on.node, buckets.start),
                 buckets,
+                rows: parsing.rows(),
                 options: parsing.options().clone(),
                 to: cx.cluster.destination(&on.node, bytes, copies, Durability::Scratch),
             };

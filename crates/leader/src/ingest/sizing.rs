@@ -6,7 +6,7 @@
 //! lengths of its rows. The bound serves to tell the user how much disk and memory would be enough, and
 //! to notice files that have grown since the job was admitted.
 
-use rotamax_algorithm::{RowSample, Sampler, Shape};
+use rotamax_algorithm::{RowSample, RowSetSketch, Sampler, Shape};
 use rotamax_base::Result;
 use rotamax_features::Pages;
 use rotamax_ingest::{
@@ -119,7 +119,8 @@ impl Sizing {
             + stats_bytes
             + name_bytes
             + ENTRY_BYTES * bins
-            + RowSample::bytes_for(rows);
+            + RowSample::bytes_for(rows)
+            + RowSetSketch::bytes_for(rows);
         let (chunk_bytes, row_bytes) = (sum(|it| it.chunk_bytes), max(|it| it.row_bytes));
         let page_bytes = |features: u32| {
             let short_bytes = (SHORT_NAME_BYTES + 1) * u64::from(features);
@@ -153,6 +154,7 @@ impl Sizing {
         };
 
         let mut measured = Measured { shuffle, ..parsing.measured() };
+        measured.rank_bytes += unparsed().next().map_or(0, |_| RowSetSketch::bytes_for(rows));
         for piece in unparsed() {
             let list_bytes = term_list_bytes(piece.listed_terms);
             let summary_bytes = 2 * piece.sketch.summary_bytes();

@@ -1,8 +1,10 @@
 //! Makes a warm start's first weights from those of a parent model, matching classes by label and
 //! features by name.
 
+mod absences;
 mod changes;
 mod column_range;
+mod encoders;
 mod numbers;
 mod vectors;
 
@@ -13,6 +15,7 @@ use rotamax_algorithm::{
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
 
+pub use self::encoders::EncoderCheck;
 use self::{changes::ColumnChanges, numbers::NumberChanges, vectors::VectorChanges};
 use crate::Weights;
 
@@ -186,19 +189,21 @@ fn row_changes(
     parent: &CatalogueHeader,
     child_classes: &[Option<u32>],
 ) -> Option<RowChanges> {
+    let mut has_lost_rows = false;
     let change = |(class, &child_class): (usize, &Option<u32>)| {
         let (old, parent_rows) = (parent.sketches.get(class)?, parent.stats().classes[class].rows);
-        let (differing_rows, has_lost_rows) = match child_class.map(|it| it as usize) {
+        let (differing_rows, differs_by_more_than_growth) = match child_class.map(|it| it as usize)
+        {
             Some(class) => {
                 let (&new, rows) = (child.sketches.get(class)?, child.stats().classes[class].rows);
                 (old.differing_rows(new), rows < parent_rows + old.least_differing_rows(new))
             }
             None => (parent_rows as f64, parent_rows > 0),
         };
-        Some(ClassChange { child_class, parent_rows, differing_rows, has_lost_rows })
+        has_lost_rows |= differs_by_more_than_growth;
+        Some(ClassChange { child_class, parent_rows, differing_rows })
     };
-    let mut classes: Vec<_> =
-        child_classes.iter().enumerate().map(change).collect::<Option<_>>()?;
+    let classes: Vec<_> = child_classes.iter().enumerate().map(change).collect::<Option<_>>()?;
 
     let key = |header: &CatalogueHeader, class: u32| {
         header.stats().classes[class as usize].label_key as u32
@@ -212,15 +217,21 @@ fn row_changes(
     let renamed =
         |label| class_of(label).and_then(|it| child_classes[it]).map_or(label, |it| key(child, it));
     let (mut sampled, mut relabelled, mut gone) = (0, 0, 0);
-    for (label, fate) in parent.row_sample.fates(&child.row_sample, renamed) {
-        classes[class_of(label)?].has_lost_rows |= fate != RowFate::Kept;
+    for (_, fate) in parent.row_sample.fates(&child.row_sample, renamed) {
+        has_lost_rows |= fate != RowFate::Kept;
         sampled += 1;
         relabelled += u32::from(fate == RowFate::Relabelled);
         gone += u32::from(fate == RowFate::Gone);
     }
+    // The sketches of all rows cover their labels, so to them a renamed class has lost its rows.
+    let has_same_labels = (0..)
+        .zip(child_classes)
+        .all(|(old, new)| new.is_none_or(|new| key(parent, old) == key(child, new)));
+    has_lost_rows |= has_same_labels && parent.row_set.has_rows_missing_from(&child.row_set);
     let [relabelled, gone] = [relabelled, gone].map(|it| f64::from(it) / f64::from(sampled.max(1)));
     let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
     let has_other_bins =
         groups.is_some_and(|(new, old)| new.has_other_bins(&child.options, (old, &parent.options)));
-    Some(RowChanges { classes, relabelled, gone, has_other_bins })
+    let of_absences = absences::novelty(child, parent);
+    Some(RowChanges { classes, relabelled, gone, has_lost_rows, of_absences, has_other_bins })
 }

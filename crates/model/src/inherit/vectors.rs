@@ -91,6 +91,19 @@ impl VectorChanges {
         }
     }
 
+    /// Whether the child keeps a parent's column for the sake of the parent's many rows.
+    pub fn keeps_a_column_of_many_rows(&self) -> bool {
+        self.had_many_rows && self.known.iter().any(Option::is_some)
+    }
+
+    /// The child's vector column and the dimension in it that this feature of the parent stands for, if any.
+    pub fn place_in_child(&self, feature: u32) -> Option<(usize, usize)> {
+        let column = self.parent.iter().rposition(|it| it.0 <= feature)?;
+        let (first, basis) = &self.parent[column];
+        let dimension = Some((feature - first) as usize).filter(|&it| it < basis.length());
+        self.known.iter().position(|&it| it == Some(column)).zip(dimension)
+    }
+
     /// Turns a parent block's `vector_weights` into [`rotamax_algorithm::ParentBlock::vector_weights`].
     pub fn weights_in_child(&self, weights: &[f32]) -> Vec<Option<f32>> {
         let of_column = |column: usize| weights.get(column).or(weights.first()).copied();

@@ -10,7 +10,7 @@ use rotamax_algorithm::{
 };
 use rotamax_base::Error;
 use rotamax_features::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
-use rotamax_model::Inheritance;
+use rotamax_model::{EncoderCheck, Inheritance};
 use rotamax_planner::PAGES_AT_ONCE;
 use rotamax_sources::ModelColumns;
 use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
@@ -42,8 +42,9 @@ pub(super) async fn read_parent(
     })?;
     let schedule = cx.fetch(&parent.schedule).await?;
     let sizes = Vec::from_iter(blocks.iter().map(|block| block.object.bytes));
-    let (config, stats) = (config.clone(), stats.clone());
+    let job = (config.clone(), stats.clone());
     let describe = move || {
+        let (config, stats) = job;
         let changes = inheritance.row_changes();
         let novelty = Schedule::novelty((&config, &stats), changes, (&schedule, epoch))?;
         let classes = Schedule::classes_by_block(&schedule)?;
@@ -53,9 +54,20 @@ pub(super) async fn read_parent(
         let block =
             |(classes, bytes): (Vec<u32>, _)| inheritance.parent_block(&classes, bytes, &scales);
         let blocks = classes.into_iter().zip(sizes).map(block).collect();
-        Ok((blocks, novelty, inherits_columns.then_some(inheritance)))
+        Ok((blocks, novelty, inheritance))
     };
-    Ok(cx.compute(describe).await?)
+    let (described, mut novelty, mut inheritance) = cx.compute(describe).await?;
+    if let Some(mut check) = EncoderCheck::new((config, stats), &inheritance, &novelty) {
+        for block in blocks {
+            cx.reserve(held_bytes + block.object.bytes)?;
+            let (block, stats) = (ClassBlock::from_buffer(cx.fetch(block).await?)?, stats.clone());
+            let add =
+                move || check.add(&stats, &inheritance, &block).map(|()| (check, inheritance));
+            (check, inheritance) = cx.compute(add).await?;
+        }
+        check.finish(stats, &mut novelty);
+    }
+    Ok((described, novelty, inherits_columns.then_some(inheritance)))
 }
 
 /// Gives the child's header the `inherited` columns and limits, and the names of the parent's columns

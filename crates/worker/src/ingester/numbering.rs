@@ -44,8 +44,8 @@ pub(super) async fn merge_summaries(
 pub(super) async fn count(cx: &StepContext<'_>, step: &CountTerms) -> Result<Object, Failure> {
     let working_bytes = |indexes: &Indexes| counting_memory_bytes(indexes.section_bytes().sum());
     let lists = cx.gather(&step.term_lists, step.buckets.clone(), working_bytes).await?;
-    let options = step.options.clone();
-    let ranks = cx.compute(move || count_terms(&lists.by_source(), &options)).await?;
+    let (options, rows) = (step.options.clone(), step.rows);
+    let ranks = cx.compute(move || count_terms(&lists.by_source(), &options, rows)).await?;
     cx.save(ranks, &step.to).await
 }
 

@@ -53,8 +53,8 @@ struct PieceState {
     slot: Slot<Parse>,
     /// The chunks that it gave at first. It must give the same whenever it is parsed again.
     first_chunks: Option<Vec<StoredChunk>>,
-    /// The hash of their rows.
-    rows_hash: Option<RowsHash>,
+    /// The number of their rows, and the hash of those.
+    rows: Option<(u64, RowsHash)>,
     /// Whether no member has the memory to parse it.
     is_too_large: bool,
     /// Whether its step gets all of a node's memory, so that no other step keeps it from being measured.
@@ -105,7 +105,7 @@ impl Parsing {
             input,
             slot: Slot::default(),
             first_chunks: None,
-            rows_hash: None,
+            rows: None,
             is_too_large: false,
             runs_alone: false,
         };
@@ -264,9 +264,14 @@ impl Parsing {
         self.pieces.iter().flat_map(|state| state.slot.output())
     }
 
+    /// How many rows the pieces have that have been parsed at some time.
+    pub fn rows(&self) -> u64 {
+        self.pieces.iter().filter_map(|state| Some(state.rows?.0)).sum()
+    }
+
     /// The hash of all the rows, once every piece has been parsed.
     pub fn rows_hash(&self) -> Option<RowsHash> {
-        let mut hashes = self.pieces.iter().map(|state| state.rows_hash);
+        let mut hashes = self.pieces.iter().map(|state| state.rows.map(|it| it.1));
         hashes.try_fold(RowsHash::default(), |all, piece| Some(all.and(piece?)))
     }
 
@@ -297,9 +302,8 @@ impl Parsing {
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         for (&index, (node, began)) in &self.running {
-            let PieceState {
-                input, slot, first_chunks, rows_hash, is_too_large, runs_alone, ..
-            } = &mut self.pieces[index];
+            let PieceState { input, slot, first_chunks, rows, is_too_large, runs_alone, .. } =
+                &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
                 slot.cancel();
             }
@@ -327,7 +331,7 @@ impl Parsing {
                 let node = (node.clone(), member.spec.threads);
                 paces.add(node, input.bytes(), [*began, cx.cluster.now]);
             }
-            *rows_hash = rows_hash.or(slot.output().map(|parsed| parsed.rows_hash));
+            *rows = rows.or(slot.output().map(|parsed| (parsed.rows, parsed.rows_hash)));
             if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
                 self.touched_files.extend(input.pieces().map(|piece| piece.name.clone()));
             }
@@ -501,8 +505,8 @@ impl Parsing {
         for (name, parsed) in cluster.ingest_notes.take::<Parse>(self.plan_digest) {
             let state = &mut self.pieces[name.index as usize];
             if state.first_chunks.is_none() && !parsed.was_touched {
-                (state.first_chunks, state.rows_hash) =
-                    (Some(parsed.chunks.clone()), Some(parsed.rows_hash));
+                (state.first_chunks, state.rows) =
+                    (Some(parsed.chunks.clone()), Some((parsed.rows, parsed.rows_hash)));
                 state.slot.adopt(parsed);
             }
         }
