@@ -202,7 +202,7 @@ impl Round<'_> {
         let blocks = share.iter().map(|&block| self.view.blocks[block].object).collect();
         let request = Score { blocks, work: self.work };
         let transfer = self.client.link.begin(self.body.len() as u64).await;
-        let mut call = self.client.dialer.open_to_send(&peer.address, request).await?;
+        let mut call = self.client.dialer.open_to_send(peer, request).await?;
         if self.body.len() > STEP_BYTES {
             self.receiving.lock().unwrap().insert(peer.name.clone());
         }

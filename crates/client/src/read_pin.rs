@@ -206,7 +206,7 @@ impl Client {
         let read = async {
             let transfer = self.link.begin(object.bytes).await;
             let request = ReadRanges { ranges: vec![(object.digest, 0..object.bytes)] };
-            let (mut call, ()) = self.dialer.open(&peer.address, request).await?;
+            let (mut call, ()) = self.dialer.open(peer, request).await?;
             let mut buffer = Buffer::zeroed(object.bytes as usize);
             let receive = async {
                 for piece in buffer.chunks_mut(PIECE_BYTES) {

@@ -347,7 +347,7 @@ impl<'a> Upload<'a> {
             pin: Pin::Upload(self.nonce),
             sender: Origin::Client { begun_bytes: self.begun_bytes.load(Relaxed) },
         };
-        let mut call = dialer.open_to_send(&peer.address, request).await?;
+        let mut call = dialer.open_to_send(peer, request).await?;
         let send = |sender| async move {
             let sender: &mut Sender = sender;
             let mut left_bytes = object.bytes;

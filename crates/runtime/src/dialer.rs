@@ -10,7 +10,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use rotamax_base::{FormatVersion, Replies, Result, Variant};
+use rotamax_base::{Callee, FormatVersion, Replies, Result, Variant};
 
 use crate::{
     Connection, LONGEST_WAIT, Runtime, Sender, Stream,
@@ -33,13 +33,26 @@ pub trait Network: Send + Sync + 'static {
     async fn is_refused(&self, address: &str) -> bool;
 }
 
-struct Idle {
+/// Whom a connection was opened to. Only its handshake checks the name, so it serves no call to another.
+#[derive(PartialEq)]
+struct Route {
     address: String,
+    name: Option<String>,
+}
+
+impl Route {
+    fn to(callee: &(impl Callee + ?Sized)) -> Self {
+        Self { address: callee.address().to_owned(), name: callee.name().map(str::to_owned) }
+    }
+}
+
+struct Idle {
+    route: Route,
     connection: Connection,
     since: Duration,
 }
 
-/// Calls peers by address, and reuses idle connections.
+/// Calls peers, and reuses idle connections.
 ///
 /// Use [`call`](Self::call) for one request and one reply, [`open`](Self::open) if more follows the
 /// first reply, and [`connect`](Self::connect) for a long-lived connection.
@@ -96,13 +109,11 @@ impl Dialer {
     }
 
     /// Opens a new connection, which is never shared with other calls.
-    pub async fn connect(&self, address: &str) -> Result<Connection> {
+    pub async fn connect(&self, callee: &(impl Callee + ?Sized)) -> Result<Connection> {
+        let address = callee.address();
         let stream = self.runtime.within(self.timeout(), self.network.connect(address)).await?;
         let mut connection = Connection::new(stream, self.runtime.clone(), self.timeout());
-        match self.has_slow_link {
-            true => connection.offer_version_over_slow_link(self.protocol),
-            false => connection.offer_version(self.protocol),
-        }
+        connection.offer_handshake(self.protocol, callee.name(), self.has_slow_link);
         Ok(connection)
     }
 
@@ -115,8 +126,12 @@ impl Dialer {
     /// Makes a call that consists of one request and one reply. Here and below, if an idle
     /// connection turns out to be closed, the request is sent again on a new one, so it may arrive
     /// twice.
-    pub async fn call<R: Variant>(&self, address: &str, request: R) -> Result<R::Reply> {
-        let (call, reply) = self.open(address, request).await?;
+    pub async fn call<R: Variant>(
+        &self,
+        callee: &(impl Callee + ?Sized),
+        request: R,
+    ) -> Result<R::Reply> {
+        let (call, reply) = self.open(callee, request).await?;
         call.end();
         Ok(reply)
     }
@@ -124,54 +139,60 @@ impl Dialer {
     /// Like [`Self::call`], and runs `on_coming` if the peer says that a long reply is on its way.
     pub async fn call_with_progress<R: Variant>(
         &self,
-        address: &str,
+        callee: &(impl Callee + ?Sized),
         request: R,
         on_coming: impl Fn() + Sync,
     ) -> Result<R::Reply> {
-        let (call, received) = self.begin::<R>(address, (request.into(), &[]), &on_coming).await?;
+        let (call, received) = self.begin::<R>(callee, (request.into(), &[]), &on_coming).await?;
         expect_reply::<R>(received).inspect(|_| call.end())
     }
 
     /// Like [`Self::call`], for a request that these byte strings follow at once.
     pub async fn call_with_bytes<R: Variant>(
         &self,
-        address: &str,
+        callee: &(impl Callee + ?Sized),
         request: R,
         strings: &[&[u8]],
     ) -> Result<R::Reply> {
-        let (call, received) = self.begin::<R>(address, (request.into(), strings), &|| ()).await?;
+        let (call, received) = self.begin::<R>(callee, (request.into(), strings), &|| ()).await?;
         expect_reply::<R>(received).inspect(|_| call.end())
     }
 
     /// Begins a call in which the peer has more to send after its first reply.
     pub async fn open<R: Variant>(
         &self,
-        address: &str,
+        callee: &(impl Callee + ?Sized),
         request: R,
     ) -> Result<(Call<'_, R>, R::Reply)> {
-        let (call, received) = self.begin(address, (request.into(), &[]), &|| ()).await?;
+        let (call, received) = self.begin(callee, (request.into(), &[]), &|| ()).await?;
         Ok((call, expect_reply::<R>(received)?))
     }
 
     /// Begins a call in which the caller has more to send, and waits for the peer's go-ahead.
-    pub async fn open_to_send<R: Variant>(&self, address: &str, request: R) -> Result<Call<'_, R>> {
-        let (call, received) = self.begin(address, (request.into(), &[]), &|| ()).await?;
+    pub async fn open_to_send<R: Variant>(
+        &self,
+        callee: &(impl Callee + ?Sized),
+        request: R,
+    ) -> Result<Call<'_, R>> {
+        let (call, received) = self.begin(callee, (request.into(), &[]), &|| ()).await?;
         expect_go_ahead::<R>(received).map(|()| call)
     }
 
     /// Sends a request with any bulk bytes, and waits for a reply or a go-ahead.
     async fn begin<R: Variant>(
         &self,
-        address: &str,
+        callee: &(impl Callee + ?Sized),
         (request, bytes): (R::Of, &[&[u8]]),
         on_coming: &(dyn Fn() + Sync),
     ) -> Result<(Call<'_, R>, Option<Replies<R>>)> {
-        let mut reused = self.take_idle(address);
+        let route = Route::to(callee);
+        let address = callee.address();
+        let mut reused = self.take_idle(&route);
         loop {
             let was_idle = reused.is_some();
             let mut connection = match reused.take() {
                 Some(connection) => connection,
-                None => self.connect(address).await.map_err(|error| error.at(address))?,
+                None => self.connect(callee).await.map_err(|error| error.at(address))?,
             };
             connection.set_timeout(self.timeout());
             if self.has_slow_link {
@@ -184,9 +205,8 @@ impl Dialer {
             };
             match exchange.await {
                 Ok(reply) => {
-                    let address = address.to_owned();
                     return Ok((
-                        Call { dialer: self, address, connection, request: PhantomData },
+                        Call { dialer: self, route, connection, request: PhantomData },
                         reply?,
                     ));
                 }
@@ -196,7 +216,7 @@ impl Dialer {
                 Err(error) => {
                     // If the peer's machine lost power, its other idle connections are silent too,
                     // and each would cost a later request the same wait.
-                    self.idle.lock().unwrap().retain(|idle| idle.address != address);
+                    self.idle.lock().unwrap().retain(|idle| idle.route.address != address);
                     return Err(error.at(address));
                 }
             }
@@ -209,12 +229,12 @@ impl Dialer {
         self.idle.lock().unwrap().clear();
     }
 
-    fn take_idle(&self, address: &str) -> Option<Connection> {
+    fn take_idle(&self, route: &Route) -> Option<Connection> {
         let now = self.runtime.now();
         let mut idle = self.idle.lock().unwrap();
         // Another thread may have put a connection here since the clock was read.
         idle.retain(|idle| now.saturating_sub(idle.since) < MAX_IDLE_TIME);
-        let newest = idle.iter().rposition(|idle| idle.address == address)?;
+        let newest = idle.iter().rposition(|idle| idle.route == *route)?;
         idle.remove(newest).map(|idle| idle.connection)
     }
 }
@@ -225,7 +245,7 @@ impl Dialer {
 /// the middle of a message. Call [`end`](Self::end) after a complete exchange.
 pub struct Call<'a, R> {
     dialer: &'a Dialer,
-    address: String,
+    route: Route,
     connection: Connection,
     request: PhantomData<fn(R)>,
 }
@@ -261,12 +281,12 @@ impl<R: Variant> Call<'_, R> {
 
     /// Gives the connection back to the dialer for reuse. The peer must have nothing more to send.
     pub fn end(self) {
-        let Self { dialer, address, connection, .. } = self;
+        let Self { dialer, route, connection, .. } = self;
         let mut idle = dialer.idle.lock().unwrap();
         if idle.len() == dialer.most_idle {
             idle.pop_front();
         }
-        idle.push_back(Idle { address, connection, since: dialer.runtime.now() });
+        idle.push_back(Idle { route, connection, since: dialer.runtime.now() });
     }
 }
 
@@ -328,7 +348,7 @@ mod tests {
         let dialer = Dialer::new(host.clone(), host.clone(), FormatVersion::new("it", 1), timeout);
         let connection = Connection::new(Box::new(tokio::io::duplex(1).0), host.clone(), timeout);
         let since = host.now() + Duration::from_micros(1);
-        dialer.idle.lock().unwrap().push_back(Idle { address: "peer".into(), connection, since });
-        assert!(dialer.take_idle("peer").is_some());
+        dialer.idle.lock().unwrap().push_back(Idle { route: Route::to("peer"), connection, since });
+        assert!(dialer.take_idle(&Route::to("peer")).is_some());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use rotamax_base::{Digest, Variant};
+use rotamax_base::{Callee, Digest, Variant};
 use serde::{Deserialize, Serialize};
 
 /// A node's name, which is unique in its cluster and stays the same when the node restarts.
@@ -58,6 +58,16 @@ pub struct Peer {
     pub name: NodeName,
     /// The `host:port` on which it listens.
     pub address: Arc<str>,
+}
+
+impl Callee for Peer {
+    fn address(&self) -> &str {
+        &self.address
+    }
+
+    fn name(&self) -> Option<&str> {
+        Some(&self.name)
+    }
 }
 
 /// What a node tells the cluster about itself.

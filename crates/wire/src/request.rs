@@ -29,8 +29,13 @@ request_enum! {
         ReadRecords -> Vec<RecordChange>,
         Recover -> Recovery,
         HandOff -> HandOffReply,
+        Ping -> (),
     }
 }
+
+/// Asks only for a reply, which shows that calls to a node's address reach that node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping;
 
 /// Asks the leader for a session. After the reply, the connection carries that session.
 #[derive(Clone, Debug, Serialize, Deserialize)]

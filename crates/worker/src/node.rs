@@ -126,7 +126,7 @@ impl Node {
         let mut connection = Connection::new(stream, self.runtime.clone(), timeout);
         let is_admitted = self.admit(&caller).is_ok();
         let idle_limit = if is_admitted { IDLE_LIMIT } else { timeout };
-        let handshake = match connection.accept_version(PROTOCOL, idle_limit).await {
+        let handshake = match connection.accept_handshake(PROTOCOL, &self.name, idle_limit).await {
             Ok(handshake) => handshake,
             Err(error) => return tracing::debug!("a handshake failed: {error}"),
         };
@@ -296,6 +296,7 @@ impl Node {
             Request::Join(it) => {
                 Box::pin(leader.serve_session(Responder::new(connection, &it), it.hello)).await
             }
+            Request::Ping(it) => Ok(Responder::new(connection, &it).reply(Ok(())).await?),
             Request::Ask(mut it) => {
                 let mut connection = Responder::new(connection, &it);
                 // Callers that are not known have one share between them, whatever they are called.
@@ -437,6 +438,7 @@ fn is_for_nodes_only(request: &Request) -> bool {
         Request::Join(_)
         | Request::Pull(_)
         | Request::HandOff(_)
+        | Request::Ping(_)
         | Request::WriteBatch(_)
         | Request::SaveRecords(_)
         | Request::ScanRecords(_)

@@ -8,7 +8,9 @@ use std::{
 
 use rotamax_base::{Error, Failpoint, JobScope, Variant};
 use rotamax_runtime::{MAX_FRAME_BYTES, Runtime, Spawned, check_message_size};
-use rotamax_wire::{Failure, FencingToken, JobId, Merge, MergeEnd, Orders, Outcome, Report, Task};
+use rotamax_wire::{
+    Failure, FencingToken, JobId, Merge, MergeEnd, Orders, Outcome, Ping, Report, Task,
+};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -164,7 +166,9 @@ impl TaskRunner {
             }
             Task::CallPeer(it) => {
                 let reply = replier(&it, token, reports);
-                reply(peers.dialer().connect(&it.peer.address).await.is_ok());
+                // An idle connection would not show where the address leads now.
+                let ping = async { peers.dialer().connect(&it.peer).await?.ask(Ping).await? };
+                reply(Box::pin(ping).await.is_ok());
             }
             Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {
@@ -204,7 +208,7 @@ fn success_report(token: FencingToken, mut outcome: Outcome) -> Report {
 #[cfg(test)]
 mod tests {
     use rotamax_base::ErrorKind;
-    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Rotate};
+    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Ping, Rotate};
 
     use super::*;
     use crate::testing::{TIMEOUT, TestNode, World, tiny_job, token};

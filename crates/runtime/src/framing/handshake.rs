@@ -1,15 +1,17 @@
-//! A caller's first message is a handshake that gives its protocol version. It travels with the
-//! first request, so it costs no round trip. The frame, the handshake and the encoding of a reply
+//! A caller's first message is a handshake that gives its protocol version, and the node that it means to
+//! call. It travels with the first request, so it costs no round trip.
+//!
+//! The frame, the handshake and the encoding of a reply
 //! that is a `BadInput` error must never change: they are how two versions refuse each other.
 
 use std::time::Duration;
 
-use rotamax_base::{Error, FormatVersion, Result};
+use rotamax_base::{Digest, Error, FormatVersion, Result};
 
 use super::{Connection, append_frame};
 
-/// The handshake is these bytes, the protocol's version, and an optional byte for the link. Every
-/// release ignores the bytes after the version that it does not know.
+/// The handshake is these bytes, the protocol's version, and optionally a byte for the link and a hash of
+/// the callee's name. Every release ignores the bytes after the version that it does not know.
 const HANDSHAKE_MAGIC: [u8; 7] = *b"rotamax";
 /// This byte follows the version if the caller's link may be slow.
 const SLOW_LINK: u8 = 1;
@@ -27,28 +29,27 @@ pub struct Handshake {
 }
 
 impl Connection {
-    /// Does the caller's side of the handshake. Call it before sending anything.
-    pub fn offer_version(&mut self, protocol: FormatVersion) {
-        self.offer(protocol, 0);
-    }
-
-    /// Like [`Self::offer_version`], and also says that the caller's link may be slow. Without TLS,
-    /// nothing else tells a node that the caller is a client.
-    pub(crate) fn offer_version_over_slow_link(&mut self, protocol: FormatVersion) {
-        self.offer(protocol, SLOW_LINK);
-    }
-
-    fn offer(&mut self, protocol: FormatVersion, link: u8) {
-        let handshake = (HANDSHAKE_MAGIC, protocol.number(), link);
+    /// Does the caller's side of the handshake. Call it before sending anything. `callee` is the name of
+    /// the node that must answer, if it matters. `may_be_slow` says that the caller's link may be slow:
+    /// without TLS, nothing else tells a node that the caller is a client.
+    pub fn offer_handshake(
+        &mut self,
+        protocol: FormatVersion,
+        callee: Option<&str>,
+        may_be_slow: bool,
+    ) {
+        let link = if may_be_slow { SLOW_LINK } else { 0 };
+        let handshake = (HANDSHAKE_MAGIC, protocol.number(), link, callee.map(hash_of_name));
         self.sender.unsent = append_frame(Vec::new(), &handshake).expect("a handshake is small");
     }
 
     /// Does the server's side of the handshake, and waits up to `failure_timeout` for the caller to
     /// begin. A caller with another version is told both versions, in the reply to its first
-    /// request.
-    pub async fn accept_version(
+    /// request. One who has asked for another node than `own_name` is told that its node is unavailable.
+    pub async fn accept_handshake(
         &mut self,
         protocol: FormatVersion,
+        own_name: &str,
         failure_timeout: Duration,
     ) -> Result<Handshake> {
         let frame = self.receiver.receive_header(failure_timeout).await?;
@@ -62,9 +63,13 @@ impl Connection {
             Ok(((HANDSHAKE_MAGIC, version), rest)) => (version, rest),
             _ => (UNNUMBERED_VERSION, &[][..]),
         };
-        let Err(refusal) = protocol.check(version).map_err(|it| it.at(FormatVersion::REFUSED))
-        else {
-            return Ok(Handshake { may_be_slow: rest.first() == Some(&SLOW_LINK) });
+        let callee = postcard::from_bytes::<(u8, Option<[u8; 32]>)>(rest).ok().and_then(|it| it.1);
+        let refusal = match protocol.check(version) {
+            Err(refusal) => refusal.at(FormatVersion::REFUSED),
+            Ok(()) if callee.is_some_and(|it| it != hash_of_name(own_name)) => {
+                Error::unavailable(format!("another node, {own_name}, answers at this address"))
+            }
+            Ok(()) => return Ok(Handshake { may_be_slow: rest.first() == Some(&SLOW_LINK) }),
         };
         // A frame whose checksum was skipped may be a handshake with a damaged length, so the caller may try again.
         let refusal = if is_checked { refusal } else { Error::unavailable(refusal) };
@@ -75,4 +80,9 @@ impl Connection {
         }
         Err(refusal)
     }
+}
+
+/// A name may be longer than a handshake.
+fn hash_of_name(name: &str) -> [u8; 32] {
+    Digest::of(name.as_bytes()).0
 }

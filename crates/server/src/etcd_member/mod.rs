@@ -250,7 +250,7 @@ impl Launcher {
             let (dialer, others) = (dialer.clone(), others.clone());
             let mut connection = Connection::new(stream, TokioRuntime::current(), CALL_TIME);
             let reply = async move {
-                connection.accept_version(BOOTSTRAP_PROBE, CALL_TIME).await.ok()?;
+                connection.accept_handshake(BOOTSTRAP_PROBE, "etcd", CALL_TIME).await.ok()?;
                 match connection.receiver.receive().await.ok()? {
                     Question::Status => {
                         let (status, log) = timeout(CALL_TIME, monitor.inspect()).await.ok()?;

@@ -56,8 +56,8 @@ pub(crate) struct Follower {
 struct State {
     /// The latest term that this node has served. It never goes back to an earlier one.
     term: Term,
-    /// The leader's address, while this node is in a session.
-    leader_address: Option<Arc<str>>,
+    /// The leader, while this node is in a session.
+    leader: Option<Peer>,
     /// The users, as the latest leader gave them.
     users: Option<Arc<Users>>,
     /// Whether that leader gave everyone a quota.
@@ -201,7 +201,7 @@ impl Follower {
     async fn call_own_address(&self) -> bool {
         let before = self.state().requests_for_own_leader;
         let request = Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
-        let call = self.peers.dialer().call(&self.spec.peer.address, request);
+        let call = self.peers.dialer().call(&*self.spec.peer.address, request);
         let is_answered = self.runtime.within(self.timeouts.failure_timeout, call).await.is_ok();
         let mut state = self.state();
         state.own_address = match state.requests_for_own_leader > before {
@@ -308,7 +308,7 @@ impl Follower {
         }
         // This reaches the node itself, unless a cloned machine advertises the same address.
         let request = Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
-        let answer = async { self.peers.dialer().call(&leader.address, request).await?.response };
+        let answer = async { self.peers.dialer().call(leader, request).await?.response };
         self.runtime.within(self.timeouts.heartbeat(), answer).await.is_err()
     }
 }

@@ -26,7 +26,7 @@ impl Follower {
         let (state, now) = (self.state(), self.runtime.unix_time().as_secs());
         match state.users.as_ref().map(|users| users.admit(certificate, now)) {
             Some(Ok(())) => Ok(()),
-            Some(Err(denied)) if state.leader_address.is_some() => Err(denied),
+            Some(Err(denied)) if state.leader.is_some() => Err(denied),
             // Without a leader the list may lack a new user, so the client should try another node.
             _ => Err(Error::unavailable(format!(
                 "{} cannot check the certificate, because it has no leader at the moment",
@@ -80,7 +80,7 @@ impl Follower {
         request: ClientRequest,
         on_coming: impl Fn() + Sync,
     ) -> Result<ClientResponse> {
-        let leader = self.state().leader_address.clone();
+        let leader = self.state().leader.clone();
         match leader.filter(|_| !self.driver.is_leading()) {
             Some(leader) => {
                 let request = Ask { client_request: request, passed_on_for: Some(caller) };

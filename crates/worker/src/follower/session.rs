@@ -32,7 +32,7 @@ impl Follower {
             leaving: self.departure.leaving(),
             notice: self.departure.notice(),
         };
-        let mut connection = self.peers.dialer().connect(&leader.address).await?;
+        let mut connection = self.peers.dialer().connect(leader).await?;
         let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
         self.records.join_cluster(welcome.cluster).await?;
         if std::mem::replace(&mut self.state().term, welcome.term) < welcome.term {
@@ -57,7 +57,7 @@ impl Follower {
         self.departure.begin_session(&reports);
         self.tasks.ingest_notes().begin_session(&reports);
         self.store.report_to(reports.clone());
-        self.state().leader_address = Some(leader.address.clone());
+        self.state().leader = Some(leader.clone());
         let ended = tokio::select! {
             biased;
             ended = self.take_commands(connection.receiver, &reports) => ended,
@@ -66,7 +66,7 @@ impl Follower {
             ended = self.watch_own_address() => ended,
         };
         self.departure.end_session();
-        self.state().leader_address = None;
+        self.state().leader = None;
         ended
     }
 

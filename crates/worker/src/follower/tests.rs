@@ -168,7 +168,7 @@ fn a_node_whose_address_was_silent_says_so_and_makes_way_if_another_answers_ther
                 called.state().requests_for_own_leader += u64::from(is_its_own)
             });
             world.runtime.sleep(10 * TIMEOUT).await;
-            assert_eq!(follower.state().leader_address.is_some(), is_its_own);
+            assert_eq!(follower.state().leader.is_some(), is_its_own);
             assert_eq!(claims.lock().unwrap()[1..], *Vec::from_iter(is_its_own.then_some(true)));
         });
     }

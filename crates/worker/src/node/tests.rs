@@ -74,7 +74,7 @@ impl Alone {
 
     fn wrap(&self, stream: DuplexStream) -> Connection {
         let mut connection = Connection::new(Box::new(stream), self.runtime.clone(), TIMEOUT);
-        connection.offer_version(PROTOCOL);
+        connection.offer_handshake(PROTOCOL, None, false);
         connection
     }
 

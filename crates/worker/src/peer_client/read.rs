@@ -41,7 +41,7 @@ impl PeerClient {
             length @ ..LARGE_READ_BYTES => Buffer::zeroed(length),
             length => self.runtime.blocking(move || Buffer::resident(length)).await,
         };
-        let (mut call, ()) = self.dialer.open(&storage_node.address, ReadRanges { ranges }).await?;
+        let (mut call, ()) = self.dialer.open(storage_node, ReadRanges { ranges }).await?;
         for piece in bytes.chunks_mut(PIECE_BYTES) {
             call.next_reply().await?;
             call.receiver.receive_bytes(piece).await?;
@@ -166,7 +166,7 @@ impl PeerClient {
                 store.begin_write(from.object, durability, Pin::FencingToken(token)).await?;
             let copy = async {
                 let request = ReadRanges { ranges: vec![(digest, 0..bytes)] };
-                let (mut call, ()) = self.dialer.open(&storage_node.address, request).await?;
+                let (mut call, ()) = self.dialer.open(storage_node, request).await?;
                 let mut piece = Vec::new();
                 for offset in (0..bytes).step_by(PIECE_BYTES) {
                     call.next_reply().await?;
@@ -187,7 +187,7 @@ impl PeerClient {
     /// Reads some byte strings from a slice replica's memory.
     pub async fn pull(&self, peer: &Peer, what: Pull) -> Result<Vec<Buffer>, Failure> {
         let transfer = async {
-            let (mut call, lengths) = self.dialer.open(&peer.address, what).await?;
+            let (mut call, lengths) = self.dialer.open(peer, what).await?;
             let (began, mut all) = (self.runtime.now(), Vec::new());
             for &length in &lengths {
                 if length > self.spec.memory_bytes {

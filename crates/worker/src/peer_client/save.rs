@@ -111,7 +111,7 @@ impl PeerClient {
         bytes: &[u8],
     ) -> Result<(), Failure> {
         let send = async {
-            let mut call = self.dialer.open_to_send(&peer.address, request).await?;
+            let mut call = self.dialer.open_to_send(peer, request).await?;
             call.sender.send_bytes(bytes).await?;
             call.next_reply().await?;
             call.end();

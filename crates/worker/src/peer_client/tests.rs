@@ -125,3 +125,21 @@ fn bytes_that_a_link_or_a_disk_has_changed_are_not_the_fault_of_the_job() {
         }
     });
 }
+
+#[test]
+fn no_other_node_takes_a_copy_for_the_one_whose_address_leads_to_it() {
+    World::run(async |world| {
+        let [a, b, c] = ["a", "b", "c"].map(|name| world.node(name));
+        // This leaves an idle connection to the address.
+        let first = a.peers.save(Arc::new(vec![1]), &destination(&["b"], 1), token(1)).await;
+        let astray = Peer { address: "b".into(), ..peer("astray") };
+        let mut to = destination(&["b", "c"], 2);
+        to.candidates.insert(0, astray.clone());
+        let object = a.peers.save(Arc::new(vec![2]), &to, token(1)).await.unwrap();
+        assert!([b, c].iter().all(|node| node.store.find(object.digest).is_some()));
+
+        let located = Located { object: first.unwrap(), storage_nodes: vec![astray] };
+        let failure = a.peers.fetch(&located).await.err().expect("the wrong node must not answer");
+        assert_eq!(failure.peer.as_deref(), Some("astray"));
+    });
+}

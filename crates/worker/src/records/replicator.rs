@@ -15,7 +15,7 @@ use std::{
 use rotamax_base::{ErrorKind, Result};
 use rotamax_leader::{SessionId, Write};
 use rotamax_wire::{
-    Hello, LogPosition, NodeSpec, RecordChange, RecordLineage, RecordSum, Term, Timeouts,
+    Hello, LogPosition, NodeSpec, Peer, RecordChange, RecordLineage, RecordSum, Term, Timeouts,
 };
 
 use super::{
@@ -36,7 +36,7 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 /// What to send to one replica.
 pub(crate) struct Update {
     pub session: SessionId,
-    pub(super) address: Arc<str>,
+    pub(super) peer: Peer,
     pub(super) incarnation: u64,
     /// The position that the changes start from, or `None` if the pages have every record.
     pub(super) after: Option<LogPosition>,
@@ -265,7 +265,7 @@ impl Replicator {
         let pages = into_pages_by(changes, Value::len);
         Update {
             session,
-            address: candidate.spec.peer.address.clone(),
+            peer: candidate.spec.peer.clone(),
             incarnation: candidate.spec.incarnation,
             after: first.and(after),
             position: self.position(),

@@ -18,7 +18,7 @@ impl RecordReplica {
     pub async fn send_update(&self, update: &Update) -> Result<bool> {
         let &Update { incarnation, after, position, .. } = update;
         let request = SaveRecords { incarnation, after, position };
-        let mut call = self.peers.dialer().open_to_send(&update.address, request).await?;
+        let mut call = self.peers.dialer().open_to_send(&update.peer, request).await?;
         for page in &update.pages {
             let plain = |(key, value): &(String, Option<Value>)| {
                 (key.clone(), value.as_ref().map(Value::to_plain))

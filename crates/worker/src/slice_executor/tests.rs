@@ -182,7 +182,7 @@ fn what_a_released_task_has_made_can_be_neither_read_nor_added_to() {
             let pulled = other.peers.pull(&peer("a"), mass).await.err().map(|it| it.error);
             let offer =
                 HandOff { plan: OPEN, legs: Vec::new(), manner: rotamax_wire::Manner::Asks };
-            let offered = other.peers.dialer().open(&peer("a").address, offer).await.err();
+            let offered = other.peers.dialer().open(&peer("a"), offer).await.err();
             [pulled, offered].map(|error| error.map(|it| it.kind))
         };
         assert_eq!(refusals().await, [None; 2]);

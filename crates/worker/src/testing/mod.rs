@@ -123,8 +123,9 @@ impl Network for World {
         let handler = handler.ok_or_else(|| Error::unavailable("the connection was refused"))?;
         let (near, far) = tokio::io::duplex(1 << 16);
         let mut connection = Connection::new(Box::new(far), self.runtime.clone(), TIMEOUT);
+        let name = address.to_owned();
         let serve = async move {
-            connection.accept_version(PROTOCOL, TIMEOUT).await?;
+            connection.accept_handshake(PROTOCOL, &name, TIMEOUT).await?;
             loop {
                 let request = connection.receiver.receive().await?;
                 match handler(&mut connection, request).await {

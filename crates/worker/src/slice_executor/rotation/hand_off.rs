@@ -119,9 +119,9 @@ impl Rotation {
         let blocks = Vec::from_iter(batch.laps.iter().flat_map(|lap| &lap.block).map(|it| &it[..]));
         if manner == Manner::Sends {
             *sent_at = Some(self.runtime.now());
-            return self.peers.dialer().call_with_bytes(&peer.address, request, &blocks).await;
+            return self.peers.dialer().call_with_bytes(peer, request, &blocks).await;
         }
-        let (mut call, mut reply) = self.peers.dialer().open(&peer.address, request).await?;
+        let (mut call, mut reply) = self.peers.dialer().open(peer, request).await?;
         if matches!(reply, HandOffReply::Accepted { .. }) {
             *sent_at = Some(self.runtime.now());
             call.sender.send_byte_strings(&blocks).await?;
