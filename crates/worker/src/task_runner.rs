@@ -208,7 +208,7 @@ fn success_report(token: FencingToken, mut outcome: Outcome) -> Report {
 #[cfg(test)]
 mod tests {
     use rotamax_base::ErrorKind;
-    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Ping, Rotate};
+    use rotamax_wire::{BlockRun, Durability, Hold, MakeCopy, Rotate};
 
     use super::*;
     use crate::testing::{TIMEOUT, TestNode, World, tiny_job, token};

@@ -1,4 +1,4 @@
-"""A cluster in which each node has a network namespace of its own, and perhaps a small file system."""
+"""A cluster whose nodes each have a network namespace, and perhaps a small file system."""
 
 import os
 import subprocess

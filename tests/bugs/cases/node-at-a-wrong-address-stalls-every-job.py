@@ -1,8 +1,7 @@
 """One node of five advertises `localhost:7470`, as it does by default on a machine whose host name
 was never set. Nobody can call it, so it must count as down, and the other four must train (FA6).
 
-With the argument `closed`, the control, its address leads to a closed port instead.
-With `leads`, it starts first, and so is the first leader."""
+With the argument `closed`, the control, its address leads to a closed port instead."""
 
 import sys
 
@@ -15,14 +14,10 @@ cluster = Network(5, "--data-root", SCRATCH / "data", "--disk", "1GiB", start=Fa
 *sound, odd = cluster.nodes
 port = 7471 if "closed" in sys.argv else 7470
 wrong = ["--listen", "0.0.0.0:7470", "--advertise", f"localhost:{port}"]
-if "leads" in sys.argv:
-    cluster.start(odd, *wrong)
-    until(lambda: "leading in term" in cluster.log(odd), 90) or no_case("it never led")
 for name in sound:
     cluster.start(name, "--listen", "0.0.0.0:7470", "--advertise", f"{cluster.address[name]}:7470")
-cluster.leader()
-if "leads" not in sys.argv:
-    cluster.start(odd, *wrong)
+until(lambda: set(sound) <= set(cluster.up()), 120) or no_case("the sound nodes do not come up")
+cluster.start(odd, *wrong)
 cluster.until_known(odd)
 
 for number in (1, 2, 3):

@@ -119,6 +119,7 @@ fn a_node_with_the_leaders_name_neither_ends_its_term_nor_complains_of_it() {
     World::run(async |world| {
         let refusal = || CallError::Refused(Error::denied("two running nodes are called a"));
         world.listen("leader", move |_, _| std::future::ready(Err(refusal())).boxed());
+        world.rename("leader", "a");
         let twin = Peer { name: "a".into(), ..peer("leader") };
         let follower = follow_peer(world, twin.clone()).await;
         world.runtime.sleep(5 * TIMEOUT).await;

@@ -194,7 +194,8 @@ impl LeaderDriver {
             stalls = if is_stalled { stalls + 1 } else { 0 };
             let has_stalled = stalls >= FAILURE_TIMEOUTS_STALLED;
             let tolerated = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
-            if (has_stalled || 2 * up <= known)
+            // A new cluster's first leader knows of no other node, if none can call it.
+            if (has_stalled || 2 * up <= known || up == 1)
                 && let Ok(reports) = self.unreachable_reports(term).await
                 && reports > tolerated
             {

@@ -43,6 +43,8 @@ pub struct World {
     pub runtime: Arc<dyn Runtime>,
     pub etcd: Arc<dyn Etcd>,
     handlers: Mutex<BTreeMap<String, Arc<Handler>>>,
+    /// The names that differ from their nodes' addresses.
+    names: Mutex<BTreeMap<String, String>>,
 }
 
 /// The handles from which a test builds the component that it tests.
@@ -56,7 +58,12 @@ impl World {
     /// Runs a test in a world that has no nodes yet.
     pub fn run(test: impl AsyncFnOnce(&Arc<World>)) {
         let (runtime, etcd) = (Arc::new(FakeRuntime::default()), Arc::new(FakeEtcd::default()));
-        let world = Self { runtime: runtime.clone(), etcd, handlers: Mutex::default() };
+        let world = Self {
+            runtime: runtime.clone(),
+            etcd,
+            handlers: Mutex::default(),
+            names: Mutex::default(),
+        };
         runtime.block_on(test(&Arc::new(world)));
     }
 
@@ -87,6 +94,11 @@ impl World {
         handler: impl Fn(&mut Connection, Request) -> BoxFuture<'_, Served> + Send + Sync + 'static,
     ) {
         self.handlers.lock().unwrap().insert(name.to_owned(), Arc::new(handler));
+    }
+
+    /// Gives the node at this address another name.
+    pub fn rename(&self, address: &str, name: &str) {
+        self.names.lock().unwrap().insert(address.to_owned(), name.to_owned());
     }
 
     /// Makes a node accept new connections, but never answer on them.
@@ -123,7 +135,7 @@ impl Network for World {
         let handler = handler.ok_or_else(|| Error::unavailable("the connection was refused"))?;
         let (near, far) = tokio::io::duplex(1 << 16);
         let mut connection = Connection::new(Box::new(far), self.runtime.clone(), TIMEOUT);
-        let name = address.to_owned();
+        let name = self.names.lock().unwrap().get(address).map_or(address, |it| it).to_owned();
         let serve = async move {
             connection.accept_handshake(PROTOCOL, &name, TIMEOUT).await?;
             loop {
