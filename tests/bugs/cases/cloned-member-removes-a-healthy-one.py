@@ -3,35 +3,16 @@ replacement is first given etcd-0's --advertise. On the new machine that address
 machine itself, as a clone's own host name does. In the control it leads to etcd-0."""
 
 import os
+import shlex
 import subprocess
-import sys
 import time
 from pathlib import Path
 
 from bed import ROTAMAX, attempt, bug, no_case, on_exit, right, until
+from relay import PROGRAM as RELAY
 from storage_bed import MEMBERS, Store, train
 
 # The new machine is a network namespace. Relays join chosen ports of it to those of the cluster.
-Path("relay.py").write_text("""
-import asyncio as a, contextlib, functools, sys
-async def pipe(reader, writer):
-    with contextlib.suppress(OSError):
-        while data := await reader.read(65536):
-            writer.write(data)
-    writer.close()
-async def join(connect, reader, writer):
-    far = await connect()
-    await a.gather(pipe(reader, far[1]), pipe(far[0], writer))
-async def main(side, *ports):
-    for port in ports:
-        tcp, unix, part = ("127.0.0.1", int(port)), port + ".sock", functools.partial
-        if side == "new":
-            await a.start_server(part(join, part(a.open_unix_connection, unix)), *tcp)
-        else:
-            await a.start_unix_server(part(join, part(a.open_connection, *tcp)), unix)
-    await a.Event().wait()
-a.run(main(*sys.argv[1:]))
-""")
 cluster = Store(3)
 job = train()
 
@@ -48,7 +29,7 @@ def survives(reachable):
     cluster.wipe("etcd-2")
     words = [*cluster.commands["etcd-2"], "--listen", "127.0.0.3"]
     words[words.index("--advertise") + 1] = f"127.0.0.1:{cluster.ports['etcd-0']}"
-    relay = f"{sys.executable} relay.py new {' '.join(ports(reachable))}"
+    relay = shlex.join([*RELAY, "new", *ports(reachable)])
     script = f'ip link set lo up; {relay} & sleep 2; exec "$@"'
     new = subprocess.Popen(
         ["unshare", "--net", "sh", "-c", script, "sh", ROTAMAX, *words],
@@ -62,11 +43,7 @@ def survives(reachable):
     return is_whole()
 
 
-on_exit(
-    subprocess.Popen(
-        [sys.executable, "relay.py", "old", *ports(MEMBERS[:2])], stderr=subprocess.DEVNULL
-    ).kill
-)
+on_exit(subprocess.Popen([*RELAY, "old", *ports(MEMBERS[:2])], stderr=subprocess.DEVNULL).kill)
 survives(MEMBERS[:2]) or no_case("control: etcd did not survive")
 "another member is running" in Path("new.log").read_text() or no_case("control: no refusal")
 if not survives(["etcd-1"]):

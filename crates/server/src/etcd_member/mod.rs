@@ -69,6 +69,10 @@ const BOOTSTRAP_PROBE: FormatVersion = FormatVersion::new("the etcd launchers' p
 /// The key that a returning member has the others write. See [`Launcher::pass_barrier`].
 const BARRIER_KEY: &str = "rotamax/restarted";
 
+/// Why a member does not start that may be a clone of one which is down.
+const NOT_REACHED: &str = "no other member reaches this one; check --advertise and --listen, and that all \
+    three of its ports are open";
+
 const CALL_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long a member whose disk is its own waits for another member that does not answer.
@@ -343,7 +347,21 @@ impl Launcher {
                 }
             } else {
                 let waited_long = began.elapsed() > BOOTSTRAP_PROBE_TIME;
-                match bootstrap_probe::decide(self.me, &survey.statuses, waited_long) {
+                let decision = bootstrap_probe::decide(self.me, &survey.statuses, waited_long);
+                // The others decide by the status of the launcher that they reach at this address.
+                let is_reached = self.is_reached_by_others().await;
+                let decision = match (decision, &is_reached) {
+                    (_, Err(_)) => Decision::Wait(
+                        "another member is running at its address; give this one its own --advertise",
+                    ),
+                    (Decision::Found(_) | Decision::Resume, Ok(false))
+                        if !self.others.is_empty() =>
+                    {
+                        Decision::Wait(NOT_REACHED)
+                    }
+                    _ => decision,
+                };
+                match decision {
                     Decision::Found(token) => {
                         tracing::info!("no member has any history: founding the cluster");
                         self.store.save_token(
@@ -357,7 +375,10 @@ impl Launcher {
                         return self.spawn("existing", &self.founders(), is_current).await;
                     }
                     Decision::Wait(_)
-                        if waited_long && disk.is_some() && self.store.is_told_to_resume() =>
+                        if waited_long
+                            && is_reached.is_ok()
+                            && disk.is_some()
+                            && self.store.is_told_to_resume() =>
                     {
                         tracing::warn!(
                             "resuming from this member's disk, as the operator has asked"
@@ -441,7 +462,11 @@ impl Launcher {
         if must_rejoin || !is_sealed || !is_listed {
             return self.become_learner(client, survey).await;
         }
-        self.is_reached_by_others().await?;
+        // The launchers of an earlier release answer no question, so they cannot vouch for this one.
+        let others_answer = survey.statuses.iter().flatten().count() > 1;
+        if !self.is_reached_by_others().await? && others_answer {
+            return Err(Error::unavailable(NOT_REACHED));
+        }
         self.pass_barrier(client).await?;
         Ok(self.founders())
     }
