@@ -351,6 +351,27 @@ fn a_node_can_be_forgotten_before_its_slice_has_been_taken_away() {
 }
 
 #[test]
+fn a_node_is_not_forgotten_with_the_last_normalizers_of_an_earlier_recipe() {
+    for recipes_ago in [0, 1] {
+        let (mut records, mut submission) = (records(1, 1), submission(1));
+        submission.config.recipe -= recipes_ago;
+        let object = Object { digest: rotamax_base::Digest::of(b"normalizers"), ..object() };
+        records.extend([
+            record(JobKey::Submission, &submission),
+            record(JobKey::Normalizers(1), &[NormalizerShard { blocks: 0..1, object }]),
+        ]);
+        let mut leader = leader_of_two(records);
+        let copy =
+            StoredCopy { number: 1, object, durability: Durability::Fsynced, pin: Pin::None };
+        tell(&mut leader, [Event::Reported(1, Report::Stored(vec![copy]))]);
+        let forget = asked(ForgetNode { node: "node-1".into(), force: false });
+        let refusal = tell(&mut leader, [Event::Left(1), forget]).unwrap().err();
+        let names_them = refusal.as_ref().map(|it| it.message.contains("normalizers"));
+        assert_eq!(names_them, (recipes_ago > 0).then_some(true), "{refusal:?}");
+    }
+}
+
+#[test]
 fn there_is_no_place_for_a_piece_of_an_absurd_size() {
     let mut leader = leader_of_two(BTreeMap::new());
     let request = PlaceUpload { upload: 0, count: 1, bytes: u64::MAX, replicas: 2, whole_bytes: 0 };

@@ -218,12 +218,17 @@ impl Job {
             && lost
                 .iter()
                 .all(|(part, _)| matches!(part, Part::ExampleBlock(_) | Part::Statistics));
-        let can_compute = !self.is_halted()
-            && !self.has_other_recipe()
-            && lost.iter().all(|(part, _)| part.is_computed());
+        let may_replay = !self.is_halted() && !self.has_other_recipe();
+        let can_compute = may_replay && lost.iter().all(|(part, _)| part.is_computed());
         let at_stake = lost.iter().find(|(_, object)| is_at_stake(&object.digest));
         if let Some((part, _)) = at_stake.filter(|_| !relies_on_files && !can_compute) {
             return Some(part.to_string());
+        }
+        // An export needs every epoch's normalizers, and only a replay can make them again.
+        let mut shards = self.committed_epochs.epochs.iter().flat_map(|it| &it.normalizers);
+        let can_replay = can_compute || (may_replay && relies_on_files);
+        if !can_replay && shards.any(|shard| would_go(&shard.object)) {
+            return Some("some normalizers".to_owned());
         }
         // A job that is still queued has no parts, but may have taken data or a parent.
         let mut taken = self.inputs().filter(|_| !self.progress.started);
