@@ -112,6 +112,6 @@ CV8, CV9, CV16, CV25 and the limit on US8 are back in the table of docs/known-is
 | Every user can read every job, and any file under a data root | Open | There are no rights for each user. `--data-readers admins` closes the second. |
 | A node that is cut off serves a revoked user for a minute | Fixed | [`user revoke` waits for that minute](bugs/revoke-returns-before-it-holds.md). |
 | `cluster up` without roots lets admins read and write anywhere | Open | It could have no roots by default. |
-| The page on loopback needs no certificate | Open | Any account on that machine can read it. |
+| The page on loopback needs no certificate | Open | Any account on that machine can read it. A certificate, or a check of the caller's account, would break the documented `ssh -L` and local scrapers. On any other address, `--web` asks for one. |
 | A caller's certificate can be overheard | Open | That shows the user's name, and not their key. |
 | On Ray, the keys are as private as Ray's traffic | Open | Each machine could make its own key, and send only a request to sign it. |

@@ -110,6 +110,16 @@ impl Job {
         self.is_being_read() && model.all(|it| cluster.replicas.has(it))
     }
 
+    /// Begins to drop its cache for the sake of its rows' disk, if that can be done now. Returns whether the rows
+    /// can go, or `None` while the nodes are checking its files.
+    pub fn give_up_rows(&mut self, cluster: &Cluster) -> Option<bool> {
+        if self.files_of_rows().is_some() && self.has_cache() && !self.is_being_read() {
+            self.begin_dropping();
+        }
+        let finding = self.check_files(cluster);
+        (finding != Finding::Pending).then_some(finding == Finding::Proven)
+    }
+
     /// Gives up the [cached objects](Self::cached_objects) for good, unless they are wanted after all.
     pub(super) fn drop_cache(&mut self, cluster: &mut Cluster) {
         let why = match self.may_lose_copies(cluster, Removal::Cache) {

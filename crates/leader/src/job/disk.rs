@@ -201,6 +201,11 @@ impl Job {
         if self.gives_way() { self.uncounted_bytes(self.cached_objects(), counted) } else { 0 }
     }
 
+    /// The disk that all copies of its stored rows take, leaving out those in `counted`.
+    pub fn row_bytes(&self, counted: &mut Counted) -> u64 {
+        self.uncounted_bytes(self.data.iter().flat_map(|data| data.objects()), counted)
+    }
+
     /// The disk that all copies of its uploaded files take, leaving out those in `counted`.
     pub fn upload_bytes(&self, counted: &mut Counted) -> u64 {
         self.uncounted_bytes(self.uploads(), counted)

@@ -256,21 +256,37 @@ fn excess_of_quota(
     needs: &Needs,
     quota: u64,
 ) -> Option<Verdict> {
-    let (owner, counted) = (&job.submission().user, &mut Counted::default());
-    let used = capacity::bytes_of_user(jobs, cluster, owner, Some(job), counted);
-    let needs = Needs { taken_data_bytes: job.taken_data_bytes(counted), ..needs.clone() };
-    let reservation = needs.reservation(&capacity::nodes_up(cluster));
-    let need = reservation.retained_bytes + job.parent_bytes(counted);
+    let owner = &job.submission().user;
+    let (need, used) = need_and_use(jobs, cluster, job, needs, &mut Counted::default());
     let Some(left) = quota.checked_sub(need.saturating_add(used)) else {
-        let [need, used, quota] = [need, used, quota].map(ByteSize);
-        return Some(Verdict::Never(Error::over_quota(format!(
-            "the job is over the quota of {owner}: it needs {need} of disk, their other jobs take \
-             {used}, and the quota is {quota}. Delete some jobs, or ask an admin to raise it"
-        ))));
+        return Some(Verdict::Never(over_quota(owner, need, used, quota)));
     };
     (cluster.replicas.uploads().bytes_of(owner) > left).then(|| {
         Verdict::Undecided(format!(
             "the unfinished uploads of {owner} to end, which fill their quota"
         ))
     })
+}
+
+/// What the job would take of its owner's quota, and what their other jobs take.
+pub(super) fn need_and_use(
+    jobs: &Jobs,
+    cluster: &Cluster,
+    job: &Job,
+    needs: &Needs,
+    counted: &mut Counted,
+) -> (u64, u64) {
+    let used = capacity::bytes_of_user(jobs, cluster, &job.submission().user, Some(job), counted);
+    let needs = Needs { taken_data_bytes: job.taken_data_bytes(counted), ..needs.clone() };
+    let reservation = needs.reservation(&capacity::nodes_up(cluster));
+    (reservation.retained_bytes + job.parent_bytes(counted), used)
+}
+
+/// The refusal of a job that does not fit in its owner's quota.
+pub(super) fn over_quota(owner: &str, need: u64, used: u64, quota: u64) -> Error {
+    let [need, used, quota] = [need, used, quota].map(ByteSize);
+    Error::over_quota(format!(
+        "the job is over the quota of {owner}: it needs {need} of disk, their other jobs take \
+         {used}, and the quota is {quota}. Delete some jobs, or ask an admin to raise it"
+    ))
 }

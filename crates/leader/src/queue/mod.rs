@@ -8,7 +8,8 @@
 //! `admission` judges a job, `limits` bounds the metadata, `capacity` adds up the reservations,
 //! `shortage` says what to do about full disks, and `shares` divides the nodes. `loans` takes nodes
 //! away from slices, for steps that need their memory. `guests` puts short jobs beside others,
-//! and `caches` drops archived models from the nodes. `handover` drops more of them for a drain.
+//! and `caches` drops archived models from the nodes. `handover` drops more of them for a drain,
+//! and `quota` for a user's quota.
 
 mod admission;
 mod caches;
@@ -18,6 +19,7 @@ mod guests;
 mod handover;
 mod limits;
 mod loans;
+mod quota;
 mod remedies;
 mod scoring;
 mod shares;
@@ -383,6 +385,9 @@ impl JobQueue {
                 self.needs_spare_metadata = true;
                 continue;
             }
+            let Some(verdict) = self.once_cached_rows_fit(cluster, id, verdict, quota_bytes) else {
+                continue;
+            };
             let Some(verdict) = self.once_caches_have_gone(cluster, id, (verdict, concessions))
             else {
                 continue;

@@ -251,6 +251,10 @@ impl RequestHandler<'_> {
         };
         records.progress.submitted_by = (records.submission.user != user).then(|| user.to_owned());
         let job = Job::submitted(self.record.next_job, records, self.cluster);
+        let quota_bytes = self.accounts.quota_bytes(&job.submission().user);
+        if let Some(quota) = quota_bytes.filter(|_| job.is_scoring()) {
+            self.jobs.check_quota_to_score(self.cluster, &job, quota)?;
+        }
         let check = |cluster: &Cluster| self.jobs.check_first_records(cluster, &job);
         self.cluster.without_spare_metadata(check)?;
         while self.jobs.check_first_records(self.cluster, &job).is_err()
@@ -286,8 +290,12 @@ impl RequestHandler<'_> {
     }
 
     fn keep(&mut self, user: &str, KeepJob { job: id, kept }: KeepJob) -> Result<JobView> {
-        let job = self.jobs.get_mut(id).ok_or_else(|| no_such_job(id))?;
+        let job = self.jobs.get(id).ok_or_else(|| no_such_job(id))?;
         job.check_undamaged()?;
+        if let Some(quota) = self.accounts.quota_bytes(&job.submission().user).filter(|_| kept) {
+            self.jobs.check_quota_to_keep(self.cluster, job, quota)?;
+        }
+        let job = self.jobs.get_mut(id).expect("it has just been found");
         if job.set_kept(self.cluster, kept) {
             let (key, detail) = (job.key(JobKey::Progress), job.description());
             let action = if kept { AuditAction::Keep } else { AuditAction::Release };
