@@ -195,7 +195,7 @@ impl LeaderDriver {
             let has_stalled = stalls >= FAILURE_TIMEOUTS_STALLED;
             let tolerated = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
             // A new cluster's first leader knows of no other node, if none can call it.
-            if (has_stalled || 2 * up <= known || up == 1)
+            if (has_stalled || 2 * up <= known || !*self.has_been_called.lock().unwrap())
                 && let Ok(reports) = self.unreachable_reports(term).await
                 && reports > tolerated
             {

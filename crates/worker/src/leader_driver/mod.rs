@@ -60,6 +60,8 @@ pub(crate) struct LeaderDriver {
     /// It is present while this node leads.
     handle: Mutex<Option<LeaderHandle>>,
     abstain_until: Mutex<Duration>,
+    /// Whether another node has ever asked this process for a session, even in vain.
+    has_been_called: Mutex<bool>,
     /// Since when this node has left an election to nodes that are better suited, and when it last did.
     deferring: Mutex<Option<(Duration, Duration)>>,
     /// When this process last heard from a settled leader.
@@ -85,6 +87,7 @@ impl LeaderDriver {
             records: records.clone(),
             handle: Mutex::default(),
             abstain_until: Mutex::default(),
+            has_been_called: Mutex::default(),
             deferring: Mutex::default(),
             followed_at: Mutex::default(),
             away: Mutex::default(),

@@ -67,6 +67,7 @@ impl LeaderDriver {
         mut connection: Responder<'_, Join>,
         hello: Box<Hello>,
     ) -> Served {
+        *self.has_been_called.lock().unwrap() |= hello.spec.peer.name != self.this_node.name;
         let handle = self.handle().ok_or_else(|| CallError::Refused(stepped_down(())))?;
         let (welcome, welcomed) = oneshot::channel();
         let (commands, unsent) = mpsc::unbounded_channel();

@@ -139,7 +139,7 @@ fn no_other_node_takes_a_copy_for_the_one_whose_address_leads_to_it() {
         assert!([b, c].iter().all(|node| node.store.find(object.digest).is_some()));
 
         let located = Located { object: first.unwrap(), storage_nodes: vec![astray] };
-        let failure = a.peers.fetch(&located).await.err().expect("the wrong node must not answer");
+        let failure = a.peers.fetch(&located).await.expect_err("the wrong node must not answer");
         assert_eq!(failure.peer.as_deref(), Some("astray"));
     });
 }
