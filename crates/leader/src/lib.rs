@@ -206,9 +206,15 @@ impl Leader {
 
     /// Tells a new leader that its own node cannot vouch for the records, which may be from an old
     /// snapshot of etcd. The nodes that know better get this long to join before it settles. Those
-    /// records need not name them, so it waits even if every member has joined.
+    /// records need not name them, so it waits even if every member has joined. Only a node that
+    /// [vouches for the records](Hello::vouches_for_records) ends the wait early.
     pub fn wait_for_newer_nodes(&mut self, wait: Duration) {
         self.cluster.members.wait_for_newer_nodes(wait);
+    }
+
+    /// Whether [that wait](Self::wait_for_newer_nodes) is still going on.
+    pub fn awaits_newer_nodes(&self) -> bool {
+        self.cluster.members.awaits_newer_nodes()
     }
 
     /// Gives a new leader the latest [`Command::MembersAreAway`] that its own node has had.
@@ -545,6 +551,10 @@ impl Leader {
         let leaving = if is_drained { Some(Leaving::ForCertain) } else { leaving };
         self.accounts.audience().begin_session(session, spec.peer.clone());
         cluster.members.join(session, spec, slice);
+        // If that node had won the election, it would not have waited either.
+        if hello.vouches_for_records && hello.cluster == Some(self.record.id) {
+            cluster.members.wait_for_newer_nodes(Duration::ZERO);
+        }
         drains::greet(cluster, &mut self.record, &name, hello.notice, hello.cluster.is_none());
         if let Some((_, incarnation)) = replaced {
             cluster.members.note_replaced(&name, incarnation);

@@ -128,6 +128,7 @@ fn joining(session: u64) -> [Event; 3] {
     let hello = Hello {
         spec,
         has_its_address: true,
+        vouches_for_records: false,
         cluster: None,
         records: Default::default(),
         term: 0,

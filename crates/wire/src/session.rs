@@ -27,6 +27,8 @@ pub struct Hello {
     pub cluster: Option<u64>,
     /// How far the records had got, according to the node's disk.
     pub records: DiskPositions,
+    /// Whether that is up to date, because this process has just been following a settled leader.
+    pub vouches_for_records: bool,
     /// The newest term that this node has served. A leader of an older term refuses the node.
     pub term: Term,
     /// The accumulators that the node still had when its last session ended. The leader counts

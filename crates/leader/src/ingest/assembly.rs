@@ -23,7 +23,7 @@ use super::{
     reach::is_large,
     room::Room,
     runs::Runs,
-    steps::{Picked, Slot, is_spared},
+    steps::{Picked, Slot, is_spared, must_outlast_leaders},
 };
 use crate::{
     cluster::Cluster,
@@ -63,6 +63,8 @@ pub(super) struct Assembly {
     arrivals: Vec<(u32, Object)>,
     /// How many of the sections lack their output.
     missing: usize,
+    /// How many this leader's own steps have assembled.
+    made: usize,
     /// The count of lost copies when they were last looked for.
     losses: u64,
     /// Whether a step has run out of memory for several sections, so that each gets a step of its own.
@@ -92,6 +94,7 @@ impl Assembly {
             example_blocks: shape.example_blocks,
             arrivals: Vec::new(),
             missing: sections as usize,
+            made: 0,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
         }
@@ -177,6 +180,7 @@ impl Assembly {
         }
         for mut ended in Vec::from_iter(self.running.extract_if(.., |it| it.slot.task().is_none()))
         {
+            self.made += ended.slot.output().map_or(0, Vec::len);
             let mut outputs = ended.slot.take_output().into_iter().flatten();
             ended.sections.for_each(|section| self.settle(cx.cluster, section, outputs.next()));
         }
@@ -332,7 +336,13 @@ impl Assembly {
             .min(cluster.tasks.free_memory_bytes(member));
         let fitting = memory_bytes.saturating_sub(runs.memory_bytes(0)) / section_bytes;
         let most_bytes = MOST_STEP_BYTES.max(BYTES_WORTH_A_RUN * runs.exchange.count() as u64);
-        even.max(worthwhile).min(most_bytes / section_bytes).min(fitting).max(1) as u32
+        // The running steps are lost with their leader. If they have no more sections than it has seen made,
+        // a good part of every term is kept, however short the terms are.
+        let at_stake = match must_outlast_leaders(cluster) {
+            true => self.made as u64 / (at_once * self.homes.nodes().len() as u64),
+            false => u64::MAX,
+        };
+        even.max(worthwhile).min(most_bytes / section_bytes).min(fitting).min(at_stake).max(1) as u32
     }
 
     /// Adds its outputs to the objects that must be saved.

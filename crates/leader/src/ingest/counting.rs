@@ -17,7 +17,7 @@ use super::{
     exchange::{Exchange, Unit},
     parsing::{Parsing, Product},
     reach::{has_at_hand, is_large},
-    steps::{Slot, even_share, part_bytes},
+    steps::{Slot, even_share, part_bytes, scratch_durability},
 };
 use crate::{
     cluster::Cluster,
@@ -184,6 +184,7 @@ impl Counting {
         cx.making_way(readers < count, |cx| self.term_lists.open(cx, readers, units));
         // In a large cluster some node is nearly always away, and all scattering would wait for it.
         let needs_two = is_large(cx.cluster) || !cx.cluster.members.has_disk_to_spare();
+        let durability = scratch_durability(cx.cluster);
         for (shard, slot) in self.shards.iter_mut().enumerate() {
             let (buckets, bytes) = (buckets_of(shard), bytes_of(shard));
             if !slot.is_idle() || !self.term_lists.can_read(buckets.start) {
@@ -199,7 +200,7 @@ impl Counting {
                 buckets,
                 rows: parsing.rows(),
                 options: parsing.options().clone(),
-                to: cx.cluster.destination(&on.node, bytes, copies, Durability::Scratch),
+                to: cx.cluster.destination(&on.node, bytes, copies, durability),
             };
             let name = StepName::of::<CountTerms>(parsing.digest(), shard, count);
             cx.steps.start_named(cx.cluster, slot, on, step, Some(name));

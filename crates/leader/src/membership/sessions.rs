@@ -128,6 +128,10 @@ impl Membership {
         self.wait_for_newer_nodes = wait;
     }
 
+    pub fn awaits_newer_nodes(&self) -> bool {
+        self.now < self.elected_at + self.wait_for_newer_nodes
+    }
+
     /// Becomes settled if the missing members have been waited for long enough. A single missing
     /// node is probably the previous leader, whose failure caused the election, so that wait is short.
     /// Nor do the members count that were [away already](Self::expect_away).

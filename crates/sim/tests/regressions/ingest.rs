@@ -1,6 +1,6 @@
 //! What ingest costs when leaders and nodes go, when a link is slow, and on a large cluster.
 
-use std::path::Path;
+use std::{cell::Cell, path::Path};
 
 use rotamax_planner::{IngestScale, Needs};
 use rotamax_sim::{Values, count_of, network};
@@ -68,6 +68,61 @@ fn ingest_ends_although_the_leader_dies_more_often_than_it_lasts() {
         }
         assert_finishes(&cluster, job).await;
     });
+}
+
+#[test]
+fn a_leader_that_has_restarted_does_not_wait_if_the_others_have_kept_running() {
+    let restarts = (0..20).map(|seed| {
+        let regression_test = async {
+            let (cluster, job) = finished_job(3).await;
+            for _ in 0..4 {
+                let leader = cluster.leader().await;
+                cluster.crash(leader);
+                cluster.boot(leader);
+                let (next, elected_at) = (cluster.leader().await, now());
+                as_soon_as("it answers", async || cluster.status(job).await.is_ok()).await;
+                assert!(now() - elected_at < seconds(3), "it took {:?}", now() - elected_at);
+                HAS_LED_AGAIN.set(HAS_LED_AGAIN.get() || next == leader);
+                sleep(seconds(2)).await;
+            }
+        };
+        simulate(seed, regression_test).assert_clean();
+        HAS_LED_AGAIN.take()
+    });
+    thread_local!(static HAS_LED_AGAIN: Cell<bool> = const { Cell::new(false) });
+    assert!(restarts.filter(|&has_led_again| has_led_again).count() >= 5);
+}
+
+/// A step of the usual size takes a third of the time that all the assembling does.
+#[test]
+fn ingest_over_slow_links_ends_although_no_term_is_as_long_as_a_usual_step() {
+    for seed in 0..4 {
+        let regression_test = async {
+            let nodes = nodes(3, Duration::from_millis(20)).into_iter();
+            let nodes = nodes.map(|it| NodePlan { slice_budget: 64 << 20, threads: 1, ..it });
+            let cluster = Cluster::start(nodes.collect()).await;
+            (0..3).for_each(|node| network::limit_rate(node, 500_000));
+            let submit = async |data_seed| {
+                let plan = JobPlan { data_seed, classes: 2, ..long_job(Values::Counts) };
+                let plan = JobPlan { rows: 300_000, own_features: 0, parts: 6, ..plan }.prepare();
+                cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap()
+            };
+            let calm = submit(1).await;
+            let term = time_to_store(calm).await / 5;
+            assert_finishes(&cluster, calm).await;
+            let (job, mut deaths) = (submit(2).await, 0);
+            while !is_stored(job) {
+                assert!(deaths < 20, "ingest has not ended, in terms of {term:?}");
+                let leader = cluster.leader().await;
+                sleep(term).await;
+                cluster.crash(leader);
+                cluster.boot(leader);
+                deaths += 1;
+            }
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ const CLOCK_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 impl Follower {
     /// Opens a session with the leader, and marks this node's disk as belonging to its cluster.
     pub(super) async fn join(&self, leader: &Peer) -> Result<Connection> {
+        let mut connection = self.peers.dialer().connect(leader).await?;
         let has_its_address = self.state().own_address == OwnAddress::ThisProcess;
         let hello = Hello {
             spec: NodeSpec {
@@ -24,6 +25,7 @@ impl Follower {
             has_its_address,
             cluster: self.store.cluster(),
             records: self.records.positions(),
+            vouches_for_records: self.driver.has_followed_lately(),
             term: self.state().term,
             held: self.slices.open_accumulators(),
             slice: self.slices.last_slice(),
@@ -32,7 +34,6 @@ impl Follower {
             leaving: self.departure.leaving(),
             notice: self.departure.notice(),
         };
-        let mut connection = self.peers.dialer().connect(leader).await?;
         let welcome = connection.ask(Join { hello: Box::new(hello) }).await??;
         self.records.join_cluster(welcome.cluster).await?;
         if std::mem::replace(&mut self.state().term, welcome.term) < welcome.term {

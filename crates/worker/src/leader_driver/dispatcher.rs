@@ -63,6 +63,8 @@ pub(super) struct Dispatcher {
     safe_position: SafePosition,
     /// Until this time, a node may yet join and show that etcd has gone back.
     in_doubt_until: Duration,
+    /// See [`rotamax_leader::Leader::awaits_newer_nodes`].
+    awaits_newer_nodes: bool,
 }
 
 impl Dispatcher {
@@ -79,6 +81,7 @@ impl Dispatcher {
             unsent_tasks,
             safe_position,
             in_doubt_until: Duration::ZERO,
+            awaits_newer_nodes: false,
         }
     }
 
@@ -87,8 +90,13 @@ impl Dispatcher {
         self.in_doubt_until = time;
     }
 
+    /// Turns requests away for the same reason, for as long as a new leader `awaits` such nodes.
+    pub fn set_awaits_newer_nodes(&mut self, awaits: bool) {
+        self.awaits_newer_nodes = awaits;
+    }
+
     pub fn is_in_doubt(&self, now: Duration) -> bool {
-        now < self.in_doubt_until
+        self.awaits_newer_nodes || now < self.in_doubt_until
     }
 
     /// Returns the replicator, which the caller must tell of transactions and of updates' results.

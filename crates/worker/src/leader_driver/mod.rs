@@ -160,7 +160,7 @@ impl LeaderDriver {
 
     /// Returns whether this process has heard from a settled leader within the time that an election
     /// can take. If not, its disk may be as old as a snapshot that etcd was restored from.
-    fn has_followed_lately(&self) -> bool {
+    pub fn has_followed_lately(&self) -> bool {
         let limit = 2 * (self.timeouts.etcd_lease + self.timeouts.failure_timeout);
         self.followed_at.lock().unwrap().is_some_and(|at| self.runtime.now() < at + limit)
     }

@@ -80,8 +80,7 @@ impl LeaderDriver {
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
-        let mut dispatcher = Dispatcher::new(replicator);
-        dispatcher.doubt_until(now + wait);
+        let dispatcher = Dispatcher::new(replicator);
         *self.handle.lock().unwrap() =
             Some(LeaderHandle::new(messages, dispatcher.safe_position()));
         let this = self.clone();
@@ -119,6 +118,7 @@ impl LeaderDriver {
         loop {
             let actions = as_metadata(|| leader.advance(self.runtime.now()));
             self.memory.set_leader_bytes(leader.overhead_bytes());
+            dispatcher.set_awaits_newer_nodes(leader.awaits_newer_nodes());
             if let Some(resignation) = leader.resignation() {
                 return Err(self.resign(resignation));
             }

@@ -207,6 +207,7 @@ pub fn hello(name: &str) -> Box<Hello> {
     Box::new(Hello {
         spec: spec(name),
         has_its_address: true,
+        vouches_for_records: false,
         cluster: None,
         records: DiskPositions::default(),
         term: 0,

@@ -81,8 +81,16 @@ pub(super) fn is_spared(cluster: &Cluster, member: &Member) -> bool {
 
 /// Whether the current job's steps must outlast the death of their node's process. They must once its ingest
 /// has lost a leader, or a small cluster could lose as much with each leader as it does under the next.
-fn must_outlast_leaders(cluster: &Cluster) -> bool {
+pub(super) fn must_outlast_leaders(cluster: &Cluster) -> bool {
     cluster.ingest_notes.plan().is_some_and(|it| it.made_at.0 < cluster.term) && !is_large(cluster)
+}
+
+/// How the current job's steps save what can be made again.
+pub(super) fn scratch_durability(cluster: &Cluster) -> Durability {
+    match must_outlast_leaders(cluster) && cluster.members.has_disk_to_spare() {
+        true => Durability::Fsynced,
+        false => Durability::Scratch,
+    }
 }
 
 /// The fault tests aim at this line. `docs/records.md` describes it.
@@ -141,10 +149,7 @@ impl StepScheduler {
     /// Where a step on `node` saves what can be made again.
     pub fn scratch(&self, cluster: &Cluster, node: &NodeName) -> Destination {
         let to = destinations::scratch(&cluster.members, node, self.faults.may_use_any_disk());
-        match must_outlast_leaders(cluster) && cluster.members.has_disk_to_spare() {
-            true => Destination { durability: Durability::Fsynced, ..to },
-            false => to,
-        }
+        Destination { durability: scratch_durability(cluster), ..to }
     }
 
     /// The memory that a step gets if it asks for `memory_bytes`. It is never more than the largest
