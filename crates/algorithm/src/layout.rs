@@ -211,7 +211,19 @@ impl Layout {
         }
         // There are the most blocks if no class is the parent's, but each is largest if all are.
         let fewest_blocks = shape.classes.div_ceil(width) as usize;
-        Self::with_share_of(fewest_blocks, config, shape, columns as usize, &blocks)
+        let lay_out = |blocks: &[BlockContents]| {
+            Self::with_share_of(fewest_blocks, config, shape, columns as usize, blocks)
+        };
+        let mut layout = lay_out(&blocks);
+
+        // A block is larger if its lap is split at all, and the most are split if each has two parts.
+        let split_rows = rows_in_a_part(config, shape).saturating_mul(2);
+        blocks.truncate((shape.rows / split_rows) as usize);
+        blocks.iter_mut().for_each(|block| block.rows = split_rows);
+        for (block, split) in layout.blocks.iter_mut().zip(lay_out(&blocks).blocks) {
+            block.max_stored_bytes = block.max_stored_bytes.max(split.max_stored_bytes);
+        }
+        layout
     }
 
     /// How many class blocks [`Self::worst_case`] gives a job whose parent has `parent_blocks`. It
@@ -495,6 +507,19 @@ mod tests {
             split().map(|block| layout.combine_bytes(block)).max().unwrap_or(0),
             split().map(|block| part_bytes(layout.block(block))).sum(),
         ]
+    }
+
+    #[test]
+    fn the_worst_case_covers_a_job_in_which_every_lap_is_split() {
+        for (rows, features, length) in [(60_000, 20, 20), (200_000, 20, 20), (200_000, 900, 5)] {
+            let block = BlockContents { rows, nonzeros: rows * length, inherited_bytes: 0 };
+            let shape = Shape::new(10 * rows, 10 * block.nonzeros, features, 320);
+            let config = Config { block_width: Some(32), ..Config::default() };
+            let real = Layout::new(&config, shape, 0, &[block; 10]);
+            assert!(real.blocks().iter().all(|it| it.parts > 1));
+            let (real, bound) = (sizes(&real), sizes(&Layout::worst_case(&config, shape, 0, &[])));
+            assert!(real.iter().zip(bound).all(|(&it, most)| it <= most), "{real:?} {bound:?}");
+        }
     }
 
     proptest! {

@@ -342,7 +342,8 @@ impl Assembly {
             true => self.made as u64 / (at_once * self.homes.nodes().len() as u64),
             false => u64::MAX,
         };
-        even.max(worthwhile).min(most_bytes / section_bytes).min(fitting).min(at_stake).max(1) as u32
+        even.max(worthwhile).min(most_bytes / section_bytes).min(fitting).min(at_stake).max(1)
+            as u32
     }
 
     /// Adds its outputs to the objects that must be saved.
