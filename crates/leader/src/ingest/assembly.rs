@@ -58,6 +58,8 @@ pub(super) struct Assembly {
     is_large: bool,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
+    /// The sections that are empty in the runs, and so cannot be assembled even if they are lost.
+    is_left_out: Vec<bool>,
     example_blocks: u32,
     /// The example blocks with their numbers, in the order in which they were assembled.
     arrivals: Vec<(u32, Object)>,
@@ -72,9 +74,14 @@ pub(super) struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(cluster: &Cluster, shape: Shape) -> Self {
+    /// The example blocks in `remains` count as assembled, but their sizes are not known.
+    pub fn new(cluster: &Cluster, shape: Shape, remains: &[(u32, Object)]) -> Self {
         let (mut homes, sections) = (Homes::new(cluster, shape), Run::first_sample_section(shape));
-        (0..sections).for_each(|section| homes.want(section));
+        let mut assembled = vec![None; sections as usize];
+        for &(number, object) in remains {
+            assembled[number as usize] = Some(Assembled { object, rows: 0, nonzeros: 0 });
+        }
+        (0..sections).filter(|&it| assembled[it as usize].is_none()).for_each(|it| homes.want(it));
         let share_bytes = shape.data_bytes() / homes.nodes().len() as u64;
         let is_large = share_bytes >= cluster.scale.least_preloaded_bytes;
         Self {
@@ -90,10 +97,11 @@ impl Assembly {
             homes,
             running: Vec::new(),
             mirrors: Mirrors::default(),
-            assembled: vec![None; sections as usize],
+            is_left_out: assembled.iter().map(Option::is_some).collect(),
+            assembled,
             example_blocks: shape.example_blocks,
             arrivals: Vec::new(),
-            missing: sections as usize,
+            missing: sections as usize - remains.len(),
             made: 0,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
@@ -186,7 +194,9 @@ impl Assembly {
         }
         if std::mem::replace(&mut self.losses, cx.cluster.replicas.losses()) != self.losses {
             for (section, assembled) in (0..).zip(&mut self.assembled) {
-                if assembled.take_if(|it| !cx.cluster.replicas.has(&it.object)).is_some() {
+                if !self.is_left_out[section as usize]
+                    && assembled.take_if(|it| !cx.cluster.replicas.has(&it.object)).is_some()
+                {
                     self.missing += 1;
                     self.homes.want(section);
                 }

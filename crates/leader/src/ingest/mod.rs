@@ -41,6 +41,7 @@ mod preloading;
 mod reach;
 mod readers;
 mod relisting;
+mod remains;
 mod replacements;
 mod room;
 mod runs;
@@ -75,7 +76,7 @@ pub(super) use self::{
     validate::Validating,
 };
 use self::{
-    listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers,
+    listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers, remains::Remains,
     replacements::Replacements, shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
 };
 use super::{
@@ -115,6 +116,8 @@ pub(super) struct Ingest {
     listed: Option<Box<ListedFiles>>,
     readers: Option<Box<Readers>>,
     replacements: Box<Replacements>,
+    /// Present if it is a second reading.
+    remains: Option<Remains>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
     /// A job that has not been admitted does nothing else meanwhile.
     sizing: Option<Box<Sizing>>,
@@ -150,6 +153,7 @@ impl Ingest {
             listed: None,
             replacements: Box::default(),
             readers: None,
+            remains: None,
             sizing: None,
             lack_of_disk: None,
             preloading: None,
@@ -225,7 +229,7 @@ impl Ingest {
         self.sizing = Some(Box::new(Sizing::new(cluster, &pipeline.parsing, is_admitted)));
         if !is_admitted {
             let options = pipeline.parsing.options().clone();
-            **pipeline = Pipeline::new(pipeline.parsing.restarted_with(cluster, options));
+            pipeline.restart(cluster, options);
         }
     }
 
@@ -255,11 +259,16 @@ impl Ingest {
         self.pipeline()?.numbered().map(|(_, report)| report)
     }
 
-    /// A second reading, for a job that has lost stored rows. See [`StepScheduler::awaits_files`].
-    pub fn again() -> Self {
-        let mut ingest = Self::new();
+    /// A second reading, for a job that has lost part of this `data`. See [`StepScheduler::awaits_files`].
+    pub fn again(cluster: &Cluster, data: &DataRecord) -> Self {
+        let mut ingest = Self { remains: Some(Remains::of(cluster, data)), ..Self::new() };
         ingest.steps.awaits_files = false;
         ingest
+    }
+
+    /// Whether it is a second reading that leaves out an example block which has been lost since it began.
+    pub fn overlooks_a_loss(&self, cluster: &Cluster) -> bool {
+        self.remains.as_ref().is_some_and(|it| !it.are_whole(cluster))
     }
 
     /// A reading of the files as they are now, beside the job's own. Each needs another `number`.
@@ -362,7 +371,7 @@ impl Ingest {
             });
             let plan = plan::for_pieces(&cx, cutting, &pieces);
             let parsing = Parsing::new(pieces, plan);
-            self.state = State::Reading(Box::new(Pipeline::new(parsing)));
+            self.state = State::Reading(Box::new(Pipeline::new(parsing, self.remains.clone())));
             cx.ended.push(IngestPhase::List);
         }
         self.readers.iter_mut().try_for_each(|readers| readers.advance(&mut cx))?;

@@ -391,10 +391,14 @@ impl Job {
             return error;
         }
         rebuilds.readers.push((data.hash, source.paths().to_vec(), error.clone()));
-        if self.work.rebuilding.data.is_none() && self.reading_attempts.is_due(cluster.now) {
+        let must_begin = match &self.work.rebuilding.data {
+            Some(reading) => reading.ingest.overlooks_a_loss(cluster),
+            None => self.reading_attempts.is_due(cluster.now),
+        };
+        if must_begin {
             let submission = Submission { source: source.clone(), ..self.submission.clone() };
             self.work.rebuilding.data =
-                Some(Box::new(Reading { ingest: Ingest::again(), submission }));
+                Some(Box::new(Reading { ingest: Ingest::again(cluster, data), submission }));
             self.reading_attempts.begin(cluster.now);
         }
         error

@@ -127,3 +127,36 @@ fn lost_data_is_read_again_although_repeated_steps_have_filled_the_disks() {
 fn a_second_reading_that_fills_many_small_disks_leaves_no_object_short_of_copies() {
     on_many_seeds(|| second_reading_ends(text(Values::Signed, 427, 6), 10));
 }
+
+/// The job has the least disk that admits it, which has no room for a whole reading beside its stored rows.
+async fn unreserved_reading_ends(values: Values, nodes: usize, lost_blocks: usize) {
+    let job = JobPlan { classes: 2, own_features: 0, ..text(values, 100_000, 48) }.prepare();
+    let needs = Needs { reads_once: true, upload_bytes: 0, ..job.needs.clone() };
+    let nodes =
+        with_disks(nodes, 0).into_iter().map(|it| NodePlan { slice_budget: 64 << 20, ..it });
+    let mut nodes = least_nodes(&needs, nodes.collect(), |node| node.disk_bytes += 16 << 10);
+    nodes.iter_mut().for_each(|node| node.disk_bytes += node.disk_bytes / 50);
+    let cluster = Cluster::start(nodes).await;
+    let job = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
+    assert_finishes(&cluster, job).await;
+    assert!(records(job).unwrap().progress.reads_once);
+    cluster.settle().await;
+    let blocks = records(job).unwrap().data.unwrap().example_blocks;
+    let lost = Vec::from_iter(blocks.iter().step_by(3).take(lost_blocks).map(|it| it.digest));
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+    lost.iter().copied().for_each(damage_every_copy);
+    cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+    let is_back = |digest: &Digest| disk::saved_copies(*digest).len() >= 2;
+    eventually("the lost blocks are back", async || lost.iter().all(is_back)).await;
+    cluster.settle().await;
+}
+
+#[test]
+fn lost_rows_are_read_again_although_no_disk_was_reserved_for_that() {
+    let kinds = [Values::Counts, Values::Signed, Values::Pairs, Values::Text];
+    for (seed, values) in (0..8).zip(kinds.into_iter().cycle()) {
+        println!("seed {seed}");
+        let (nodes, lost_blocks) = if seed < 4 { (4, 1) } else { (2, 5) };
+        simulate(seed, unreserved_reading_ends(values, nodes, lost_blocks)).assert_clean();
+    }
+}
