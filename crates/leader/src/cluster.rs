@@ -15,6 +15,7 @@ use rotamax_wire::{
 
 use crate::{
     Action, destinations,
+    file_lists::FileLists,
     ingest_notes::IngestNotes,
     membership::{Member, Membership},
     replicas::Replicas,
@@ -42,6 +43,7 @@ pub(crate) struct Cluster {
     pub tasks: Tasks,
     pub log: WriteLog,
     pub ingest_notes: IngestNotes,
+    pub file_lists: FileLists,
     pub slow_peers: SlowPeers,
     pub scale: IngestScale,
     /// The actions that need not wait for etcd. Those that must wait go to `log` instead.
@@ -71,6 +73,7 @@ impl Cluster {
             tasks: Tasks::new(term),
             log: WriteLog::default(),
             ingest_notes: IngestNotes::default(),
+            file_lists: FileLists::default(),
             slow_peers: SlowPeers::default(),
             scale: IngestScale::REAL,
             actions: Vec::new(),

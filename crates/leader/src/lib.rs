@@ -13,6 +13,7 @@
 //! | `tasks` | `Tasks` | The fencing tokens, and the memory that each node's tasks hold |
 //! | `write_log` | `WriteLog` | The writes that etcd has not confirmed, and the actions that wait for them |
 //! | `ingest_notes` | `IngestNotes` | What the nodes remember of earlier leaders' ingest |
+//! | `file_lists` | `FileLists` | Which jobs may hold the lists of their files now |
 //! | `slow_peers` | `SlowPeers` | The nodes whose links hold up ingest |
 //! | `repair` | `Repair` | The copies that are waiting to be made, and those that are being verified |
 //! | `drains` | `Drains` | How far each node that is leaving has got |
@@ -40,6 +41,7 @@ mod copy_limit;
 mod destinations;
 mod drains;
 mod events;
+mod file_lists;
 mod ingest;
 mod ingest_notes;
 mod job;

@@ -70,6 +70,11 @@ impl Agreement {
         Ok(verdict)
     }
 
+    /// The most files that any node has found.
+    pub fn most_files(&self) -> u64 {
+        self.surveys.found().map(|(_, it)| it.files).max().unwrap_or(0)
+    }
+
     pub fn into_surveys(self) -> Surveys {
         self.surveys
     }

@@ -22,7 +22,7 @@ use super::{
     readers::Readers,
     steps::Slot,
 };
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, file_lists::ListPermit};
 
 /// The smallest piece. Smaller ones would cost more in tasks and summaries than they gain by running side by side.
 const LEAST_PIECE_BYTES: u64 = 2 << 20;
@@ -79,6 +79,12 @@ pub(super) struct Listing {
     has_receipts: bool,
     /// Whether no node has an admitted job's files as they were, so that the present ones are listed.
     has_changed: bool,
+    /// Whether the caller drops the list at once, and so needs no permit.
+    pub is_brief: bool,
+    /// It must be kept for as long as the list is.
+    pub permit: Option<ListPermit>,
+    /// How many files were last found.
+    files: u64,
 }
 
 /// The files of each machine that is up, by their names, with the nodes that have listed them.
@@ -155,11 +161,32 @@ impl Listing {
         cx: &mut Context,
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
+        if !self.may_hold(cx, self.files) {
+            return Ok(None);
+        }
         let files = match &cx.submission.source {
             Source::Local { parts, .. } => self.list_local(cx, *parts as usize, is_admitted)?,
             _ => self.list_shared(cx, is_admitted)?,
         };
+        let files = files.filter(|it| self.may_hold(cx, it.len() as u64));
         Ok(files.inspect(|files| self.fix(cx, files)))
+    }
+
+    /// Whether the leader has the memory for a list of this many files. If not, they are listed again once it has.
+    fn may_hold(&mut self, cx: &mut Context, files: u64) -> bool {
+        self.files = files;
+        if self.is_brief || self.permit.as_ref().map_or(0, ListPermit::files) >= files {
+            return true;
+        }
+        self.permit = None;
+        self.permit = cx.cluster.file_lists.permit(&cx.cluster.members, files);
+        if self.permit.is_none() {
+            self.local.clear();
+            cx.waiting_for = Some(format!(
+                "other jobs to read their files, because the leader needs their memory to list its {files}"
+            ));
+        }
+        self.permit.is_some()
     }
 
     /// Makes these files the input that every later step looks for.
@@ -241,6 +268,8 @@ impl Listing {
         };
         match verdict {
             Verdict::Pending => {}
+            Verdict::ListOn(_)
+                if !self.may_hold(cx, self.files.max(self.agreement.most_files())) => {}
             Verdict::ListOn(nodes) => {
                 if let Some(on) = cx.steps.pick(cx.cluster, &nodes, 0) {
                     self.lister = Some(on.node.clone());

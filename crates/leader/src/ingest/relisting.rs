@@ -22,6 +22,7 @@ impl Relisting {
     /// The source of `submission` must be the files.
     pub fn new(submission: Submission, progress: &Progress) -> Self {
         let mut listing = Listing::default();
+        listing.is_brief = true;
         listing.look_for(progress.input.as_ref(), progress.file_names.as_ref());
         Self { steps: StepScheduler::new(false), listing, submission }
     }
