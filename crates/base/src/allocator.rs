@@ -6,14 +6,13 @@ use std::{
 };
 
 use crate::{
+    heap_holes,
     job_memory::{self, Tag},
     mapping,
 };
 
 /// An allocation of at least this many bytes gets its own memory mapping (`mmap`).
 const MAPPED_FROM_BYTES: usize = 256 << 10;
-/// Every mapping is aligned to at least this.
-const SMALLEST_PAGE_BYTES: usize = 4096;
 
 /// Each of glibc's heaps may retain about this much freed memory.
 const HEAP_SLACK_BYTES: u64 = 32 << 20;
@@ -24,7 +23,7 @@ const HEAP_SLACK_BYTES: u64 = 32 << 20;
 pub struct MappingAllocator;
 
 fn is_mapped(layout: Layout) -> bool {
-    layout.size() >= MAPPED_FROM_BYTES && layout.align() <= SMALLEST_PAGE_BYTES
+    layout.size() >= MAPPED_FROM_BYTES && layout.align() <= heap_holes::ALIGNMENT
 }
 
 /// Turns the result of asking for `bytes` more into a pointer, and notes a refusal.

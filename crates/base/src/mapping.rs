@@ -13,7 +13,10 @@ use std::{
     },
 };
 
-use crate::job_memory::{add_mapping, remove_mapping};
+use crate::{
+    heap_holes,
+    job_memory::{add_mapping, remove_mapping},
+};
 
 /// Random reads are twice as fast from huge pages. Only a range that is aligned to this size can
 /// have them.
@@ -105,15 +108,16 @@ pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNul
     })
 }
 
-/// Returns `bytes` bytes that start on a page, or nothing if the system refuses. They may hold old
-/// contents unless `zeroed` is set.
+/// Returns `bytes` bytes with [`heap_holes::ALIGNMENT`], or nothing if the system refuses. They may
+/// hold old contents unless `zeroed` is set.
 pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
     let reused = reuse(bytes);
     if let Some(start) = reused.filter(|_| zeroed) {
         // SAFETY: the mapping has at least `bytes` writable bytes, and nothing else refers to it.
         unsafe { start.write_bytes(0, bytes) };
     }
-    let start = reused.or_else(|| with_retry(|| map(whole_pages(bytes))))?;
+    let start = reused.or_else(|| with_retry(|| map(whole_pages(bytes))));
+    let start = start.or_else(|| heap_holes::allocate(bytes))?;
     add_mapping(start.addr().get(), bytes);
     Some(start)
 }
@@ -124,6 +128,10 @@ pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
 pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
     let (length, address) = (whole_pages(bytes), start.as_ptr().expose_provenance());
     remove_mapping(address);
+    if heap_holes::contains(start) {
+        // SAFETY: the caller gives it up.
+        return unsafe { heap_holes::free(start) };
+    }
     let is_wanted = length <= LARGEST_KEPT_BYTES.min(limit_bytes() / 4);
     let Some(mut freed) = is_wanted.then(FreedMappings::try_lock).flatten() else {
         return unmap((length, address));
@@ -142,13 +150,16 @@ pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
 /// As for [`free`].
 pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Option<NonNull<u8>> {
     let (old_length, new_length) = (whole_pages(old), whole_pages(new));
+    // SAFETY: both allocations have the bytes that are copied, and the caller gives up the first.
+    let move_to = |other: &NonNull<u8>| unsafe {
+        other.copy_from_nonoverlapping(start, old.min(new));
+        free(start, old);
+    };
+    if heap_holes::contains(start) {
+        return allocate(new, false).inspect(move_to);
+    }
     if let Some(larger) = (new_length > old_length).then(|| reuse(new)).flatten() {
-        // SAFETY: these are two mappings of at least `old` bytes, and the caller gives up the
-        // first.
-        unsafe {
-            larger.copy_from_nonoverlapping(start, old);
-            free(start, old);
-        }
+        move_to(&larger);
         add_mapping(larger.addr().get(), new);
         return Some(larger);
     }
@@ -160,7 +171,8 @@ pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Optio
     let moved = with_retry(|| mapped(remap()));
     let (kept, bytes) = moved.map_or((start, old), |moved| (moved, new));
     add_mapping(kept.addr().get(), bytes);
-    moved.inspect(|start| ask_for_huge_pages(*start, new_length))
+    let moved = moved.inspect(|start| ask_for_huge_pages(*start, new_length));
+    moved.or_else(|| allocate(new, false).inspect(move_to))
 }
 
 /// Takes a freed mapping from the cache, if one fits, and cuts or extends it to the pages that `bytes` need.

@@ -18,6 +18,7 @@ fn data_bytes() -> usize {
 fn the_allocator_keeps_its_promises() {
     large_allocations_are_reused_and_take_little_more_than_their_length();
     kept_mappings_are_given_up_before_an_allocation_fails();
+    large_allocations_get_the_memory_that_small_ones_have_left();
     a_forked_child_can_allocate_whatever_the_other_threads_were_doing();
     a_refusal_is_blamed_on_the_job_that_took_the_memory_in_small_pieces_or_on_none();
 }
@@ -97,6 +98,32 @@ fn kept_mappings_are_given_up_before_an_allocation_fails() {
         };
         assert!(succeeds_in_a_child(under_a_limit), "way {way}");
     }
+}
+
+/// A node does this when it stops leading, and then runs tasks.
+fn large_allocations_get_the_memory_that_small_ones_have_left() {
+    let under_a_limit = || {
+        let bytes = (data_bytes() + (48 << 20)) as u64;
+        // SAFETY: the pointer is to a whole `rlimit`.
+        unsafe {
+            libc::setrlimit(libc::RLIMIT_DATA, &libc::rlimit { rlim_cur: bytes, rlim_max: bytes })
+        };
+        let mut small = Vec::from_iter((0..40_000).map(|number| vec![number; 250]));
+        small.retain(|it: &Vec<u32>| it[0] % 4000 == 3999);
+        let mut large = [const { Vec::<u8>::new() }; 32];
+        for length in [400 << 10, 1 << 20] {
+            for (number, it) in (0..).zip(&mut large) {
+                if it.try_reserve_exact(length - it.len()).is_err() {
+                    return false;
+                }
+                it.resize(length, number);
+            }
+        }
+        std::hint::black_box(small);
+        (0..).zip(&large).all(|(number, it)| it.iter().all(|&byte| byte == number))
+            && Buffer::zeroed(1 << 20).iter().all(|&byte| byte == 0)
+    };
+    assert!(succeeds_in_a_child(under_a_limit));
 }
 
 /// Python programs fork while their other threads use models.

@@ -68,11 +68,7 @@ pub(crate) async fn trim_heap(memory_bytes: u64) {
             release_code();
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
-        // SAFETY: `malloc_trim` takes no pointer, and locks the heap itself.
-        #[cfg(target_env = "gnu")]
-        unsafe {
-            libc::malloc_trim(0);
-        }
+        rotamax_base::trim_heap();
     }
 }
 

@@ -136,6 +136,10 @@ impl Memory {
     /// Sets what the leader on this node takes from its tasks, and evicts cached blocks to make room.
     /// Returns whether the permits have left that room.
     pub fn set_leader_bytes(self: &Arc<Self>, bytes: u64) -> bool {
+        // What the leader has freed is still resident, and tasks cannot use it where it is.
+        if bytes < self.used.lock().unwrap().leader_bytes {
+            rotamax_base::trim_heap();
+        }
         if std::mem::replace(&mut self.used.lock().unwrap().leader_bytes, bytes) != bytes {
             job_memory::set_metadata_bytes(self.overhead_bytes());
             self.freed.notify_waiters();
