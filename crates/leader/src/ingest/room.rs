@@ -25,9 +25,8 @@ impl Room {
         let rescaled_bytes = data.shape.data_bytes() / u64::from(data.shape.example_blocks);
         let section_bytes =
             runs.section_bytes.max(u64::from(data.scaled_columns > 0) * rescaled_bytes).max(1);
-        let spare_bytes = members.staying().map(|it| members.spare_disk_bytes(it));
         let order_bytes = u64::from(cx.submission.replicas) * data.order.sample_bytes;
-        let spare_bytes = spare_bytes.fold(0, u64::saturating_add).saturating_sub(order_bytes);
+        let spare_bytes = members.disks().spare_bytes().saturating_sub(order_bytes);
         let spare = ((spare_bytes / section_bytes) as usize).saturating_sub(promised);
         Self { section_bytes, spare, running: BTreeMap::new() }
     }

@@ -16,6 +16,7 @@
 //! steer work elsewhere. Correctness never depends on them.
 
 mod departures;
+mod disks;
 mod heartbeats;
 mod member;
 mod notices;

@@ -100,22 +100,6 @@ impl Membership {
         self.largest_object_bytes = bytes;
     }
 
-    /// How much more the member's disk can take before it is crowded.
-    pub fn spare_disk_bytes(&self, member: &Member) -> u64 {
-        let reserve = (member.spec.disk_bytes / 32).max(self.largest_object_bytes);
-        member.free_disk_bytes().saturating_sub(reserve)
-    }
-
-    /// Whether the member's disk is so nearly full that copies should be moved off it.
-    pub fn is_crowded(&self, member: &Member) -> bool {
-        self.spare_disk_bytes(member) == 0
-    }
-
-    /// Whether every disk is under half full, so that it may keep copies that no job has reserved.
-    pub fn has_disk_to_spare(&self) -> bool {
-        self.up().all(|member| member.stored_bytes < member.spec.disk_bytes / 2)
-    }
-
     /// Whether objects can be saved with one copy more than `replicas`. A small cluster never does
     /// that, because each of its nodes already has a large share of the writes.
     pub fn can_spare_a_copy(&self, replicas: u8) -> bool {

@@ -5,20 +5,16 @@
 use std::collections::BTreeSet;
 
 use rotamax_base::JobScope;
-use rotamax_planner::{Concessions, Metadata, Verdict, capacity_bytes};
+use rotamax_planner::{Concessions, Metadata, Verdict};
 use rotamax_wire::{JobId, record::Dropped};
 
 use super::{
     JobQueue,
     admission::{Judge, Judgement},
-    capacity::nodes_up,
+    capacity::reservations_fit,
     limits::MAX_DROPPED_JOBS,
 };
-use crate::{
-    cluster::Cluster,
-    job::{Counted, Job},
-    membership::Member,
-};
+use crate::{cluster::Cluster, job::Job, membership::Member};
 
 /// Every review visits every object, so the caches but for the newest have at most this many.
 const MAX_CACHED_OBJECTS: usize = 50_000;
@@ -36,7 +32,7 @@ impl JobQueue {
             return;
         }
         while self.caches_burden_the_leader(cluster) && self.drop_oldest_cache_if(|_| true) {}
-        if !self.reservations_fit(cluster) {
+        if !reservations_fit(&self.jobs, cluster) {
             self.drop_a_cache();
         }
         let is_short = |it: &Member| cluster.members.is_crowded(it) || it.room_for_caches() < 0;
@@ -59,16 +55,6 @@ impl JobQueue {
         objects.sum::<usize>() > MAX_CACHED_OBJECTS
             || caches.count() > MAX_CACHES
             || metadata.share_of_limit(&nodes) > MAX_SHARE_OF_METADATA
-    }
-
-    /// Whether the disks have room for all that the running jobs have reserved, beside what is stored.
-    fn reservations_fit(&self, cluster: &Cluster) -> bool {
-        let nodes = nodes_up(cluster);
-        let mut bytes: u64 = cluster.members.up().map(|member| member.stored_bytes).sum();
-        self.iter().filter(|job| job.is_active() && job.progress().started).all(|job| {
-            bytes = bytes.saturating_add(job.reservation(&nodes, &mut Counted::default()).bytes());
-            bytes <= capacity_bytes(&nodes, job.submission().replicas)
-        })
     }
 
     /// Puts off admitting a job until the caches whose disk it needs have gone, because they can go only while

@@ -1,6 +1,6 @@
 //! Adds up the jobs' reservations, and compares them with the disks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rotamax_base::{ByteSize, Error};
 use rotamax_planner::{Needs, Reservation, Taken, capacity_bytes};
@@ -187,16 +187,13 @@ pub(super) fn largest_object_bytes(jobs: &Jobs, cluster: &Cluster) -> u64 {
     sizes.max().unwrap_or(0)
 }
 
-/// Whether too few machines have space for an object with this many copies.
-pub(super) fn is_full(cluster: &Cluster, replicas: u8) -> bool {
-    let hosts = |with_space: bool| {
-        let members = cluster
-            .members
-            .up()
-            .filter(|member| !(with_space && cluster.members.is_crowded(member)));
-        members.map(|member| &member.spec.host).collect::<BTreeSet<_>>().len()
-    };
-    hosts(true) < hosts(false).min(replicas.into())
+/// Whether the disks have room for all that the running jobs have reserved, beside what is stored.
+pub(super) fn reservations_fit(jobs: &Jobs, cluster: &Cluster) -> bool {
+    let (nodes, mut bytes) = (nodes_up(cluster), 0_u64);
+    jobs.values().filter(|job| job.is_active() && job.progress().started).all(|job| {
+        bytes = bytes.saturating_add(job.reservation(&nodes, &mut Counted::default()).bytes());
+        cluster.members.disks().can_take(bytes, job.submission().replicas)
+    })
 }
 
 /// Whether the nodes' `--disk` clearly has space for the counts of data of these sizes. If they could
@@ -204,9 +201,7 @@ pub(super) fn is_full(cluster: &Cluster, replicas: u8) -> bool {
 pub(super) fn has_space_for_counts(cluster: &Cluster, measured: Measured) -> bool {
     // The term lists take about four times as much as the ranks, which have two copies.
     let bytes = measured.summary_bytes + 6 * measured.rank_bytes;
-    let free = || cluster.members.up().map(|member| member.free_disk_bytes());
-    2 * bytes < free().fold(0, u64::saturating_add)
-        && free().all(|it| it > 3 * measured.header_bytes)
+    cluster.members.disks().have_free(2 * bytes, 3 * measured.header_bytes)
 }
 
 /// How much more disk the nodes that are up would need for job `id` to work while every other job

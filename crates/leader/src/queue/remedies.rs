@@ -22,7 +22,7 @@ impl JobQueue {
         }
         let jobs = &self.jobs;
         let is_full_for = |job: &Job| {
-            job.is_refused_disk() || capacity::is_full(cluster, job.submission().replicas)
+            job.is_refused_disk() || cluster.members.disks().are_full(job.submission().replicas)
         };
         let lasts = |shortage: &Shortage| {
             let job = jobs.get(&shortage.job());

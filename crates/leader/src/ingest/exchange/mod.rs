@@ -50,7 +50,7 @@ impl Exchange {
         let Route::Grid(grid) = &mut self.route else { return Ok(()) };
         grid.collect(cx)?;
         // No job reserves disk for a grid.
-        if spare_disk_bytes(cx.cluster) == 0 {
+        if cx.cluster.members.disks().unreserved_bytes() == 0 {
             self.close();
         }
         Ok(())
@@ -90,7 +90,9 @@ impl Exchange {
         let are_calls_dear = bytes < (writers * readers) as u64 * BYTES_WORTH_A_CONNECTION;
         let most_peers =
             cluster.scale.most_peers * if are_calls_dear { 1 } else { MOST_PEERS_FACTOR };
-        match writers.min(readers) > most_peers && bytes < spare_disk_bytes(cluster) {
+        match writers.min(readers) > most_peers
+            && bytes < cluster.members.disks().unreserved_bytes()
+        {
             true => Route::Grid(Grid::new(cluster, &self.list, readers, units)),
             false => Route::Direct,
         }
@@ -149,10 +151,4 @@ impl Exchange {
     pub fn add_desired(&self, desired: &mut DesiredObjects) {
         self.grid().into_iter().for_each(|grid| grid.add_desired(desired));
     }
-}
-
-/// How much more the disks can take before they are half full.
-fn spare_disk_bytes(cluster: &Cluster) -> u64 {
-    let halves = cluster.members.up().map(|it| it.spec.disk_bytes / 2).fold(0, u64::saturating_add);
-    halves.saturating_sub(cluster.members.up().map(|it| it.stored_bytes).sum())
 }
