@@ -17,4 +17,28 @@ before.
 
 **Found by:** a tester.
 
-**It is still open in part.** Beside fifteen other scripts, the ingest once had not ended after 20 leaders of 4.1 s each. We have not found out why.
+## What that fix left
+
+Beside fifteen other scripts, the ingest once had not ended after 20 leaders of 4.1 s each. The logs of such runs showed three causes.
+
+| Cause | Fix |
+|---|---|
+| The restarted node often won the election. It [could not vouch for etcd's records](fresh-leader-answers-from-a-restored-etcd.md), and so did nothing for 2.9 s of its 4. | A node says in its `Hello` whether it vouches for them. If it had won it would not have waited, so its joining ends the wait. |
+| A step that assembles took a third of the whole phase, and went with its leader. | Once a leader has been lost, steps start with one section and grow with what the present leader has seen made. |
+| The counts of the terms were still scratch copies. | They are synced as the other outputs are. |
+
+These are the deaths until the job was done, in one run each at a load of 50 to 80 on 32 cores. The ingest takes about 12 s.
+
+| Term | 1 s | 2 s | 3 s | 4 s |
+|---|---|---|---|---|
+| Before | over 20 | over 20 | over 20 | 16 |
+| After | over 20 | 11 | 5 | 3 |
+
+A term must still outlast one smallest step: a piece, a shard of the terms or an example block. In the simulator, with links of 500 kB/s,
+terms of 2.3 s never saw a shard counted. Cutting the terms into more shards after a lost leader was not tried.
+
+**Tests.** `a_leader_that_has_restarted_does_not_wait_if_the_others_have_kept_running` and
+`ingest_over_slow_links_ends_although_no_term_is_as_long_as_a_usual_step`, in the simulator.
+
+**Cost.** `Hello` has one more field. A follower whose pause and a restore of etcd took under 12 s together now ends a new leader's wait too,
+and not only its own.

@@ -17,6 +17,7 @@ have needed a reservation of disk.
 store's tests. The story in which a job trains on without the stored bytes now also takes away those nodes' free disk.
 
 **Cost.** Loading a slice of uploaded data writes it once, without a sync. Admission asks for nothing more. A node whose memory
-and disk are both full still cannot save a block again, and trains on from memory.
+and disk are both full still cannot save a block again, and trains on from memory
+(`full-memory-and-disk-save-no-lost-block`). The stored bytes are then nowhere, so only reserving room for a third copy could end that.
 
 **Found by:** a tester.

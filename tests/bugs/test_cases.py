@@ -15,7 +15,6 @@ LIMIT_SECONDS = 900
 RIGHT, BUG = 0, 1
 # These open bugs are not always shown by their scripts.
 RACES = {
-    "dying-leaders-keep-ingest-from-ending",
     "forgotten-drain-outranks-a-spot-notice",
     "archive-writer-passes-the-nodes-memory",
 }

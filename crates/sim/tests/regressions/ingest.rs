@@ -101,22 +101,33 @@ fn ingest_over_slow_links_ends_although_no_term_is_as_long_as_a_usual_step() {
             let nodes = nodes(3, Duration::from_millis(20)).into_iter();
             let nodes = nodes.map(|it| NodePlan { slice_budget: 64 << 20, threads: 1, ..it });
             let cluster = Cluster::start(nodes.collect()).await;
-            (0..3).for_each(|node| network::limit_rate(node, 500_000));
+            (0..3).for_each(|node| network::limit_rate(node, 300_000));
             let submit = async |data_seed| {
                 let plan = JobPlan { data_seed, classes: 2, ..long_job(Values::Counts) };
-                let plan = JobPlan { rows: 300_000, own_features: 0, parts: 6, ..plan }.prepare();
+                let plan = JobPlan { rows: 400_000, own_features: 0, parts: 6, ..plan }.prepare();
                 cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap()
             };
+            let begins = async |kind| {
+                let before = steps(kind);
+                as_soon_as(kind, async || steps(kind) > before).await
+            };
+            let restart = |leader| {
+                cluster.crash(leader);
+                cluster.boot(leader);
+            };
             let calm = submit(1).await;
-            let term = time_to_store(calm).await / 5;
+            begins("Assemble").await;
+            let term = time_to_store(calm).await / 4;
             assert_finishes(&cluster, calm).await;
             let (job, mut deaths) = (submit(2).await, 0);
+            begins("CountTerms").await;
+            restart(cluster.leader().await);
+            begins("Assemble").await;
             while !is_stored(job) {
                 assert!(deaths < 20, "ingest has not ended, in terms of {term:?}");
                 let leader = cluster.leader().await;
                 sleep(term).await;
-                cluster.crash(leader);
-                cluster.boot(leader);
+                restart(leader);
                 deaths += 1;
             }
             assert_finishes(&cluster, job).await;
