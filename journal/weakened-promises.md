@@ -47,7 +47,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | Over 126 copies of each row | Fixed | [The histogram has no end](bugs/hundreds-of-copies.md). |
 | A warm start misses rare corrections | Open beside very many new rows | [A sketch shows all others](bugs/rare-corrections-hide-in-large-data.md). |
 | A short warm start learns new rows less well | Open | The loss no longer adds up along a chain, but each short job has it. |
-| Disk to read the files again is not always reserved | Open | The job is warned, and [reads only what it has lost](bugs/second-reading-has-no-room.md), and [no later job takes that room](bugs/lost-data-is-read-again-for-ever.md). |
+| Disk to read the files again is not always reserved | Open | The job is warned, although [no stall could be shown](bugs/second-reading-has-no-room.md), and [no later job takes that room](bugs/lost-data-is-read-again-for-ever.md). |
 | An upgrade fails a partly trained job, and old jobs' losses are not rebuilt | Open | A release could keep the former recipes. It keeps only one. |
 | A new archive lacks the dropped models | Fixed | [They are copied from the former archive](bugs/new-archive-lacks-the-dropped-models.md). Those of deleted jobs are not. |
 | A node may end undrained after SIGTERM | Inherent if the others have no room, and otherwise open | The copies then have nowhere to go. But a node also gives up if it has no leader, and could wait for as long as its notice lasts. |

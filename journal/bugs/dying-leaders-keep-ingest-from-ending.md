@@ -37,8 +37,12 @@ These are the deaths until the job was done, in one run each at a load of 50 to 
 A term must still outlast one smallest step: a piece, a shard of the terms or an example block. In the simulator, with links of 500 kB/s,
 terms of 2.3 s never saw a shard counted. Cutting the terms into more shards after a lost leader was not tried.
 
-**Tests.** `a_leader_that_has_restarted_does_not_wait_if_the_others_have_kept_running` and
-`ingest_over_slow_links_ends_although_no_term_is_as_long_as_a_usual_step`, in the simulator.
+**Tests.** `a_leader_that_has_restarted_does_not_wait_if_the_others_have_kept_running`, in the simulator. The case in
+`tests/bugs` passed 12 runs of 12 on a busy machine, after 3 to 6 deaths.
+
+**A harder case is open.** `ingest_over_slow_links_ends_although_no_term_is_as_long_as_a_usual_step` has links of 300 kB/s and terms of 3.7 s,
+and is expected to fail. After 20 leaders, 50 steps are done with the smaller steps and 24 without. In some terms the leader begins with only
+half of the receipts and parses pieces again, probably because it settles before a node with a busy link has joined. Repair competes for the links too.
 
 **Cost.** `Hello` has one more field. A follower whose pause and a restore of etcd took under 12 s together now ends a new leader's wait too,
 and not only its own.

@@ -67,24 +67,6 @@ pub fn join(sections: Vec<Vec<u8>>) -> Vec<u8> {
     object.finish()
 }
 
-/// Empties the sections with these `numbers`, which are in ascending order, and keeps the others.
-pub fn emptied(mut object: Vec<u8>, numbers: &[u32]) -> Result<Vec<u8>> {
-    if numbers.is_empty() {
-        return Ok(object);
-    }
-    let mut end = u64::from_le_bytes(*object.first_chunk().ok_or_else(damaged)?) as usize;
-    let offsets = read_offsets(object.get(..end).ok_or_else(damaged)?)?;
-    for (number, range) in (0..).zip(offsets.windows(2)) {
-        if numbers.binary_search(&number).is_err() {
-            object.copy_within(range[0] as usize..range[1] as usize, end);
-            end += (range[1] - range[0]) as usize;
-        }
-        object.as_chunks_mut().0[number as usize + 1] = (end as u64).to_le_bytes();
-    }
-    object.truncate(end);
-    Ok(object)
-}
-
 /// Writes an object's sections in ascending order.
 pub struct SectionWriter {
     bytes: Vec<u8>,

@@ -332,8 +332,6 @@ pub struct Scatter {
     pub numbering: Located,
     /// See [`NumberedData::numbering_bytes`].
     pub numbering_bytes: u64,
-    /// The example blocks whose sections of the runs stay empty, in ascending order.
-    pub left_out: Vec<u32>,
     /// Where to save the runs.
     pub to: Destination,
 }

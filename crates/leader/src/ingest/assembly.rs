@@ -58,8 +58,6 @@ pub(super) struct Assembly {
     is_large: bool,
     /// What has been assembled from each section. The example blocks come first, and then the pages.
     assembled: Vec<Option<Assembled>>,
-    /// The sections that are empty in the runs, and so cannot be assembled even if they are lost.
-    is_left_out: Vec<bool>,
     example_blocks: u32,
     /// The example blocks with their numbers, in the order in which they were assembled.
     arrivals: Vec<(u32, Object)>,
@@ -74,14 +72,9 @@ pub(super) struct Assembly {
 }
 
 impl Assembly {
-    /// The example blocks in `remains` count as assembled, but their sizes are not known.
-    pub fn new(cluster: &Cluster, shape: Shape, remains: &[(u32, Object)]) -> Self {
+    pub fn new(cluster: &Cluster, shape: Shape) -> Self {
         let (mut homes, sections) = (Homes::new(cluster, shape), Run::first_sample_section(shape));
-        let mut assembled = vec![None; sections as usize];
-        for &(number, object) in remains {
-            assembled[number as usize] = Some(Assembled { object, rows: 0, nonzeros: 0 });
-        }
-        (0..sections).filter(|&it| assembled[it as usize].is_none()).for_each(|it| homes.want(it));
+        (0..sections).for_each(|section| homes.want(section));
         let share_bytes = shape.data_bytes() / homes.nodes().len() as u64;
         let is_large = share_bytes >= cluster.scale.least_preloaded_bytes;
         Self {
@@ -97,11 +90,10 @@ impl Assembly {
             homes,
             running: Vec::new(),
             mirrors: Mirrors::default(),
-            is_left_out: assembled.iter().map(Option::is_some).collect(),
-            assembled,
+            assembled: vec![None; sections as usize],
             example_blocks: shape.example_blocks,
             arrivals: Vec::new(),
-            missing: sections as usize - remains.len(),
+            missing: sections as usize,
             made: 0,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
@@ -194,9 +186,7 @@ impl Assembly {
         }
         if std::mem::replace(&mut self.losses, cx.cluster.replicas.losses()) != self.losses {
             for (section, assembled) in (0..).zip(&mut self.assembled) {
-                if !self.is_left_out[section as usize]
-                    && assembled.take_if(|it| !cx.cluster.replicas.has(&it.object)).is_some()
-                {
+                if assembled.take_if(|it| !cx.cluster.replicas.has(&it.object)).is_some() {
                     self.missing += 1;
                     self.homes.want(section);
                 }

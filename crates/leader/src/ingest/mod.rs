@@ -41,7 +41,6 @@ mod preloading;
 mod reach;
 mod readers;
 mod relisting;
-mod remains;
 mod replacements;
 mod room;
 mod runs;
@@ -76,7 +75,7 @@ pub(super) use self::{
     validate::Validating,
 };
 use self::{
-    listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers, remains::Remains,
+    listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers,
     replacements::Replacements, shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
 };
 use super::{
@@ -116,8 +115,6 @@ pub(super) struct Ingest {
     listed: Option<Box<ListedFiles>>,
     readers: Option<Box<Readers>>,
     replacements: Box<Replacements>,
-    /// Present if it is a second reading.
-    remains: Option<Remains>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
     /// A job that has not been admitted does nothing else meanwhile.
     sizing: Option<Box<Sizing>>,
@@ -153,7 +150,6 @@ impl Ingest {
             listed: None,
             replacements: Box::default(),
             readers: None,
-            remains: None,
             sizing: None,
             lack_of_disk: None,
             preloading: None,
@@ -229,7 +225,7 @@ impl Ingest {
         self.sizing = Some(Box::new(Sizing::new(cluster, &pipeline.parsing, is_admitted)));
         if !is_admitted {
             let options = pipeline.parsing.options().clone();
-            pipeline.restart(cluster, options);
+            **pipeline = Pipeline::new(pipeline.parsing.restarted_with(cluster, options));
         }
     }
 
@@ -259,16 +255,11 @@ impl Ingest {
         self.pipeline()?.numbered().map(|(_, report)| report)
     }
 
-    /// A second reading, for a job that has lost part of this `data`. See [`StepScheduler::awaits_files`].
-    pub fn again(cluster: &Cluster, data: &DataRecord) -> Self {
-        let mut ingest = Self { remains: Some(Remains::of(cluster, data)), ..Self::new() };
+    /// A second reading, for a job that has lost stored rows. See [`StepScheduler::awaits_files`].
+    pub fn again() -> Self {
+        let mut ingest = Self::new();
         ingest.steps.awaits_files = false;
         ingest
-    }
-
-    /// Whether it is a second reading that leaves out an example block which has been lost since it began.
-    pub fn overlooks_a_loss(&self, cluster: &Cluster) -> bool {
-        self.remains.as_ref().is_some_and(|it| !it.are_whole(cluster))
     }
 
     /// A reading of the files as they are now, beside the job's own. Each needs another `number`.
@@ -371,7 +362,7 @@ impl Ingest {
             });
             let plan = plan::for_pieces(&cx, cutting, &pieces);
             let parsing = Parsing::new(pieces, plan);
-            self.state = State::Reading(Box::new(Pipeline::new(parsing, self.remains.clone())));
+            self.state = State::Reading(Box::new(Pipeline::new(parsing)));
             cx.ended.push(IngestPhase::List);
         }
         self.readers.iter_mut().try_for_each(|readers| readers.advance(&mut cx))?;

@@ -4,7 +4,6 @@ use rotamax_base::Result;
 use rotamax_features::{catalogue_digest, data_hash};
 use rotamax_ingest::ReadReport;
 use rotamax_planner::HARMLESS_ROW_SPREAD;
-use rotamax_sources::ReadOptions;
 use rotamax_wire::{
     IngestPhase, NumberedData, NumberingResult, Object, StepOutput,
     record::{DataRecord, Progress},
@@ -16,7 +15,6 @@ use super::{
     excess::ExcessFinder,
     input::changed_files,
     parsing::Parsing,
-    remains::Remains,
     shuffle::{Shuffle, Shuffled},
 };
 use crate::{
@@ -31,24 +29,16 @@ pub(super) struct Pipeline {
     excess: ExcessFinder,
     /// It is made once the features have been numbered.
     shuffle: Option<Shuffle>,
-    /// Present if it is a second reading.
-    remains: Option<Remains>,
 }
 
 impl Pipeline {
-    pub fn new(parsing: Parsing, remains: Option<Remains>) -> Self {
+    pub fn new(parsing: Parsing) -> Self {
         Self {
             parsing,
             counting: Counting::default(),
             excess: ExcessFinder::default(),
             shuffle: None,
-            remains,
         }
-    }
-
-    /// Drops all that it has made, and reads the same pieces with these options.
-    pub fn restart(&mut self, cluster: &Cluster, options: ReadOptions) {
-        *self = Self::new(self.parsing.restarted_with(cluster, options), self.remains.take());
     }
 
     /// The result of numbering the features and its report, once that step has succeeded.
@@ -65,7 +55,7 @@ impl Pipeline {
         self.counting.adopt(cluster, &self.parsing);
         let Some(result) = self.counting.result() else { return };
         if let NumberingResult::Done(data, _) = result {
-            let new = || Shuffle::new(cluster, &self.parsing, data.shape, self.remains.as_ref());
+            let new = || Shuffle::new(cluster, &self.parsing, data.shape);
             self.shuffle.get_or_insert_with(new).adopt(cluster, &self.parsing);
         }
         cluster.ingest_notes.drop_receipts();
@@ -89,7 +79,7 @@ impl Pipeline {
         keeps_rows: bool,
         replicas: u8,
     ) {
-        let Self { parsing, counting, excess, shuffle, .. } = self;
+        let Self { parsing, counting, excess, shuffle } = self;
         counting.add_desired(cluster, desired, parsing, replicas);
         excess.add_desired(desired);
         if matches!(counting.result(), Some(NumberingResult::PassedBounds)) {
@@ -119,12 +109,9 @@ impl Pipeline {
             return Ok(None);
         }
         if self.parsing.lacks_memory(cx.cluster, |piece| self.has_runs_of(piece)) {
-            self.restart(cx.cluster, self.parsing.options().clone());
+            *self =
+                Self::new(self.parsing.restarted_with(cx.cluster, self.parsing.options().clone()));
         }
-        // The parsed rows may not all fit beside the stored ones, but each piece's can go once it is scattered.
-        let is_counting =
-            self.remains.is_some() && !(self.counting.is_counted() && self.numbered().is_some());
-        cx.steps.faults.put_off_rows(is_counting && progress.reads_once);
         cx.ended.extend(self.parsing.is_complete().then_some(IngestPhase::Parse));
         cx.ended.extend(self.counting.is_counted().then_some(IngestPhase::Count));
         let data = match self.counting.result() {
@@ -137,7 +124,7 @@ impl Pipeline {
                 return self.counting.require_result(cx, &mut self.parsing).map(|()| None);
             }
             Some(NumberingResult::ReadAgain(options)) => {
-                self.restart(cx.cluster, *options.clone());
+                *self = Self::new(self.parsing.restarted_with(cx.cluster, *options.clone()));
                 cx.ended.clear();
                 return self.advance(cx, progress);
             }
@@ -154,8 +141,8 @@ impl Pipeline {
         if !progress.started && !cx.steps.faults.is_on_trial() {
             return Ok(None);
         }
-        let new = || Shuffle::new(cx.cluster, &self.parsing, data.shape, self.remains.as_ref());
-        let shuffle = self.shuffle.get_or_insert_with(new);
+        let shuffle =
+            self.shuffle.get_or_insert_with(|| Shuffle::new(cx.cluster, &self.parsing, data.shape));
         let inputs = (&mut self.parsing, &mut self.counting);
         let Some(shuffled) = shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
         let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_algorithm::Shape;
-use rotamax_base::{Digest, Result};
+use rotamax_base::Result;
 use rotamax_features::Pages;
 use rotamax_ingest::{Run, Scatterer, check_row_count, rank_bytes};
 use rotamax_planner::{SPREADS_OF_EXCESS, assembling_bytes, usual_section_bytes};
@@ -20,9 +20,7 @@ use super::{
     exchange::{Exchange, Unit},
     order::ClassOrdering,
     parsing::{Parsing, Product},
-    plan::digest_of,
     reach::{has_at_hand, is_hard_to_reach},
-    remains::Remains,
     runs::Runs,
     steps::{Picked, Slot},
 };
@@ -52,8 +50,6 @@ pub(super) struct Shuffle {
     losses: u64,
     /// The number of chunks before each piece, and then in all.
     starts: Vec<u32>,
-    /// See [`Scatter::left_out`].
-    left_out: Vec<u32>,
     runs: Exchange,
     assembly: Assembly,
     ordering: ClassOrdering,
@@ -61,13 +57,7 @@ pub(super) struct Shuffle {
 
 impl Shuffle {
     /// Every piece must have been parsed.
-    pub fn new(
-        cluster: &Cluster,
-        parsing: &Parsing,
-        shape: Shape,
-        remains: Option<&Remains>,
-    ) -> Self {
-        let remains = remains.map_or(&[][..], Remains::blocks);
+    pub fn new(cluster: &Cluster, parsing: &Parsing, shape: Shape) -> Self {
         let mut starts = vec![0];
         for parsed in parsing.outputs() {
             starts.push(starts[starts.len() - 1] + parsed.chunks.len() as u32);
@@ -79,24 +69,15 @@ impl Shuffle {
             awaited_runs: BTreeMap::new(),
             losses: cluster.replicas.losses(),
             starts,
-            left_out: remains.iter().map(|(number, _)| *number).collect(),
             runs: Exchange::default(),
-            assembly: Assembly::new(cluster, shape, remains),
+            assembly: Assembly::new(cluster, shape),
             ordering: ClassOrdering::default(),
-        }
-    }
-
-    /// Names the inputs of the steps that scatter. Runs that leave out other blocks are of no use.
-    fn scattering_digest(&self, parsing: &Parsing) -> Digest {
-        match self.left_out.is_empty() {
-            true => parsing.digest(),
-            false => digest_of(&(parsing.digest(), &self.left_out)),
         }
     }
 
     /// Takes the outputs of earlier sessions' steps.
     pub fn adopt(&mut self, cluster: &mut Cluster, parsing: &Parsing) {
-        for (name, runs) in cluster.ingest_notes.take::<Scatter>(self.scattering_digest(parsing)) {
+        for (name, runs) in cluster.ingest_notes.take::<Scatter>(parsing.digest()) {
             let piece = name.index as usize;
             if cluster.replicas.has_all(&runs) {
                 self.scatters[piece].adopt(runs);
@@ -188,10 +169,7 @@ impl Shuffle {
         cx.ended.extend(self.ordering.order().map(|_| IngestPhase::Order));
         if let Some((assembled, order)) = self.assembly.result().zip(self.ordering.order()) {
             self.runs.close();
-            // The blocks of a second reading are checked by their hashes.
-            if self.left_out.is_empty() {
-                check_row_count(data.shape, assembled.iter().map(|it| it.rows))?;
-            }
+            check_row_count(data.shape, assembled.iter().map(|it| it.rows))?;
             let (example_blocks, pages) = assembled.split_at(data.shape.example_blocks as usize);
             let (example_blocks, pages) =
                 (example_blocks.to_vec(), pages.iter().map(|it| it.object).collect());
@@ -266,8 +244,8 @@ impl Shuffle {
         counting: &mut Counting,
         data: &NumberedData,
     ) -> Result<Standing> {
-        let (digest, pieces) = (self.scattering_digest(parsing), self.scatters.len());
-        let Self { scatters, scattering, backlog, starts, left_out, .. } = self;
+        let Self { scatters, scattering, backlog, starts, .. } = self;
+        let (digest, pieces) = (parsing.digest(), scatters.len());
         // The ranks are asked for only if a run is missing.
         let mut has_ranks = None;
         backlog.walk(cx, &parsing.lanes(), |cx, piece| {
@@ -298,7 +276,6 @@ impl Shuffle {
                     shards: counting.ranks().sources(cx.cluster, &on.node, starts[piece]),
                     numbering: cx.cluster.locate(data.numbering),
                     numbering_bytes: data.numbering_bytes,
-                    left_out: left_out.clone(),
                     to: cx.steps.scratch(cx.cluster, &on.node),
                 };
                 let name = StepName::of::<Scatter>(digest, piece, pieces);
@@ -318,7 +295,7 @@ impl Shuffle {
         let run_bytes = mean_run_bytes * u64::from(self.starts[self.scatters.len()]);
         let other_bytes = data.order.sample_bytes + data.page_bytes;
         let row_bytes = run_bytes.saturating_sub(other_bytes).max(run_bytes / 4);
-        row_bytes / (u64::from(data.shape.example_blocks) - self.left_out.len() as u64).max(1)
+        row_bytes / u64::from(data.shape.example_blocks)
     }
 
     /// Whether everything has been made from the runs, though it may still lack copies.

@@ -66,10 +66,9 @@ impl Job {
 
     /// Starts a second reading of its files again if that is refused disk, which frees its temporary files.
     /// The job's laps go on. Returns whether it did.
-    pub fn restart_refused_reading(&mut self, cluster: &Cluster) -> bool {
+    pub fn restart_refused_reading(&mut self) -> bool {
         let reading = self.work.rebuilding.data.as_mut().filter(|it| it.ingest.is_refused_disk());
-        let reading = reading.zip(self.data.as_ref());
-        reading.map(|(it, data)| it.ingest = Ingest::again(cluster, data)).is_some()
+        reading.map(|it| it.ingest = Ingest::again()).is_some()
     }
 
     /// Whether it has no work under way that it could save, however much disk it had.

@@ -391,14 +391,10 @@ impl Job {
             return error;
         }
         rebuilds.readers.push((data.hash, source.paths().to_vec(), error.clone()));
-        let must_begin = match &self.work.rebuilding.data {
-            Some(reading) => reading.ingest.overlooks_a_loss(cluster),
-            None => self.reading_attempts.is_due(cluster.now),
-        };
-        if must_begin {
+        if self.work.rebuilding.data.is_none() && self.reading_attempts.is_due(cluster.now) {
             let submission = Submission { source: source.clone(), ..self.submission.clone() };
             self.work.rebuilding.data =
-                Some(Box::new(Reading { ingest: Ingest::again(cluster, data), submission }));
+                Some(Box::new(Reading { ingest: Ingest::again(), submission }));
             self.reading_attempts.begin(cluster.now);
         }
         error

@@ -173,7 +173,7 @@ impl Job {
         warnings.extend(self.warning_of_earlier_data());
         warnings.extend(self.progress.reads_once.then(|| {
             "the disks have no room to read its files again beside its stored data, so add disk or \
-             nodes if it stalls after losing some of that data"
+             nodes if every copy of some of that data is lost"
                 .to_owned()
         }));
         warnings.extend(self.progress.most_nodes.map(|most| {

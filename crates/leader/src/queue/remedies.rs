@@ -16,7 +16,7 @@ impl JobQueue {
     /// Starts, continues or ends a shortage of disk, and tells every job how that affects it.
     pub(super) fn handle_shortage(&mut self, cluster: &mut Cluster) {
         for job in self.jobs.values_mut() {
-            if job.restart_refused_reading(cluster) {
+            if job.restart_refused_reading() {
                 announce_start_over(cluster, job.id());
             }
         }

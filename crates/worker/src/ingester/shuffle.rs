@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::Result;
-use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page, sections};
+use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page};
 use rotamax_wire::{
     Assemble, Assembled, Failure, Located, Object, OrderClasses, OrderPart, ProfileClasses,
     Regroup, Scatter,
@@ -53,12 +53,9 @@ pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<
         for (place, chunk) in chunks.iter().enumerate() {
             let rows = cx.ingester.peers.read_part(chunk, 0..chunk.object.bytes).await?;
             let (scatterer, ranks) = (scatterer.clone(), ranks.clone());
-            let left_out = step.left_out.clone();
-            let scatter = move || {
-                let run = scatterer.scatter(&rows, &Vec::from_iter(ranks.sections(place)))?;
-                sections::emptied(run.bytes, &left_out)
-            };
-            runs.push(cx.save(cx.compute(scatter).await?, &step.to).await?);
+            let scatter = move || scatterer.scatter(&rows, &Vec::from_iter(ranks.sections(place)));
+            let run = cx.compute(scatter).await?;
+            runs.push(cx.save(run.bytes, &step.to).await?);
         }
     }
     Ok(runs)

@@ -45,8 +45,6 @@ pub(crate) struct Faults {
     /// No step gets less memory than this. It rises when one runs out.
     least_memory_bytes: u64,
     scratch: Scratch,
-    /// See [`Self::put_off_rows`].
-    are_rows_put_off: bool,
     own_faults: u32,
     first_own_fault_at: Duration,
     /// The last error, once full disks have made many steps in a row fail.
@@ -68,7 +66,6 @@ impl Faults {
             refusal_on_trial: None,
             least_memory_bytes: 1 << 20,
             scratch: Scratch::OwnDisk,
-            are_rows_put_off: false,
             own_faults: 0,
             first_own_fault_at: Duration::ZERO,
             lack_of_disk: None,
@@ -118,12 +115,7 @@ impl Faults {
     /// Whether parsed rows are saved. They are not while the disks are full and the job may yet be
     /// refused.
     pub fn keeps_rows(&self) -> bool {
-        !self.are_rows_put_off && (self.is_admitted || self.scratch != Scratch::CountsOnly)
-    }
-
-    /// Says whether to save only the counts for now, even if the job is admitted.
-    pub fn put_off_rows(&mut self, are_put_off: bool) {
-        self.are_rows_put_off = are_put_off;
+        self.is_admitted || self.scratch != Scratch::CountsOnly
     }
 
     pub fn is_admitted(&self) -> bool {
