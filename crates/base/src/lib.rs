@@ -14,6 +14,7 @@ mod error;
 mod failpoint;
 pub mod guard;
 mod heap_holes;
+pub mod interruption;
 pub mod job_memory;
 mod job_scope;
 pub mod json_number;

@@ -29,7 +29,9 @@ impl Machine {
     pub(crate) fn thread_pool(&self) -> Result<rayon::ThreadPool> {
         let cores = || std::thread::available_parallelism().ok();
         let threads = self.threads.or_else(cores).map_or(1, NonZero::get);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+        let stopped = rotamax_base::interruption::Interruption::of_this_thread();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+        let pool = pool.start_handler(move |_| stopped.adopt_this_thread()).build();
         pool.map_err(|error| Error::new(ErrorKind::Io, error).at("starting threads"))
     }
 }

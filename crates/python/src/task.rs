@@ -2,32 +2,27 @@
 //! free to notice Ctrl-C and to draw progress, both of which Python does only on its main thread.
 
 use std::{
-    cell::OnceCell,
     path::Path,
     sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        Mutex,
         mpsc::{self, RecvTimeoutError},
     },
     time::Duration,
 };
 
 use pyo3::prelude::*;
-use rotamax_base::{Error, Result, address::in_s3};
+pub use rotamax_base::interruption::carry_on;
+use rotamax_base::{Error, Result, address::in_s3, interruption::Interruption};
 
 use crate::exception;
 
 /// How often the calling thread checks for Ctrl-C and draws progress.
 const TICK: Duration = Duration::from_millis(50);
 
-thread_local! {
-    static CURRENT: OnceCell<Arc<Task>> = const { OnceCell::new() };
-}
-
 /// The state that a piece of work shares with the Python thread that waits for it.
 #[derive(Default)]
 pub struct Task {
-    stopped: AtomicBool,
+    stopped: Interruption,
     /// What is going on, and the share of it that is done.
     progress: Mutex<Option<(String, f64)>>,
 }
@@ -41,22 +36,21 @@ impl Task {
         on_progress: Option<&Py<PyAny>>,
         work: impl FnOnce(&Self) -> Result<T> + Send,
     ) -> PyResult<T> {
-        rotamax_sources::let_waits_be_interrupted(carry_on);
-        let task = Arc::new(Self::default());
-        let shared = task.clone();
+        let task = Self::default();
+        let stopped = task.stopped.clone();
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(threads)
-            .start_handler(move |_| CURRENT.with(|current| drop(current.set(shared.clone()))))
+            .start_handler(move |_| stopped.adopt_this_thread())
             .build()
             .map_err(|error| exception(Error::no_capacity(error).at("starting threads")))?;
-        let task = &*task;
+        let task = &task;
         py.detach(|| {
             // The scope waits for the work to end, and passes on its panic if it has one.
             pool.in_place_scope(|scope| {
                 let (sender, receiver) = mpsc::channel();
                 scope.spawn(move |_| drop(sender.send(work(task))));
                 let result = task.watch(&receiver, on_progress);
-                task.stopped.store(true, Relaxed);
+                task.stopped.raise();
                 result
             })
         })?
@@ -91,13 +85,8 @@ impl Task {
 
     /// Fails once the caller has stopped waiting. The work should call it often.
     pub fn carry_on(&self) -> Result<()> {
-        if self.stopped.load(Relaxed) { Err(Error::cancelled("interrupted")) } else { Ok(()) }
+        self.stopped.carry_on()
     }
-}
-
-/// Calls [`Task::carry_on`] for the task that this thread belongs to.
-pub fn carry_on() -> Result<()> {
-    CURRENT.with(|current| current.get().map_or(Ok(()), |task| task.carry_on()))
 }
 
 /// Runs brief work on `path` without the GIL. It is a [`Task`] only in a bucket, whose store may keep it waiting.

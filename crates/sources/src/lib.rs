@@ -40,10 +40,7 @@ pub use read::{
     place::{LineCounts, Place},
     read_log::ReadLog,
     reading_thread::ReadingThread,
-    s3::{
-        Object as S3Object, bucket, has_expired_credentials, is_address as is_s3_address,
-        let_waits_be_interrupted,
-    },
+    s3::{Object as S3Object, bucket, has_expired_credentials, is_address as is_s3_address},
     search::{ListingRules, Search},
     sniff::detect_plain,
     store::is_out_of_sight,

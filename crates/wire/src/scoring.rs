@@ -43,6 +43,9 @@ pub struct GetTally {
 pub struct ScoringProgress {
     /// How its files are cut into parts. It is set when the job is admitted.
     pub plan: Option<ScoringPlan>,
+    /// How often the plan has been replaced. Each gets its own names in the folder of answers.
+    #[serde(default)]
+    pub fresh_starts: u32,
     /// What all the parts have found, once their answers are visible or their tally is saved.
     pub result: Option<ScoredRows>,
     /// The saved tally of an evaluation or a comparison.

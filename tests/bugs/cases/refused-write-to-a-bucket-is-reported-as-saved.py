@@ -18,7 +18,7 @@ COMMANDS = {"model.rmx": ("compact", "model"), "answers.csv": ("predict", "model
 FAULTS = {
     "an expired token": error(400, "ExpiredToken", "The provided token has expired."),
     "a revoked key": error(403, "InvalidAccessKeyId"),
-    "a gateway's 404": (404, b"", {}),
+    "a false 404": error(404, "NoSuchKey"),
 }
 
 

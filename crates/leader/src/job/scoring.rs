@@ -68,11 +68,9 @@ impl Job {
         )
         .0;
         let tag = u64::from_le_bytes(*tag.first_chunk().expect("a digest is longer"));
-        (
-            driver,
-            ScoringJob { submission: &self.submission, record, tag },
-            self.progress.scoring.get_or_insert_default(),
-        )
+        let progress = self.progress.scoring.get_or_insert_default();
+        let tag = tag.wrapping_add(progress.fresh_starts.into());
+        (driver, ScoringJob { submission: &self.submission, record, tag }, progress)
     }
 
     /// Takes in what the nodes have finished, and records any progress.

@@ -25,6 +25,8 @@ const ROWS_OF_A_LONE_MOVE: u64 = 20;
 /// Neighbours are confused in both directions alike, so this many go one way by chance once in 1,000 times. Each
 /// that goes the other way raises it by three.
 const CLASSES_OF_A_SHIFT: u64 = 10;
+/// Fewer are often off by the same distance by chance.
+const CLASSES_OF_A_RUN: u64 = 3;
 
 /// If the rows have a label that the old model's map has retired, and the new model answers that and
 /// never its new name, says so. The map may have been forgotten, or the rename undone.
@@ -73,16 +75,29 @@ pub(super) fn why_a_map_may_be_missing(
     // A new id moves all later ones by the same distance, so classes that are too small to show that do so together.
     let labels = Vec::from_iter(counts.by_label.keys());
     let shift_of = |class, place: usize| {
-        distance(name_of(class), labels[place]).filter(|_| own_and_right_rows(class).1 == 0)
+        // The class that had the label must have moved on too.
+        let taken = &counts.by_label[labels[place]];
+        let is_free = taken.old_class.is_some() && taken.both_right + taken.broken.rows() == 0;
+        distance(name_of(class), labels[place])
+            .filter(|_| is_free && own_and_right_rows(class).1 == 0)
     };
     let mut shifts = BTreeMap::<i64, u64>::new();
     for (&class, &(.., place)) in &heirs {
         shift_of(class, place).inspect(|&shift| *shifts.entry(shift).or_default() += 1);
     }
+    // Many new ids give many distances, each of a few classes, but all in one direction.
+    let classes = |shift| shifts.get(&shift).map_or(0, |it| *it);
+    let mut directions = [0; 2];
+    for (&shift, &count) in shifts.iter().filter(|it| *it.1 >= CLASSES_OF_A_RUN) {
+        directions[usize::from(shift > 0)] += count;
+    }
+    let prevails = |classes: u64, opposite: u64| classes >= CLASSES_OF_A_SHIFT + 3 * opposite;
     let is_shifted = |class, place| {
-        let classes = |shift| shifts.get(&shift).map_or(0, |it| *it);
-        shift_of(class, place)
-            .is_some_and(|it| classes(it) >= CLASSES_OF_A_SHIFT + 3 * classes(-it))
+        shift_of(class, place).is_some_and(|it| {
+            let [along, against] = [it > 0, it < 0].map(|up| directions[usize::from(up)]);
+            prevails(classes(it), classes(-it))
+                || (classes(it) >= CLASSES_OF_A_RUN && prevails(along, against))
+        })
     };
     heirs.retain(|&class, &mut (rows, _, place)| {
         let (own_rows, right) = own_and_right_rows(class);

@@ -210,11 +210,15 @@ impl InBucket {
         uploaded.inspect_err(|_| self.remove(&new_names))?;
 
         let current = || Ok::<_, Error>(self.pointer()?.map(|it| it.0.folder));
+        let newer = || Ok::<_, Error>(current()?.and_then(|it| number_of(&it)));
+        // If the pointer was wrongly called missing, a generation that was here all along is no later writer's.
+        let listed = old_names.iter().filter_map(|name| generation_of(name));
+        let highest_listed = listed.max().filter(|_| old.is_none()).unwrap_or(0);
         let mut digests = files.0.values().zip(&new_names);
         if let Err(error) = digests.try_for_each(|(&digest, name)| self.read_back(name, digest)) {
             self.remove(&new_names);
             // Other writers remove the files of one that they have overtaken.
-            let is_overtaken = current()?.and_then(|it| number_of(&it)) >= Some(number);
+            let is_overtaken = newer()? >= Some(number);
             return if is_overtaken { Ok(false) } else { Err(error) };
         }
         let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
@@ -226,7 +230,7 @@ impl InBucket {
         if !(is_sent && swap()?) {
             // If a reply was lost, this generation may have been current for a while. A higher number is
             // that of a writer who began later, so either way its model is the one to stay.
-            let is_overtaken = is_sent && current()?.and_then(|it| number_of(&it)) > Some(number);
+            let is_overtaken = is_sent && newer()? > Some(number.max(highest_listed));
             self.remove(&new_names);
             return Ok(is_overtaken);
         }

@@ -50,6 +50,7 @@ impl Scoring {
             };
             if job.place().is_none_or(clear) {
                 progress.plan = Some(start.plan);
+                progress.fresh_starts += 1;
                 return Ok(Some(Parts::new(start.parts, needs)));
             }
             self.fresh_start = Some(start);

@@ -1,4 +1,4 @@
-//! Finds the machines of a `--local-parts` job that lack a folder of answers which most of them share.
+//! Finds the machines of a `--local-parts` job that lack a folder of answers which others share.
 //!
 //! Each machine may have its own folder, so each makes one. One whose volume is not mounted makes it under the
 //! mount point, and only the other machines can show that: they see each other's marks, and it does not.
@@ -48,7 +48,7 @@ impl Sharing {
         machines: &[Marked],
     ) -> Option<Vec<(Site, NodeName, Error)>> {
         // Of two machines with two folders, neither has the word of the others against it.
-        let hosts = if machines.len() > 2 { machines.len().div_ceil(2).min(MOST_HOSTS) } else { 0 };
+        let hosts = if machines.len() > 2 { (machines.len() - 1).min(MOST_HOSTS) } else { 0 };
         while self.round < hosts {
             let host = &machines[self.round * machines.len() / hosts];
             for machine in machines {
@@ -63,7 +63,9 @@ impl Sharing {
             }
             let outcomes = machines.iter().map(|it| self.looks[it.site].outcome.clone());
             let outcomes = outcomes.collect::<Option<Vec<_>>>()?;
-            let is_shared = 2 * outcomes.iter().flatten().count() > machines.len();
+            let host_of = |it: &Marked| &cluster.members[it.node].spec.host;
+            let mut seeing = machines.iter().zip(&outcomes).filter(|it| it.1.is_ok());
+            let is_shared = seeing.any(|(machine, _)| host_of(machine) != host_of(host));
             let faults = machines.iter().zip(outcomes).filter_map(|(machine, outcome)| {
                 let error = match outcome.err()? {
                     error if error.kind != ErrorKind::NotFound => error,
@@ -82,7 +84,7 @@ impl Sharing {
 }
 
 fn apart(place: &AnswerPlace) -> Error {
-    let problem = "most machines share this folder, and this one does not see it, so its volume \
+    let problem = "other machines share this folder, and this one does not see it, so its volume \
                    may not be mounted";
     Error::not_found(problem).at(&place.name)
 }

@@ -54,6 +54,7 @@ impl HttpService for CheckingClient {
         }
         let is_head = request.method() == "HEAD";
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+        let is_read = request.method() == "GET" && !is_listing;
         let has = |header: &str| request.headers().contains_key(header);
         // Unsigned requests may go to a plain web server, which has no listings and no error codes.
         let expects_no_404 = has("authorization")
@@ -66,7 +67,8 @@ impl HttpService for CheckingClient {
         if answer.status() == 404 && expects_no_404 {
             let (head, body) = answer.into_parts();
             let body = body.bytes().await?;
-            if body.is_empty() || text_in(&body, "Code").is_some() {
+            let may_be_true = body.is_empty() && (is_read || !self.0.has_served());
+            if may_be_true || text_in(&body, "Code").is_some() {
                 return Ok(HttpResponse::from_parts(head, body.into()));
             }
             return Err(Flaw::NotTheStore { has_served: self.0.has_served() }.into());

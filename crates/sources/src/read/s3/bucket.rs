@@ -27,7 +27,7 @@ use super::{
     failure::{Cause, Failure, source_of, status_of},
     flaw::Flaw,
     listing::every_key,
-    object::{describe, is_any_listed},
+    object::{describe, doubting_absence, is_any_listed},
 };
 
 /// A larger file is sent in parts of this size, or in [`MOST_PARTS`] larger ones.
@@ -107,7 +107,8 @@ impl Key {
 
     /// Copies the object to a file in `$TMPDIR` that has no name. Returns `None` if it is missing.
     pub fn download(&self) -> Result<Option<File>> {
-        let about = match describe(&self.bucket, self.path.as_ref()) {
+        let key = self.path.as_ref();
+        let about = match doubting_absence(&self.bucket, key, || describe(&self.bucket, key)) {
             Err(Failure { cause: Cause::Missing, .. }) => return Ok(None),
             about => about.map_err(|failure| self.explain(failure))?,
         };
@@ -170,7 +171,8 @@ impl Key {
         let read_back = || {
             Ok(match self.read_small()? {
                 Some(now) if now.bytes == bytes => Some(true),
-                now => (now.as_ref().map(version) != old.map(version)).then_some(false),
+                Some(now) => (Some(version(&now)) != old.map(version)).then_some(false),
+                None => None,
             })
         };
         let mode = old.map_or(PutMode::Create, |it| in_place_of(it.e_tag.clone()));

@@ -35,8 +35,6 @@ const STACK_BYTES: usize = 512 << 10;
 /// No shorter wait is interrupted, so that interrupted work can still clean up in a store that answers.
 const UNBROKEN_WAIT: Duration = Duration::from_secs(1);
 
-static CARRY_ON: OnceLock<fn() -> Result<()>> = OnceLock::new();
-
 /// The threads and connections through which one process reaches S3.
 pub(super) struct Connections {
     process: u32,
@@ -158,7 +156,7 @@ pub(super) fn wait_for<T: Send + 'static>(
                 break Error::unavailable("the S3 client stopped before it answered a request");
             }
             Err(mpsc::RecvTimeoutError::Timeout) => {
-                if let Some(Err(error)) = CARRY_ON.get().map(|carry_on| carry_on()) {
+                if let Err(error) = rotamax_base::interruption::carry_on() {
                     break error;
                 }
             }
@@ -166,9 +164,4 @@ pub(super) fn wait_for<T: Send + 'static>(
     };
     request.abort();
     Err(failure(error))
-}
-
-/// Has every thread that waits long for a store call `carry_on` now and then, and stop if that fails.
-pub fn let_waits_be_interrupted(carry_on: fn() -> Result<()>) {
-    CARRY_ON.get_or_init(|| carry_on);
 }

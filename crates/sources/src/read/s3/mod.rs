@@ -15,7 +15,6 @@ mod tests;
 use rotamax_base::address::S3;
 
 pub use self::{
-    client::let_waits_be_interrupted,
     failure::has_expired_credentials,
     listing::{Listed, Listing, has_log, keys_starting, list},
     object::Object,

@@ -51,6 +51,21 @@ pub(super) fn describe(bucket: &Arc<AmazonS3>, key: &str) -> Result<ObjectMeta, 
     }
 }
 
+/// Makes a request about an object, and repeats it if that is called missing though a listing shows it. A
+/// gateway's 404 can look like the store's own.
+pub(super) fn doubting_absence<T>(
+    bucket: &Arc<AmazonS3>,
+    key: &str,
+    request: impl Fn() -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    let is_listed =
+        || is_any_listed(bucket, key).map_err(|error| Failure { error, cause: Cause::Other });
+    match request() {
+        Err(Failure { cause: Cause::Missing, .. }) if is_listed()? => request(),
+        answer => answer,
+    }
+}
+
 /// Whether a listing shows any key that begins with `key`.
 pub(super) fn is_any_listed(bucket: &Arc<AmazonS3>, key: &str) -> Result<bool> {
     let mut page_token = None;
@@ -83,15 +98,7 @@ impl Object {
     /// Asks for the version that is at `address` now.
     pub fn open(address: &str) -> Result<Self> {
         let (_, bucket, key) = resolve(address)?;
-        let about = match describe(&bucket, key) {
-            // A gateway's 404 to `HEAD` looks like the store's own.
-            Err(Failure { cause: Cause::Missing, .. })
-                if is_any_listed(&bucket, key).map_err(|it| it.at(address))? =>
-            {
-                describe(&bucket, key)
-            }
-            about => about,
-        };
+        let about = doubting_absence(&bucket, key, || describe(&bucket, key));
         Ok(Self { bucket, about: about.map_err(|failure| failure.error.at(address))? })
     }
 
@@ -203,7 +210,9 @@ impl Download {
         let end = self.missing.end.min(self.missing.start + self.request_bytes);
         self.request_bytes = FULL_REQUEST_BYTES;
         self.fruitless_requests += 1;
-        let answer = ask(|| self.object.get(self.missing.start..end))?;
+        let Object { bucket, about } = &self.object;
+        let get = || ask(|| self.object.get(self.missing.start..end));
+        let answer = doubting_absence(bucket, about.location.as_ref(), get)?;
         if !self.object.is_described_by(&answer.meta) {
             return Err(changed());
         }
