@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     hash::{BuildHasher, RandomState},
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
     process,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -236,14 +236,15 @@ fn open_or_write(
         };
         if let Some(former) = former {
             let source = match is_parent {
-                true => Archive::around(former).and_then(|it| it.find(fingerprint, None).ok()?),
-                false => Some(former.to_owned()),
+                true => parent_beside(former, fingerprint).map_err(Error::unavailable)?,
+                false => Some(former.to_owned()).filter(|it| open(it, fingerprint, parts).is_ok()),
             };
-            let Some(source) = source.filter(|it| open(it, fingerprint, parts).is_ok()) else {
+            let Some(source) = source else {
                 return Ok(false);
             };
             prepare(fingerprint)?;
-            SavedBlocks::open(&source)?.copy_to(out, parts)?;
+            let copied = SavedBlocks::open(&source).and_then(|it| it.copy_to(out, parts));
+            copied.map_err(Error::unavailable)?;
         } else if is_parent {
             let cluster = Blocking::connect_with(cluster)?;
             let parent = cluster.run(cluster.stored_parent(task.job))?;
@@ -266,13 +267,29 @@ fn open_or_write(
         return Ok(true);
     }
     let is_too_old = |error: &Error| {
-        !task.knows_parents_origin && matches!(error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
+        !task.knows_parents_origin
+            && former.is_none()
+            && matches!(error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
     };
     match provide(&top.join(PARENTS).join(parent.to_string()), parent, true) {
         Err(error) if is_too_old(&error) => Ok(true),
         // A witness cannot tell that the writer has left it out.
         provided => Ok(provided? || !task.knows_parents_origin),
     }
+}
+
+/// Finds a parent in the archive that has its `child`. There is none if that archive has gone, but it is an
+/// error if it cannot be read.
+fn parent_beside(child: &Path, parent: Digest) -> Result<Option<PathBuf>> {
+    if let Some(archive) = Archive::around(child) {
+        return archive.find(parent, None);
+    }
+    let has_gone = match address::in_s3(child) {
+        Some(address) => rotamax_sources::bucket::names_under(&format!("{address}/"))?.is_empty(),
+        None => !child.try_exists()?,
+    };
+    let unreadable = || Error::unavailable("its archive cannot be read").at(child.display());
+    has_gone.then_some(None).ok_or_else(unreadable)
 }
 
 /// Fails unless the model with this fingerprint opens at `path`, and its files are whole and synced.
