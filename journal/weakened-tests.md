@@ -29,6 +29,9 @@ Another reviewer read the changes of 0.8.0 too. The simulator's checks and `test
 | The drawn files of `bad_rows.rs` and `tables.rs` | A file with a quote could be refused. | Their former forms run too, with `multiline-csv`. Each passed 20,000 draws. |
 | Swapped classes in `warm_start.rs` | The job need no longer be short, and nothing checked its length. | It must be the cold job and one more epoch. That is longer than in 0.6.0, for up to 8 points more. |
 
+`plan_agrees_that_no_node_can_order_very_many_classes` has 48 MiB and longer rows, with the same assertions. The sketch of the rows took the
+numbering past 46 MiB, so that step was refused first. With the former rows, 48 MiB admits a job that `plan` refuses. Nobody else has checked this change.
+
 Three scripts could miss their moment on a slow machine. Two now score more files, and one repeats a set-up that came too late.
 
 `test_a_bucket_gets_the_model_although_the_writer_and_the_leader_are_lost` failed now and then. It took any child of a node for the model's

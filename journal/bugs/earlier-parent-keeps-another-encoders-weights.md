@@ -20,7 +20,7 @@ That last guess was wrong. A class's weights point roughly towards its mean, and
 once more, sketches their weights, and compares that with its own sketch. The cosines were 0.26 to 0.97 for the same encoder, on drawn vectors and on two
 projections of WordNet. For another they were within 0.08 of zero, except with two classes.
 
-At first only the column was learnt afresh. Beside a text, that gave 47.7 against a cold start's 55.1. So the job now starts cold, whatever its parent's release.
+At first only the column was learnt afresh. Beside a text, that gave 47.7 against a cold start's 55.1. So we had the job start cold, but [undid that](same-encoder-is-taken-for-another.md) beside sparse features.
 
 Cells have top-1 from one run. The parent has 10,000 rows, and the child 500.
 

@@ -31,7 +31,9 @@ impl RowSetSketch {
     /// About the most that a catalogue's sketch of this many rows takes when it is stored.
     pub fn bytes_for(rows: u64) -> u64 {
         let coefficients = rows.min((COEFFICIENTS as u64) << GROUP_BITS);
-        if rows < Self::FEWEST_ROWS { 0 } else { 2 * coefficients + (5 << GROUP_BITS) }
+        // A group has its number, and a count that is stored in seven bits to the byte.
+        let group_bytes = 3 + u64::from((rows >> (GROUP_BITS - 1)).max(1).ilog2() / 7);
+        if rows < Self::FEWEST_ROWS { 0 } else { 2 * coefficients + (group_bytes << GROUP_BITS) }
     }
 
     /// What the sketch needs of a row's hash: its group, above its value.

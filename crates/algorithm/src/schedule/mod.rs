@@ -137,7 +137,8 @@ impl Schedule {
         let of_parent = of_parent.as_ref();
         let has_other_encoder =
             of_parent.map(|it| &it.vector_weights) != parent.first().map(|it| &it.vector_weights);
-        if has_other_encoder
+        // The test can err on few rows, and a large parent's other features are then worth keeping.
+        if (has_other_encoder && stats.shape.nonzeros == 0)
             || of_parent.is_some_and(|it| does_better_cold((config, stats, order), it, novelty))
         {
             let cold = Self::new(&Config { parent: None, ..config.clone() }, stats, order, &[])?;

@@ -52,8 +52,8 @@ fn a_refusal_says_what_would_fit_and_plan_agrees() {
 
 #[test]
 fn plan_agrees_that_no_node_can_order_very_many_classes() {
-    let nodes = "--memory 46MiB";
-    let shape = "--rows 240000 --features 2000 --classes 40000";
+    let nodes = "--memory 48MiB";
+    let shape = "--rows 240000 --features 2000 --classes 40000 --nnz 60";
     let cluster = Cluster::start(shape, 9, nodes);
     let refusal = cluster.error(3, "submit data/train");
     assert!(refusal.contains("grouping its classes needs"), "{refusal}");
