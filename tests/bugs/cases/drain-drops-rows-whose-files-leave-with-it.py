@@ -7,7 +7,7 @@ import shutil
 import sys
 import time
 
-from bed import SCRATCH, ask, attempt, bug, no_case, right, run, synth
+from bed import SCRATCH, ask, attempt, bug, no_case, right, run, synth, until
 from core_bed import DATA, Machines
 
 cluster = Machines(3, "--disk", "24MiB")
@@ -50,7 +50,8 @@ if cluster.job(job)["only_in_archive"]:
 if "control" in sys.argv:
     shutil.rmtree(cluster.own(leaving) / "rows")
 run("cluster", "drain", leaving)
-if not cluster.job(job)["only_in_archive"]:
+# The caches may go only once the other nodes have reported their fuller disks.
+if not until(lambda: cluster.job(job).get("only_in_archive"), 90):
     no_case("the drain did not need that cache's room")
 cluster.kill(leaving)
 shutil.rmtree(cluster.own(leaving))
