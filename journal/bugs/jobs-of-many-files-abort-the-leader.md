@@ -13,3 +13,6 @@ an eighth of the memory is always open to the others.
 **Cost.** Jobs with long lists take turns. The lists are still not taken from the memory of the leader's own tasks.
 
 **Found by:** a tester.
+
+**It is still open.** The case passed six times, and then aborted the leader once on a busy machine. The cause is probably that
+[the permit goes too soon](jobs-on-a-bucket-still-abort-the-leader.md).

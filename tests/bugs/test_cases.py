@@ -15,6 +15,7 @@ LIMIT_SECONDS = 900
 RIGHT, BUG = 0, 1
 # These open bugs are not always shown by their scripts.
 RACES = {
+    "jobs-of-many-files-abort-the-leader",
     "jobs-on-a-bucket-still-abort-the-leader",
     "archive-writer-passes-the-nodes-memory",
 }
