@@ -49,7 +49,8 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 | A short warm start learns new rows less well | Open | The loss no longer adds up along a chain, but each short job has it. |
 | Disk to read the files again is not always reserved | Open | The job is warned, although [no stall could be shown](bugs/second-reading-has-no-room.md), and [no later job takes that room](bugs/lost-data-is-read-again-for-ever.md). |
 | An upgrade fails a partly trained job, and old jobs' losses are not rebuilt | Open | A release could keep the former recipes. It keeps only one. |
-| A new archive lacks the dropped models | Fixed | [They are copied from the former archive](bugs/new-archive-lacks-the-dropped-models.md). Those of deleted jobs are not. |
+| A new archive lacks the dropped models | Fixed | [They are copied from the former archive](bugs/new-archive-lacks-the-dropped-models.md). [Those of deleted jobs are not](bugs/new-archive-lacks-deleted-jobs-models.md). |
+| AR7: an old parent that 0.7.0 uploaded is not archived | Cannot be fixed | [The nodes never had its files](bugs/old-uploaded-parent-is-not-archived.md). The manual says to keep that folder. |
 | A node may end undrained after SIGTERM | Inherent if the others have no room, and otherwise open | The copies then have nowhere to go. But a node also gives up if it has no leader, and could wait for as long as its notice lasts. |
 | A drain moves no etcd member | Open | Members are replaced by hand. |
 | DA22: numbers that vary little hardly count | Open | Each could be scaled by itself, as number columns are. |

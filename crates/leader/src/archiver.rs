@@ -18,6 +18,8 @@ use crate::{cluster::Cluster, job::Job, membership::Member, queue::JobQueue, tas
 const MOST_AT_ONCE: usize = 4;
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
+/// It doubles up to this for a model that is found nowhere, because its former archive may have gone for good.
+const LONGEST_PAUSE_OF_A_SEARCH: Duration = Duration::from_secs(10 * 60);
 /// A first task that takes this long is taken to hang. Each one after it gets twice as long.
 const FIRST_TIME_LIMIT: Duration = Duration::from_secs(10 * 60);
 /// Long before that, its job stops relying on the archive.
@@ -174,7 +176,8 @@ impl Attempts {
         self.failures = self.failures.saturating_add(1);
         nodes.failed_at.retain(|node, _| cluster.members.get(node).is_some());
         nodes.failed_at.insert(culprit, cluster.now);
-        self.pause = (2 * self.pause).clamp(PAUSES[0], PAUSES[1]);
+        let longest = if job.is_sought_rarely() { LONGEST_PAUSE_OF_A_SEARCH } else { PAUSES[1] };
+        self.pause = (2 * self.pause).clamp(PAUSES[0], longest);
         (self.writer, self.running, self.not_before) = (None, None, cluster.now + self.pause);
         false
     }

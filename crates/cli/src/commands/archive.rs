@@ -259,23 +259,30 @@ fn open_or_write(
         }
         open(out, fingerprint, parts).map(|()| true)
     };
-    let has_model = provide(out, task.fingerprint, false)?;
-    let Some(parent) = task.parent.filter(|_| has_model) else { return Ok(has_model) };
-    let found = Archive::around(out).and_then(|it| it.find(parent, None).ok()?);
-    let top = out.ancestors().nth(2).expect("a model is two folders down");
-    if found.is_some_and(|path| open(&path, parent, Parts::WithoutNormalizers).is_ok()) {
-        return Ok(true);
-    }
-    let is_too_old = |error: &Error| {
-        !task.knows_parents_origin
-            && former.is_none()
-            && matches!(error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
+    let provide_parent = || -> Result<bool> {
+        let Some(parent) = task.parent else { return Ok(true) };
+        let found = Archive::around(out).and_then(|it| it.find(parent, None).ok()?);
+        let top = out.ancestors().nth(2).expect("a model is two folders down");
+        if found.is_some_and(|path| open(&path, parent, Parts::WithoutNormalizers).is_ok()) {
+            return Ok(true);
+        }
+        let is_too_old = |error: &Error| {
+            !task.knows_parents_origin
+                && former.is_none()
+                && matches!(error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
+        };
+        match provide(&top.join(PARENTS).join(parent.to_string()), parent, true) {
+            Err(error) if is_too_old(&error) => Ok(true),
+            // A witness cannot tell that the writer has left it out.
+            provided => Ok(provided? || !task.knows_parents_origin),
+        }
     };
-    match provide(&top.join(PARENTS).join(parent.to_string()), parent, true) {
-        Err(error) if is_too_old(&error) => Ok(true),
-        // A witness cannot tell that the writer has left it out.
-        provided => Ok(provided? || !task.knows_parents_origin),
+    // Once the child is here, a former archive that is away passes for one that was moved here whole.
+    // So the parent is copied first.
+    if task.may_write && former.is_some_and(|it| Folder::fingerprint_at(it).is_ok()) {
+        provide_parent()?;
     }
+    Ok(provide(out, task.fingerprint, false)? && provide_parent()?)
 }
 
 /// Finds a parent in the archive that has its `child`. There is none if that archive has gone, but it is an

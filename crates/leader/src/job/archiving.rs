@@ -69,7 +69,7 @@ impl Job {
     /// Has the archive checked before a wait that begins now can end.
     pub(super) fn check_archive_for_wait(&mut self) {
         if self.is_sought_in_archive() {
-            if self.archiving.misses >= FAILURES_OF_THE_ARCHIVE {
+            if self.is_lacking_in_archive() {
                 // The last wait has failed, and the model may have been put back since.
                 self.archiving.misses = 0;
                 self.archiving.inquiries.close(Purpose::Wait);
@@ -133,12 +133,24 @@ impl Job {
             || self.is_to_be_moved()
     }
 
-    /// Whether only a former archive has its model, and may still be there to copy it from.
+    /// Whether only a former archive has its model, and may come back to be copied from. No number of misses
+    /// rules that out, unless the present archive has taken over its address.
     pub(super) fn is_to_be_moved(&self) -> bool {
-        self.has_archive()
-            && self.progress.dropped.is_some()
+        let Some(archive) = &self.archiving.archive else { return false };
+        let address = self.progress.archive_address.as_deref().unwrap_or_default();
+        self.progress.dropped.is_some()
             && !self.has_been_archived()
-            && self.archiving.misses < FAILURES_OF_THE_ARCHIVE
+            && (!archive.has_place(address) || !self.is_lacking_in_archive())
+    }
+
+    /// Whether so many tasks have missed its model that this is no fault of single nodes. A wait then fails.
+    fn is_lacking_in_archive(&self) -> bool {
+        self.archiving.misses >= FAILURES_OF_THE_ARCHIVE
+    }
+
+    /// Whether its model is to be moved, but keeps being found in neither archive.
+    pub fn is_sought_rarely(&self) -> bool {
+        self.is_to_be_moved() && self.is_lacking_in_archive()
     }
 
     fn is_to_be_archived(&self) -> bool {
@@ -166,7 +178,7 @@ impl Job {
     /// See [`rotamax_wire::JobView::awaits_archive`].
     pub(super) fn awaits_archive(&self) -> bool {
         let is_lost = match self.progress.dropped {
-            Some(_) => self.archiving.misses >= FAILURES_OF_THE_ARCHIVE,
+            Some(_) => self.is_lacking_in_archive(),
             None => self.archiving.last_error.is_some() && self.loss.error().is_some(),
         };
         let is_awaited =
