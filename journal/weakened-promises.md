@@ -38,7 +38,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 |---|---|---|
 | A new leader adopts fenced-off work | Fixed | [The latest plan is recorded](bugs/fenced-work-is-adopted.md). |
 | A job fails for a catalogue that it could make again | Fixed | A copy was left that the leader [did not know of](bugs/unremoved-copy-is-hidden.md). |
-| A former leader runs out of memory | Two causes fixed | [The runs that showed it were not repeated](bugs/former-leader-passes-its-memory.md). |
+| A former leader runs out of memory | Open | [Two causes are fixed, and it has shown again](bugs/former-leader-passes-its-memory.md). |
 | Chains of warm starts lose 2 points | Fixed | [Such a parent becomes outdated](bugs/chain-of-warm-starts-falls-behind.md). |
 | Copies count towards `--min-count` | Open for uneven copies | [Popular rows need their terms](bugs/copies-count-towards-min-count.md). |
 | Vectors of uneven length | Fixed | [They are scaled to one length](bugs/vectors-of-uneven-length.md). |

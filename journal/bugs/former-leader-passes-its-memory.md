@@ -17,3 +17,6 @@ trimmed before the leader's share is given to tasks.
 **Cost.** One more trim each time that the leader's share falls. An allocation that is larger than every hole can still be refused.
 
 **Found by:** the check of the promises on real processes.
+
+**It is still open.** A tester ran eight profiles of the history checker on 0.8.0. In `rough`, with seed 80111, a node that had led three
+terms peaked at 101,814,272 bytes, with a `--memory` of 100,663,296. That did not repeat, so there is no script, and the cause is unknown.
