@@ -861,3 +861,20 @@ for jobs that finish, expire or are deleted during the call.
 
 With 0.6.0, each `delete --force` was a violation too, only because that release lacks the option. The failed audits of the later programs are a new bug,
 `unmount-makes-an-audit-call-a-model-damaged`. The first run of `cancels`, on 0.7.0, also showed a mistake of ours: it demanded that jobs with forbidden folders be done.
+
+## The check after the fixes of 0.9.0
+
+It is incomplete. Release 0.9.0 differs from 0.8.0 only in the move to a new archive.
+
+| Check | Release | Result |
+|---|---|---|
+| All earlier reproductions | 0.8.0 | 321 of 327 are right. One shows [a new bug](bugs/half-copied-part-fails-a-waiting-scoring-job.md). |
+| Eight of the history checker's profiles | 0.8.0 | The only breach was [a former leader's memory](bugs/former-leader-passes-its-memory.md). |
+| 8,000 new simulator seeds, over eight sets of options | 0.9.0 | No violation. The aim was 200,000. |
+| The whole suite in a fresh clone, with the stored data of 0.3.0 to 0.7.0 | 0.9.0 | It passed. There are no fixtures of 0.8.0. |
+| The examples of 0.6.0's manual | 0.8.0 | Those that a tester ran work. S3, TLS, Ray and the archive were left out. |
+| The demonstration | 0.9.0 | We stopped it after 60 seconds, before its end. |
+| The time of a retrain | | Not measured. |
+
+Five reproductions failed to set up their case, and so show nothing: `retry-undoes-a-roll-back`, `polars-uuids-get-other-answers`,
+`probe-port-serves-revoked-users`, `rereading-files-waits-for-own-slices` and `lap-batch-fits-on-no-small-disk`.

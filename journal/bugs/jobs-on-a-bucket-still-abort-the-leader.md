@@ -11,3 +11,6 @@ ahead of it.
 **Test.** The case of this name in `tests/bugs`.
 
 **Found by:** a tester.
+
+**An attempt that was left out.** A job held its list's memory until ingest ended. In two runs the leader then peaked at 48 of 64 MiB
+and did not abort, but the jobs did not end within the case's 225 seconds. A stall has not been ruled out.
