@@ -16,8 +16,14 @@ use crate::versions::RECORDS;
 type Step = fn(&[&str], &mut Value);
 
 /// The step from each version that this build reads, oldest first.
-const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] =
-    [from_version_3, from_version_4, from_version_5, from_version_6, from_version_7];
+const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] = [
+    from_version_3,
+    from_version_4,
+    from_version_5,
+    from_version_6,
+    from_version_7,
+    from_version_8,
+];
 
 /// Returns the record in the version after `version`, or `None` if it stays as it is. A record that
 /// is not JSON stays too, and the leader reports it.
@@ -54,3 +60,6 @@ fn from_version_6(key: &[&str], record: &mut Value) {
 
 /// Converts a record of release 0.7.0. Version 8 has only added fields that may be absent.
 fn from_version_7(_key: &[&str], _record: &mut Value) {}
+
+/// Converts a record of release 0.8.0 or 0.9.0. Version 9 has only added fields that may be absent.
+fn from_version_8(_key: &[&str], _record: &mut Value) {}
