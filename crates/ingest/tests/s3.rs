@@ -9,7 +9,7 @@ use std::{
 
 use rotamax_base::ErrorKind;
 use rotamax_ingest::{IngestOptions, Parser, ingest};
-use rotamax_sources::{ReadOptions, cut_pieces, list_parts};
+use rotamax_sources::{Creation, Location, ReadOptions, cut_pieces, list_parts};
 use rotamax_synth::{Spec, Synth};
 
 /// Serves a folder as the bucket `data` until its standard input closes, and prints its port.
@@ -61,6 +61,48 @@ fn write_files(folder: &Path) {
     fs::write(folder.join("empty.svm"), "").unwrap();
 }
 
+/// Checks what a folder promises, on a disk or in a bucket.
+fn check_location(folder: &Location) {
+    let log = folder.join("log");
+    log.make_folder().unwrap();
+    folder.check_conditions().unwrap();
+    let [first, second] = ["1", "2"].map(|name| log.join(name));
+    assert_eq!((first.read(), log.list()), (Ok(None), Ok(Vec::new())));
+    assert_eq!(first.create(b"a"), Ok(Creation::Created));
+    assert_eq!(first.create(b"b"), Ok(Creation::Exists));
+    assert_eq!((first.claim(b"a"), first.claim(b"b")), (Ok(true), Ok(false)));
+    let files = [first, second];
+    assert_eq!(Location::read_all(&files), Ok(vec![Some(b"a".to_vec()), None]));
+    for contents in [b"c", b"d"] {
+        files[1].write(contents).unwrap();
+        assert_eq!(files[1].read(), Ok(Some(contents.to_vec())));
+    }
+    assert_eq!(folder.list().unwrap(), ["log/1", "log/2"]);
+    assert_eq!(log.list_after("1").unwrap(), ["2"]);
+    for _ in 0..2 {
+        Location::delete_all(&files).unwrap();
+        assert_eq!(folder.list(), Ok(Vec::new()));
+    }
+}
+
+fn check_locations() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Location::new(folder.path()).unwrap();
+    check_location(&disk);
+    check_location(&Location::new("s3://data/state/").unwrap());
+    for missing in [disk.join("unmounted"), Location::new("s3://nowhere/state").unwrap()] {
+        let file = missing.join("1");
+        assert!(missing.list().is_err() && file.read().is_err(), "{missing}");
+        assert!(file.create(b"").is_err() && file.write(b"").is_err(), "{missing}");
+    }
+    let file = &disk.join("contested");
+    let wins = std::thread::scope(|scope| {
+        let rivals = Vec::from_iter((0..8).map(|it| scope.spawn(move || file.claim(&[it]))));
+        rivals.into_iter().map(|it| it.join().unwrap().unwrap()).filter(|&won| won).count()
+    });
+    assert_eq!(wins, 1);
+}
+
 #[test]
 fn objects_give_the_same_data_as_files() {
     let folder = tempfile::tempdir().unwrap();
@@ -73,6 +115,7 @@ fn objects_give_the_same_data_as_files() {
     python.args(["-c", SERVER]).arg(folder.path()).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut server = python.spawn().unwrap();
     set_variable("AWS_ENDPOINT_URL", &format!("http://127.0.0.1:{}", next_line(&mut server)));
+    check_locations();
 
     let hash = |path: &Path| ingest(&[path], &IngestOptions::default()).map(|data| data.hash());
     for name in [

@@ -31,6 +31,7 @@ pub use read::{
     label_map_file::read_label_map,
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
+    location::Location,
     mounts::{is_unmounted, note_if_unmounted},
     part::{
         Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with, share_format,
@@ -40,7 +41,10 @@ pub use read::{
     place::{LineCounts, Place},
     read_log::ReadLog,
     reading_thread::ReadingThread,
-    s3::{Object as S3Object, bucket, has_expired_credentials, is_address as is_s3_address},
+    s3::{
+        Object as S3Object, bucket, has_expired_credentials, is_address as is_s3_address,
+        strict::Creation,
+    },
     search::{ListingRules, Search},
     sniff::detect_plain,
     store::is_out_of_sight,

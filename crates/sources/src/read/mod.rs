@@ -24,6 +24,7 @@ mod lakehouse;
 pub(crate) mod libsvm;
 pub(crate) mod line_sizes;
 mod lines;
+pub(crate) mod location;
 pub(crate) mod mounts;
 mod named_files;
 mod number;

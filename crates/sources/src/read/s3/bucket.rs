@@ -36,7 +36,7 @@ const PART_BYTES: u64 = 8 << 20;
 const MOST_PARTS: u64 = 10_000;
 /// The parts that are on their way at one time take this much memory, unless a single one is larger.
 const SENDING_BYTES: u64 = 2 * PART_BYTES;
-const REMOVALS_AT_ONCE: usize = 32;
+pub(super) const REQUESTS_AT_ONCE: usize = 32;
 const MOST_SMALL_BYTES: u64 = 16 << 20;
 /// A write that has failed, and is then seen to have had no effect, is repeated after each of these pauses.
 const PAUSES_BEFORE_REPEATS: [Duration; 3] =
@@ -45,8 +45,8 @@ const PAUSES_BEFORE_REPEATS: [Duration; 3] =
 /// The place of one object in a bucket. The object need not exist.
 pub struct Key {
     address: String,
-    bucket: Arc<AmazonS3>,
-    path: Path,
+    pub(super) bucket: Arc<AmazonS3>,
+    pub(super) path: Path,
 }
 
 /// An object that was read in one request, and so is of one version.
@@ -82,7 +82,7 @@ impl Key {
         Ok(Self { address: address.to_owned(), bucket, path })
     }
 
-    fn explain(&self, failure: impl Into<Error>) -> Error {
+    pub(super) fn explain(&self, failure: impl Into<Error>) -> Error {
         failure.into().at(&self.address)
     }
 
@@ -399,7 +399,7 @@ impl Key {
                 }
             }
         };
-        keys.chunks(REMOVALS_AT_ONCE).try_for_each(|keys| {
+        keys.chunks(REQUESTS_AT_ONCE).try_for_each(|keys| {
             let removed = ask(|| try_join_all(keys.iter().map(remove)));
             removed.map(drop).map_err(|failure| keys[0].explain(failure))
         })
@@ -443,7 +443,7 @@ fn another_write() -> Error {
 }
 
 /// Whether a conditional write has failed because the store, or its settings, have no such writes.
-fn has_no_conditions(error: &StoreError) -> bool {
+pub(super) fn has_no_conditions(error: &StoreError) -> bool {
     matches!(error, StoreError::NotImplemented { .. }) || status_of(error) == Some(501)
 }
 

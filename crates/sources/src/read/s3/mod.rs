@@ -9,6 +9,7 @@ mod link;
 mod listing;
 mod object;
 mod settings;
+pub(crate) mod strict;
 #[cfg(test)]
 mod tests;
 

@@ -1,0 +1,127 @@
+//! The requests of a [`Location`](crate::Location) in a bucket, on which logs rely.
+//!
+//! Unlike those of [`super::bucket`], they make no allowance for a store that lacks conditions or refuses a
+//! listing, and they take only the store's own word that an object is missing.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use object_store::{
+    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryError,
+    list::{PaginatedListOptions, PaginatedListStore},
+};
+use rotamax_base::{Error, ErrorKind, Result};
+
+use super::{
+    answers::{SendOnce, listed_key, text_in},
+    bucket::{Key, REQUESTS_AT_ONCE, has_no_conditions},
+    client::{ask, resolve, wait_for},
+    failure::{Cause, Failure, source_of, status_of},
+};
+
+/// What became of an attempt to create a file that must not exist yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Creation {
+    /// This attempt has made the file, which will survive a loss of power.
+    Created,
+    /// There is a file already. It may be from an earlier attempt of the same caller.
+    Exists,
+    /// The file may have been made, or may yet be, as when the store's reply was lost.
+    Unknown(Error),
+}
+
+/// Reads whole objects, several at a time.
+pub fn read_all(keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
+    let read = |key: &Key| {
+        let (bucket, path) = (key.bucket.clone(), key.path.clone());
+        async move {
+            match bucket.get(&path).await {
+                Err(error) if is_no_such_key(&error) => Ok(None),
+                answer => Ok(Some(answer?.bytes().await?.to_vec())),
+            }
+        }
+    };
+    let mut contents = Vec::new();
+    for keys in keys.chunks(REQUESTS_AT_ONCE) {
+        let answers = ask(|| try_join_all(keys.iter().map(read)));
+        contents.extend(answers.map_err(|failure| keys[0].explain(doubted(failure)))?);
+    }
+    Ok(contents)
+}
+
+fn is_no_such_key(error: &StoreError) -> bool {
+    let body = source_of(error).and_then(RetryError::body).unwrap_or_default();
+    text_in(body.as_bytes(), "Code") == Some(b"NoSuchKey")
+}
+
+/// A 404 without S3's code for a missing key may be a gateway's, whose store is down.
+fn doubted(failure: Failure) -> Error {
+    match failure.cause {
+        Cause::Missing => {
+            Error::unavailable("the endpoint has answered 404, and not as an S3 store does")
+        }
+        _ => failure.error,
+    }
+}
+
+/// Lists the names under `folder`, which ends in a slash. The store may leave out those up to `after`.
+pub fn list(folder: &str, after: &str) -> Result<Vec<String>> {
+    let (_, bucket, prefix) = resolve(folder)?;
+    let offset = (!after.is_empty()).then(|| format!("{prefix}{after}"));
+    let (mut names, mut page_token) = (Vec::new(), None);
+    loop {
+        let options =
+            PaginatedListOptions { page_token, offset: offset.clone(), ..Default::default() };
+        let page = ask(|| {
+            let (bucket, prefix, options) = (bucket.clone(), prefix.to_owned(), options.clone());
+            async move {
+                bucket.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await
+            }
+        });
+        let page = page.map_err(|failure| doubted(failure).at(folder))?;
+        let keys = page.result.objects.iter().map(|it| listed_key(&it.location));
+        names.extend(keys.filter_map(|key| Some(key.strip_prefix(prefix)?.to_owned())));
+        page_token = page.page_token.filter(|token| !token.is_empty());
+        if page_token.is_none() {
+            names.retain(|name| !(name.is_empty() || name.ends_with('/')));
+            return Ok(names);
+        }
+    }
+}
+
+/// Writes an object in place of any other.
+pub fn write(key: &Key, bytes: &[u8]) -> Result<()> {
+    let bytes = Bytes::copy_from_slice(bytes);
+    let answer = ask(|| {
+        let (bucket, path, bytes) = (key.bucket.clone(), key.path.clone(), bytes.clone());
+        async move { bucket.put(&path, bytes.into()).await }
+    });
+    answer.map(drop).map_err(|failure| key.explain(doubted(failure)))
+}
+
+/// Sends one request to create an object. An error means that the store has refused it.
+pub fn create(key: &Key, bytes: &[u8]) -> Result<Creation> {
+    let mut options = PutOptions::from(PutMode::Create);
+    options.extensions.insert(SendOnce::default());
+    let (bucket, path, payload) = (key.bucket.clone(), key.path.clone(), bytes.to_vec().into());
+    match wait_for(async move { Ok(bucket.put_opts(&path, payload, options).await) }) {
+        Ok(Ok(_)) => Ok(Creation::Created),
+        // S3 answers 409 while a rival's write is on its way, and that write may yet fail.
+        Ok(Err(error @ StoreError::AlreadyExists { .. })) if status_of(&error) != Some(409) => {
+            Ok(Creation::Exists)
+        }
+        Ok(Err(error)) if has_no_conditions(&error) => Err(key.explain(lacks_conditions())),
+        Ok(Err(error)) => match doubted(error.into()) {
+            refusal if refusal.kind == ErrorKind::BadInput => Err(key.explain(refusal)),
+            trouble => Ok(Creation::Unknown(key.explain(trouble))),
+        },
+        Err(failure) => Ok(Creation::Unknown(key.explain(failure))),
+    }
+}
+
+/// The error for a store in which two writers could both create one file.
+pub fn lacks_conditions() -> Error {
+    Error::bad_input(
+        "the store does not honour conditional writes (If-None-Match), so two writers could both \
+         win; use one that does, or a shared folder",
+    )
+}
