@@ -14,12 +14,13 @@ from pathlib import Path
 import linux
 import numeric
 import numpy as np
+import real_tables
 import text
 from sklearn.datasets import load_svmlight_files
 
 ROTAMAX = Path(__file__).resolve().parents[2] / "target/release/rotamax"
 # `kernel` takes 1.7 GB, so it is made only when it is named.
-USUAL = [*text.TASKS, *numeric.TASKS]
+USUAL = [*text.TASKS, *numeric.TASKS, *real_tables.NAMES]
 
 
 class Maker:
@@ -44,6 +45,8 @@ class Maker:
             linux.write_kernel(folder)
         elif name in numeric.TASKS:
             numeric.TASKS[name](self, folder)
+        elif name in real_tables.NAMES:
+            real_tables.write(name, folder)
         else:
             rows = text.TASKS[name]()
             for split, part in zip(("train", "test"), rows, strict=True):

@@ -7,7 +7,8 @@
 DIR is where benches/datasets wrote. A learner is a name, a binary and options for `train`. Without
 `--learner`, this build's defaults are compared with its `--exact`. The learners take turns on each
 data set, so that a busy machine slows them alike. A NAME that ends in `.tsv` means the data set's
-raw text. A folder that `synth --listings` wrote may be named too.
+raw text. A folder that `synth --listings` wrote may be named too, and so may one with
+`train.parquet`, `test.parquet` and a file `columns`, which has the options that name the columns.
 """
 
 import argparse
@@ -62,6 +63,9 @@ def files_of(data: Path) -> tuple[list[object], Path]:
     folder = data.with_suffix("")
     if (folder / "test.csv").exists():
         return [folder / "train", *LISTINGS_COLUMNS.split()], folder / "test.csv"
+    if (folder / "columns").exists():
+        columns = shlex.split((folder / "columns").read_text())
+        return [folder / "train.parquet", *columns], folder / "test.parquet"
     if (folder / "train").is_dir():
         return [folder / "train"], folder / "test.tsv"
     suffix = data.suffix or ".svm"
