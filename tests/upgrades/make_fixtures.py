@@ -54,6 +54,19 @@ if OUT.name == "0.4.0":
 # Words whose tokens a later release may cut otherwise: decomposed and composed accents, tone marks,
 # vowel signs, capitals and wide letters.
 SPELLINGS = ["cafe\u0301", "caf\u00e9", "ไม้", "ไม่", "किताब", "İzmir", "\uff34\uff36", "東京"]
+# The same for punctuation, digits, inner capitals and words that a text repeats.
+MARKS = ["men's", "C++", "c#", "USB-C,", "(2-pack)", "12.5mm", '1/2"', "$9.99", "50%", "a_b::c()"]
+MARKS += [
+    "iPhone15Pro",
+    "x@y.org",
+    "!!!",
+    "-",
+    "007",
+    "2024-01-31",
+    "1,000",
+    "new new new",
+    "ha, ha",
+]
 BRANDS = [f"Brand {number}" for number in range(8)] + ["007", "7", "Ne\u0301", "true"]
 LONG = ["--epochs", "400"]
 
@@ -89,6 +102,9 @@ def write_rows(name: str, count: int, seed: int) -> None:
         words += [
             f"any{draw.randrange(30)}",
             SPELLINGS[(kind + draw.randrange(2)) % len(SPELLINGS)],
+            MARKS[(kind + draw.randrange(2)) % len(MARKS)],
+            f"X{kind}-{draw.randrange(3)}00b",
+            *words[: draw.randrange(3)],
         ]
         rows.append(
             {

@@ -18,7 +18,9 @@ from .release import (
     version,
 )
 
-pytestmark = pytest.mark.parametrize("models", ["0.4.0", "0.5.0", "0.6.0", "0.7.0"], indirect=True)
+pytestmark = pytest.mark.parametrize(
+    "models", ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True
+)
 
 
 def rows_of(job: str, part: str) -> str:

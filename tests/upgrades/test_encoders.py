@@ -26,7 +26,7 @@ def write(path: str, rows: int, encoder: int) -> None:
     Path(path).write_text("\n".join(lines))
 
 
-@pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0"], indirect=True)
+@pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True)
 def test_only_another_encoder_gives_a_cold_start(
     local_cluster: Callable[..., LocalCluster],  # noqa: F811
 ) -> None:

@@ -60,7 +60,7 @@ def test_a_parent_of_an_earlier_release_is_dropped_for_more_rows() -> None:
     assert log_loss("--warm-start", "models/libsvm") == log_loss()
 
 
-@pytest.mark.parametrize("models", ["0.6.0", "0.7.0"], indirect=True)
+@pytest.mark.parametrize("models", ["0.6.0", "0.7.0", "0.9.0"], indirect=True)
 def test_a_parent_of_an_earlier_release_is_dropped_for_another_encoder() -> None:
     unpack("archive.tar.xz")
     [manifest] = Path("archive/vectors").glob("*/manifest.json")
@@ -89,7 +89,7 @@ def test_a_parent_of_an_earlier_release_is_dropped_for_another_encoder() -> None
     assert log_loss("--warm-start", manifest.parent) == log_loss()
 
 
-@pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0"], indirect=True)
+@pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True)
 def test_a_model_with_a_vector_answers_and_is_a_parent() -> None:
     test_a_model_and_its_compact_file_answer_as_they_did("vector", "parquet")
     test_a_model_passes_on_what_it_knows_as_a_parent("vector", "parquet")
