@@ -101,7 +101,7 @@ class Table:
             if name not in self.columns:
                 raise BadInputError(f"the table has no column {name!r}; it has {self.names()}")
             column = self.columns[name]
-            if isinstance(column, str) or not hasattr(column, "__len__"):
+            if isinstance(column, str | Mapping) or not hasattr(column, "__len__"):
                 raise BadInputError(f"column {name!r} must be a list, with a value for each row")
             if getattr(column, "ndim", 1) not in (1, 1 + (name in self.vector_names)):
                 raise BadInputError(f"column {name!r} must have one value for each row")
@@ -175,6 +175,11 @@ class Table:
 def as_table(data: Any) -> Table | None:
     """Returns `data` as a table, if it is a data frame, a dict of columns or a list of dicts."""
     if isinstance(data, Mapping) and not hasattr(data, "tocsr"):
+        if data and all(isinstance(column, Mapping) for column in data.values()):
+            raise BadInputError(
+                "the table is a dictionary of dictionaries, as `frame.to_dict()` gives; give the "
+                'frame itself, `frame.to_dict("list")` or `frame.to_dict("records")`'
+            )
         return Table(data)
     if isinstance(data, list | tuple) and data and all(isinstance(row, Mapping) for row in data):
         return Table(_columns_of(data), data)

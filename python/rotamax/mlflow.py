@@ -18,7 +18,7 @@ from mlflow.exceptions import MlflowException
 from mlflow.models import ModelSignature
 from mlflow.models.model import ModelInfo
 from mlflow.protos.databricks_pb2 import BAD_REQUEST
-from mlflow.types import DataType, ParamSchema, ParamSpec, Schema
+from mlflow.types import ColSpec, DataType, ParamSchema, ParamSpec, Schema
 from mlflow.types.schema import AnyType
 
 from ._addresses import local_path
@@ -35,6 +35,7 @@ _PARAMETERS = [
     ParamSpec("min_probability", "double", 0.0),
     ParamSpec("label_separator", "string", ""),
 ]
+_OUTPUTS = [ColSpec("string", "label"), ColSpec("double", "probability")]
 _CSV_TEXT = "rotamax_csv_text"
 """The key under which a frame that MLflow's server has parsed from CSV carries that text."""
 _EXACT_ROWS = "rotamax_exact_rows"
@@ -74,7 +75,7 @@ def _arguments(model: Model, compact: bool, more: dict[str, Any]) -> Iterator[di
             "loader_module": __name__,
             "data_path": str(data),
             **_with_requirements(more),
-            "signature": _with_parameters(more.get("signature")),
+            "signature": _completed(more.get("signature")),
             "metadata": {**identity, **(more.get("metadata") or {})},
         }
 
@@ -92,12 +93,16 @@ def _with_requirements(more: dict[str, Any]) -> dict[str, Any]:
     return more | {"pip_requirements": requirements, "extra_pip_requirements": None}
 
 
-def _with_parameters(given: ModelSignature | None) -> ModelSignature:
-    """Adds rotamax's parameters to a signature, as MLflow passes on only those that it declares."""
-    if not given:
-        return ModelSignature(params=ParamSchema(_PARAMETERS))
+def _completed(given: ModelSignature | None) -> ModelSignature:
+    """Adds rotamax's parameters to the user's signature, and its outputs unless that has some.
+
+    MLflow passes on only the parameters that are declared. Without declared outputs, its function
+    for Spark returns the first column of numbers, which is the probability and not the label.
+    """
+    given = given or ModelSignature(params=ParamSchema(_PARAMETERS))
     by_name = {it.name: it for it in [*_PARAMETERS, *(given.params.params if given.params else ())]}
-    return ModelSignature(given.inputs, given.outputs, ParamSchema(list(by_name.values())))
+    outputs = given.outputs or Schema(list(_OUTPUTS))
+    return ModelSignature(given.inputs, outputs, ParamSchema(list(by_name.values())))
 
 
 class _Pyfunc:

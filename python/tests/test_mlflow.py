@@ -20,6 +20,7 @@ from conftest import COMMAND, command, eventually
 from mlflow.exceptions import MlflowException
 from mlflow.models import infer_signature
 from mlflow.pyfunc import scoring_server
+from mlflow.types import ColSpec, Schema
 from ports import reserve_port
 
 import rotamax.mlflow
@@ -201,3 +202,23 @@ def test_extra_requirements_are_added_to_rotamaxs_own(tmp_path: Path) -> None:
         rotamax.mlflow.save_model(model, tmp_path / name, extra_pip_requirements=extras)
         required = (tmp_path / name / "requirements.txt").read_text().split()
         assert {"boto3", f"rotamax[mlflow]=={rotamax.__version__}"} <= set(required)
+
+
+@pytest.mark.parametrize("signature", [None, infer_signature(pd.DataFrame({"text": ["dog"]}))])
+def test_the_signature_declares_the_answers_columns(tmp_path: Path, signature: Any) -> None:
+    """`spark_udf` takes its type from them. Without any, it returns only the probability."""
+    model = rotamax.train(["dog", "soup"] * 9, [1, 2] * 9)
+    rotamax.mlflow.save_model(model, tmp_path / "saved", signature=signature)
+    loaded = mlflow.pyfunc.load_model(str(tmp_path / "saved"))
+    outputs = loaded.metadata.get_output_schema()
+    assert outputs == Schema([ColSpec("string", "label"), ColSpec("double", "probability")])
+    answers = loaded.predict(pd.DataFrame({"text": ["soup"]}))
+    assert list(answers) == outputs.input_names() and answers["label"].tolist() == ["2"]
+
+
+def test_the_users_own_outputs_stay_in_the_signature(tmp_path: Path) -> None:
+    model = rotamax.train(["dog", "soup"] * 9, ["pet", "food"] * 9)
+    signature = infer_signature(["dog"], model.predict_frame(["dog"], top=2))
+    rotamax.mlflow.save_model(model, tmp_path / "saved", signature=signature)
+    loaded = mlflow.pyfunc.load_model(str(tmp_path / "saved"))
+    assert loaded.metadata.get_output_schema() == signature.outputs

@@ -1,6 +1,7 @@
 """Tables and lists of strings, and matrices whose columns are renumbered from week to week."""
 
 import pickle
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -339,3 +340,19 @@ def test_class_weights_and_label_weights_are_multiplied():
     weights = {"class_weight": {0: 5, 1: 2}, "label_weights": {"1": 3, 2: 4}}
     model = rotamax.train(np.eye(3), [0, 1, 2], **weights)
     assert model.config["label_weights"] == {"0": 5, "1": 6, "2": 4}
+
+
+@pytest.mark.parametrize("columns", [{"text_column": "title"}, {}])
+def test_a_dictionary_of_dictionaries_is_refused_with_the_forms_that_work(
+    columns: dict[str, Any],
+) -> None:
+    frame = pd.DataFrame({"title": ["dog", "soup"] * 9} if columns else {"legs": [4, 0] * 9})
+    labels = ["pet", "food"] * 9
+    model = rotamax.train(frame, labels, **columns)
+    for rows in frame.to_dict(), frame.to_dict("index"):
+        with pytest.raises(BadInputError, match=r'frame.to_dict\("list"\)'):
+            model.predict(rows)
+        with pytest.raises(BadInputError, match="a dictionary of dictionaries"):
+            rotamax.train(rows, labels, **columns)
+    for rows in frame.to_dict("list"), frame.to_dict("records"):
+        assert model.predict_frame(rows)["label"].tolist() == labels
