@@ -32,6 +32,11 @@ def version() -> str:
     return RELEASE.resolve().name
 
 
+def releases_of_the_recipe() -> str:
+    """The words with which an error names the releases that train as this one did."""
+    return "release 0.8.0 or 0.9.0" if version() == "0.9.0" else f"release {version()}"
+
+
 def unpack(archive: str, *members: str) -> None:
     subprocess.run(["tar", "--no-same-owner", "-xf", RELEASE / archive, *members], check=True)
 

@@ -18,8 +18,8 @@ from .release import (
     files_under,
     predictions,
     recorded,
+    releases_of_the_recipe,
     unpack,
-    version,
 )
 
 SUFFIXES = {"text": "txt", "csv": "csv", "parquet": "parquet", "warm": "csv"}
@@ -151,7 +151,7 @@ def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None
 
 def test_audit_names_the_release_that_can_check_the_model() -> None:
     outcome = attempt("audit", "models/text", "data/train.txt")
-    assert outcome.status == 2 and f"release {version()}" in outcome.error, outcome.error
+    assert outcome.status == 2 and releases_of_the_recipe() in outcome.error, outcome.error
 
 
 def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
@@ -161,7 +161,12 @@ def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
     assert outcome.status == 2, outcome.error
     (manifest,) = Path("interrupted").glob(".model.resume/*/checkpoint/manifest.json")
     epoch = f"epoch {json.loads(manifest.read_text())['epoch']}"
-    for words in ["interrupted/.model.resume", epoch, f"release {version()}", "remove this folder"]:
+    for words in [
+        "interrupted/.model.resume",
+        epoch,
+        releases_of_the_recipe(),
+        "remove this folder",
+    ]:
         assert words in outcome.error
     assert files_under(Path("interrupted")) == before
     shutil.rmtree("interrupted/.model.resume")
