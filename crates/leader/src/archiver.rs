@@ -12,7 +12,13 @@ use rotamax_wire::{
     Archive, JobId, NodeName, Opened, archive::ChosenArchive, record::ClusterRecord,
 };
 
-use crate::{cluster::Cluster, job::Job, membership::Member, queue::JobQueue, tasks::TaskHandle};
+use crate::{
+    cluster::Cluster,
+    job::{Job, OVERDUE_AFTER},
+    membership::Member,
+    queue::JobQueue,
+    tasks::TaskHandle,
+};
 
 /// At most this many attempts are made at once. A node runs only one task at a time.
 const MOST_AT_ONCE: usize = 4;
@@ -22,8 +28,6 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(1
 const LONGEST_PAUSE_OF_A_SEARCH: Duration = Duration::from_secs(10 * 60);
 /// A first task that takes this long is taken to hang. Each one after it gets twice as long.
 const FIRST_TIME_LIMIT: Duration = Duration::from_secs(10 * 60);
-/// Long before that, its job stops relying on the archive.
-const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Archiver {

@@ -118,7 +118,7 @@ impl Cluster {
                 Ok(limit) => limit,
                 Err(reason) => {
                     let view = self.client.job(job).await;
-                    let view = view.map(|it| (it.committed_epoch, it.waiting_for));
+                    let view = view.map(|it| (it.committed_epoch, it.waiting_for, it.error));
                     return trace::violate(format_args!(
                         "hang: job {job} is stuck at {view:?}, and {reason}"
                     ));

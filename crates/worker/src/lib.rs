@@ -45,4 +45,4 @@ mod testing;
 pub use etcd::{ALARM_KEY, KEY_PREFIX, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;
-pub use store::{CopyFile, check_folder_format};
+pub use store::{CopyFile, check_folder_format, notice_number};

@@ -1,5 +1,7 @@
 //! What a job knows of its way into the archive. `crate::archiver` does the work.
 
+use std::time::Duration;
+
 use rotamax_base::Error;
 use rotamax_wire::{
     Archive, JobState,
@@ -14,6 +16,9 @@ use super::{
 };
 use crate::cluster::Cluster;
 
+/// A job stops relying on the archive once a task there, or the wait for a proof, has taken this long.
+pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(60);
+
 /// Only the address of a model that has been archived is recorded, with the archive's mark. A new leader
 /// starts the rest again.
 #[derive(Default)]
@@ -24,6 +29,8 @@ pub(super) struct Archiving {
     inquiries: Inquiries,
     /// Whether the attempt that is running may hang. Whatever the nodes lose meanwhile is made again.
     is_overdue: bool,
+    /// Since when some inquiry has lacked its proof, if one does.
+    unproven_since: Option<Duration>,
     /// Whether its cache is to be dropped, and its files are checked before the archive is.
     awaits_file_check: bool,
     /// How many tasks in a row have reached the archive and not found the model.
@@ -120,6 +127,16 @@ impl Job {
     /// Call it when the running attempt has taken so long that it may hang.
     pub fn note_archive_overdue(&mut self) {
         self.archiving.is_overdue = true;
+    }
+
+    /// Call it at each review. A proof can be overdue although no task of this job hangs, because the nodes
+    /// that could give it may hang in other jobs' tasks.
+    pub(super) fn review_wait_for_proof(&mut self, now: Duration) {
+        let Archiving { inquiries, unproven_since, is_overdue, last_error, .. } =
+            &mut self.archiving;
+        let is_waiting = inquiries.is_any_open() && last_error.is_none();
+        *unproven_since = is_waiting.then(|| unproven_since.unwrap_or(now));
+        *is_overdue |= unproven_since.is_some_and(|since| now >= since + OVERDUE_AFTER);
     }
 
     pub fn is_archive_overdue(&self) -> bool {
@@ -246,7 +263,7 @@ impl Job {
             self.save_progress(cluster);
         }
         (self.archiving.last_error, self.archiving.is_overdue) = (None, false);
-        self.archiving.misses = 0;
+        (self.archiving.misses, self.archiving.unproven_since) = (0, None);
         let is_dropping = self.is_dropping();
         self.archiving.inquiries.note_proof(cluster.now);
         if is_dropping && !self.is_dropping() {

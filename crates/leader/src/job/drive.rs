@@ -502,6 +502,7 @@ impl Job {
     ) {
         self.resume();
         self.review_holds(cluster);
+        self.review_wait_for_proof(cluster.now);
         if self.needs_no_model_on_nodes() {
             self.review_cache(cluster);
         }

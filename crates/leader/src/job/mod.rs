@@ -60,6 +60,7 @@ use self::{
     view::StallState,
 };
 pub(crate) use self::{
+    archiving::OVERDUE_AFTER,
     disk::{Counted, DiskWait, DurableProgress},
     last_copies::{Departure, Removal, Verdict},
     recovery::Rebuilds,

@@ -311,13 +311,13 @@ impl Job {
         let lacks_first_weights =
             first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
         // The first commit waits for what is borrowed, unless that can never return.
-        let has_borrowed = self.borrowed_objects().next().is_some();
+        let borrowed = BTreeSet::from_iter(self.borrowed_objects().map(|it| it.digest));
         let is_in_memory = |index: usize| {
             let holder = |schedule| rescue::holders(cluster, schedule, index as u32).next();
             self.schedule.and_then(holder).is_some()
         };
-        let is_needed = |part, object| match part {
-            _ if has_borrowed && !cluster.is_gone_for_good(object) => true,
+        let is_needed = |part, object: &Object| match part {
+            _ if borrowed.contains(&object.digest) && !cluster.is_gone_for_good(object) => true,
             Part::Catalogue | Part::Schedule | Part::ClassBlock { .. } => true,
             Part::Statistics => lacks_schedule,
             // A block that only the nodes' memory has is still good for training.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
 use rotamax_wire::{
-    JobId, Pin,
+    JobId, Notice, Pin,
     record::{JobKey, Key},
 };
 
@@ -58,6 +58,9 @@ impl Checker {
                 *copies = records.job.plan.replicas.max(*copies);
             }
         }
+        for (_, copies) in allowed.iter_mut().filter(|(it, _)| keeps_drained_copy(**it)) {
+            *copies += 1;
+        }
         let mut copies = disk::all_copies();
         copies.retain(|(_, copy)| with_uploads || !matches!(copy.pin, Pin::Upload(_)));
         // Nothing can be removed from a disk that has failed.
@@ -76,4 +79,11 @@ impl Checker {
             None
         })
     }
+}
+
+/// Whether the object may have one further copy, as docs/operations.md says. Every node that has it must be
+/// under notice, and one of them because an admin has drained it.
+fn keeps_drained_copy(digest: Digest) -> bool {
+    let notices = Vec::from_iter(disk::saved_copies(digest).iter().map(|it| disk::notice(it.node)));
+    !notices.contains(&0) && notices.into_iter().any(Notice::is_by_an_admin)
 }

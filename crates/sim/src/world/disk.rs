@@ -309,6 +309,16 @@ pub fn record_files(node: usize) -> Vec<String> {
     with(node, |drive| drive.files.0.keys().filter(is_replica).cloned().collect())
 }
 
+/// Returns the number of the notice that a node's folder records, or 0 if it has none.
+pub(crate) fn notice(node: usize) -> u64 {
+    with(node, |drive| rotamax_worker::notice_number(drive.files.0.keys().map(String::as_str)))
+}
+
+/// Removes the file that says that the node is under notice, as an operator would.
+pub fn end_notice(node: usize) {
+    with(node, |drive| drive.files.0.remove("notice")).expect("the node is under notice");
+}
+
 /// Flips a bit in a file that is not a copy of an object.
 pub fn flip_bit_in(node: usize, name: &str) {
     with(node, |drive| {

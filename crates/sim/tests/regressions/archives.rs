@@ -166,3 +166,22 @@ fn a_broken_cache_is_rebuilt_if_the_look_at_the_archive_hangs() {
         assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
     });
 }
+
+#[test]
+fn a_broken_cache_is_rebuilt_while_the_only_witness_hangs_in_another_jobs_task() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(2)).await;
+        let job = archived_job(&cluster, JobPlan::default(), true).await;
+        archive::set_fault(Some(ArchiveFault::Hangs));
+        let other = JobPlan { seed: 9, ..JobPlan::default() }.prepare();
+        let other = cluster.submit(&other).await.unwrap();
+        assert_finishes(&cluster, other).await;
+        sleep(seconds(5)).await;
+        // Only the other job's task hangs, and it takes one of the two machines.
+        archive::set_fault(None);
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        assert!(!is_archived(other));
+        assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+    });
+}

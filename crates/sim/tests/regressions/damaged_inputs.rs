@@ -3,6 +3,7 @@
 
 use std::rc::Rc;
 
+use rotamax_base::ErrorKind;
 use rotamax_sim::{TinyJob, count_of};
 use rotamax_wire::{JobState, JobView, Priority, Source};
 
@@ -247,5 +248,25 @@ fn a_job_with_a_damaged_input_fails_if_another_is_gone_for_good() {
         let view = cluster.status(job).await.unwrap();
         assert_eq!(view.state, JobState::Failed, "{view:?}");
         assert!(view.error.unwrap().message.contains("is gone"));
+    });
+}
+
+#[test]
+fn a_warm_start_does_not_wait_for_its_own_statistics_once_it_has_its_schedule() {
+    on_many_seeds(|| async {
+        let first = JobPlan::default().prepare();
+        let cluster = Cluster::start(NodePlan::large(2)).await;
+        let parent = cluster.submit(&first).await.unwrap();
+        cluster.settle().await;
+        let child = JobPlan { data_seed: 1, ..JobPlan::default() }.prepare_from(&first);
+        let job = cluster.submit_with(&child, None, Some(parent)).await.unwrap();
+        as_soon_as("it has its schedule", async || records(job).unwrap().schedule.is_some()).await;
+        // Nothing can be committed until the scrubbers have found the damage.
+        cluster.nodes().into_iter().for_each(|node| disk::fail_writes(node, Some(ErrorKind::Io)));
+        damage_every_copy(records(job).unwrap().data.unwrap().stats.digest);
+        sleep(seconds(60)).await;
+        assert_eq!(counter(job), 0);
+        cluster.nodes().into_iter().for_each(|node| disk::fail_writes(node, None));
+        assert_finishes(&cluster, job).await;
     });
 }

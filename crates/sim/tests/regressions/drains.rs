@@ -478,3 +478,26 @@ fn a_node_that_is_down_is_not_drained_while_a_job_waits_for_its_local_parts() {
         assert_survives(&cluster, job.unwrap()).await;
     });
 }
+
+#[test]
+fn a_drained_node_keeps_a_further_copy_only_while_every_node_is_under_notice() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(3).await;
+        let drained = holders_of_a_block(job)[0];
+        cluster.drain(&[drained]).await.unwrap();
+        for node in [drained].into_iter().chain(cluster.others(&[drained])) {
+            give_notice(&cluster, &[node], NOTICE).await;
+            cluster.boot(node);
+            sleep(seconds(10)).await;
+        }
+        cluster.settle().await;
+        sleep(seconds(60)).await;
+        assert_eq!(holders_of_a_block(job).len(), 3);
+        let safe = cluster.others(&[drained])[0];
+        cluster.crash(safe);
+        disk::end_notice(safe);
+        cluster.boot(safe);
+        cluster.settle().await;
+        assert_eq!(holders_of_a_block(job).len(), 2);
+    });
+}

@@ -42,6 +42,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use self::copy_file::CopyFile;
 pub use self::format::check_folder_format;
+pub use self::notice_mark::notice_number;
 pub(crate) use self::{
     access::{Reader, Unwritten, Writer},
     group_commit::{Batch, split_objects},

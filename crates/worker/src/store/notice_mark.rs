@@ -58,6 +58,11 @@ impl NoticeFiles {
     }
 }
 
+/// Returns the number of the notice that a folder with these files records, or 0 if it has none.
+pub fn notice_number<'a>(names: impl Iterator<Item = &'a str>) -> u64 {
+    NoticeFiles::among(names).mark().map_or(0, |mark| mark.number)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
