@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
 use rotamax_wire::{Archive, JobId, Opened, Withdrawal, name_history::WriteNotes};
@@ -39,6 +39,8 @@ pub struct ThisMachine {
     pub connection: ConnectionFile,
     /// It is `None` in a cluster without credentials.
     pub withdrawals: Option<WithdrawalNotes>,
+    /// See [`Machine::credentials`].
+    pub credentials: Option<Digest>,
 }
 
 impl Machine for ThisMachine {
@@ -72,6 +74,10 @@ impl Machine for ThisMachine {
         let warn = |error: &Error| tracing::warn!("cannot read the note of a revocation: {error}");
         let notes = self.withdrawals.iter().flat_map(WithdrawalNotes::read);
         notes.filter_map(|note| note.inspect_err(warn).ok()).collect()
+    }
+
+    fn credentials(&self) -> Option<Digest> {
+        self.credentials
     }
 
     fn cores(&self) -> u32 {

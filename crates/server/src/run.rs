@@ -4,8 +4,8 @@ use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use rotamax_base::{Caller, Result};
 use rotamax_transport::{
-    BitRate, ConnectionFile, Credentials, Link, Listener, Role, ServerTls, Standing, TcpNetwork,
-    TokioRuntime,
+    BitRate, ConnectionFile, Credentials, Identity, Link, Listener, Role, ServerTls, Standing,
+    TcpNetwork, TokioRuntime,
 };
 use rotamax_wire::{NodeSpec, Peer, Timeouts};
 use rotamax_worker::{Host, Node};
@@ -145,6 +145,9 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
     let runtime = TokioRuntime::current();
     let identity = settings.credentials.as_ref().map(|c| c.identity(Role::Node)).transpose()?;
     let etcd = EtcdCluster::new(settings.etcd.clone(), settings.etcd_tls.clone(), runtime.random());
+    let may_be_shared = settings.etcd_tls.as_ref().is_some_and(|it| it.server_name.is_none());
+    let owner = identity.as_ref().filter(|_| may_be_shared);
+    let credentials = owner.map(Identity::authority_digest).transpose()?;
     Ok(Host {
         runtime,
         network: Arc::new(TcpNetwork::new(identity.as_ref(), link.clone())?),
@@ -155,6 +158,7 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
             output_roots: DataRoots::for_output(&settings.output_roots)?,
             roots: DataRoots::new(&settings.data_roots)?,
             link,
+            credentials,
             withdrawals: settings.credentials.as_ref().map(WithdrawalNotes::of),
             connection: ConnectionFile {
                 nodes: vec![settings.advertise.to_string()],

@@ -77,6 +77,13 @@ impl Identity {
         Ok(Self { authority: read(authority)?, certificate: read(certificate)?, key: read(key)? })
     }
 
+    /// Returns the hash of the authority's certificate, which tells one cluster's credentials from another's.
+    pub fn authority_digest(&self) -> Result<Digest> {
+        Ok(Digest::of(
+            crate::pem::certificates(&self.authority)?.first().map_or(&[], |first| first),
+        ))
+    }
+
     /// Returns the user that the certificate names.
     pub fn user(&self) -> Result<UserCertificate> {
         let chain = crate::pem::certificates(&self.certificate)?;

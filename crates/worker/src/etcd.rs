@@ -24,6 +24,8 @@ pub(crate) const WAITING_PREFIX: &str = "rotamax/recovery/nodes/";
 pub(crate) const STRANGERS_PREFIX: &str = "rotamax/recovery/strangers/";
 /// Under this prefix, each node notes the last election whose winner it could not reach.
 pub(crate) const UNREACHED_PREFIX: &str = "rotamax/unreached/";
+/// The key that names the credentials of the cluster that owns the records, where others can reach them.
+pub(crate) const OWNER_KEY: &str = "rotamax/owner";
 /// The key that says who made the last transaction, and that transaction's number. See [`Fence`].
 const SEQUENCE_KEY: &str = "rotamax/sequence";
 /// A transaction that etcd has not answered is tried for this many failure timeouts.

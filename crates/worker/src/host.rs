@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
@@ -76,6 +76,12 @@ pub trait Machine: Send + Sync + 'static {
     /// Returns those that have been noted. It blocks.
     fn withdrawals(&self) -> Vec<Withdrawal> {
         Vec::new()
+    }
+
+    /// Returns a hash that identifies the cluster's credentials, if a cluster with other credentials
+    /// could reach the same records.
+    fn credentials(&self) -> Option<Digest> {
+        None
     }
 
     /// Returns how many cores the process may run on, which can be more than the node's threads.

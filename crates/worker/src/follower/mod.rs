@@ -67,8 +67,8 @@ struct State {
     /// Why this node cannot lead, if an operator must act. Clients get this error while there is no
     /// leader.
     obstacle: Option<Error>,
-    /// Whether etcd has been seen to hold no records of another format. Until then this node writes
-    /// nothing to it, and joins no leader.
+    /// Whether etcd has been seen to hold no records of another format or owner. Until then this node
+    /// writes nothing to it, and joins no leader.
     has_checked_format: bool,
     /// How many requests this process has been given for a leader of its own.
     requests_for_own_leader: u64,
@@ -268,6 +268,7 @@ impl Follower {
     async fn find_or_become_leader(&self) -> Result<Option<(Peer, Revision)>> {
         if !self.state().has_checked_format {
             self.records.check_format().await?;
+            self.records.check_owner().await?;
             self.state().has_checked_format = true;
         }
         let is_leading = self.driver.is_leading();
@@ -282,6 +283,8 @@ impl Follower {
                 return Ok(found);
             }
         }
+        // etcd may have been emptied since the first check.
+        self.records.check_owner().await?;
         self.records.check_alarm().await?;
         if self.driver.is_abstaining() || !self.driver.may_found_cluster().await? {
             return Ok(None);

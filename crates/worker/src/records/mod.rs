@@ -12,6 +12,7 @@ mod contents;
 mod files;
 mod mend;
 mod migrate;
+mod owner;
 mod reader;
 mod recover;
 mod replicator;

@@ -39,6 +39,7 @@ impl RecordReplica {
         ask_leader: impl Future<Output = Result<T>>,
     ) -> Result<Recovery> {
         self.check_format().await?;
+        self.check_owner().await?;
         let alarm = match self.find_alarm().await? {
             None => self.raise_alarm_for_strangers(&options).await?,
             found => found,
