@@ -56,6 +56,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         data and the number of epochs, as in `rotamax train`.
     class_weight : "balanced" or dict, default=None
         As in scikit-learn, but without `exact`, "balanced" shifts the classes' scores instead.
+    weight_power : float, default=None
+        The power, from 0 to 1, to which `sample_weight` is raised. By default it is chosen on
+        held-out rows.
     block_width : int, default=None
         The number of classes in a class block. By default it follows from the data.
     text_column, category_column, number_column, vector_column : str or list of str, default=None
@@ -112,6 +115,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         epochs: int | None = None,
         step: float | None = None,
         class_weight: Literal["balanced"] | Mapping[Any, float] | None = None,
+        weight_power: float | None = None,
         block_width: int | None = None,
         text_column: str | Sequence[str] | None = None,
         category_column: str | Sequence[str] | None = None,
@@ -139,6 +143,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.epochs = epochs
         self.step = step
         self.class_weight = class_weight
+        self.weight_power = weight_power
         self.block_width = block_width
         self.text_column = text_column
         self.category_column = category_column
@@ -246,6 +251,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             "epochs": self.epochs,
             "step": self.step,
             "class_weight": class_weight,
+            "weight_power": self.weight_power,
             "block_width": self.block_width,
             "seed": _seed(self.random_state),
             "sample_weight": weights,

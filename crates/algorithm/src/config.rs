@@ -93,6 +93,9 @@ pub struct Config {
     pub class_weight: ClassWeight,
     /// Further factors on the weights of the classes that are named.
     pub label_weights: BTreeMap<String, f64>,
+    /// The power, from 0 to 1, to which the rows' sample weights are raised. By default it is chosen on held-out
+    /// rows from 1, 0.5 and 0. A weight of zero stays zero.
+    pub weight_power: Option<f64>,
     /// The number of classes in a class block, which is a power of two up to 32. By default it
     /// follows from the data.
     pub block_width: Option<u32>,
@@ -116,6 +119,7 @@ impl Default for Config {
             step: None,
             class_weight: ClassWeight::Uniform,
             label_weights: BTreeMap::new(),
+            weight_power: None,
             block_width: None,
             part_rows: None,
             parent: None,
@@ -202,6 +206,12 @@ impl Config {
         if let Some(step) = step {
             let holds = step > 0.0 && step <= 1000.0;
             check(holds, format!("step is {step}; it must be above 0 and at most 1000"))?;
+        }
+        if let Some(power) = self.weight_power {
+            let problem = format!("weight_power is {power}; it must be from 0 to 1");
+            check((0.0..=1.0).contains(&power), problem)?;
+            let problem = "weight_power cannot apply, because exact takes the weights as they are";
+            check(!self.exact || power == 1.0, problem.to_owned())?;
         }
         if let Some(width) = self.block_width {
             check(

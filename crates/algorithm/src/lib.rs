@@ -8,7 +8,8 @@
 //! A job goes like this:
 //!
 //! 1. A [`Sampler`] and [`ClassOrder`] put similar classes next to each other.
-//! 2. [`Schedule::new`] cuts that order into class blocks and settles every default.
+//! 2. [`Trials`] settle what must be measured. [`Schedule::new`] then cuts that order into class blocks, and
+//!    settles every other default.
 //! 3. In each epoch a [`LapRunner`] runs each lap, which gives the new class block and some mass.
 //!    A heavy lap is split into parts, which a [`Combiner`] joins.
 //! 4. [`Schedule::next_normalizers`] turns the summed mass into the next epoch's normalizers.
@@ -50,6 +51,7 @@ mod row_vector;
 mod schedule;
 mod shape;
 mod shrinkage;
+mod trial;
 pub mod varint;
 mod vector_basis;
 mod vector_facts;
@@ -92,6 +94,7 @@ pub use row_set_sketch::RowSetSketch;
 pub use row_vector::RowVector;
 pub use schedule::{LossSum, Schedule};
 pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};
+pub use trial::{DataTraits, Findings, TrialPlan, Trials};
 pub use vector_basis::VectorBasis;
 pub use weight_histogram::WeightHistogram;
 pub use weight_sketches::WeightSketches;

@@ -2,8 +2,8 @@
 
 use rotamax_base::Result;
 use rotamax_kernel::{
-    BlockClasses, ClassFactors, LANES, Lanes, UNUSED_LANE, VectorRule, VectorScratch, VectorScreen,
-    VectorTile, VectorWeights,
+    BlockClasses, ClassFactors, LANES, Lanes, UNUSED_LANE, VectorScratch, VectorScreen, VectorTile,
+    VectorWeights,
 };
 
 use crate::{
@@ -106,15 +106,12 @@ impl VectorRunner {
                     window_share: of_block.window_share,
                     window_start: first_draw,
                 },
-                rule: VectorRule {
-                    lift_of_light_rows: schedule.lift_of_light_rows(header, tiles),
-                    ..recipe.rule(step_share(
-                        schedule,
-                        header,
-                        column,
-                        [header.tiles_done as usize, tiles],
-                    ))
-                },
+                rule: recipe.rule(step_share(
+                    schedule,
+                    header,
+                    column,
+                    [header.tiles_done as usize, tiles],
+                )),
                 factors: &of_block.factors,
                 trains_held_out_rows: header.epoch > schedule.recipe.hold_out.epochs,
                 summing: schedule.summing(header.epoch),

@@ -146,7 +146,6 @@ impl VectorRecipe {
                 first_rule: VectorRule {
                     step: step as f32,
                     step_cap: (2.0 * step) as f32,
-                    lift_of_light_rows: 1.0,
                     decay: decay as f32,
                     intercept_share: INTERCEPT_SHARE as f32,
                     sample_below: SAMPLE_BELOW as f32,

@@ -95,7 +95,7 @@ impl Schedule {
         for (old, &old_weight) in changes.classes.iter().zip(&self.class_weights) {
             let Some(class) = old.child_class.map(|it| it as usize) else { continue };
             let (old_rows, new_rows) = (old.parent_rows as f64, stats.classes[class].rows as f64);
-            let of_weight = of_option(old_weight.into(), factors[class] / weights.unit);
+            let of_weight = of_option(old_weight.into(), weights.copies(factors[class]));
             let novelty = (old.differing_rows / (old_rows + new_rows).max(1.0))
                 .clamp(difference(old_rows, new_rows), 1.0)
                 .max(of_weight);

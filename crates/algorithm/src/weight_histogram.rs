@@ -1,6 +1,16 @@
 //! How many rows have each sample weight, and the weights that sum that up.
 
+use rotamax_kernel::{exp, ln};
 use serde::{Deserialize, Serialize};
+
+/// This share of the rows, the heaviest, are too few to decide how the others are learnt or judged.
+const ODD_SHARE: f64 = 1.0 / 256.0;
+
+/// A sample weight to a `power` from 0 to 1. A weight of zero stays zero.
+#[inline]
+pub(crate) fn to_power(weight: f64, power: f64) -> f64 {
+    if power == 1.0 || weight == 0.0 { weight } else { exp(power * ln(weight)) }
+}
 
 /// Positive weights in ascending order, each with the number of rows that have about that weight.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,42 +28,42 @@ impl WeightHistogram {
         self.0.is_empty()
     }
 
-    /// Of the rows that weigh at least `least`, the weight that this `share` do not exceed.
-    pub(crate) fn quantile(&self, share: f64, least: f64) -> Option<f64> {
-        let counts = &self.0[self.0.partition_point(|it| f64::from(it.0) < least)..];
-        let mut left = share * counts.iter().map(|it| it.1 as f64).sum::<f64>();
-        let found = counts.iter().find(|&&(_, rows)| {
+    pub(crate) fn to_power(&self, power: f64) -> Self {
+        Self::new(self.0.iter().map(|&(it, rows)| (to_power(it.into(), power) as f32, rows)))
+    }
+
+    /// The sum over the rows of this function of their weights.
+    pub(crate) fn sum(&self, of: impl Fn(f64) -> f64) -> f64 {
+        self.0.iter().map(|&(weight, rows)| of(weight.into()) * rows as f64).sum()
+    }
+
+    /// The variance of the weights, divided by the square of their mean.
+    pub(crate) fn relative_variance(&self) -> f64 {
+        let total = self.sum(|it| it);
+        self.sum(|it| it * it) * self.sum(|_| 1.0) / (total * total) - 1.0
+    }
+
+    /// The least weight, or zero if there is none.
+    pub(crate) fn lightest(&self) -> f64 {
+        self.0.first().map_or(0.0, |it| it.0.into())
+    }
+
+    /// The weight that only the [`ODD_SHARE`] of the rows exceed.
+    pub(crate) fn heaviest_usual(&self) -> Option<f64> {
+        let mut left = (1.0 - ODD_SHARE) * self.sum(|_| 1.0);
+        let found = self.0.iter().find(|&&(_, rows)| {
             left -= rows as f64;
             left <= 0.0
         });
         found.map(|it| it.0.into())
     }
 
-    /// The variance of the weights, divided by the square of their mean.
-    pub(crate) fn relative_variance(&self) -> f64 {
-        let sum =
-            |of: fn(f64) -> f64| self.0.iter().map(|it| of(it.0.into()) * it.1 as f64).sum::<f64>();
-        sum(|it| it * it) * sum(|_| 1.0) / (sum(|it| it) * sum(|it| it)) - 1.0
-    }
-
-    /// Goes down from `weight`, and returns the last before one that is under this `ratio` of it.
-    pub(crate) fn above_gap(&self, weight: f64, ratio: f64) -> f64 {
-        let descending = self.0.iter().rev().map(|it| f64::from(it.0));
-        descending
-            .fold(weight, |last, next| if next < ratio * last { last } else { last.min(next) })
-    }
-
-    /// The mean weight of a row that is drawn by its weight, if the heaviest `odd_share` of the rows weigh
-    /// only as much as the next. Neither those rows change it much, nor any number of very light ones.
-    pub(crate) fn typical(&self, odd_share: f64) -> Option<f64> {
-        let most = self.quantile(1.0 - odd_share, 0.0)?;
-        let (mut sum, mut squares) = (0.0, 0.0);
-        for &(weight, rows) in &self.0 {
-            let share = (f64::from(weight) / most).min(1.0);
-            sum += rows as f64 * share;
-            squares += rows as f64 * share * share;
-        }
-        Some(most * (squares / sum))
+    /// The mean weight of a row that is drawn by its weight, if none is over [`Self::heaviest_usual`].
+    /// Neither a few heavy rows change it much, nor any number of very light ones.
+    pub(crate) fn typical(&self) -> Option<f64> {
+        let most = self.heaviest_usual()?;
+        let share = |weight: f64| (weight / most).min(1.0);
+        Some(most * (self.sum(|it| share(it) * share(it)) / self.sum(share)))
     }
 }
 
@@ -63,8 +73,8 @@ mod tests {
 
     #[test]
     fn neither_many_light_rows_nor_a_few_heavy_ones_change_the_typical_weight() {
-        let weights = WeightHistogram::new([(1e9, 10), (0.0, 500), (1e-6, 700), (3.0, 290)]);
-        assert!((weights.typical(0.1).unwrap() - 3.0).abs() < 1e-4);
-        assert_eq!(weights.quantile(0.1, 0.01), Some(3.0));
+        let weights = WeightHistogram::new([(1e9, 3), (0.0, 500), (1e-6, 950), (3.0, 50)]);
+        assert!((weights.typical().unwrap() - 3.0).abs() < 1e-4);
+        assert_eq!(weights.to_power(0.0).sum(|it| it), 1003.0);
     }
 }

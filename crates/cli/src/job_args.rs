@@ -41,6 +41,10 @@ pub struct JobArgs {
     /// Multiply one class's weight. In the file, these are the table `label_weights`
     #[arg(long, value_name = "LABEL=WEIGHT", value_parser = label_weight)]
     label_weight: Vec<(String, f64)>,
+    /// Raise the rows' sample weights to this power, from 0 to 1 [default: whichever of 1, 0.5 and 0
+    /// does best on held-out rows]
+    #[arg(long, value_name = "P", allow_negative_numbers = true)]
+    weight_power: Option<f64>,
     /// The number of classes in a class block, which is a power of two up to 32 [default: chosen
     /// from the data]
     #[arg(long, value_name = "N")]
@@ -79,6 +83,7 @@ impl JobArgs {
             c: self.c.or(file.c),
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
+            weight_power: self.weight_power.or(file.weight_power),
             block_width: self.block_width.or(file.block_width),
             part_rows: self.part_rows.or(file.part_rows),
             ..file

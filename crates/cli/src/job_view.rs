@@ -128,6 +128,7 @@ impl fmt::Display for Status<'_> {
         if let Some(flags) = &job.chosen_features {
             writeln!(f, "features     {flags} (chosen from the data)")?;
         }
+        write!(f, "{}", job.findings)?;
         for warning in &job.warnings {
             writeln!(f, "warning      {warning}")?;
         }

@@ -60,10 +60,6 @@ const PLAIN_MASSES: Range<f32> = 1e-12..1e12;
 /// The intercept of a lane that has no class. Its `exp` is zero, so the lane has no mass.
 pub const UNUSED_LANE: f32 = -1e30;
 
-pub(crate) fn no_lift() -> f32 {
-    1.0
-}
-
 /// How rows change the weights. Most of it is the same for all of a job's tiles.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UpdateRule {
@@ -71,9 +67,6 @@ pub struct UpdateRule {
     pub intercept_share: f32,
     /// The step of a row of weight 1 is at most this divided by the row's `‖x‖²`.
     pub step_cap: f32,
-    /// A weight under 1 is multiplied by this, but only up to 1. It changes from tile to tile.
-    #[serde(skip, default = "no_lift")]
-    pub lift_of_light_rows: f32,
     /// The threshold `τ` below which updates are sampled, for rows whose true class is in another
     /// block.
     pub sample_other_rows_below: f32,
@@ -362,8 +355,7 @@ impl Tile<'_> {
                 work.other_nonzeros += u64::from(is_other) * rows.nonzeros(row).len() as u64;
             }
             work.other_rows += u64::from(is_other);
-            let weight = target.lifted_weight(self.rule.lift_of_light_rows);
-            let passes = largest * boost * weight > draw * self.rule.sample_other_rows_below;
+            let passes = largest * boost * target.weight > draw * self.rule.sample_other_rows_below;
             needed |=
                 u32::from(passes & self.learns_from(target) | !is_other | is_out_of_range) << place;
         }
@@ -461,7 +453,7 @@ impl Tile<'_> {
         let rule = self.rule;
         let sample_below =
             if is_own { rule.sample_own_rows_below } else { rule.sample_other_rows_below };
-        let weight = target.lifted_weight(rule.lift_of_light_rows);
+        let weight = target.weight;
         let size = largest * weight;
         if size > draw * sample_below && self.learns_from(target) {
             let step = (rule.step_cap / head.squared_norm()).min(self.step * weight.min(1.0));

@@ -88,6 +88,7 @@ pub fn data(shape: Shape) -> DataRecord {
         stats: object,
         order: object,
         scaled_columns: 0,
+        traits: Default::default(),
         block_sizes: Vec::new(),
         example_blocks: vec![object; shape.example_blocks as usize],
     }

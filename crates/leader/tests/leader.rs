@@ -79,6 +79,7 @@ fn records(committed_epoch: u32, shards: u32) -> BTreeMap<Key, Vec<u8>> {
         stats: object,
         order: object,
         scaled_columns: 0,
+        traits: Default::default(),
         example_blocks,
     };
     let shards: Vec<NormalizerShard> =
@@ -162,6 +163,7 @@ fn read_schedule(task: &Task) -> Option<Outcome> {
     matches!(*ingest.step, IngestStep::ReadSchedule(_)).then(|| {
         Ingest::wrap(ReadSchedule::wrap(Scheduled {
             epochs: 10,
+            findings: Default::default(),
             header: None,
             schedule: object(),
             layout,
@@ -288,6 +290,7 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     let layout = Layout::estimate(&submission(1).config, shape).into();
     let scheduled = ReadSchedule::wrap(Scheduled {
         epochs: 10,
+        findings: Default::default(),
         header: None,
         schedule: object(),
         layout,
@@ -316,6 +319,7 @@ fn nodes_taken_beside(other: Shape) -> usize {
     let layout = Layout::estimate(&submission.config, shape).into();
     let output = Ingest::wrap(ReadSchedule::wrap(Scheduled {
         epochs: 10,
+        findings: Default::default(),
         header: None,
         schedule: object(),
         layout,

@@ -189,7 +189,7 @@ fn check_against_data(
     let parent =
         parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
     let parent = parent.as_ref();
-    let (schedule, inherited) = make_schedule(&provenance.config, &data, parent)?;
+    let (schedule, inherited, _) = make_schedule(&provenance.config, (&data, &budget), parent)?;
     let schedule = Arc::new(schedule);
     check_catalogue(&folder, &data, &inherited)?;
     check_schedule(manifest, &stored_schedule, &schedule)?;

@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use rotamax_algorithm::{Config, Kernel, Schedule, reference};
+use rotamax_algorithm::{Config, Findings, Kernel, Schedule, reference};
 use rotamax_base::{Result, guard};
 use rotamax_features::Catalogue;
 use rotamax_ingest::{Bounds, Dataset, IngestOptions, ingest, ingest_rows};
@@ -95,12 +95,13 @@ pub fn train(
         let started = Instant::now();
         let (mut data, parent) =
             source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
+        let ingest_seconds = started.elapsed().as_secs_f64();
+        let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
+        let (schedule, columns, findings) =
+            make_schedule(&config, (&data, &budget), parent.as_ref())?;
         // Training reads only the indexed form of a block, so unless other jobs share the data, the
         // stored form can go.
         Arc::get_mut(&mut data).into_iter().for_each(Dataset::give_each_block_once);
-        let ingest_seconds = started.elapsed().as_secs_f64();
-        let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
-        let (schedule, columns) = make_schedule(&config, &data, parent.as_ref())?;
         let config = Config { epochs: Some(schedule.learning_epochs()), ..config.clone() };
         let schedule = Arc::new(schedule);
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
@@ -119,6 +120,7 @@ pub fn train(
             schedule: &schedule,
             data: &data,
             parent: parent.as_ref(),
+            findings,
             kernel,
             budget,
             progress,
@@ -174,7 +176,7 @@ impl Rehearsal {
 
     /// Fails as [`train`] would, if this job does not fit.
     pub fn check(&self, config: &Config) -> Result<()> {
-        let (schedule, _) = make_schedule(config, &self.data, None)?;
+        let (schedule, ..) = make_schedule(config, (&self.data, &self.budget), None)?;
         self.budget.plan(&self.data, &schedule, ParentMemory::default(), 0).map(drop)
     }
 }
@@ -192,6 +194,7 @@ struct Job<'a> {
     schedule: &'a Arc<Schedule>,
     data: &'a Dataset,
     parent: Option<&'a Parent>,
+    findings: Findings,
     kernel: Kernel,
     budget: Budget,
     progress: Progress<'a>,
@@ -275,6 +278,7 @@ impl Job<'_> {
             warnings: self.data.report().warnings.clone(),
             dialect: self.data.report().dialect.clone(),
             chosen_features: self.data.report().chosen_features.clone(),
+            findings: self.findings,
             bad_rows: self.data.report().bad_rows.clone(),
             epochs,
         }

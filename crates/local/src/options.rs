@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_algorithm::{Kernel, Layout};
+use rotamax_algorithm::{Findings, Kernel, Layout};
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_ingest::{Bounds, Step};
 use rotamax_model::{Metrics, ModelWriter};
@@ -166,6 +166,8 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// If features of text were chosen from the data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
+    /// What the job has chosen on held-out rows.
+    pub findings: Findings,
     /// The dialects in which the files were read, unless the rows were a matrix.
     pub dialect: Option<String>,
     /// The rows that could not be read.

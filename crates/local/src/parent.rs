@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use rotamax_algorithm::{ClassBlock, Config, DataStats, InheritedColumns, Novelty, Schedule};
+use rotamax_algorithm::{
+    ClassBlock, Config, DataStats, DataTraits, Findings, InheritedColumns, Novelty, Schedule,
+    TrialPlan, Trials,
+};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::FeatureMatcher;
 use rotamax_ingest::Dataset;
@@ -136,15 +139,21 @@ impl Parent {
     }
 }
 
-/// Makes the schedule of a job on this data, with a warm start from `parent` if there is one. It also
-/// returns the columns that the job inherits.
+/// Runs the trials of a job on this data, and makes its schedule, with a warm start from `parent` if there is
+/// one. It also returns the columns that the job inherits.
 pub(crate) fn make_schedule(
     config: &Config,
-    data: &Dataset,
+    (data, budget): (&Dataset, &Budget),
     parent: Option<&Parent>,
-) -> Result<(Schedule, InheritedColumns)> {
+) -> Result<(Schedule, InheritedColumns, Findings)> {
     let stats = data.catalogue().stats();
     Schedule::check(config, stats)?;
+    let plan = TrialPlan::new(config, stats.shape, DataTraits::of(stats));
+    let parent_bytes = parent.map_or(0, |it| it.memory().held_bytes);
+    budget.spare_beside(Some(data), parent_bytes + plan.memory_bytes())?;
+    let sample = (0..plan.example_blocks()).map(|it| data.block(it)).collect::<Result<Vec<_>>>();
+    let trials = Trials::run(config, (stats, data.class_order()), &sample?)?;
+    let config = &trials.config;
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
     let novelty = parent.map_or(Ok(Novelty::ALL), |it| it.novelty(config, stats))?;
@@ -153,7 +162,7 @@ pub(crate) fn make_schedule(
     let parent = parent.filter(|_| config.has_limits());
     let inherited = parent.map(|it| it.inheritance.columns(&schedule, stats)).unwrap_or_default();
     schedule.inherit_columns(&inherited, stats);
-    Ok((schedule, inherited))
+    Ok((schedule, inherited, trials.findings))
 }
 
 /// Makes a class block of epoch 0, with the parent's weights if it has them.

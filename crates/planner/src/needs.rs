@@ -65,7 +65,9 @@ impl Needs {
         let layout = Layout::worst_case(config, shape, measured.scaled_columns, &[]);
         let name_bytes = ingest::name_bytes(shape, measured);
         Self {
-            steps: StepMemory::new(&layout, measured).with_numbering(shape, name_bytes),
+            steps: StepMemory::new(&layout, measured)
+                .with_numbering(shape, name_bytes)
+                .with_trials(config, shape, measured),
             footprint: Footprint::estimated(Arc::new(layout)),
             epochs: config.with_epochs_for(shape).last_epoch(),
             replicas: 2,

@@ -4,7 +4,7 @@
 //! Admission and the leader get these sizes from the same place. So a step is never given less than
 //! it needs, and a job is never admitted unless some node can run each of its steps.
 
-use rotamax_algorithm::{ClassOrder, Layout, Shape};
+use rotamax_algorithm::{ClassOrder, Config, Layout, Shape, TrialPlan};
 use rotamax_base::{ByteSize, Result};
 use rotamax_features::{CatalogueHeader, FeatureMatcher, Pages, ReadingNeeds};
 use rotamax_model::{Inheritance, TableSize};
@@ -51,6 +51,8 @@ pub struct StepMemory {
     pub shuffling_bytes: [u64; 3],
     /// The memory to make the schedule.
     pub scheduling_bytes: u64,
+    /// The memory to run the trials with which that step begins.
+    pub trial_bytes: u64,
     /// The memory to make a warm start's first class blocks from its parent's.
     pub inheriting_bytes: u64,
     /// The memory to score the finished model on the held-out rows.
@@ -74,6 +76,14 @@ impl StepMemory {
     #[must_use]
     pub fn with_numbering(self, shape: Shape, name_bytes: u64) -> Self {
         Self { numbering_bytes: ingest::numbering_bytes(shape, name_bytes), ..self }
+    }
+
+    /// Adds the trials of a job with these options, if it has any.
+    #[must_use]
+    pub fn with_trials(self, config: &Config, shape: Shape, measured: Measured) -> Self {
+        let bytes = TrialPlan::new(config, shape, measured.traits).memory_bytes();
+        // The step has the statistics and the order meanwhile.
+        Self { trial_bytes: if bytes > 0 { bytes + self.scheduling_bytes } else { 0 }, ..self }
     }
 
     /// Adds the header that a job makes if its model remembers other columns than its stored data does.
@@ -182,6 +192,7 @@ impl StepMemory {
             ("assembling an example block or a page of its features", assembling_bytes),
             ("grouping its classes", ordering_bytes),
             ("making its schedule", self.scheduling_bytes),
+            ("trying its settings on a sample", self.trial_bytes),
             ("reading its parent model", self.inheriting_bytes),
             ("scoring its --validation rows", self.validating_bytes),
         ];

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{
-    ClassBlock, ClassOrder, Config, DataStats, EpochEnd, ExampleBlock, Kernel, Layout, Novelty,
-    Sampler, Schedule, reference,
+    ClassBlock, ClassOrder, Config, DataStats, DataTraits, EpochEnd, ExampleBlock, Kernel, Layout,
+    Novelty, Sampler, Schedule, TrialPlan, Trials, reference,
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
@@ -47,6 +47,8 @@ pub enum Values {
     Table,
     /// A CSV table with that title and two vectors, of which one is often missing.
     Vectors,
+    /// A CSV table of a category and two numbers, whose rows have uneven weights. Its jobs have trials.
+    Weighted,
 }
 
 impl Values {
@@ -66,6 +68,7 @@ impl Values {
             Self::Text | Self::Pairs => "text",
             Self::Table => "table",
             Self::Vectors => "vectors",
+            Self::Weighted => "weighted",
         }
     }
 
@@ -75,6 +78,7 @@ impl Values {
             Self::Text | Self::Pairs => ("tsv", ""),
             Self::Table => ("csv", "label,title,brand,price\n"),
             Self::Vectors => ("csv", "label,title,photo,rare\n"),
+            Self::Weighted => ("csv", "label,brand,price,size,weight\n"),
             _ => ("svm", ""),
         }
     }
@@ -95,6 +99,12 @@ impl Values {
                 vector_columns: vec!["photo".into(), "rare".into()],
                 ..Default::default()
             },
+            Self::Weighted => ReadOptions {
+                category_columns: vec!["brand".into()],
+                number_columns: vec!["price".into(), "size".into()],
+                weight_column: Some("weight".into()),
+                ..Default::default()
+            },
             _ => ReadOptions::default(),
         }
     }
@@ -105,7 +115,12 @@ impl Values {
         let count = (1 + (bits >> (32 + 2 * feature) & 3)) as f32;
         let sparse = (is_typical || bits >> (2 * feature) & 3 == 0).then_some(count);
         match self {
-            Self::Counts | Self::Text | Self::Pairs | Self::Table | Self::Vectors => sparse,
+            Self::Counts
+            | Self::Text
+            | Self::Pairs
+            | Self::Table
+            | Self::Vectors
+            | Self::Weighted => sparse,
             Self::Signed => sparse.map(|count| count - 2.5),
             Self::Dense => (feature < 4).then_some(7.5 + count + f32::from(is_typical)),
             Self::OutOfScale => sparse.map(|it| if feature == 0 { 1000.0 * it } else { it }),
@@ -256,12 +271,16 @@ impl JobPlan {
             parent.blocks.iter().map(describe)
         });
         let parent_blocks = Vec::from_iter(parent_blocks);
+        let traits = DataTraits::of(&stats);
+        let sampled = TrialPlan::new(&config, stats.shape, traits).example_blocks() as usize;
+        let sample = Vec::from_iter(stored[..sampled].iter().cloned().map(Arc::new));
+        let trials = Trials::run(&config, (&stats, &order), &sample)?;
         let novelty = parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| {
             let model = (&parent.schedule_bytes[..], parent.epochs());
-            Schedule::novelty((&config, &stats), inheritance.row_changes(), model)
+            Schedule::novelty((&trials.config, &stats), inheritance.row_changes(), model)
         })?;
         let mut schedule =
-            Schedule::with_novelty(&config, &stats, &order, &parent_blocks, &novelty)?;
+            Schedule::with_novelty(&trials.config, &stats, &order, &parent_blocks, &novelty)?;
         let limited_by = parent.as_ref().filter(|_| config.has_limits());
         let columns = limited_by.map(|(_, it)| it.columns(&schedule, &stats)).unwrap_or_default();
         schedule.inherit_columns(&columns, &stats);
@@ -291,6 +310,7 @@ impl JobPlan {
         let scaled_columns = stats.columns.len() as u32;
         let measured = Measured {
             scaled_columns,
+            traits,
             has_short_values: catalogue.header().has_short_values(),
             ..measure(&parts, catalogue.options())?
         }
@@ -300,6 +320,8 @@ impl JobPlan {
             Layout::worst_case(&config, layout.shape, measured.scaled_columns, &parent_bytes);
         let model = last.blocks.iter().map(|block| Object::of(block.as_bytes()));
         let model = model.chain(catalogue_parts).chain([Object::of(&schedule.to_bytes())]);
+        let steps =
+            StepMemory::new(&admitted, measured).with_trials(&config, layout.shape, measured);
         let (name, defaults) = (Some(name), NewJob::new(self.user, config));
         Ok(TinyJob {
             submission: NewJob {
@@ -319,7 +341,7 @@ impl JobPlan {
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
             example_blocks: stored.iter().map(|block| Digest::of(block.as_bytes())).collect(),
             needs: Needs {
-                steps: StepMemory::new(&admitted, measured),
+                steps,
                 max_model_bytes: self.max_model_bytes,
                 warm_start: parent.is_some(),
                 parent_header_bytes: parent.as_ref().map_or(0, |(parent, _)| parent.header_bytes),
@@ -386,6 +408,12 @@ impl JobPlan {
                 let rare =
                     if row.is_multiple_of(3) { format!("[{}]", bits >> 60) } else { String::new() };
                 format!("{class},{},\"{photo:?}\",{rare}\n", text())
+            }
+            Values::Weighted => {
+                // Only the difference of the two numbers tells the class.
+                let (size, weight) = (bits >> 57, [0.0, 0.01, 0.01, 1.0][bits as usize % 4]);
+                let price = size + 2 * u64::from(class);
+                format!("{class},b{},{price},{size},{weight}\n", (bits >> 24) % 5)
             }
             _ => {
                 let own = row * self.own_features..(row + 1) * self.own_features;

@@ -65,6 +65,13 @@ fn jobs_of_raw_text_keep_every_promise() {
 }
 
 #[test]
+fn jobs_with_trials_keep_every_promise() {
+    let total = clean_sweep(300, Scenario { data: Some(Data::Weighted), ..Scenario::default() });
+    let finished = "seeds that finished a job of: weighted rows, the default recipe";
+    assert!(total.counts.get(finished) >= Some(&100), "{total}");
+}
+
+#[test]
 fn a_scenario_can_fix_the_rows_the_recipe_and_split_laps() {
     let kinds = [
         (Data::Signed, "signed"),

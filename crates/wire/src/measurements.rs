@@ -62,6 +62,9 @@ pub struct Measured {
     pub terms_per_kib: Option<u64>,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
+    /// What decides which trials a job on the data has.
+    #[serde(default)]
+    pub traits: rotamax_algorithm::DataTraits,
     /// The part of `parsed_bytes` that is for summaries.
     #[serde(default)]
     pub summary_bytes: u64,

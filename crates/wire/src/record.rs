@@ -376,6 +376,9 @@ pub struct Progress {
     /// See [`rotamax_ingest::ReadReport::chosen_features`].
     #[serde(default)]
     pub chosen_features: Option<String>,
+    /// What the job has chosen on held-out rows, once it has its schedule.
+    #[serde(default)]
+    pub findings: rotamax_algorithm::Findings,
     /// See [`rotamax_ingest::ReadReport::dialect`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dialect: Option<String>,
@@ -488,6 +491,9 @@ pub struct DataRecord {
     pub shape: Shape,
     /// How many columns are rescaled.
     pub scaled_columns: u32,
+    /// What decides which trials a job on the data has.
+    #[serde(default)]
+    pub traits: rotamax_algorithm::DataTraits,
     /// The parts of the catalogue, which are read end to end.
     pub catalogue: Vec<Object>,
     /// The catalogue's part of the fingerprint of the models that are trained on this data,
@@ -515,6 +521,11 @@ impl DataRecord {
     /// Whether an earlier release stored it. This one may make other data of the same files.
     pub fn is_of_earlier_release(&self) -> bool {
         self.recipe != rotamax_algorithm::RECIPE
+    }
+
+    /// How many of its example blocks, from the first, a job with these options needs to make its schedule.
+    pub fn sampled_blocks(&self, config: &rotamax_algorithm::Config) -> usize {
+        rotamax_algorithm::TrialPlan::new(config, self.shape, self.traits).example_blocks() as usize
     }
 
     /// Every object that the data set consists of.

@@ -258,6 +258,8 @@ pub struct NumberedData {
     pub shape: Shape,
     /// How many columns are rescaled. Each adds a few bytes to every class block.
     pub scaled_columns: u32,
+    /// What decides which trials a job on the data has.
+    pub traits: rotamax_algorithm::DataTraits,
     /// The memory that ordering the classes will take.
     pub order: OrderNeeds,
     /// See [`rotamax_ingest::Numbered::most_page_bytes`].
@@ -436,6 +438,8 @@ pub struct Scheduled {
     pub parent_blocks: Vec<u32>,
     /// The header that [`MakeSchedule`] has saved for the job's models, if they need their own.
     pub header: Option<Box<ModelHeader>>,
+    /// What the trials of [`MakeSchedule`] have found.
+    pub findings: rotamax_algorithm::Findings,
 }
 
 /// The header of the catalogue of a warm start that has `same_indices`, or something from its parent,

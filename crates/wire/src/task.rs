@@ -132,6 +132,9 @@ pub struct MakeSchedule {
     pub stats: Located,
     /// The order of the data set's classes.
     pub order: Located,
+    /// The example blocks on which the job's trials are run. See [`rotamax_algorithm::TrialPlan`].
+    #[serde(with = "crate::located_list")]
+    pub sample: Vec<Located>,
     /// For a warm start, the model to start from.
     pub parent: Option<ParentModel>,
     /// All the class blocks of that model, in order.

@@ -96,6 +96,8 @@ pub struct JobView {
     pub warnings: Vec<String>,
     /// If features of text were chosen from its data, the flags that would give the same ones.
     pub chosen_features: Option<String>,
+    /// What the job has chosen on held-out rows, once it has its schedule.
+    pub findings: rotamax_algorithm::Findings,
     /// The dialects in which its files were read, once it has been admitted.
     pub dialect: Option<String>,
     /// How many rows of its data could not be read, and were skipped.

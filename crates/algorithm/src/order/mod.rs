@@ -141,6 +141,13 @@ impl ClassOrder {
         &self.classes
     }
 
+    /// The same order, for a part of the rows that has this many `nonzeros`.
+    pub(crate) fn for_nonzeros(&self, nonzeros: u64) -> Self {
+        let all = self.nonzeros.iter().map(|&it| u128::from(it)).sum::<u128>().max(1);
+        let part_of = |&count: &u64| (u128::from(count) * u128::from(nonzeros) / all) as u64;
+        Self { nonzeros: self.nonzeros.iter().map(part_of).collect(), ..self.clone() }
+    }
+
     pub(crate) fn nonzeros_of(&self, class: u32) -> u64 {
         self.nonzeros[class as usize]
     }

@@ -19,7 +19,7 @@ use self::{
 };
 pub(crate) use self::{
     class_rule::{ClassRule, FEWEST_ROWS_TO_SPARE_ONE},
-    row_weights::RowWeights,
+    row_weights::{RowWeights, class_totals},
     step::{Steps, WarmSteps, copies_in_a_part},
 };
 use crate::{
@@ -167,7 +167,6 @@ impl Recipe {
                 intercept_share: (intercept_share * norm * (scale * boost) * (scale * boost))
                     .min(1e30) as f32,
                 step_cap: (STEP_CAP * step) as f32,
-                lift_of_light_rows: 1.0,
                 sample_other_rows_below: SAMPLE_BELOW,
                 sample_own_rows_below: 0.0,
                 least_first_change: 0.0,

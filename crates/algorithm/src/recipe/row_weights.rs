@@ -3,7 +3,7 @@
 use rotamax_kernel::{exp, ln};
 
 use super::class_rule::rows_per_class;
-use crate::{Config, DataStats, Shape};
+use crate::{ClassStats, Config, DataStats, Shape, weight_histogram::to_power};
 
 /// See [`RowWeights::damping`]. Both were fitted to the runs in `journal/row-weights.md`.
 const DAMPING_PER_VARIANCE: f64 = 10.0;
@@ -13,21 +13,11 @@ const CURVATURE_OF_A_ROW: f64 = 0.025;
 /// this. `journal/bugs/heavy-row-starves-the-others.md` has the measurements.
 const STEPS_TO_SPARE_PER_ROW: f64 = 0.2;
 
-/// A model with up to this many rows for each weight can fit them all, so heavy classes add little noise to it.
-const ROWS_THAT_A_WEIGHT_FITS: f64 = 0.2;
-
-/// This share of the rows may be lighter than what counts as the light weight.
-const LIGHT_SHARE: f64 = 0.1;
-
-/// Heavy rows can teach a model by themselves if their share of the rows is the first of these, or the second
-/// divided by the root of the rows that each of its weights learns from.
-/// `journal/bugs/light-rows-spoil-the-others.md` has the measurements for this and the next.
-const SUFFICIENT_SHARES: [f64; 2] = [1.0 / 3.0, 0.1];
-
-/// Rows that are this much lighter than the next heavier ones count as switched off, and so do not decide the lift.
+/// Classes whose rows are this much lighter than typical ones count as switched off.
 const SWITCHED_OFF: f64 = 1.0 / 4096.0;
 
-/// Statistics of the rows' weights. A row's weight is its sample weight times its class's weight.
+/// Statistics of the rows' weights. A row's weight is its sample weight to the [`Config::weight_power`], times
+/// its class's weight. They are rescaled so that the power leaves their sum, and so the meaning of `C`, as it is.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RowWeights {
     /// The mean weight.
@@ -36,8 +26,10 @@ pub(crate) struct RowWeights {
     /// of the weights do not matter. Unlike the mean, it is not raised by some heavy rows, which would
     /// leave all the others too small a step, nor lowered by nearly weightless ones.
     pub unit: f64,
-    /// The logarithm of the first [`crate::Schedule::lift_of_light_rows`], which makes a light row one copy.
-    pub log_lift: f64,
+    /// The factor that rescales the sample weights after the power.
+    rescaling: f64,
+    /// The sample weight that is learnt as one copy, unless none is positive.
+    one_copy: Option<f64>,
     /// The unit of the classes' factors, or `None` if the recipe is exact, and goes by the mean.
     unit_of_factors: Option<f64>,
     /// The variance of the weights between classes, divided by the square of their mean.
@@ -58,10 +50,23 @@ impl RowWeights {
         let lightest = factors.iter().copied().filter(|&it| it > 0.0).fold(f64::MAX, f64::min);
         let unit_of_factors = (!config.exact).then_some(lightest.max(1.0));
         let relative_variance = squares.sum::<f64>() / all_rows;
-        let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features.max(1));
-        let lifted = light_and_one_copy(stats, rows_per_weight).filter(|_| !config.exact);
-        let log_lift = lifted.map_or(0.0, |[light, one_copy]| ln((one_copy / light).min(1e30)));
-        let weights = Self { mean, unit_of_factors, unit: mean, log_lift, relative_variance };
+        let power = config.weight_power.unwrap_or(1.0);
+        let (given, of_classes) = (stats.sample_weights(), class_totals(config, stats));
+        let of_rows = given.to_power(power);
+        let rescaling = given.sum(|it| it) / of_rows.sum(|it| it);
+        let by_class = share_by_class(stats, &of_classes, of_rows.relative_variance());
+        // No heavier row can teach a light class. So as far as the weights go by class, its rows are one copy.
+        let one_copy = of_rows.typical().map(|it| it * rescaling).map(|typical| {
+            // A class's rows include those of weight zero.
+            let with_weight = (of_rows.sum(|_| 1.0) / all_rows).min(1.0);
+            let means = of_classes.iter().zip(&stats.classes);
+            let means = means.map(|(sum, class)| sum / class.rows as f64 / with_weight);
+            let light = means.filter(|&it| it >= SWITCHED_OFF * typical).fold(typical, f64::min);
+            let light = light.max(of_rows.lightest() * rescaling);
+            typical * exp(by_class * ln(light / typical))
+        });
+        let weights =
+            Self { mean, unit: mean, rescaling, one_copy, unit_of_factors, relative_variance };
         Self {
             unit: weights.unit_for(stats, rows_per_class(stats.shape), stats.shape.features),
             ..weights
@@ -74,13 +79,16 @@ impl RowWeights {
     pub fn unit_for(self, stats: &DataStats, rows_per_class: f64, features: u32) -> f64 {
         let Some(unit_of_factors) = self.unit_of_factors else { return self.mean };
         let rows_per_weight = rows_per_class / f64::from(features.max(1));
-        let Some([_, one_copy]) = light_and_one_copy(stats, rows_per_weight) else {
-            return self.mean;
-        };
+        let Some(one_copy) = self.one_copy else { return self.mean };
         let to_mean = (STEPS_TO_SPARE_PER_ROW * rows_per_weight).max(1.0);
         // Light rows lower the mean, which must not give the others a larger step.
         let most = self.mean * (one_copy / stats.mean_sample_weight()).max(1.0);
         (unit_of_factors * one_copy * to_mean).min(most)
+    }
+
+    /// How many copies a row is learnt as, if its class has this `factor` and its sample weight is 1.
+    pub fn copies(self, factor: f64) -> f64 {
+        factor * self.rescaling / self.unit
     }
 
     /// Chooses [`super::Recipe::damping`], for a job whose first step times its number of epochs is
@@ -97,29 +105,23 @@ impl RowWeights {
     }
 }
 
-/// The share of the variance of the sample weights that the classes explain, beyond chance.
-fn share_by_class(stats: &DataStats) -> f64 {
-    let classes = || stats.classes.iter().filter(|class| class.weight > 0.0);
-    let rows: f64 = classes().map(|class| class.rows as f64).sum();
-    let total: f64 = classes().map(|class| class.weight).sum();
-    let squares: f64 = classes().map(|it| it.weight * it.weight / it.rows as f64).sum();
-    let between = squares * rows / (total * total) - 1.0;
-    let share = between / stats.sample_weights().relative_variance().max(1e-9);
-    let by_chance = (classes().count() as f64 - 1.0) / rows;
-    ((share - by_chance) / (1.0 - by_chance)).clamp(0.0, 1.0)
+/// The sum of each class's sample weights after the power, as far as their means show it.
+pub(crate) fn class_totals(config: &Config, stats: &DataStats) -> Vec<f64> {
+    let given = stats.classes.iter().map(|class| class.weight);
+    let Some(power) = config.weight_power.filter(|&it| it < 1.0) else { return given.collect() };
+    let of_class = |it: &ClassStats| it.rows as f64 * to_power(it.weight / it.rows as f64, power);
+    let rescaling = given.sum::<f64>() / stats.classes.iter().map(of_class).sum::<f64>();
+    stats.classes.iter().map(|class| of_class(class) * rescaling).collect()
 }
 
-/// The sample weight of the lightest rows that must be learnt, and the one that counts as one copy.
-///
-/// That is the weight of the rows which teach the most. But heavy classes would undo what light ones have
-/// learnt while they were lifted. So as far as the weights go by class, it is the light weight.
-fn light_and_one_copy(stats: &DataStats, rows_per_weight: f64) -> Option<[f64; 2]> {
-    let of_rows = stats.sample_weights();
-    let [always, by_rows] = SUFFICIENT_SHARES;
-    let typical = of_rows.typical(always.min(by_rows / rows_per_weight.sqrt()))?;
-    let light =
-        of_rows.quantile(LIGHT_SHARE, of_rows.above_gap(typical, SWITCHED_OFF))?.min(typical);
-    let towards_light =
-        share_by_class(stats) * (ROWS_THAT_A_WEIGHT_FITS / rows_per_weight).min(1.0);
-    Some([light, typical * exp(towards_light * ln(light / typical))])
+/// The share of the sample weights' `relative_variance` that the classes' `totals` explain, beyond chance.
+fn share_by_class(stats: &DataStats, totals: &[f64], relative_variance: f64) -> f64 {
+    let classes = stats.classes.iter().map(|class| class.rows as f64).zip(totals);
+    let classes = classes.filter(|&(_, &total)| total > 0.0);
+    let rows: f64 = classes.clone().map(|(rows, _)| rows).sum();
+    let total: f64 = totals.iter().sum();
+    let squares: f64 = classes.clone().map(|(rows, total)| total * total / rows).sum();
+    let share = (squares * rows / (total * total) - 1.0) / relative_variance.max(1e-9);
+    let by_chance = (classes.count() as f64 - 1.0) / rows;
+    ((share - by_chance) / (1.0 - by_chance)).clamp(0.0, 1.0)
 }

@@ -4,7 +4,7 @@ use rotamax_base::{Error, Result};
 use rotamax_kernel::{Examples, ExamplesBuilder, MAX_ROWS, Target};
 
 use super::{Schedule, held_out::HeldOutRows};
-use crate::{ExampleBlock, Limit, Row, vector_rows};
+use crate::{ExampleBlock, Limit, Row, vector_rows, weight_histogram::to_power};
 
 impl Schedule {
     /// Turns the example block with this number into the form that tiles read.
@@ -36,7 +36,8 @@ impl Schedule {
         let mut held_out = HeldOutRows::new(self, index, block);
         for (number, row) in block.iter().enumerate() {
             let class = row.class as usize;
-            let weight = row.weight * self.class_weights.get(class).ok_or_else(foreign)?;
+            let weight = to_power(row.weight.into(), self.weight_power) as f32
+                * self.class_weights.get(class).ok_or_else(foreign)?;
             if !is_matrix {
                 read(row, &mut features, &mut values);
             }

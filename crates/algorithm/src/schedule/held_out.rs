@@ -118,6 +118,14 @@ impl<'a> HeldOutRows<'a> {
     }
 }
 
+impl Schedule {
+    /// A random number for each row of the `block` with this `index`. Rows that are held out together share theirs.
+    pub(crate) fn draws(&self, index: u32, block: &ExampleBlock) -> Vec<u64> {
+        let rows = HeldOutRows::new(self, index, block);
+        (0..block.rows()).map(|number| rows.draw(number).0).collect()
+    }
+}
+
 /// Turns a random number into one from 0 to 1.
 fn as_share(draw: u64) -> f64 {
     draw as f64 / u64::MAX as f64

@@ -26,7 +26,7 @@ use crate::{
     columns::LEAST_TYPICAL_VALUE,
     hold_out::HoldOut,
     layout::{BlockContents, block_width},
-    recipe::{ClassRule, Recipe, RowWeights, Steps, WarmSteps},
+    recipe::{ClassRule, Recipe, RowWeights, Steps, WarmSteps, class_totals},
     shape::label_key,
     vector_facts::VectorFacts,
     vector_recipe::{self, VectorRecipe},
@@ -93,9 +93,12 @@ pub struct Schedule {
     /// How many copies a row is learnt as, on average, because of its weight.
     #[serde(skip)]
     mean_weight: f64,
-    /// See [`RowWeights::log_lift`].
+    /// Only recipe 10 used this. It is kept so that such a schedule can be written again as it was.
     #[serde(skip)]
     first_log_lift: f64,
+    /// See [`Config::weight_power`].
+    #[serde(skip)]
+    weight_power: f64,
     /// One for each vector column that is trained apart.
     #[serde(skip)]
     pub(crate) vector_facts: Vec<VectorFacts>,
@@ -204,7 +207,8 @@ impl Schedule {
             mean_copies: mean_copies(stats),
             recurrence: stats.copies.recurrence,
             mean_weight: weights.mean / weights.unit,
-            first_log_lift: weights.log_lift,
+            first_log_lift: 0.0,
+            weight_power: config.weight_power.unwrap_or(1.0),
             balancing: balancing(config, stats),
             warm_steps: steps.of_inherited_classes(novelty),
             averages_penalty: config.c.is_some()
@@ -219,7 +223,7 @@ impl Schedule {
             positions,
             class_weights: factors
                 .iter()
-                .map(|f| ((f / weights.unit) as f32).min(f32::MAX))
+                .map(|&it| (weights.copies(it) as f32).min(f32::MAX))
                 .collect(),
             priors,
             vector_lengths: stats.vectors.iter().map(|basis| basis.width() as u32).collect(),
@@ -489,10 +493,14 @@ fn balancing(config: &Config, stats: &DataStats) -> Vec<f32> {
     if config.exact || config.class_weight == ClassWeight::Uniform {
         return Vec::new();
     }
-    let classes = stats.classes.iter();
-    let even_share = classes.clone().map(|it| it.weight).sum::<f64>() / classes.len() as f64;
+    let totals = class_totals(config, stats);
+    let even_share = totals.iter().sum::<f64>() / totals.len() as f64;
     let extra_rows = BALANCING_EXTRA_ROWS * f64::from(stats.copies.repeats.max(1));
-    let weights = classes.map(|it| it.weight * (1.0 + extra_rows / it.rows.max(1) as f64));
+    let weights = stats
+        .classes
+        .iter()
+        .zip(totals)
+        .map(|(it, total)| total * (1.0 + extra_rows / it.rows.max(1) as f64));
     weights.map(|weight| if weight > 0.0 { ln(even_share / weight) as f32 } else { 0.0 }).collect()
 }
 
@@ -519,7 +527,8 @@ pub(crate) fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f
         })?;
         factors[class] *= weight;
     }
-    let totals = Vec::from_iter(classes.iter().zip(&factors).map(|(class, f)| class.weight * f));
+    let totals =
+        Vec::from_iter(class_totals(config, stats).iter().zip(&factors).map(|(sum, f)| sum * f));
     let total: f64 = totals.iter().sum();
     if !(total > 0.0 && total.is_finite()) {
         return Err(Error::bad_input("every row's weight is zero; some must be positive"));

@@ -1,18 +1,12 @@
 //! How the step size falls over a job. `journal/calibration.md` has the measurements behind its dips.
 
-use std::ops::Range;
-
 use rotamax_kernel::exp;
 
 use super::Schedule;
-use crate::{Shape, class_block::Header};
+use crate::Shape;
 
 /// A weight that learns from more rows than this loses its noise at a still smaller step.
 const ROWS_THAT_CALM_A_WEIGHT: f64 = 2.0;
-
-/// Light rows return to their true weights over this share of the job, which is before the calibration is
-/// measured. `journal/row-weights.md` has the measurements.
-const FALL_OF_LIFT: Range<f64> = 0.25..0.4;
 
 impl Schedule {
     /// The step size of tile number `tile` out of the `tiles` that a part of a lap has. It falls
@@ -50,18 +44,6 @@ impl Schedule {
         } else {
             left_in(epoch, done)
         }
-    }
-
-    /// The [`rotamax_kernel::UpdateRule::lift_of_light_rows`] of the next of the `tiles` of the block with this `header`.
-    ///
-    /// At first light rows are learnt as fully as typical ones. The true weights then decide wherever rows
-    /// disagree, and what only light rows teach remains.
-    pub(crate) fn lift_of_light_rows(&self, header: &Header, tiles: usize) -> f32 {
-        let of_epoch = (f64::from(header.tiles_done) + 0.5) / tiles as f64;
-        let epochs = f64::from(header.epoch) - f64::from(self.measuring_epochs + 1) + of_epoch;
-        let done = epochs / f64::from(self.learning_epochs());
-        let Range { start, end } = FALL_OF_LIFT;
-        exp(self.first_log_lift * ((end - done) / (end - start)).clamp(0.0, 1.0)) as f32
     }
 
     /// The factor on the step of the epochs that measure, in a part of a lap that has this many `tiles`.

@@ -28,6 +28,9 @@ impl Schedule {
                 )
             });
         }
+        if self.recipe_number >= 11 {
+            front = front.and_then(|bytes| postcard::to_extend(&self.weight_power, bytes));
+        }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
         let bytes = match &self.recipe.units.adjustments[..] {
@@ -65,6 +68,10 @@ impl Schedule {
             ..10 => ((Recurrence::default(), Vec::new(), 0.0), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
+        let (weight_power, rest) = match recipe_number {
+            ..11 => (1.0, rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         let mut schedule = Self {
             limits,
@@ -76,6 +83,7 @@ impl Schedule {
             recurrence,
             first_gaps,
             first_log_lift,
+            weight_power,
             mean_weight,
             vector_facts,
             ..schedule

@@ -97,6 +97,7 @@ impl fmt::Display for Done {
         if let Some(flags) = &self.report.chosen_features {
             writeln!(f, "features     {flags} (chosen from the data)")?;
         }
+        write!(f, "{}", self.report.findings)?;
         writeln!(f, "fingerprint  {}", self.report.fingerprint)
     }
 }

@@ -41,9 +41,6 @@ pub struct VectorRule {
     pub step: f32,
     /// The step of a row of weight 1 is at most this divided by the row's `‖x‖²`.
     pub step_cap: f32,
-    /// A weight under 1 is multiplied by this, but only up to 1. It changes from tile to tile.
-    #[serde(skip, default = "crate::tile::no_lift")]
-    pub lift_of_light_rows: f32,
     /// The factor by which the L2 penalty shrinks the weights.
     pub decay: f32,
     /// The intercepts' step, as a multiple of the weights' step.
@@ -363,7 +360,7 @@ impl Pass<'_> {
 
         let loss = RowLoss::new(masses.mul(S::splat(boost)), true_class);
         let (mut gradient, largest) = loss.gradient();
-        let weight = target.lifted_weight(rule.lift_of_light_rows);
+        let weight = target.weight;
         let size = largest * weight;
         if size > draw * rule.sample_below && rule.step > 0.0 {
             let step = (rule.step_cap / head.squared_norm).min(rule.step * weight.min(1.0));

@@ -16,12 +16,6 @@ pub struct Target {
 }
 
 impl Target {
-    /// See [`crate::UpdateRule::lift_of_light_rows`].
-    #[inline(always)]
-    pub(crate) fn lifted_weight(self, lift: f32) -> f32 {
-        if self.weight < 1.0 { (self.weight * lift).min(1.0) } else { self.weight }
-    }
-
     const HELD_OUT: u32 = 1 << 31;
 
     /// Makes a row's target. `position` is the true class's block times [`LANES`], plus its lane.

@@ -316,8 +316,15 @@ impl Ingest {
             *data;
         let (shuffle, terms_per_kib) =
             (Shuffle::sizes(&pipeline.parsing, data), Some(data.terms_per_kib));
-        Measured { scaled_columns, shuffle, terms_per_kib, has_short_values, ..parsed }
-            .with_catalogue(header.bytes, page_bytes, stats.bytes)
+        Measured {
+            scaled_columns,
+            traits: data.traits,
+            shuffle,
+            terms_per_kib,
+            has_short_values,
+            ..parsed
+        }
+        .with_catalogue(header.bytes, page_bytes, stats.bytes)
     }
 
     /// Collects the steps that have ended and starts others. Returns the data set once all of it is

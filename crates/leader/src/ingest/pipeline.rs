@@ -174,6 +174,7 @@ fn data_record(data: &NumberedData, shuffled: Shuffled) -> DataRecord {
         catalogue: [data.header].into_iter().chain(pages).collect(),
         shape: data.shape,
         scaled_columns: data.scaled_columns,
+        traits: data.traits,
         stats: data.stats,
         order,
         example_blocks,

@@ -104,13 +104,17 @@ impl Scheduling {
         parent: Option<&ParentRecord>,
         columns: Option<&ModelColumns>,
     ) {
-        let mut inputs = vec![&data.stats, &data.order];
+        // A job that is being preloaded has no list of its example blocks yet.
+        let sampled = data.sampled_blocks(&submission.config);
+        let Some(sample) = data.example_blocks.get(..sampled) else { return };
+        let mut inputs = Vec::from_iter([&data.stats, &data.order].into_iter().chain(sample));
         if let Some(parent) = parent {
             inputs.extend(data.catalogue.iter().chain(parent.objects()));
         } else if columns.is_some() {
             inputs.extend(data.catalogue.first());
         }
-        let picked = self.steps.pick_any(cluster, self.memory.scheduling_bytes);
+        let picked =
+            self.steps.pick_any(cluster, self.memory.scheduling_bytes.max(self.memory.trial_bytes));
         let Some(on) = picked.filter(|_| inputs.iter().all(|object| cluster.replicas.has(object)))
         else {
             return;
@@ -122,6 +126,7 @@ impl Scheduling {
             config: submission.config.clone(),
             stats: cluster.locate(data.stats),
             order: cluster.locate(data.order),
+            sample: cluster.locate_all(sample),
             parent: parent.map(|parent| {
                 inherit::locate_parent(cluster, submission, data, parent, self.memory)
             }),

@@ -207,12 +207,17 @@ impl Job {
         let inputs = (data, self.parent.as_ref(), self.progress.model_columns.as_ref());
         let made = scheduling.advance(cluster, &self.submission, inputs, &recorded)?;
         self.waiting_for = scheduling.waiting_for();
-        let Some(Scheduled { schedule, layout, epochs, parent_blocks, header }) = made else {
+        let Some(Scheduled { schedule, layout, epochs, parent_blocks, header, findings }) = made
+        else {
             return Ok(());
         };
         if self.schedule.replace(schedule).is_none() {
             if let Some(header) = header {
                 self.progress.model_header = Some(*header);
+                self.save_progress(cluster);
+            }
+            if findings != self.progress.findings {
+                self.progress.findings = findings;
                 self.save_progress(cluster);
             }
             if self.progress.chosen_epochs.is_some_and(|most| epochs < most) {

@@ -25,6 +25,7 @@ impl Job {
                 let terms_per_kib = self.progress.measured.terms_per_kib;
                 Measured {
                     scaled_columns: data.scaled_columns,
+                    traits: data.traits,
                     terms_per_kib,
                     ..Measured::default()
                 }
@@ -87,8 +88,9 @@ impl Job {
     }
 
     fn step_memory(&self, layout: &Layout, measured: Measured) -> StepMemory {
-        let steps =
-            StepMemory::new(layout, measured).with_validation(layout, measured, &self.submission);
+        let steps = StepMemory::new(layout, measured)
+            .with_validation(layout, measured, &self.submission)
+            .with_trials(&self.submission.config, layout.shape, measured);
         // Once the features are numbered, it is known that a node could do it.
         let is_unread = self.shape().is_none();
         let steps = if is_unread { steps.with_numbering(layout.shape, 0) } else { steps };

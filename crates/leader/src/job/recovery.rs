@@ -308,6 +308,8 @@ impl Job {
         let first_epoch = replayed_epoch.or(self.next_epoch()).filter(|_| !self.has_other_recipe());
         let lacks_schedule = (self.schedule.is_none() && self.is_active())
             || self.scheduled_objects().any(|it| cluster.replicas.is_lost(it));
+        let sampled_blocks =
+            self.data.as_ref().map_or(0, |data| data.sampled_blocks(&self.submission.config));
         let lacks_first_weights =
             first_epoch == Some(1) && self.committed_epochs.inherited.is_empty();
         // The first commit waits for what is borrowed, unless that can never return.
@@ -320,6 +322,7 @@ impl Job {
             _ if borrowed.contains(&object.digest) && !cluster.is_gone_for_good(object) => true,
             Part::Catalogue | Part::Schedule | Part::ClassBlock { .. } => true,
             Part::Statistics => lacks_schedule,
+            Part::ExampleBlock(index) if lacks_schedule && index < sampled_blocks => true,
             // A block that only the nodes' memory has is still good for training.
             Part::ExampleBlock(index) => {
                 first_epoch.is_some() && !(cluster.is_missing(object) && is_in_memory(index))

@@ -209,6 +209,7 @@ impl Job {
             error: error.or_else(|| self.crash_error()),
             warnings,
             dialect: self.progress.dialect.clone(),
+            findings: self.progress.findings,
             chosen_features: self.progress.chosen_features.clone(),
             bad_rows: self.progress.bad_rows.count,
             first_bad_rows: self.progress.bad_rows.first.clone(),

@@ -432,6 +432,7 @@ impl Bench {
                             let layout = job.needs(job.shape().unwrap()).footprint.layout().clone();
                             let made = Scheduled {
                                 epochs: 10,
+                                findings: Default::default(),
                                 schedule: object(),
                                 layout,
                                 parent_blocks: vec![],

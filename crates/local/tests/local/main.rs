@@ -13,5 +13,6 @@ mod resume;
 mod rows;
 mod same_bits;
 mod tables;
+mod trials;
 mod vectors;
 mod warm_start;

@@ -27,6 +27,7 @@ pub fn draw_jobs(
         Data::Table => Values::Table,
         Data::Text => pick(&[Values::Text, Values::Pairs]),
         Data::Vectors => Values::Vectors,
+        Data::Weighted => Values::Weighted,
     });
     let draw = || JobPlan {
         values: Values::Counts,
@@ -56,6 +57,10 @@ pub fn draw_jobs(
         } else if has_tight_disks && scenario.data != Some(Data::Text) {
             // With many classes the weights outweigh the data, as they do in real jobs.
             plan = JobPlan { classes: plan.rows.min(60), parts: nodes, ..plan };
+        }
+        if plan.values == Values::Weighted {
+            // Fewer rows have no trials.
+            plan.rows += 100;
         }
         if scenario.split_laps {
             (plan.rows, plan.exact) = (plan.rows.max(2 * plan.classes), false);

@@ -66,6 +66,8 @@ pub enum Data {
     Text,
     /// A CSV table with a text and two vectors in each row
     Vectors,
+    /// A CSV table of a category and two numbers, whose rows have uneven weights
+    Weighted,
 }
 
 /// The arithmetic that a scenario's jobs use.

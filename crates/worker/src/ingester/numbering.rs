@@ -97,6 +97,7 @@ async fn save_numbered(
         header, page_bytes, most_page_bytes, row_spread, terms_per_kib, numbering, ..
     } = numbered;
     let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
+    let traits = rotamax_algorithm::DataTraits::of(header.stats());
     let has_short_values = header.has_short_values();
     let encode = move || {
         let stats = header.stats().to_bytes();
@@ -136,6 +137,7 @@ async fn save_numbered(
         numbering_bytes,
         shape,
         scaled_columns,
+        traits,
         order,
         most_page_bytes,
         row_spread,

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use rotamax_algorithm::{ClassOrder, DataStats, Novelty, Schedule};
+use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Findings, Novelty, Schedule, Trials};
 use rotamax_base::{Error, Result};
 use rotamax_features::CatalogueHeader;
 use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
@@ -20,13 +20,12 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let read = move || DataStats::from_bytes(&stats);
     let stats = Arc::new(cx.compute(read).await?);
     let classes = stats.shape.classes;
+    let Trials { config, findings } = run_trials(cx, step, stats.clone()).await?;
     let (parent, novelty, inheritance) = match &step.parent {
-        Some(parent) => {
-            read_parent(cx, (parent, &step.parent_blocks), (&step.config, &stats)).await?
-        }
+        Some(parent) => read_parent(cx, (parent, &step.parent_blocks), (&config, &stats)).await?,
         None => (Vec::new(), Novelty::ALL, None),
     };
-    let (order, config) = (cx.fetch(&step.order).await?, step.config.clone());
+    let order = cx.fetch(&step.order).await?;
     let make = move || -> Result<_> {
         let order = ClassOrder::from_bytes(&order)?;
         let mut schedule = Schedule::with_novelty(&config, &stats, &order, &parent, &novelty)?;
@@ -53,7 +52,25 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
             Some(save_header(cx, header.keeping_limits(has_limits), catalogue, &step.to).await?)
         }
     };
-    Ok(Scheduled { header: header.map(Box::new), ..scheduled })
+    Ok(Scheduled { header: header.map(Box::new), findings, ..scheduled })
+}
+
+async fn run_trials(
+    cx: &StepContext<'_>,
+    step: &MakeSchedule,
+    stats: Arc<DataStats>,
+) -> Result<Trials, Failure> {
+    let config = step.config.clone();
+    if step.sample.is_empty() {
+        return Ok(Trials::none(&config, &stats));
+    }
+    let (order, blocks) = (cx.fetch(&step.order).await?, cx.fetch_many(&step.sample).await?);
+    let run = move || {
+        let blocks = blocks.into_iter().map(|it| ExampleBlock::from_buffer(it).map(Arc::new));
+        let blocks = blocks.collect::<Result<Vec<_>>>()?;
+        Trials::run(&config, (&stats, &ClassOrder::from_bytes(&order)?), &blocks)
+    };
+    Ok(cx.compute(run).await?)
 }
 
 /// Returns what [`make`] does, for a schedule that is saved already, but without the header.
@@ -73,5 +90,6 @@ fn reply(stored: Object, schedule: &Schedule) -> Scheduled {
         layout,
         epochs: schedule.learning_epochs(),
         header: None,
+        findings: Findings::default(),
     }
 }
