@@ -130,6 +130,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [scoring-speed.md](scoring-speed.md) | One scorer for every kind of model, and its limit. |
 | [estimated-scoring.md](estimated-scoring.md) | A compact file of many classes is scored in 16 bits, and only its likely classes exactly. It also has what failed for exact scoring, and the threads of `compact`. |
 | [scoring-jobs.md](scoring-jobs.md) | The model moves to the rows, and each row is answered exactly once. |
+| [checked-answers.md](checked-answers.md) | A second machine checks each part of the answers, and a folder on each machine needs an option. |
 | [answer-folders.md](answer-folders.md) | Which nodes may write a scoring job's answers, and what their failures mean. |
 | [label-map.md](label-map.md) | A map of renamed labels applies to rows and models alike. |
 | [delta.md](delta.md) | A Delta table's log is replayed without a library, and a model records the version. |

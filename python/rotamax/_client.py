@@ -321,6 +321,7 @@ class Client:
         min_probability: float | None = None,
         label_separator: str | None = None,
         local_parts: int | None = None,
+        local_answers: bool = False,
         priority: Literal["low", "normal", "high"] = "normal",
         format: str = "auto",
         max_bad_rows: int | None = None,
@@ -329,6 +330,7 @@ class Client:
         """Has the nodes read `data`, and write a job's answers to the new folder `out`.
 
         This is `rotamax predict --shared`, or `--local-parts`, and returns what that prints.
+        With `local_answers`, each machine keeps its answers in `out` on its own disk.
         """
         ids = [id_columns] if isinstance(id_columns, str) else list(id_columns)
         work = {
@@ -337,7 +339,12 @@ class Client:
             "label_separator": label_separator,
         }
         (folder,) = _inputs.paths_for_nodes([os.fspath(out)])
-        method = {"model": self._find(job, None), "work": {"predict": work}, "out": folder}
+        method = {
+            "model": self._find(job, None),
+            "work": {"predict": work},
+            "out": folder,
+            "local_answers": local_answers,
+        }
         rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, None)
         return _with_warnings(self._score({"predict": method}, rows, progress))
 

@@ -18,7 +18,6 @@ RACES = {
     "jobs-of-many-files-abort-the-leader",
     "jobs-on-a-bucket-still-abort-the-leader",
     "archive-writer-passes-the-nodes-memory",
-    "half-copied-part-fails-a-waiting-scoring-job",
 }
 
 

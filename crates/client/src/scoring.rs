@@ -31,6 +31,8 @@ pub struct NewScoring {
     pub reading: QueryOptions,
     /// The new names of labels. By default they are those that the last model was trained with.
     pub label_map: Option<LabelMap>,
+    /// See [`ScoringRequest::local_answers`].
+    pub local_answers: bool,
 }
 
 /// A model that the nodes are to score with.
@@ -101,8 +103,8 @@ impl Client {
             let Provenance { epoch, fingerprint, .. } = *model.provenance();
             ModelId { job, epoch, fingerprint }
         };
-        let request =
-            Box::new(ScoringRequest { models: models.iter().map(identify).collect(), work, out });
+        let (models, local_answers) = (models.iter().map(identify).collect(), job.local_answers);
+        let request = Box::new(ScoringRequest { models, work, out, local_answers });
         let submission = new.submission(key, nonce, job.source.clone());
         let job = SubmitJob { submission, next_job: 0, retries: None };
         let (upload, uploaded) = (Upload::new(self, &new, key, nonce), Vec::new());

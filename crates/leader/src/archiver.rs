@@ -199,7 +199,7 @@ impl Attempts {
         let failure = |error: Error| (error.at(node), node.clone());
         let writer = self.writer.as_ref().map_or(node, |it| &it.0);
         match cluster.tasks.poll(task).map_err(|fault| failure(fault.failure.error))? {
-            Some(Opened::Here) if self.writer.is_none() && !is_one_machine(cluster) => {
+            Some(Opened::Here) if self.writer.is_none() && !cluster.members.is_one_machine() => {
                 (self.writer, self.running) = (Some((node.clone(), cluster.now)), None);
             }
             Some(Opened::Here) => {
@@ -273,12 +273,4 @@ fn candidates<'a>(
             cluster.members.get(name).is_some_and(|writer| writer.spec.host != it.spec.host)
         }
     })
-}
-
-/// Whether the cluster has no second machine, not even one that is away. Its nodes' copies are then no safer
-/// than a folder on that machine.
-fn is_one_machine(cluster: &Cluster) -> bool {
-    let mut hosts = cluster.members.iter().map(|it| &it.spec.host);
-    let first = hosts.next();
-    hosts.all(|host| Some(host) == first) && cluster.members.absent().is_empty()
 }

@@ -54,7 +54,7 @@ pub struct ScoringCall {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Method {
-    Predict { model: Found, work: ScoringWork, out: String },
+    Predict { model: Found, work: ScoringWork, out: String, local_answers: bool },
     Evaluate { model: Found, per_class: bool, label_separator: Option<String> },
     Compare { models: [Found; 2], tolerance: Option<f64>, max_churn: Option<f64> },
 }
@@ -72,9 +72,10 @@ impl ScoringCall {
             },
             reading: QueryOptions { format: self.format.parse()?, max_bad_rows: self.max_bad_rows },
             label_map: self.label_map.map(LabelMap::new).transpose()?,
+            local_answers: matches!(self.method, Method::Predict { local_answers: true, .. }),
         };
         Ok(match self.method {
-            Method::Predict { model, work, out } => {
+            Method::Predict { model, work, out, .. } => {
                 to_json(&cluster.predict_on_nodes(model.into(), &job, work, out, follow)?)
             }
             Method::Evaluate { model, per_class, label_separator } => {

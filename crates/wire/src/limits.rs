@@ -197,10 +197,19 @@ impl Submission {
 
 impl crate::SubmitScoring {
     fn check(&self) -> Result<()> {
+        use rotamax_base::address::is_address;
         use rotamax_model::{Abstention, ScoringWork};
         let (submission, request) = (&self.job.submission, &self.request);
         submission.check()?;
         check_all_texts("request", &serde_json::to_value(request).map_err(Error::bad_input)?)?;
+        let is_on_disks = request.out.as_ref().is_some_and(|it| !is_address(it));
+        if request.local_answers
+            && !(is_on_disks && matches!(submission.source, crate::Source::Local { .. }))
+        {
+            return Err(Error::bad_input(
+                "--local-answers needs --local-parts, and an --out that is a folder on the machines' disks",
+            ));
+        }
         let is_sound = match (&request.work, request.models.len(), &request.out) {
             (ScoringWork::Predict { columns, min_probability, .. }, 1, Some(_)) => {
                 within("--top", columns.top, 1..=MAX_TOP_IN_A_JOB)?;

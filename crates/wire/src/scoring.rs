@@ -18,6 +18,9 @@ pub struct ScoringRequest {
     pub work: ScoringWork,
     /// For predictions, the folder or `s3://` address that gets them.
     pub out: Option<String>,
+    /// Whether each machine of a `--local-parts` job has a folder of that name on a disk of its own.
+    #[serde(default)]
+    pub local_answers: bool,
 }
 
 /// One committed epoch of a training job.
@@ -53,7 +56,8 @@ pub struct ScoringProgress {
     /// Whether the folder of its answers has been made, and the nodes have seen it.
     #[serde(default)]
     pub has_folder: bool,
-    /// From then on, with `--local-parts`, the nodes of each machine that has answers.
+    /// From then on, with [local answers](ScoringRequest::local_answers), the nodes of each machine that has
+    /// some. Releases before 0.10.0 gave every `--local-parts` job a folder on each machine.
     pub machines: Vec<Vec<NodeName>>,
     /// Whether nothing is left to do: its folder has `_SUCCESS` or, if the job has failed, has been cleared.
     pub is_settled: bool,

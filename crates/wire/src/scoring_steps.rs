@@ -1,5 +1,6 @@
 //! The steps that the nodes run for a scoring job.
 
+use rotamax_base::Digest;
 use rotamax_model::PartSummary;
 use rotamax_sources::{Format, LabelMap, Piece};
 use serde::{Deserialize, Serialize};
@@ -45,12 +46,32 @@ pub enum FolderAction {
     Prepare(Vec<String>, u64, rotamax_model::MayMake),
     /// It has the mark to look for.
     Look(u64),
-    /// It has the parts' numbers, and what `_SUCCESS` will say.
-    Publish(Vec<u32>, String),
+    /// It has some parts' numbers.
+    Publish(Vec<u32>),
+    /// It has the numbers of all the folder's parts, and what `_SUCCESS` will say.
+    Seal(Vec<u32>, String),
     /// It ends a job that has succeeded.
     Finish,
     /// It ends a job that has failed or was cancelled.
     Abandon,
+}
+
+/// Has a node read some staged parts back. The output has those that are missing, or have other bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckAnswers {
+    /// The folder.
+    pub place: AnswerPlace,
+    /// The number under which each part is staged, and the hash that its writer has reported.
+    pub parts: Vec<(u32, Digest)>,
+}
+
+/// What the writer of a part's file of answers reports about it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagedFile {
+    /// The hash of its bytes.
+    pub digest: Digest,
+    /// The writer's [machine](crate::NodeSpec::host).
+    pub host: String,
 }
 
 /// Where a model's objects are.
@@ -120,6 +141,10 @@ pub struct ScorePart {
     pub working_bytes: u64,
     /// Where predictions go.
     pub answers: Option<AnswerPlace>,
+    /// The node's machine, for the [`StagedFile`].
+    pub host: String,
+    /// Whether the part's staged file has failed its check, so that it must be written again.
+    pub replaces_file: bool,
     /// The types of the ids, if the part was first written with others than the job's.
     pub id_types: Option<Vec<rotamax_model::IdType>>,
     /// Where a tally goes.
@@ -133,6 +158,8 @@ pub struct ScoredPart {
     pub summary: Box<PartSummary>,
     /// The tally of its rows, unless it has written predictions.
     pub tally: Option<StoredTally>,
+    /// Its file of predictions, if it has rows.
+    pub file: Option<Box<StagedFile>>,
 }
 
 /// A [`rotamax_model::Tally`] that a step has saved.

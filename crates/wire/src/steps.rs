@@ -13,9 +13,9 @@ use rotamax_sources::{Part, Piece, ReadOptions, Survey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CheckOutside, Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule, MergeTallies,
-    MergedTally, Object, Peer, ScorePart, ScoredPart, SurveyFiles, TendAnswers, TryReading,
-    Validate, ValidatePart,
+    CheckAnswers, CheckOutside, Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule,
+    MergeTallies, MergedTally, Object, Peer, ScorePart, ScoredPart, SurveyFiles, TendAnswers,
+    TryReading, Validate, ValidatePart,
 };
 
 request_enum! {
@@ -43,6 +43,7 @@ request_enum! {
         ScorePart -> ScoredPart,
         MergeTallies -> MergedTally,
         TendAnswers -> (),
+        CheckAnswers -> Vec<u32>,
         CheckOutside -> (),
         TryReading -> (),
     }
@@ -465,6 +466,7 @@ impl IngestStep {
             Self::TryReading(it) => it.pieces.first().map(|piece| &*piece.name),
             Self::CheckOutside(_) => Some(CheckOutside::PATH),
             Self::TendAnswers(it) => Some(&it.place.name),
+            Self::CheckAnswers(it) => Some(&it.place.name),
             _ => None,
         }
     }

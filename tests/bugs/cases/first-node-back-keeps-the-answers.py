@@ -1,8 +1,8 @@
 """All nodes restart during a `--shared` scoring job. The first one back has not mounted the volume
 of the answers. The other two come eight seconds later, and have it.
 
-Right (SJ1, SJ2; docs/scoring.md, "Most nodes must see the folder"): if `predict` succeeds, the
-folder has every answer, as it does when the first node has the volume (the control)."""
+Right (SJ1, SJ2): if `predict` succeeds, the folder has every answer, as it does when the first
+node has the volume (the control)."""
 
 import subprocess
 import time

@@ -2,7 +2,8 @@
 mounted it when the job begins, and does so later.
 
 Right (SJ1, SJ2): the job says what it waits for, and the folder then gets every row's answer. In
-the control, each machine has a folder of its own, and the job waits for nothing."""
+the control, each machine has a folder of its own, and with `--local-answers` the job waits for
+nothing. Without that option it is refused, and names it."""
 
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -26,8 +27,8 @@ def on(node, *words):
     sh("nsenter", "--mount", "--target", cluster.pid(node), *words)
 
 
-def score(name):
-    return attempt("predict", 1, DATA, "--local-parts", 3, "--out", root / name)
+def score(name, *options):
+    return attempt("predict", 1, DATA, "--local-parts", 3, "--out", root / name, *options)
 
 
 def answers(folder):
@@ -52,6 +53,9 @@ for node in cluster.nodes:
     Path(f"disk-{node}").mkdir()
     on(node, "mount", "--bind", SCRATCH / f"disk-{node}", root)
 call = score("own")
+if call.status != 2 or "--local-answers" not in call.said or any(SCRATCH.glob("disk-*/own/part-*")):
+    bug(f"with a folder on each machine, the status is {call.status}: {call.said}")
+call = score("own", "--local-answers")
 if (call.status, sum(map(answers, SCRATCH.glob("disk-*/own")))) != (0, total):
     no_case(f"the control has status {call.status}: {call.said}")
 right("the job waited for each machine's mount")

@@ -356,7 +356,15 @@ impl Listing {
         }
         self.adopt(cx.cluster);
         let parts = self.distinct_parts(cx, is_admitted)?;
-        if parts.len() == expected {
+        // A part that is being copied from a lost machine has its name already, and not yet its bytes.
+        let is_unlike = |fixed: &FixedInput| {
+            fixed.survey.looks != Survey::of(parts.iter().map(|it| &it.0)).looks
+        };
+        let may_be_incomplete = parts.len() == expected
+            && is_admitted
+            && cx.steps.awaits_files
+            && self.input.as_ref().is_some_and(is_unlike);
+        if parts.len() == expected && !may_be_incomplete {
             // The number may be right only because a node that is down has not listed its files. For
             // an admitted job, they have all been counted before.
             let Some(node) = self.unheard_machine(cx.cluster).filter(|_| !is_admitted) else {
@@ -390,18 +398,24 @@ impl Listing {
         let unmounted = self.refusals.iter().find(|(_, error)| may_mount && is_unmounted(error));
         let unmounted =
             unmounted.map(|(node, _)| format!("{node}, whose volume may have the missing parts"));
-        if let Some(unheard) = down.or(absent).or(unmounted).filter(|_| parts.len() < expected) {
+        if let Some(unheard) = down.or(absent).or(unmounted).filter(|_| parts.len() <= expected) {
             // The volume may be mounted, or the parts copied to another machine, at any time.
             if is_admitted
                 && now >= looked_at + TIMEOUTS_BETWEEN_SEARCHES * timeouts.failure_timeout
             {
-                self.local.retain(|node, _| !members.is_up(node));
-                self.refusals.retain(|node, _| !members.is_up(node));
+                self.forget_answers(cx.cluster);
                 self.lack_of_parts = Some([lacking_since, now]);
             }
             self.awaited = Some(unheard.clone());
             cx.waiting_for = Some(unheard);
             return Ok(None);
+        }
+        // The wait may have ended because the parts were in place, which the last answers need not show.
+        if is_admitted && self.awaited.take().is_some() {
+            self.forget_answers(cx.cluster);
+            return self.list_local(cx, expected, is_admitted);
+        } else if may_be_incomplete {
+            return Ok(Some(parts));
         }
         let found = parts.len();
         let problem =
@@ -412,6 +426,12 @@ impl Listing {
         Err(Error::bad_input(format!(
             "{problem}: {expected} were expected, and the nodes have {found}{reason}"
         )))
+    }
+
+    /// Has the nodes that are up list their files again.
+    fn forget_answers(&mut self, cluster: &Cluster) {
+        self.local.retain(|node, _| !cluster.members.is_up(node));
+        self.refusals.retain(|node, _| !cluster.members.is_up(node));
     }
 
     /// A node that may have files which nobody has listed, because neither it nor another node of

@@ -70,7 +70,12 @@ impl Job {
         let tag = u64::from_le_bytes(*tag.first_chunk().expect("a digest is longer"));
         let progress = self.progress.scoring.get_or_insert_default();
         let tag = tag.wrapping_add(progress.fresh_starts.into());
-        (driver, ScoringJob { submission: &self.submission, record, tag }, progress)
+        let has_local_answers = record.request.local_answers || !progress.machines.is_empty();
+        (
+            driver,
+            ScoringJob { submission: &self.submission, record, tag, has_local_answers },
+            progress,
+        )
     }
 
     /// Takes in what the nodes have finished, and records any progress.

@@ -176,6 +176,14 @@ impl Membership {
         !self.absent.is_empty() || self.namesake().is_some()
     }
 
+    /// Whether the cluster has no second machine, not even one that is away. A folder on that machine is then
+    /// as safe as the nodes' copies, and nobody else could check it.
+    pub fn is_one_machine(&self) -> bool {
+        let mut hosts = self.iter().map(|it| &it.spec.host);
+        let first = hosts.next();
+        hosts.all(|host| Some(host) == first) && self.absent.is_empty()
+    }
+
     /// Every member, up or down, in the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members.values()

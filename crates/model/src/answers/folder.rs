@@ -4,8 +4,8 @@
 //! FOLDER/_staging-TAG/7            part 7, once it is whole, and hidden from every reader of tables
 //! FOLDER/_staging-TAG/7.note-8     what its writer found, for a leader that has lost its reply
 //! FOLDER/_staging-TAG/mark-MARK    shows other nodes that they see the folder which one has made
-//! FOLDER/_staging-TAG/_SUCCESS
-//! FOLDER/part-00007-TAG.parquet    the same part, once the job has all of them
+//! FOLDER/_staging-TAG/_SUCCESS     is staged once one node has seen every part in the folder
+//! FOLDER/part-00007-TAG.parquet    the same part, once the job has all of them and has checked their hashes
 //! FOLDER/_SUCCESS                  the last to appear
 //! ```
 //!
@@ -18,13 +18,14 @@
 //! the folder. It is removed first, and a writer that does not find it afterwards takes its own object back.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, Read, Seek, Write},
     os::fd::{AsRawFd, OwnedFd},
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Error, ErrorKind, Result, address::in_s3, guard};
+use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::in_s3, guard};
 use rotamax_sources::{
     CheckedPath,
     bucket::{Key, names_under},
@@ -74,6 +75,11 @@ impl Draft {
     /// Returns another handle of the file.
     pub fn file(&self) -> Result<File> {
         Ok(self.file.try_clone()?)
+    }
+
+    /// Returns the hash of what has been written.
+    pub fn digest(&self) -> Result<Digest> {
+        Ok(digest_of(&self.file)?)
     }
 }
 
@@ -181,7 +187,7 @@ impl AnswerFolder {
             .is_some_and(|it| String::from_utf8_lossy(&it).contains(&Self::part_suffix(self.tag))))
     }
 
-    /// Returns how the name of each of the job's parts ends. What is [published](Self::publish) as
+    /// Returns how the name of each of the job's parts ends. What is [staged](Self::seal) as
     /// `_SUCCESS` must have this in it.
     pub fn part_suffix(tag: u64) -> String {
         format!("-{tag:016x}.parquet")
@@ -205,7 +211,8 @@ impl AnswerFolder {
         let staging = match self.held.as_ref().map(|_| self.staging()) {
             None => return Ok(Draft { file: tempfile::tempfile()?, temporary: None }),
             Some(Err(_)) if self.has_finished()? => {
-                return Ok(Draft { file: File::create("/dev/null")?, temporary: None });
+                let file = File::options().read(true).write(true).open("/dev/null")?;
+                return Ok(Draft { file, temporary: None });
             }
             Some(staging) => staging?,
         };
@@ -258,39 +265,53 @@ impl AnswerFolder {
         Err(self.explain(io::ErrorKind::NotFound.into()))
     }
 
-    /// Makes some staged parts visible, and stages what `_SUCCESS` will say. Call it only once all the
-    /// job's parts have been staged.
-    pub fn publish(&self, parts: &[u32], success: &[u8]) -> Result<()> {
+    /// Reads these parts back, and returns those that are missing or do not have their hashes.
+    pub fn check(&self, parts: &[(u32, Digest)]) -> Result<Vec<u32>> {
+        let mut spoilt = Vec::new();
+        for &(part, digest) in if self.has_finished()? { &[] } else { parts } {
+            let found = self.open_part(part)?.as_ref().map(digest_of).transpose();
+            spoilt.extend((found.map_err(|it| self.explain(it))? != Some(digest)).then_some(part));
+        }
+        Ok(spoilt)
+    }
+
+    /// Opens the file that is to be a part. On a disk, an earlier leader may have had it moved into sight.
+    fn open_part(&self, part: u32) -> Result<Option<File>> {
+        if self.held.is_none() {
+            return self.key(&self.staged(&part.to_string()))?.download();
+        }
+        let staging = self.staging()?;
+        let opened = match open_plainly(&staging.path(&part.to_string())) {
+            Ok(None) => open_plainly(&self.path(&self.visible_name(part))),
+            staged => staged,
+        };
+        opened.map_err(|it| self.explain(it))
+    }
+
+    /// Makes some staged parts visible. Call it only once all the job's parts have been staged and checked.
+    pub fn publish(&self, parts: &[u32]) -> Result<()> {
         let _in_use = InUse::new(&self.name, self.tag);
         if self.check_contents()? {
             return Ok(());
         }
-        let mut revealed = Ok(());
-        for &part in parts {
-            let name = format!("part-{:05}{}", part % Self::RETYPED, Self::part_suffix(self.tag));
-            match self.reveal(&part.to_string(), &name) {
-                // Without its note, the part is scored again.
-                Err(error) if error.kind == ErrorKind::NotFound => {
-                    revealed = self.remove_note(part).and(Err(error));
-                }
-                other => other?,
-            }
-        }
-        revealed?;
-        self.sync()?;
-        self.keep_note(success, SUCCESS)
+        parts.iter().try_for_each(|&it| self.reveal(&it.to_string(), &self.visible_name(it)))?;
+        self.sync()
     }
 
-    fn remove_note(&self, part: u32) -> Result<()> {
-        if self.held.is_none() {
-            return self.key(&self.staged(&note_name(part)))?.remove();
+    /// Stages what `_SUCCESS` will say, if this node sees every one of the folder's `parts`.
+    pub fn seal(&self, parts: &[u32], success: &[u8]) -> Result<()> {
+        let _in_use = InUse::new(&self.name, self.tag);
+        if self.check_contents()? {
+            return Ok(());
         }
-        let staging = self.staging()?;
-        let removed = fs::remove_file(staging.path(&note_name(part)));
-        unless(io::ErrorKind::NotFound, removed).map_err(|it| self.explain(it))
+        let seen = BTreeSet::from_iter(self.names()?);
+        match parts.iter().map(|&part| self.visible_name(part)).find(|name| !seen.contains(name)) {
+            Some(name) => Err(Error::not_found(format!("it lacks {name}")).at(&self.name)),
+            None => self.keep_note(success, SUCCESS),
+        }
     }
 
-    /// Makes `_SUCCESS` visible, and removes the staging folder. Call it once every part is published.
+    /// Makes `_SUCCESS` visible, and removes the staging folder. Call it once the folder is sealed.
     pub fn finish(&self) -> Result<()> {
         // Any node may be asked, and one that lacks the mount may see another folder in this one's place.
         if let Some(Err(error)) = self.held.as_ref().map(|_| self.staging())
@@ -396,6 +417,10 @@ impl AnswerFolder {
         name.starts_with("part-") && name.ends_with(&Self::part_suffix(self.tag))
     }
 
+    fn visible_name(&self, part: u32) -> String {
+        format!("part-{:05}{}", part % Self::RETYPED, Self::part_suffix(self.tag))
+    }
+
     fn staging_name(&self) -> String {
         format!("{STAGING}{:016x}", self.tag)
     }
@@ -470,15 +495,31 @@ fn make_folder(name: &str, access: WriteAccess) -> Result<CheckedPath> {
     })
 }
 
-/// Reads a small file. It follows no link, and does not wait for a pipe.
-fn read_note(path: &Path) -> io::Result<Option<Vec<u8>>> {
+/// Opens a file, if there is one. It follows no link, and does not wait for a pipe.
+fn open_plainly(path: &Path) -> io::Result<Option<File>> {
     let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let file = match rustix::fs::open(path, flags, Mode::empty()) {
-        Err(rustix::io::Errno::NOENT) => return Ok(None),
-        opened => File::from(opened?),
-    };
+    match rustix::fs::open(path, flags, Mode::empty()) {
+        Err(rustix::io::Errno::NOENT) => Ok(None),
+        opened => Ok(Some(opened?.into())),
+    }
+}
+
+/// Reads a small file, if there is one.
+fn read_note(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let Some(file) = open_plainly(path)? else { return Ok(None) };
     let mut bytes = Vec::new();
     file.take(MOST_NOTE_BYTES).read_to_end(&mut bytes).map(|_| Some(bytes))
+}
+
+fn digest_of(mut file: &File) -> io::Result<Digest> {
+    file.rewind()?;
+    let (mut hasher, mut buffer) = (Hasher::default(), vec![0; 128 << 10]);
+    loop {
+        match file.read(&mut buffer)? {
+            0 => return Ok(hasher.finish()),
+            count => hasher.update(&buffer[..count]),
+        };
+    }
 }
 
 /// Takes an error of this kind for success.

@@ -1,6 +1,11 @@
 //! Scoring jobs, which must give under faults what they give without any.
 
-use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use futures::future::{join, join_all};
 use rotamax_client::{Data, Input, ModelName, NewJob, NewScoring, ScoringModel, Until};
@@ -27,10 +32,14 @@ impl Bed {
     }
 
     async fn with_nodes(mib: [u64; 4]) -> Self {
+        Self::with_plan(mib, JobPlan::default()).await
+    }
+
+    async fn with_plan(mib: [u64; 4], plan: JobPlan) -> Self {
         let nodes = NodePlan::large(4).into_iter().zip(mib);
         let nodes = nodes.map(|(it, mib)| NodePlan { slice_budget: mib << 20, ..it });
         let cluster = Cluster::start(nodes.collect()).await;
-        let trained = JobPlan { parts: 8, ..Default::default() }.prepare();
+        let trained = JobPlan { parts: 8, ..plan }.prepare();
         let job = cluster.submit(&trained).await.unwrap();
         cluster.settle().await;
         let model = cluster.client.stored_model(ModelName { job, epoch: None }).await.unwrap();
@@ -40,6 +49,7 @@ impl Bed {
             source: cluster.share(&trained),
             reading: Default::default(),
             label_map: None,
+            local_answers: false,
         };
         Self {
             cluster,
@@ -171,6 +181,68 @@ fn faults_change_no_answer_and_no_figure() {
 fn nor_do_they_if_no_node_can_hold_the_model() {
     (7_300_000..7_300_010)
         .for_each(|seed| simulate(seed, under_faults(seed, [11; 2])).assert_clean());
+}
+
+/// Returns a part that has been staged, and is not yet visible.
+fn a_staged_part(folder: &Path) -> Option<PathBuf> {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let staging = entries(folder).find(|it| it.path().is_dir())?.path();
+    let is_note = |path: &PathBuf| path.to_string_lossy().contains(".note-");
+    Some(entries(&staging).map(|it| it.path()).filter(is_note).min()?.with_extension(""))
+}
+
+#[test]
+fn a_staged_part_that_is_damaged_or_removed_is_scored_again_whoever_leads() {
+    let regression_test = |seed: u64| async move {
+        let bed = Bed::start(64).await;
+        let calm = bed.submit(Some("calm")).await;
+        bed.ended(calm).await;
+        let [out, expected] = ["out", "calm"].map(|it| bed.out.path().join(it));
+        let leader = bed.cluster.leader().await;
+        let spoil = async {
+            as_soon_as("a part is staged", async || a_staged_part(&out).is_some()).await;
+            let part = a_staged_part(&out).unwrap();
+            let mut bytes = fs::read(&part).unwrap();
+            bytes[20] ^= 1;
+            match seed % 3 {
+                0 => fs::write(part, &bytes).unwrap(),
+                1 => fs::write(part, &bytes[..20]).unwrap(),
+                _ => fs::remove_file(part).unwrap(),
+            }
+            if seed % 2 == 1 {
+                Fault::Crash.inject(&bed.cluster, leader, seconds(5), sleep(seconds(5))).await;
+            }
+        };
+        let (job, ()) = join(bed.submit(Some("out")), spoil).await;
+        assert_eq!(bed.ended(job).await.state, JobState::Done);
+        assert!(answers_in(&out) == answers_in(&expected));
+        bed.clear([calm, job]).await;
+    };
+    (7_300_040..7_300_058).for_each(|seed| simulate(seed, regression_test(seed)).assert_clean());
+}
+
+#[test]
+fn no_part_is_visible_until_another_machine_than_its_writer_has_checked_it() {
+    let regression_test = || async {
+        // Every node has a copy of the model, so the one that is left can score all the parts.
+        let bed = Bed::with_plan([64; 4], JobPlan { replicas: 4, ..Default::default() }).await;
+        let (out, leader) = (bed.out.path().join("out"), bed.cluster.leader().await);
+        let others = bed.cluster.others(&[leader]);
+        let leave_one_machine = async {
+            as_soon_as("a part is staged", async || a_staged_part(&out).is_some()).await;
+            others.iter().for_each(|&node| bed.cluster.crash(node));
+        };
+        let (job, ()) = join(bed.submit(Some("out")), leave_one_machine).await;
+        sleep(seconds(60)).await;
+        assert!(answers_in(&out) == Default::default());
+        let awaited = bed.cluster.client.job(job).await.unwrap().waiting_for.unwrap();
+        assert!(awaited.contains("to check them"), "{awaited}");
+        others.iter().for_each(|&node| bed.cluster.boot(node));
+        assert_eq!(bed.ended(job).await.state, JobState::Done);
+        assert!(answers_in(&out).1);
+        bed.clear([job]).await;
+    };
+    (7_300_060..7_300_070).for_each(|seed| simulate(seed, regression_test()).assert_clean());
 }
 
 #[test]

@@ -158,6 +158,7 @@ impl Ingester {
             IngestStep::TryReading(it) => output_of(it, scoring::try_reading(cx, it)).await,
             IngestStep::MergeTallies(it) => output_of(it, scoring::merge(cx, it)).await,
             IngestStep::CheckOutside(it) => output_of(it, scoring::check_outside(cx, it)).await,
+            IngestStep::CheckAnswers(it) => output_of(it, scoring::check(cx, it)).await,
             IngestStep::TendAnswers(it) => output_of(it, scoring::tend(cx, it)).await,
             IngestStep::ValidatePart(it) => output_of(it, validate::score_part(cx, it)).await,
             IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,

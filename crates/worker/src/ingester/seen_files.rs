@@ -36,13 +36,15 @@ impl SeenFiles {
 
     /// Remembers the `parts` that `step` has found. The leader takes their contents for those of the files
     /// that were seen last, so it fails if a fixed input's contents have been read from any others.
+    /// That is not so for local parts, whose list has the versions and the contents together.
     pub fn note(&self, reading: ReadingId, step: &ListParts, parts: &[Part]) -> Result<()> {
         let paths = Digest::of(step.paths.join("\0").as_bytes());
         let is_same = |it: &Sighting| (it.reading, it.paths) == (reading, paths);
         as_metadata(|| {
             let copies = OwnCopies::of(parts.iter().filter_map(|it| it.version));
             let mut all = self.sightings.lock().unwrap();
-            let vouches = step.rules.reads_contents && step.only.is_some();
+            let vouches =
+                step.rules.reads_contents && step.only.is_some() && !step.rules.may_lack_paths;
             if vouches && all.iter().any(|it| is_same(it) && !copies.are_among(&it.copies)) {
                 return Err(Error::bad_input("the files changed while they were being read"));
             }

@@ -71,6 +71,7 @@ pub(super) async fn score_part(
     let Scored { summary, tally, .. } =
         scored.map_err(|it| cx.permit.take_shortage().unwrap_or(it))?;
     Ok(ScoredPart {
+        file: None,
         summary: Box::new(summary),
         tally: Some(save_tally(cx, tally, &step.to).await?),
     })

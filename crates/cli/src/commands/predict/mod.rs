@@ -43,6 +43,12 @@ pub struct Args {
     /// end in .csv or .parquet. With --shared or --local-parts it is a new folder, for Parquet parts
     #[arg(long, value_name = "FILE", conflicts_with = "explain")]
     out: Option<PathBuf>,
+    /// With --local-parts, leave each machine's answers in that folder on its own disk. Without this,
+    /// all the machines must see one folder there
+    // It needs no shared volume. It is off because such a job cannot tell a machine's own disk from a volume
+    // that is not mounted, and no second machine checks its parts. See journal/checked-answers.md.
+    #[arg(long, requires_all = ["local_parts", "out"])]
+    local_answers: bool,
     /// Copy this column of the data beside each answer, so that the answers can be joined to the
     /// data. It may be repeated
     #[arg(long, value_name = "NAME")]
@@ -79,7 +85,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         top: args.top(classes),
         given_label: args.given_label,
     };
-    if let Some(on) = args.nodes.prepare(&args.data, args.scoring.reading(), None, global)? {
+    if let Some(mut on) = args.nodes.prepare(&args.data, args.scoring.reading(), None, global)? {
+        on.job.local_answers = args.local_answers;
         let no_folder =
             || Error::bad_input("the nodes write their answers to a folder; name it with --out");
         let (out, model) =

@@ -1,7 +1,7 @@
 //! Drives a scoring job, in which the nodes read rows, score them, and write or count the answers.
 //!
 //! ```text
-//! list the files -> PLAN -> prepare the FOLDER -> score the parts -> publish them -> RESULT -> finish
+//! list the files -> PLAN -> prepare the FOLDER -> score the parts -> check, publish, seal -> RESULT -> finish
 //!                                                                 -> or merge their tallies -> RESULT
 //! ```
 //!
@@ -11,6 +11,7 @@
 //! runs twice, or late, does no harm.
 
 mod adoption;
+mod checks;
 mod clearing;
 mod folder;
 mod id_types;
@@ -18,7 +19,6 @@ mod other_inputs;
 mod parts;
 mod plan;
 mod planning;
-mod sharing;
 mod tallies;
 mod trial;
 mod writers;
@@ -32,13 +32,15 @@ pub(crate) use self::parts::HeldBytes;
 pub(super) use self::tallies::Tallies;
 use self::{
     adoption::Adoption,
+    checks::Checks,
     clearing::Clearing,
     folder::Errands,
     other_inputs::OtherInputs,
     parts::Parts,
+    plan::Site,
     planning::FreshStart,
     trial::Trial,
-    writers::{Readiness, Writers},
+    writers::{Demand, Readiness, Writers},
 };
 use super::{
     Context,
@@ -61,11 +63,18 @@ pub(crate) struct ScoringJob<'a> {
     pub record: &'a ScoringRecord,
     /// See [`AnswerPlace::tag`].
     pub tag: u64,
+    /// Whether each machine that has files keeps their answers in a folder of its own.
+    pub has_local_answers: bool,
 }
 
 impl ScoringJob<'_> {
     fn place(&self) -> Option<AnswerPlace> {
         self.record.request.out.clone().map(|name| AnswerPlace { name, tag: self.tag })
+    }
+
+    /// The site of the folder that gets the answers for the files at `site`.
+    fn folder_of(&self, site: &Site) -> Site {
+        site.clone().filter(|_| self.has_local_answers)
     }
 }
 
@@ -88,7 +97,9 @@ pub(crate) struct Scoring {
     /// The most parts that have ever been done.
     most_done: u32,
     /// The last steps on the folder of answers, once they are due.
+    checks_of_parts: Checks,
     publishing: Option<Errands>,
+    sealing: Option<Errands>,
     settling: Option<Errands>,
     clearing: Clearing,
     waiting_for: Option<String>,
@@ -112,7 +123,9 @@ impl Default for Scoring {
             adoption: Adoption::default(),
             may_score: false,
             most_done: 0,
+            checks_of_parts: Checks::default(),
             publishing,
+            sealing: None,
             settling,
             clearing,
             waiting_for,
@@ -182,16 +195,16 @@ impl Scoring {
             {
                 return Ok(Readiness::NotYet);
             }
-            let inputs = job.submission.source.paths();
-            self.writers.advance(
-                cluster,
-                &mut self.steps,
-                (&place, inputs),
-                (parts.sites(), progress),
-            )
+            let demand = Demand {
+                folders: parts.folders(job),
+                machines: parts.needed_machines(job).collect(),
+                is_idle: parts.running() == 0 && !self.checks_of_parts.are_running(),
+            };
+            self.writers.advance(cluster, &mut self.steps, (job, &place), progress, demand)
         })?;
         if readiness == Readiness::Ready && !self.may_score && job.place().is_some() {
-            progress.machines = parts.sites().into_iter().flatten().map(|it| it.to_vec()).collect();
+            progress.machines =
+                parts.folders(job).into_iter().flatten().map(|it| it.to_vec()).collect();
             progress.has_folder = true;
         }
         self.may_score = readiness == Readiness::Ready;
@@ -221,44 +234,57 @@ impl Scoring {
         }
         let judged = parts.summary().findings.iter().map(|it| it.judge(&job.submission.options));
         let findings = judged.collect::<Result<Vec<_>>>()?.pop().unwrap_or_default();
+        let counts = parts.summary().counts.clone();
         if let Some(place) = job.place() {
-            let publishing =
-                self.publishing.get_or_insert_with(|| {
-                    let success = success_text(job, &place, parts);
-                    let runs = parts.written().flat_map(|(site, parts)| {
-                        parts.chunks(PARTS_PUBLISHED_AT_ONCE).map(move |it| (site, it))
-                    });
-                    runs.map(|(site, run)| {
-                        let staged = run.iter().map(|&part| parts.id_types().staged_as(part));
-                        (site.clone(), FolderAction::Publish(staged.collect(), success.clone()))
-                    })
-                    .chain(parts.written().filter(|it| it.1.is_empty()).map(|it| {
-                        (it.0.clone(), FolderAction::Publish(Vec::new(), success.clone()))
-                    }))
-                    .collect()
-                });
-            if !publishing.advance(
-                cluster,
-                &mut self.steps,
-                (job, &self.writers),
-                &mut self.waiting_for,
-            )? {
+            if !self.deliver(cluster, job, &place)? {
                 return Ok(None);
             }
             self.writers = Writers::default();
         } else if tally.is_none() {
             return Ok(None);
         }
-        progress.result = Some(parts.summary().counts.clone());
+        progress.result = Some(counts);
         (progress.tally, progress.is_settled) = (tally, tally.is_some());
         Ok(Some(findings))
+    }
+
+    /// Has the staged parts checked and made visible. Returns whether one node has then seen them all.
+    fn deliver(
+        &mut self,
+        cluster: &mut Cluster,
+        job: ScoringJob,
+        place: &AnswerPlace,
+    ) -> Result<bool> {
+        let Self { steps, writers, checks_of_parts, publishing, sealing, waiting_for, .. } = self;
+        let parts = self.parts.as_mut().expect("they are done");
+        if !checks_of_parts.advance(cluster, steps, (job, place), (parts, writers))? {
+            *waiting_for = checks_of_parts.waiting_for(cluster, writers);
+            return Ok(false);
+        }
+        let publishing = publishing.get_or_insert_with(|| {
+            let written = parts.written(job);
+            let runs = written.iter().flat_map(|(folder, parts)| {
+                parts.chunks(PARTS_PUBLISHED_AT_ONCE).map(move |run| (folder, run))
+            });
+            runs.map(|(folder, run)| (folder.clone(), FolderAction::Publish(run.to_vec())))
+                .collect()
+        });
+        if !publishing.advance(cluster, steps, (job, writers), waiting_for)? {
+            return Ok(false);
+        }
+        let sealing = sealing.get_or_insert_with(|| {
+            let success = success_text(job, place, parts);
+            let seal = |(folder, parts)| (folder, FolderAction::Seal(parts, success.clone()));
+            parts.written(job).into_iter().map(seal).collect()
+        });
+        sealing.advance(cluster, steps, (job, writers), waiting_for)
     }
 
     /// Keeps track of which nodes have the files. Returns whether to start again as a new leader would,
     /// because a machine's files have turned up elsewhere or that machine is gone for good.
     fn follow_files(&mut self, cluster: &mut Cluster, job: ScoringJob) -> Result<bool> {
         let Some(parts) = &self.parts else { return Ok(false) };
-        let lacking = parts.lacking_nodes(cluster, job.record.request.out.is_some());
+        let lacking = parts.lacking_nodes(cluster, job);
         let are_gone = !lacking.iter().any(|node| cluster.members.may_return(node));
         let (submission, steps) = (job.submission, &mut self.steps);
         let mut cx = Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
@@ -350,7 +376,7 @@ fn success_text(job: ScoringJob, place: &AnswerPlace, parts: &Parts) -> String {
         "fingerprint": model.fingerprint,
         "epoch": model.epoch,
         "rows": parts.summary().counts.rows,
-        "parts": parts.written().map(|it| it.1.len()).sum::<usize>(),
+        "parts": parts.written(job).values().map(Vec::len).sum::<usize>(),
         "names": format!("part-*{}", rotamax_model::AnswerFolder::part_suffix(place.tag)),
     });
     format!("{text:#}\n")

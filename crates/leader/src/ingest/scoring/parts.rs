@@ -9,7 +9,7 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_model::{PartScoring, PartSummary};
 use rotamax_planner::ScoringNeeds;
 use rotamax_wire::{
-    HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, StepName,
+    HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, StagedFile, StepName,
     record::ParentRecord,
 };
 
@@ -72,6 +72,10 @@ pub(super) struct Parts {
     summarised: BTreeSet<u32>,
     summary: PartSummary,
     id_types: IdTypes,
+    /// The files of the parts that are done, until they are taken to be checked.
+    unchecked: BTreeMap<u32, StagedFile>,
+    /// The parts whose files have failed their checks, and have yet to be written again.
+    spoilt: BTreeSet<u32>,
     /// If it is set, the nodes keep receipts of the steps under it.
     pub inputs: Option<Digest>,
 }
@@ -95,19 +99,27 @@ impl Parts {
             summarised,
             summary,
             id_types: IdTypes::default(),
+            unchecked: BTreeMap::new(),
+            spoilt: BTreeSet::new(),
             inputs: None,
         }
     }
 
-    pub fn sites(&self) -> Vec<Site> {
-        self.sites.keys().cloned().collect()
+    /// The site of each of the job's folders of answers.
+    pub fn folders(&self, job: ScoringJob) -> BTreeSet<Site> {
+        self.sites.keys().map(|site| job.folder_of(site)).collect()
     }
 
-    /// The nodes of each machine that is down and has parts to score or, if `writes`, a folder to tend.
-    pub fn lacking_nodes(&self, cluster: &Cluster, writes: bool) -> Vec<&NodeName> {
-        let needed = self.sites.iter().filter(|(_, parts)| writes || !parts.waiting.is_empty());
-        let machines = needed.filter_map(|(site, _)| site.as_deref());
-        machines
+    /// The nodes of each machine that has parts to score or, with local answers, a folder to tend.
+    pub fn needed_machines(&self, job: ScoringJob) -> impl Iterator<Item = &[NodeName]> {
+        let has_folders = job.has_local_answers;
+        let needed = self.sites.iter().filter(move |it| has_folders || !it.1.waiting.is_empty());
+        needed.filter_map(|(site, _)| site.as_deref())
+    }
+
+    /// The nodes of each such machine that is down.
+    pub fn lacking_nodes(&self, cluster: &Cluster, job: ScoringJob) -> Vec<&NodeName> {
+        self.needed_machines(job)
             .filter(|nodes| !nodes.iter().any(|it| cluster.members.is_up(it)))
             .flatten()
             .collect()
@@ -118,17 +130,33 @@ impl Parts {
         self.parts.iter().flat_map(|part| &part.pieces).all(|piece| found.has_file_of(piece))
     }
 
-    /// Each site, with those of its parts that have a file of answers.
-    pub fn written(&self) -> impl Iterator<Item = (&Site, &[u32])> {
-        self.sites.iter().map(|(site, parts)| (site, &parts.written[..]))
+    /// For each folder, the numbers under which its files of answers are staged.
+    pub fn written(&self, job: ScoringJob) -> BTreeMap<Site, Vec<u32>> {
+        let mut folders = BTreeMap::<_, Vec<_>>::new();
+        for (site, parts) in &self.sites {
+            let staged = parts.written.iter().map(|&part| self.id_types.staged_as(part));
+            folders.entry(job.folder_of(site)).or_default().extend(staged);
+        }
+        folders
+    }
+
+    /// Takes the files that have been written since the last call, each with its folder and its number there.
+    pub fn take_unchecked(&mut self, job: ScoringJob) -> Vec<(Site, u32, StagedFile)> {
+        let files = std::mem::take(&mut self.unchecked).into_iter();
+        let place = |(part, file): (u32, _)| {
+            (job.folder_of(&self.parts[part as usize].site), self.id_types.staged_as(part), file)
+        };
+        files.map(place).collect()
+    }
+
+    /// Has a part scored again although it has a staged file.
+    pub fn replace_file(&mut self, part: u32) {
+        self.spoilt.insert(part);
+        self.repeat(part);
     }
 
     pub fn summary(&self) -> &PartSummary {
         &self.summary
-    }
-
-    pub fn id_types(&self) -> &IdTypes {
-        &self.id_types
     }
 
     pub fn running(&self) -> usize {
@@ -221,6 +249,8 @@ impl Parts {
                 continue;
             };
             scored.tally.inspect(|&tally| tallies.add(part, tally));
+            self.unchecked.extend(scored.file.map(|file| (part, *file)));
+            self.spoilt.remove(&part);
             if self.summarised.insert(part) {
                 self.site_of(part).written.extend((scored.summary.counts.rows > 0).then_some(part));
                 scored.summary.id_types.iter().for_each(|it| self.id_types.add(part, it));
@@ -274,8 +304,9 @@ impl Parts {
             let crowded = members.iter().map(|it| it.name());
             let crowded = crowded.filter(|it| self.is_crowded_out(cluster, steps, it, of_others));
             let crowded = BTreeSet::from_iter(crowded.cloned());
+            let folder = job.folder_of(&site);
             members.retain(|it| {
-                steps.may_read(it.name()) && writers.may_write(cluster, &site, it.name())
+                steps.may_read(it.name()) && writers.may_write(cluster, &folder, it.name())
             });
             waiting_for = steps.awaited_reader(cluster, self.needs.least_bytes()).or(waiting_for);
             if members.iter().any(|it| !is_spared(cluster, it)) {
@@ -404,6 +435,8 @@ impl Parts {
             },
             working_bytes,
             answers: job.place(),
+            host: cluster.members[node].spec.host.clone(),
+            replaces_file: self.spoilt.contains(&part),
             id_types: self.id_types.given_to(part),
             to: steps.scratch(cluster, node),
         };

@@ -1,10 +1,13 @@
 //! Finds the nodes that may write a job's answers, and decides what their troubles with the folder mean.
 //!
 //! One node cannot tell a wrong `--out` from its own lost mount, and would write into an empty mount point
-//! without noticing. So one node makes the folder and leaves a new *mark* in it, and the job begins once most
-//! nodes of the site have seen that mark. Only those that have may write. A node whose step fails must look
-//! again, and if the mark is gone for all of them, the answers are made again. The folder itself is made
-//! only once, whoever leads later.
+//! without noticing. So one node makes the folder and leaves a new *mark* in it, and the job begins once a
+//! *witness* on another machine has seen that mark. Only the nodes that have seen it may write, and a machine
+//! that has files of its own is waited for until it does. A node whose step fails must look again, and if the
+//! mark is gone for all of them, the answers are made again. The folder itself is made only once, whoever
+//! leads later.
+//!
+//! With local answers each machine has a folder and a mark of its own, and there are no witnesses.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,12 +17,11 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_kernel::mix;
 use rotamax_model::MayMake;
-use rotamax_sources::is_s3_address;
-use rotamax_wire::{AnswerPlace, FolderAction, NodeName, ScoringProgress, TendAnswers};
+use rotamax_wire::{AnswerPlace, FolderAction, NodeName, ScoringProgress, Source, TendAnswers};
 
 use super::{
+    ScoringJob,
     plan::{Site, members_of},
-    sharing::{Marked, Sharing},
 };
 use crate::{
     cluster::Cluster,
@@ -31,21 +33,18 @@ use crate::{
 const TIMEOUTS_OF_TROUBLE: u32 = 100;
 /// It must also have tried this often, because it may have spent that time in the queue.
 const FEWEST_TRIES: u32 = 5;
-/// A new job is refused once most nodes have failed to make a folder that the others see. It must be at least
-/// the first of these numbers unless each was refused, and the second is enough in any cluster.
-const NODES_THAT_REFUSE: [usize; 2] = [3, 12];
-/// A node that is down counts against a folder on a disk for this many failure timeouts, so that the first
-/// nodes to return after a power cut do not decide alone.
+/// A new job is refused once every node, or this many, have failed to make a folder that has a witness.
+const MOST_MAKERS: usize = 12;
+/// That waits this many failure timeouts for a node that is down, which may be the only possible witness.
 const TIMEOUTS_TO_RETURN: u32 = 20;
+/// A mark that one machine lacks is given up if the rest have not answered within this many failure timeouts.
+const TIMEOUTS_FOR_A_WITNESS: u32 = 4;
 
 /// What one leader knows of the folder of one job's answers.
 #[derive(Default)]
 pub(super) struct Writers {
     sites: BTreeMap<Site, SiteWriters>,
     trouble: Trouble,
-    sharing: Sharing,
-    /// Whether no site lacks a folder that most of them share.
-    do_sites_agree: bool,
     /// Whether this leader has planned the job, and its folder has never been ready. A refusal then ends it.
     pub is_new: bool,
 }
@@ -54,13 +53,21 @@ pub(super) struct Writers {
 struct SiteWriters {
     /// The step that makes the folder, with its node and its mark.
     making: Option<(NodeName, u64, Slot<TendAnswers>)>,
-    /// The nodes that have tried to make it, and those of them that were refused.
-    makers: BTreeSet<NodeName>,
-    refused: BTreeSet<NodeName>,
-    mark: Option<u64>,
+    /// The nodes that have tried to make it, each with its error if it was refused.
+    makers: BTreeMap<NodeName, Option<Error>>,
+    mark: Option<Mark>,
     looks: BTreeMap<NodeName, Look>,
-    /// Whether most nodes have seen the mark.
+    /// Whether the mark has its witness, or needs none.
     is_ready: bool,
+    /// The nodes of the machines that have parts to score, and do not see the mark.
+    shut_out: BTreeSet<NodeName>,
+}
+
+struct Mark {
+    number: u64,
+    /// The machine that has left it, and when.
+    host: String,
+    made_at: Duration,
 }
 
 #[derive(Default)]
@@ -68,6 +75,8 @@ struct Look {
     session: Option<u64>,
     slot: Slot<TendAnswers>,
     sight: Sight,
+    /// Whether it is to look again although it has seen the mark.
+    is_stale: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -112,6 +121,16 @@ impl Trouble {
     }
 }
 
+/// What a job needs of its writers at the moment.
+pub(super) struct Demand<'a> {
+    /// The site of each of its folders.
+    pub folders: BTreeSet<Site>,
+    /// The nodes of each machine that it cannot do without.
+    pub machines: Vec<&'a [NodeName]>,
+    /// Whether no part is being scored or checked.
+    pub is_idle: bool,
+}
+
 /// Whether the job may write.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Readiness {
@@ -127,41 +146,36 @@ impl Writers {
         &mut self,
         cluster: &mut Cluster,
         steps: &mut StepScheduler,
-        (place, inputs): (&AnswerPlace, &[String]),
-        (sites, progress): (Vec<Site>, &ScoringProgress),
+        (job, place): (ScoringJob, &AnswerPlace),
+        progress: &ScoringProgress,
+        Demand { folders, machines, is_idle }: Demand,
     ) -> Result<Readiness> {
         self.take_faults(cluster, steps);
         let mut readiness = Readiness::Ready;
-        for site in sites {
+        for site in folders {
             let nodes =
                 Vec::from_iter(members_of(cluster, &site).iter().map(|it| it.name().clone()));
-            let voters = nodes.len()
-                + if progress.has_folder { 0 } else { awaited_nodes(cluster, &site, place) };
             let (writers, trouble) =
                 (self.sites.entry(site.clone()).or_default(), &mut self.trouble);
             writers.collect_making(cluster, steps, trouble);
-            readiness =
-                readiness.min(writers.look(cluster, steps, trouble, place, (&nodes, voters)));
-            if writers.mark.is_none() && writers.making.is_none() {
-                match &trouble.last {
-                    Some((_, error)) if self.is_new && writers.is_refused_among(nodes.len()) => {
-                        return Err(Error::bad_input(error));
-                    }
-                    _ => writers.make(
-                        cluster,
-                        steps,
-                        trouble,
-                        (place, inputs, may_make(&site, progress)),
-                        &nodes,
-                    ),
-                }
+            if site.is_none() {
+                writers.find_shut_out(cluster, machines.iter().copied());
             }
-        }
-        if readiness != Readiness::Ready {
-            (self.sharing, self.do_sites_agree) = Default::default();
-        } else if !self.do_sites_agree {
-            self.do_sites_agree = self.compare_sites(cluster, steps, place);
-            readiness = if self.do_sites_agree { Readiness::Ready } else { Readiness::NotYet };
+            readiness = readiness.min(writers.look(
+                cluster,
+                steps,
+                trouble,
+                place,
+                (&site, &nodes),
+                is_idle,
+            ));
+            if writers.mark.is_none() && writers.making.is_none() {
+                if self.is_new && writers.have_all_failed(cluster, &nodes) {
+                    return Err(writers.refusal(job, place));
+                }
+                let making = (place, job.submission.source.paths(), may_make(&site, progress));
+                writers.make(cluster, steps, trouble, making, &nodes);
+            }
         }
         self.is_new &= readiness != Readiness::Ready;
         if readiness == Readiness::Emptied {
@@ -170,51 +184,37 @@ impl Writers {
         Ok(readiness)
     }
 
-    /// Returns whether the sites are known to agree. One that lacks the others' folder must make it again.
-    fn compare_sites(
-        &mut self,
-        cluster: &mut Cluster,
-        steps: &mut StepScheduler,
-        place: &AnswerPlace,
-    ) -> bool {
-        let machines = self.sites.iter().map(|(site, writers)| {
-            let (node, _) = writers.looks.iter().find(|(_, it)| it.sight == Sight::Sees)?;
-            Some(Marked { site, node, mark: writers.mark? })
-        });
-        let machines = machines.collect::<Option<Vec<_>>>();
-        let faults = machines.and_then(|it| self.sharing.advance(cluster, steps, place, &it));
-        let Some(faults) = faults else { return false };
-        self.sharing = Sharing::default();
-        for (site, node, error) in &faults {
-            self.sites.insert(site.clone(), SiteWriters::default());
-            self.trouble.note(cluster, node, error.clone());
-        }
-        faults.is_empty()
-    }
-
-    /// Lets each node whose step has failed for the folder's sake rest, and then look again.
+    /// Takes in the steps that have failed for the folder's sake.
     pub fn take_faults(&mut self, cluster: &Cluster, steps: &mut StepScheduler) {
         for fault in steps.take_output_faults() {
-            let (node, error) = (fault.node, fault.failure.error);
-            let is_missing = error.kind == ErrorKind::NotFound;
-            for look in self.sites.values_mut().filter_map(|it| it.looks.get_mut(&node)) {
-                look.sight = if is_missing { Sight::LacksFile } else { Sight::Unknown };
-            }
-            self.trouble.note(cluster, &node, error);
+            self.note_fault(cluster, &fault.node, fault.failure.error);
         }
     }
 
-    /// Whether a node may run a step at this site. Any may end the job where no mark has been made.
-    pub fn may_write(&self, cluster: &Cluster, site: &Site, node: &NodeName) -> bool {
-        let sees =
-            |it: &Look| it.sight == Sight::Sees && it.session == cluster.members[node].session;
-        self.trouble.is_rested(cluster, node)
-            && self.sites.get(site).is_none_or(|it| it.looks.get(node).is_some_and(sees))
+    /// Lets a node that has had trouble with the folder rest, and then look again.
+    pub fn note_fault(&mut self, cluster: &Cluster, node: &NodeName, error: Error) {
+        let is_missing = error.kind == ErrorKind::NotFound;
+        for look in self.sites.values_mut().filter_map(|it| it.looks.get_mut(node)) {
+            look.sight = if is_missing { Sight::LacksFile } else { Sight::Unknown };
+        }
+        self.trouble.note(cluster, node, error);
     }
 
-    /// Whether some site has no node that sees the folder, though it has nodes that have tried.
+    /// Whether a node may run a step on the folder at this site.
+    pub fn may_write(&self, cluster: &Cluster, site: &Site, node: &NodeName) -> bool {
+        self.trouble.is_rested(cluster, node) && self.sees(cluster, site, node)
+    }
+
+    /// Whether a node has seen the mark of the folder at this site. Any may end the job where none has been made.
+    pub fn sees(&self, cluster: &Cluster, site: &Site, node: &NodeName) -> bool {
+        self.sites.get(site).is_none_or(|it| it.is_seen_by(cluster, node))
+    }
+
+    /// Whether some site, or some machine that has parts to score, has no node that sees the folder, though
+    /// it has nodes that have tried.
     pub fn lack_any(&self) -> bool {
         self.sites.values().any(|site| match site.is_ready {
+            true if !site.shut_out.is_empty() => true,
             true => !site.looks.is_empty() && site.looks.values().all(|it| it.sight != Sight::Sees),
             false => self.trouble.last.is_some(),
         })
@@ -246,16 +246,13 @@ impl Writers {
     /// The last failure since the job made progress, in words that follow "waiting for".
     pub fn waiting_for(&self) -> Option<String> {
         let Some((node, error)) = &self.trouble.last else {
-            let is_short = |it: &SiteWriters| {
+            let lacks_witness = |it: &SiteWriters| {
                 it.mark.is_some()
                     && !it.is_ready
                     && it.looks.values().all(|it| it.sight == Sight::Sees)
             };
-            return self
-                .sites
-                .values()
-                .any(is_short)
-                .then(|| "the nodes that are down to see the folder of its answers".to_owned());
+            let words = "a second machine to see the folder of its answers";
+            return self.sites.values().any(lacks_witness).then(|| words.to_owned());
         };
         Some(format!("the folder of its answers, after a fault on {node}: {error}"))
     }
@@ -272,24 +269,54 @@ fn may_make(site: &Site, progress: &ScoringProgress) -> MayMake {
     }
 }
 
-/// How many nodes that are down still count against a new folder.
-fn awaited_nodes(cluster: &Cluster, site: &Site, place: &AnswerPlace) -> usize {
-    let patience = TIMEOUTS_TO_RETURN * cluster.timeouts.failure_timeout;
-    let members = cluster.members.iter().filter(|_| site.is_none() && !is_s3_address(&place.name));
-    members
-        .filter(|it| {
-            !it.up
-                && cluster.now < it.down_since + patience
-                && cluster.members.may_return(it.name())
-        })
-        .count()
+/// Whether a second machine must see the folder at this site, and check its parts.
+pub(super) fn needs_witness(cluster: &Cluster, site: &Site) -> bool {
+    site.is_none() && !cluster.members.is_one_machine()
 }
 
 impl SiteWriters {
-    /// Whether enough of this many nodes have failed to make a folder that the others see.
-    fn is_refused_among(&self, nodes: usize) -> bool {
-        let (most, [fewest, enough]) = (nodes / 2 + 1, NODES_THAT_REFUSE);
-        self.refused.len() >= most || self.makers.len() >= most.clamp(fewest, enough)
+    fn is_seen_by(&self, cluster: &Cluster, node: &NodeName) -> bool {
+        let sees =
+            |it: &Look| it.sight == Sight::Sees && it.session == cluster.members[node].session;
+        self.looks.get(node).is_some_and(sees)
+    }
+
+    fn find_shut_out<'a>(
+        &mut self,
+        cluster: &Cluster,
+        machines: impl Iterator<Item = &'a [NodeName]>,
+    ) {
+        let up = |nodes: &'a [NodeName]| nodes.iter().filter(|it| cluster.members.is_up(it));
+        let blind = machines.filter(|nodes| !up(nodes).any(|it| self.is_seen_by(cluster, it)));
+        self.shut_out = blind.flat_map(up).cloned().collect();
+    }
+
+    /// Whether no further node is likely to make a folder that has a witness.
+    fn have_all_failed(&self, cluster: &Cluster, nodes: &[NodeName]) -> bool {
+        let patience = TIMEOUTS_TO_RETURN * cluster.timeouts.failure_timeout;
+        let mut down = cluster.members.iter().filter(|it| !it.up);
+        let have_tried = self.makers.len() >= MOST_MAKERS
+            || (!nodes.is_empty() && nodes.iter().all(|it| self.makers.contains_key(it)));
+        have_tried
+            && (self.makers.values().all(Option::is_some)
+                || !down.any(|it| cluster.now < it.down_since + patience))
+    }
+
+    fn refusal(&self, job: ScoringJob, place: &AnswerPlace) -> Error {
+        if let Some(error) = self.makers.values().flatten().next() {
+            return Error::bad_input(error);
+        }
+        let other_way = match job.submission.source {
+            Source::Local { .. } => {
+                ". To leave each machine's answers on its own disk, add --local-answers"
+            }
+            _ => "",
+        };
+        let problem = format!(
+            "no two machines see the same folder there, and the nodes must all see the same folder. Mount \
+             one volume on all of them, or write to a bucket{other_way}"
+        );
+        Error::bad_input(problem).at(&place.name)
     }
 
     /// Has a node make the folder, and prefers one that has not tried.
@@ -301,9 +328,9 @@ impl SiteWriters {
         (place, inputs, may_make): (&AnswerPlace, &[String], MayMake),
         nodes: &[NodeName],
     ) {
-        let have_all_tried = nodes.iter().all(|it| self.makers.contains(it));
+        let have_all_tried = nodes.iter().all(|it| self.makers.contains_key(it));
         let may_try = |node: &&NodeName| {
-            trouble.is_rested(cluster, node) && (have_all_tried || !self.makers.contains(*node))
+            trouble.is_rested(cluster, node) && (have_all_tried || !self.makers.contains_key(*node))
         };
         let Some(on) = steps.pick(cluster, nodes.iter().filter(may_try), 0) else { return };
         let time = mix(cluster.unix_seconds()) ^ cluster.now.as_nanos() as u64;
@@ -325,86 +352,93 @@ impl SiteWriters {
         let (node, mark, _) = self.making.take().expect("it has just ended");
         match outcome {
             Ok(()) => {
-                let session = cluster.members.get(&node).and_then(|it| it.session);
-                let look = Look { session, sight: Sight::Sees, ..Look::default() };
-                (self.mark, self.looks) = (Some(mark), [(node.clone(), look)].into());
-                self.makers.insert(node);
+                let Some(member) = cluster.members.get(&node) else { return };
+                let look = Look { session: member.session, sight: Sight::Sees, ..Look::default() };
+                let host = member.spec.host.clone();
+                self.mark = Some(Mark { number: mark, host, made_at: cluster.now });
+                self.looks = [(node.clone(), look)].into();
+                self.makers.insert(node, None);
             }
             Err(failure) => {
                 if failure.error.kind == ErrorKind::BadInput {
-                    self.makers.insert(node.clone());
-                    self.refused.insert(node.clone());
+                    self.makers.insert(node.clone(), Some(failure.error.clone()));
                 }
                 trouble.note(cluster, &node, failure.error);
             }
         }
     }
 
-    /// Has each node that is not known to see the mark look for it. A mark that too few see is given up.
+    /// Has each node that is not known to see the mark look for it. A mark that gets no witness is given up.
     fn look(
         &mut self,
         cluster: &mut Cluster,
         steps: &mut StepScheduler,
         trouble: &mut Trouble,
         place: &AnswerPlace,
-        (nodes, voters): (&[NodeName], usize),
+        (site, nodes): (&Site, &[NodeName]),
+        is_idle: bool,
     ) -> Readiness {
-        let Some(mark) = self.mark else { return Readiness::NotYet };
+        let Some(mark) = &self.mark else { return Readiness::NotYet };
         self.looks.retain(|node, look| {
             cluster.members.is_up(node) && look.session == cluster.members[node].session
         });
         let has_writers = self.is_ready && self.looks.values().any(|it| it.sight == Sight::Sees);
+        let mut is_missed = false;
         for node in nodes {
             let session = cluster.members[node].session;
             let look =
                 self.looks.entry(node.clone()).or_insert(Look { session, ..Look::default() });
             match steps.collect_aside(cluster, &mut look.slot) {
                 Some(Ok(())) if look.sight == Sight::LacksFile => return Readiness::Emptied,
-                Some(Ok(())) => look.sight = Sight::Sees,
+                Some(Ok(())) => (look.sight, look.is_stale) = (Sight::Sees, false),
                 Some(Err(failure)) => {
-                    if failure.error.kind == ErrorKind::NotFound {
-                        look.sight = Sight::LacksMark;
+                    let is_missing = failure.error.kind == ErrorKind::NotFound;
+                    if is_missing {
+                        (look.sight, is_missed) = (Sight::LacksMark, true);
                     }
-                    match has_writers {
-                        true => trouble.rest(cluster, node),
-                        false => trouble.note(cluster, node, failure.error),
+                    match (has_writers, self.shut_out.contains(node)) {
+                        (true, false) => trouble.rest(cluster, node),
+                        (true, true) if is_missing => trouble.note(cluster, node, unmounted(place)),
+                        _ => trouble.note(cluster, node, failure.error),
                     }
                 }
                 None => {}
             }
-            if look.sight != Sight::Sees && look.slot.is_idle() && trouble.is_rested(cluster, node)
-            {
-                let step =
-                    || TendAnswers { place: place.clone(), action: FolderAction::Look(mark) };
+            let is_due = look.sight != Sight::Sees || look.is_stale;
+            if is_due && look.slot.is_idle() && trouble.is_rested(cluster, node) {
+                let action = FolderAction::Look(mark.number);
+                let step = || TendAnswers { place: place.clone(), action };
                 steps.start_aside(cluster, &mut look.slot, (node, 0), step);
             }
         }
-        let [seeing, lacking] = [Sight::Sees, Sight::LacksMark]
-            .map(|sight| self.looks.values().filter(|it| it.sight == sight).count());
-        self.is_ready |= 2 * seeing > voters;
-        match self.is_ready {
-            true if lacking == nodes.len().max(1) => Readiness::Emptied,
-            true => Readiness::Ready,
-            false => {
-                self.mark.take_if(|_| 2 * lacking >= nodes.len().max(1));
-                Readiness::NotYet
-            }
+        // No other step would show that the folder has gone for the nodes that have nothing to do.
+        if is_missed && is_idle {
+            self.looks.values_mut().for_each(|it| it.is_stale = true);
         }
+        let sights = || self.looks.values().map(|it| it.sight);
+        let is_gone = !nodes.is_empty() && sights().all(|it| it == Sight::LacksMark);
+        if self.is_ready {
+            return if is_gone { Readiness::Emptied } else { Readiness::Ready };
+        }
+        let others = self.looks.iter().filter(|it| cluster.members[it.0].spec.host != mark.host);
+        let others = Vec::from_iter(others.map(|it| it.1.sight));
+        self.is_ready = others.contains(&Sight::Sees) || !needs_witness(cluster, site);
+        if self.is_ready {
+            return Readiness::Ready;
+        }
+        let patience = TIMEOUTS_FOR_A_WITNESS * cluster.timeouts.failure_timeout;
+        let have_all_answered = others.iter().all(|&it| it == Sight::LacksMark);
+        if others.contains(&Sight::LacksMark)
+            && (have_all_answered || cluster.now >= mark.made_at + patience)
+        {
+            self.mark = None;
+        }
+        Readiness::NotYet
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::node;
-
-    #[test]
-    fn a_job_is_refused_only_on_the_word_of_most_nodes() {
-        let after = |tries| SiteWriters {
-            makers: (0..tries).map(node).collect(),
-            ..SiteWriters::default()
-        };
-        let tries_among = |nodes| (1..).find(|&tries| after(tries).is_refused_among(nodes));
-        assert_eq!([2, 3, 8, 1000].map(tries_among), [3, 3, 5, 12].map(Some));
-    }
+fn unmounted(place: &AnswerPlace) -> Error {
+    let problem = "other machines share this folder, and this one does not see it, so its volume \
+                   may not be mounted";
+    Error::not_found(problem).at(&place.name)
 }

@@ -9,13 +9,14 @@ use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, OpenPiece, QueryOptions, RowReader};
 use rotamax_model::{
-    AnswerFolder, AnswerTable, PartScoring, PartSummary, ScoringWork, Tally, Wanted,
+    AnswerFolder, AnswerTable, Draft, PartScoring, PartSummary, ScoringWork, Tally, Wanted,
 };
 use rotamax_planner::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, VALIDATION_GROUP_BYTES};
 use rotamax_sources::Origin;
 use rotamax_wire::{
-    AnswerPlace, CheckOutside, Destination, Failure, FolderAction, Located, MergeTallies,
-    MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StoredTally, TendAnswers,
+    AnswerPlace, CheckAnswers, CheckOutside, Destination, Failure, FolderAction, Located,
+    MergeTallies, MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StagedFile,
+    StoredTally, TendAnswers,
 };
 
 pub(super) use self::{
@@ -49,12 +50,19 @@ pub(super) async fn tend(cx: &StepContext<'_>, step: &TendAnswers) -> Result<(),
                 AnswerFolder::prepare(&place.name, (place.tag, mark, may_make), &inputs, &access)
             }
             FolderAction::Look(mark) => open()?.look(mark),
-            FolderAction::Publish(parts, success) => open()?.publish(&parts, success.as_bytes()),
+            FolderAction::Publish(parts) => open()?.publish(&parts),
+            FolderAction::Seal(parts, success) => open()?.seal(&parts, success.as_bytes()),
             FolderAction::Finish => open()?.finish(),
             FolderAction::Abandon => AnswerFolder::abandon(&place.name, place.tag, &access),
         }
     };
     cx.read(Some(&step.place.name), tend).await?.map_err(of_output)
+}
+
+/// Runs [`CheckAnswers`].
+pub(super) async fn check(cx: &StepContext<'_>, step: &CheckAnswers) -> Result<Vec<u32>, Failure> {
+    let parts = step.parts.clone();
+    in_folder(cx, &step.place, move |folder| folder.check(&parts)).await
 }
 
 /// Keeps the leader from blaming the node's own disk, or the job's input.
@@ -80,15 +88,17 @@ async fn in_folder<T: Send + 'static>(
 /// Runs [`ScorePart`].
 pub(super) async fn score(cx: &StepContext<'_>, step: &ScorePart) -> Result<ScoredPart, Failure> {
     let scored = match (&step.answers, &step.request.work) {
-        (Some(place), ScoringWork::Predict { .. }) => write_answers(cx, step, place).await,
-        _ => score_rows(cx, step, None).await,
+        (Some(place), ScoringWork::Predict { .. }) => {
+            write_answers(cx, step, place).await.map(|(summary, file)| (summary, None, file))
+        }
+        _ => score_rows(cx, step, None).await.map(|(summary, tally)| (summary, tally, None)),
     };
     // The answers are all that it writes.
     let explain = |it: Failure| match it.error.kind {
         ErrorKind::NoCapacity if step.answers.is_some() => of_output(it.error),
         _ => it,
     };
-    let (summary, tally) = scored.map_err(|it| match it.memory_bytes {
+    let (summary, tally, file) = scored.map_err(|it| match it.memory_bytes {
         Some(_) => it,
         None => cx.permit.take_shortage().unwrap_or_else(|| explain(it)),
     })?;
@@ -96,7 +106,7 @@ pub(super) async fn score(cx: &StepContext<'_>, step: &ScorePart) -> Result<Scor
         Some(tally) => Some(save_tally(cx, tally, &step.to).await?),
         None => None,
     };
-    Ok(ScoredPart { summary: Box::new(summary), tally })
+    Ok(ScoredPart { summary: Box::new(summary), tally, file: file.map(Box::new) })
 }
 
 /// Stages a part's answers, unless that has been done under an earlier leader, or by a node that was lost.
@@ -104,12 +114,13 @@ async fn write_answers(
     cx: &StepContext<'_>,
     step: &ScorePart,
     place: &AnswerPlace,
-) -> Result<(PartSummary, Option<Tally>), Failure> {
+) -> Result<(PartSummary, Option<StagedFile>), Failure> {
     let part = step.part + step.id_types.as_ref().map_or(0, |_| AnswerFolder::RETYPED);
     let model = step.request.models[0];
     let note = in_folder(cx, place, move |folder| folder.note_of(part)).await?;
-    if let Some(summary) = note.and_then(|note| postcard::from_bytes(&note).ok()) {
-        return Ok((summary, None));
+    let note = note.filter(|_| !step.replaces_file);
+    if let Some(noted) = note.and_then(|note| postcard::from_bytes(&note).ok()) {
+        return Ok(noted);
     }
     let draft = in_folder(cx, place, |folder| folder.draft()).await?;
     let ScoringWork::Predict { columns, .. } = &step.request.work else {
@@ -123,12 +134,14 @@ async fn write_answers(
     )?;
     table.set_id_types(step.id_types.clone());
     let (summary, _) = score_rows(cx, step, Some(table)).await?;
-    let (note, draft) = (
-        postcard::to_stdvec(&summary).map_err(Error::internal)?,
-        (summary.counts.rows > 0).then_some(draft),
-    );
-    in_folder(cx, place, move |folder| folder.stage(part, draft, &note)).await?;
-    Ok((summary, None))
+    let (draft, host) = ((summary.counts.rows > 0).then_some(draft), step.host.clone());
+    let stage = move |folder: AnswerFolder| {
+        let digest = draft.as_ref().map(Draft::digest).transpose()?;
+        let noted = (summary, digest.map(|digest| StagedFile { digest, host }));
+        folder.stage(part, draft, &postcard::to_stdvec(&noted).map_err(Error::internal)?)?;
+        Ok(noted)
+    };
+    in_folder(cx, place, stage).await
 }
 
 async fn score_rows(
