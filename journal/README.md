@@ -121,6 +121,9 @@ has been replaced, as it was at commit 655cc66 or before.
 | [what-the-writer-reads-back.md](what-the-writer-reads-back.md) | Four suspected faults in reading JSON Lines, dictionaries and streams, and why they stay. |
 | [addresses-and-stores.md](addresses-and-stores.md) | Addresses that are not paths, tables with logs, S3's refusals, and partitions. |
 | [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, and rows that cannot give a verdict. |
+| [moved-labels.md](moved-labels.md) | How the gate measures that labels were numbered afresh. |
+| [segments.md](segments.md) | How the gate stops a lost segment, and passes a new seed among thousands. |
+| [model-store.md](model-store.md) | The store that knows the live model, and its log. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
 | [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |

@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from ._client import Client, Job
     from ._estimator import SoftmaxClassifier
     from ._model import Comparison, Model, Predictions, train
+    from ._store import Store
 
 __all__ = [
     "Client",
@@ -18,6 +19,7 @@ __all__ = [
     "Model",
     "Predictions",
     "SoftmaxClassifier",
+    "Store",
     "__version__",
     "errors",
     "train",
@@ -31,6 +33,7 @@ _MODULES = {
     "Model": "_model",
     "Predictions": "_model",
     "train": "_model",
+    "Store": "_store",
 }
 
 if not TYPE_CHECKING:

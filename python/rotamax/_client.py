@@ -18,6 +18,7 @@ from ._addresses import local_path
 from ._data import StrPath
 from ._model import Comparison, Model, _warn
 from ._progress import progress_bar
+from ._store import Store
 
 _POLL_SECONDS = 0.2
 
@@ -152,7 +153,7 @@ class Client:
         shared: bool = False,
         local_parts: int | None = None,
         data_of: Job | int | str | None = None,
-        warm_start: Job | int | str | Model | None = None,
+        warm_start: Job | int | str | Model | Store | None = None,
         replicas_per_slice: int | None = None,
         replicas: int = 2,
         # It lets earlier epochs be used, but each takes a model's disk, so it is off. Turn it on to
@@ -187,6 +188,8 @@ class Client:
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
         if is_given == (data_of is not None):
             raise errors.BadInputError("give either the data or data_of")
+        if isinstance(warm_start, Store):
+            warm_start = warm_start.live
         parent_job = None if isinstance(warm_start, Model) else _reference(warm_start)
         holder, start, data_of = self._native.find_inputs(
             user, key, parent_job, _reference(data_of)
@@ -311,7 +314,7 @@ class Client:
 
     def predict(
         self,
-        job: Job | int | str,
+        job: Job | int | str | Model | Store,
         data: _data.Paths,
         out: StrPath,
         *,
@@ -332,7 +335,7 @@ class Client:
         This is `rotamax predict --shared`, or `--local-parts`, and returns what that prints.
         With `local_answers`, each machine keeps its answers in `out` on its own disk.
         """
-        ids = [id_columns] if isinstance(id_columns, str) else list(id_columns)
+        ids = _data.column_names(id_columns)
         work = {
             "columns": {"ids": ids, "top": top, "given_label": given_label},
             "min_probability": min_probability,
@@ -340,7 +343,7 @@ class Client:
         }
         (folder,) = _inputs.paths_for_nodes([os.fspath(out)])
         method = {
-            "model": self._find(job, None),
+            "model": self._scorer(job),
             "work": {"predict": work},
             "out": folder,
             "local_answers": local_answers,
@@ -350,9 +353,10 @@ class Client:
 
     def evaluate(
         self,
-        job: Job | int | str,
+        job: Job | int | str | Model | Store,
         data: _data.Paths,
         *,
+        by: str | Sequence[str] = (),
         per_class: bool = False,
         label_separator: str | None = None,
         label_map: _data.LabelMap | None = None,
@@ -363,17 +367,19 @@ class Client:
         progress: bool = True,
     ) -> dict[str, Any]:
         """Like `Model.evaluate`, but the nodes read and score `data`."""
-        model = self._find(job, None)
+        model = self._scorer(job)
         method = {"model": model, "per_class": per_class, "label_separator": label_separator}
         rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
+        rows["by"] = _data.column_names(by)
         return _with_warnings(self._score({"evaluate": method}, rows, progress))
 
     def compare(
         self,
-        old: Job | int | str,
-        new: Job | int | str,
+        old: Job | int | str | Model | Store,
+        new: Job | int | str | Model | Store,
         data: _data.Paths,
         *,
+        by: str | Sequence[str] = (),
         tolerance: float | None = None,
         max_churn: float | None = None,
         label_map: _data.LabelMap | None = None,
@@ -384,9 +390,10 @@ class Client:
         progress: bool = True,
     ) -> Comparison:
         """Like `Model.compare`, but the nodes read and score `data`."""
-        models = [self._find(old, None), self._find(new, None)]
+        models = [self._scorer(old), self._scorer(new)]
         method = {"models": models, "tolerance": tolerance, "max_churn": max_churn}
         rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
+        rows["by"] = _data.column_names(by)
         found, text, html, warnings = self._score({"compare": method}, rows, progress)
         _warn(warnings, stacklevel=2)
         return Comparison(found, text, html)
@@ -394,6 +401,18 @@ class Client:
     def _score(self, method: dict[str, Any], rows: dict[str, Any], progress: bool) -> Any:
         with progress_bar(progress) as show:
             return json.loads(self._native.score(_data.to_json(rows | {"method": method}), show))
+
+    def _scorer(self, model: Job | int | str | Model | Store) -> tuple[int, int | None] | str:
+        """Returns a job and an epoch, or the folder of a model that is to be sent to the nodes."""
+        if isinstance(model, Store):
+            return os.fspath(model)
+        if not isinstance(model, Model):
+            return self._find(model, None)
+        if model._folder is None or model.compaction:
+            raise errors.BadInputError("give a job, a store, or a model that is in a folder")
+        if Model.load(model._folder).fingerprint != model.fingerprint:
+            raise errors.BadInputError(f"{model._folder} holds another model now")
+        return os.fspath(model._folder)
 
     def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None] | str:
         """Returns a job and an epoch or, if the nodes lack that model, its place in the archive."""

@@ -3,7 +3,7 @@
 import json
 import numbers
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -131,6 +131,18 @@ def label_pairs(label_map: LabelMap | None) -> dict[str, str] | None:
     return pairs
 
 
+def _label_maps(given: LabelMap) -> list[dict[str, str] | None]:
+    """The one map of a dictionary or a file, or all those of a store of models."""
+    if isinstance(given, str | os.PathLike):
+        return list(json.loads(_native.label_maps_at(os.fspath(given))))
+    return [label_pairs(given)]
+
+
+def column_names(names: str | Iterable[str]) -> list[str]:
+    """One column's name or several, as a list."""
+    return [names] if isinstance(names, str) else list(names)
+
+
 def options_json(options: Mapping[str, Any]) -> str:
     """Writes a job's options as JSON. `class_weight` may be a dictionary, as in scikit-learn."""
     options = {key: value for key, value in options.items() if value is not None}
@@ -138,7 +150,7 @@ def options_json(options: Mapping[str, Any]) -> str:
         options["label_map"] = label_pairs(options["label_map"])
     if (earlier := options.get("earlier_label_map")) is not None:
         maps = earlier if isinstance(earlier, list | tuple) else [earlier]
-        options["earlier_label_map"] = list(map(label_pairs, maps))
+        options["earlier_label_map"] = [pairs for it in maps for pairs in _label_maps(it)]
     if isinstance(weights := options.get("label_weights"), Mapping):
         options["label_weights"] = {label_of(label): w for label, w in weights.items()}
     # The labels' weights are further factors on those of the classes.

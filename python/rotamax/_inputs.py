@@ -5,7 +5,7 @@ import os
 import re
 import tempfile
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -276,16 +276,23 @@ def is_in_memory(data: Any, y: ArrayLike | None) -> bool:
 
 @contextmanager
 def test_files(
-    data: Any, y: ArrayLike | None, model: Reading, labelled_for: Reading | None = None
+    data: Any,
+    y: ArrayLike | None,
+    model: Reading,
+    labelled_for: Reading | None = None,
+    by: Iterable[str] = (),
 ) -> Iterator[list[str]]:
     """Yields labelled rows as files that the model can read.
 
     Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
+    The files also have a table's columns `by`.
     """
-    y = with_periods_spelt(y)
+    y, by = with_periods_spelt(y), list(by)
     if not is_in_memory(data, y):
         yield _paths(data)
     elif not model.columns:
+        if by:
+            raise BadInputError("by needs a model that reads a table, or test rows in Parquet")
         if y is None:
             raise BadInputError("the model was trained on a matrix, so give the labels as y")
         with _temporary_file("rows") as path:
@@ -301,14 +308,20 @@ def test_files(
             table.require([given])
         table.columns[label] = table.columns[given] if y is None else _data.checked_labels(y)
         table.check_labels(label)
+        table.match_names(by, [*model.columns, label])
         with _temporary_file(_FRAME_FILE) as path:
-            table.write_csv(list(dict.fromkeys([*model.columns, label])), path)
+            table.write_csv(list(dict.fromkeys([*model.columns, label, *by])), path)
             yield [str(path)]
 
 
 @contextmanager
 def compared_files(
-    data: Any, old_data: Any, y: ArrayLike | None, old: Reading, new: Reading
+    data: Any,
+    old_data: Any,
+    y: ArrayLike | None,
+    old: Reading | None,
+    new: Reading,
+    by: Iterable[str] = (),
 ) -> Iterator[tuple[list[str], list[str]]]:
     """Yields the new model's test files, and the old one's if it does not read the same files.
 
@@ -316,13 +329,17 @@ def compared_files(
     shared, and so is a table for two models without names that put its columns in the same places.
     Those are then checked to number their features alike.
     """
+    if old is None:
+        with test_files(data, y, new, by=by) as files:
+            yield files, []
+        return
     has_names = any(model.columns or model.features.names for model in (old, new))
     table = as_table(data)
     is_table = table is not None or (y is not None and bool(new.columns))
     # A frame that is too narrow for an old model without names has no rows of that model's own.
     if table and table.records is None and not (old.columns or old.features.names or new.columns):
         is_table = not old.features.indices or len(old.features.indices()) <= len(table.columns)
-    with test_files(data, y, new) as files:
+    with test_files(data, y, new, by=by) as files:
         if old_data is not None:
             with test_files(old_data, y, old) as old_files:
                 yield files, old_files

@@ -100,7 +100,7 @@ class Model:
 
     @classmethod
     def load(cls, folder: StrPath, *, memory: int | str | None = None) -> "Model":
-        """Opens a model's folder, or a compact file, at a path or an `s3://` address.
+        """Opens a model's folder, a compact file or a store's live model, at a path or in S3.
 
         `memory` is three quarters of the machine's free memory by default. Weights that do not fit
         in it are read from disk again for every call, and a `RuntimeWarning` says so.
@@ -109,6 +109,8 @@ class Model:
         path = place if isinstance(place, str) else place.absolute()
         native = _native.Model(path, _size(memory))
         native.hold_weights()
+        own = native.place() or path
+        path = own if isinstance(place, str) else Path(own)
         if streamed := native.streamed_bytes():
             warnings.warn(
                 f"{os.fspath(folder)} does not fit in memory, so every call will read "
@@ -198,7 +200,8 @@ class Model:
         """Returns what `predict` does, as a pandas DataFrame with the index of `X`.
 
         Its columns are `label` and `probability`, then `label_2`, `probability_2` and so on.
-        `attrs["unseen"]` says how much of each column of `X` the model has never seen.
+        `attrs["unseen"]` says how much of each column of `X` the model has never seen, and
+        `attrs["mean_probability"]` how likely the labels that were given are on average.
         """
         import pandas as pd
 
@@ -213,6 +216,8 @@ class Model:
         index = index_of(X, self._reading.columns) if is_pandas else None
         frame = pd.DataFrame(columns, index=index)
         frame.attrs["unseen"] = best.unseen
+        given = frame["probability"][frame["label"].notna()]
+        frame.attrs["mean_probability"] = round(float(given.mean()), 6) if len(given) else None
         return frame
 
     def evaluate(
@@ -220,6 +225,7 @@ class Model:
         data: Any,
         y: ArrayLike | None = None,
         *,
+        by: str | Iterable[str] = (),
         label_separator: str | None = None,
         label_map: _data.LabelMap | None = None,
         format: str = "auto",
@@ -227,9 +233,10 @@ class Model:
         """Returns what `rotamax evaluate --json` prints. Its arguments are as for `train`.
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
+        With `by`, `segments` has the figures for each value of those columns.
         """
-        reading = format, _data.label_pairs(label_map)
-        with _inputs.test_files(data, y, self._reading) as files:
+        reading = format, _data.label_pairs(label_map), _data.column_names(by)
+        with _inputs.test_files(data, y, self._reading, by=reading[2]) as files:
             report = dict(json.loads(self._native.evaluate(files, False, label_separator, reading)))
         _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
         return report
@@ -243,7 +250,7 @@ class Model:
         format: str = "auto",
     ) -> list[dict[str, Any]]:
         """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
-        reading = format, _data.label_pairs(label_map)
+        reading = format, _data.label_pairs(label_map), _data.column_names(())
         with _inputs.test_files(data, y, self._reading) as files:
             return list(json.loads(self._native.evaluate(files, True, None, reading))["classes"])
 
@@ -265,6 +272,7 @@ class Model:
         data: Any = (),
         y: ArrayLike | None = None,
         *,
+        by: str | Iterable[str] = (),
         old_data: Any = None,
         label_map: _data.LabelMap | None = None,
         tolerance: float | None = None,
@@ -278,15 +286,16 @@ class Model:
         `feature_names`. If this model has other features, `old_data` gives it the same rows with
         its own.
 
-        `["test"]["passes"]` is the verdict of a gate. `tolerance`, in percentage points, and
+        `["test"]["passes"]` is the verdict of a gate. `by`, `tolerance`, in percentage points, and
         `max_churn`, a share, are as for `rotamax compare`.
         """
         names, limits = (self.name, new.name), (tolerance, max_churn)
-        with _inputs.compared_files(data, old_data, y, self._reading, new._reading) as files:
-            if not files[0] and any(it is not None for it in (old_data, *limits)):
-                raise BadInputError("old_data, tolerance and max_churn need test rows")
+        by = _data.column_names(by)
+        with _inputs.compared_files(data, old_data, y, self._reading, new._reading, by) as files:
+            if not files[0] and (by or any(it is not None for it in (old_data, *limits))):
+                raise BadInputError("by, old_data, tolerance and max_churn need test rows")
             found, text, html, problems = self._native.compare(
-                new._native, names, files, limits, (format, _data.label_pairs(label_map))
+                new._native, names, files, limits, (format, _data.label_pairs(label_map), by)
             )
         _warn(problems, stacklevel=2)
         return Comparison(found, text, html)
@@ -375,7 +384,7 @@ def train(
     feature_names: ArrayLike | None = None,
     config: StrPath | None = None,
     out: StrPath | None = None,
-    warm_start: Model | None = None,
+    warm_start: Model | StrPath | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
     # It shows how far the job is. It is off because a library should be silent. Turn it on in a
@@ -392,6 +401,8 @@ def train(
     override those of the file `config`, and the bounds `rows`, `features` and `classes`.
     Without `out`, the model lives in a temporary folder for as long as it is in use.
     """
+    if warm_start is not None and not isinstance(warm_start, Model):
+        warm_start = Model.load(warm_start)
     if warm_start is not None and warm_start._folder is None:
         raise BadInputError("the model to start from is on a cluster; export it first")
     options = _inputs.with_job_file(options, config)

@@ -315,7 +315,7 @@ def test_the_weekly_example(tmp_path):
     script, folder = DOCS.parent / "examples" / "weekly-retrain.sh", tmp_path / "weeks"
     environment = {**os.environ, "PATH": f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run([script, folder], env=environment, check=True, timeout=300)
-    assert Model.load(folder / "listings.rmx")._shape["rows"] == 10_000
+    assert Model.load(folder / "models")._shape["rows"] == 10_000
     [answers] = folder.glob("week-[23]/answers-*")
     rows = pd.read_csv(folder / "week-2" / "test.csv")
     rows = rows.merge(pd.read_parquet(answers), on="sku").dropna(subset="label")

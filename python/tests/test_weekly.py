@@ -26,6 +26,7 @@ def run(cluster, tmp_path, monkeypatch):
     """Makes the weeks `good` and `useless`, and gives a function that runs a line of bash."""
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("ROTAMAX_CLUSTER", str(cluster))
+    monkeypatch.setenv("STORE", str(tmp_path / "models"))
     monkeypatch.setenv("PATH", f"{COMMAND.parent}{os.pathsep}{os.environ['PATH']}")
     command("synth", "--listings", "--rows=3000", "--classes=20", "--parts=1", "--out=good")
     shutil.copy("good/test.csv", "good/unlabelled.csv")
@@ -44,7 +45,7 @@ def delete_jobs():
 
 
 def served():
-    return Model.load("listings.rmx").fingerprint
+    return Model.load("models").fingerprint
 
 
 def is_halfway(job):
@@ -55,19 +56,27 @@ def test_a_failed_step_stops_the_function_however_it_is_called(run):
     # A job that was cancelled halfway prints its number, and has a model that could be served.
     endless = 'rotamax() { command rotamax "$@" $([ "$1" = submit ] && echo --epochs 20000); }'
     with ThreadPoolExecutor() as pool:
-        status = pool.submit(run, f"{endless}; retrain ./good")
+        status = pool.submit(run, f"{endless}; FIRST=1 retrain ./good")
         [job] = eventually(lambda: [it for it in Client().jobs() if is_halfway(it)])
         Client().cancel(job)
-    assert status.result() != 0 and not os.path.exists("listings.rmx")
+    assert status.result() != 0 and not os.path.exists("models")
 
-    assert run("retrain good") == 0
+    assert run("FIRST=1 retrain good") == 0
     before = served()
     for call in "retrain useless", "set -euo pipefail; retrain useless || exit":
         assert (run(call), served()) == (5, before)
 
 
+def test_a_fresh_folder_keeps_the_gate_and_a_missing_store_stops_the_week(run):
+    assert run("FIRST=1 retrain good") == 0
+    assert run("mkdir fresh && cd fresh && retrain ../useless") == 5
+    assert run("mkdir empty && STORE=empty retrain useless") == 2
+    assert run("STORE=misspelt retrain useless") == 2
+    assert not list(Path("useless").glob("answers*")) and len(RETRAIN.splitlines()) < 20
+
+
 def test_the_gate_needs_no_earlier_job(run):
-    assert run("retrain good") == 0
+    assert run("FIRST=1 retrain good") == 0
     before = served()
     delete_jobs()
     assert (run("set -e; retrain useless"), served()) == (5, before)
@@ -78,15 +87,15 @@ def test_a_repaired_export_is_trained_on_and_a_repeat_keeps_the_way_back(run):
     [part] = os.scandir("good/train")
     whole = pd.read_csv(part.path)
     whole.head(1000).to_csv(part.path, index=False)
-    assert run("retrain good") == 0
+    assert run("FIRST=1 retrain good") == 0
     before = served()
     whole.to_csv(part.path, index=False)
-    assert run("retrain good && retrain good") == 0
-    assert served() != before and Model.load("previous.rmx").fingerprint == before
+    assert run("retrain good && retrain good") == 0 and served() != before
+    assert run('rotamax rollback "$STORE"') == 0 and served() == before
 
 
 def test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket(store, run):
-    assert run("retrain good") == 0
+    assert run("FIRST=1 retrain good") == 0
     rows = pd.read_csv("good/train/part-00000.csv")
     shutil.rmtree("good/train")
     write_deltalake("good/train", rows.assign(category="Shop > " + rows.category))
@@ -159,8 +168,9 @@ def test_a_year_of_drawn_weeks_serves_by_plain_accuracy(run: Callable[[str], int
         shop.write(folder / "unlabelled.csv", 20)
         test = shop.write(folder / "test.csv", 1500)
         Path("map.csv").write_text("".join(f"{old},{new}\n" for old, new in maps[-1].items()))
-        call = f"set -euo pipefail; retrain {folder} {'map.csv' if maps[-1] else ''}"
-        standard = accuracy(Model.load("listings.rmx"), week_of[served()], test) if week else 0
+        first = "" if week else "FIRST=1"
+        call = f"set -euo pipefail; {first} retrain {folder} {'map.csv' if maps[-1] else ''}"
+        standard = accuracy(Model.load("models"), week_of[served()], test) if week else 0
         status = run(call)
         candidate = Client().model("listings")
         gain = accuracy(candidate, week, test) - standard
@@ -170,7 +180,7 @@ def test_a_year_of_drawn_weeks_serves_by_plain_accuracy(run: Callable[[str], int
         seen["stopped"] += gain < -0.04
         seen["better"] += gain > 0.04
         if status == 0 and week > 0 and shop.draw.random() < 0.25:
-            os.replace("previous.rmx", "listings.rmx")
+            command("rollback", "models")
             assert run(call) == 5 and served() != candidate.fingerprint
             seen["rolled back"] += 1
         delete_jobs()
@@ -213,11 +223,15 @@ def test_a_year_with_forgotten_and_undone_merges_is_judged_by_the_true_categorie
             merges, pairs = {}, {it: it for it in merges}
         call = f"retrain {folder} {write_map(pairs)}"
         if event == "forget":
-            call = f"mv renames kept; trap 'rm -r renames; mv kept renames' EXIT; {call}"
+            # A new store, which begins with the live model and has none of the maps.
+            command(
+                "promote", "models", folder / "models", "--test", folder / "test.csv", "--first"
+            )
+            call = f"STORE=$PWD/{folder}/models {call}"
         if week == 0:
-            assert run(call) == 0
+            assert run(f"FIRST=1 {call}") == 0
             continue
-        old = Model.load(shutil.copy("listings.rmx", folder))
+        old = Model.load("models")
         status, new = run(call), Client().model("listings")
         gain = accuracy(new, test) - accuracy(old, test)
         assert status in ([2, 5] if gain < -0.04 else [0, 2, 5]), (week, gain)

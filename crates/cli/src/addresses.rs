@@ -6,7 +6,7 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_S3: [&str; 12] = [
+const MAY_BE_IN_S3: [&str; 15] = [
     "data",
     "old_data",
     "validation",
@@ -19,6 +19,9 @@ const MAY_BE_IN_S3: [&str; 12] = [
     "out",
     "keep_epochs",
     "html",
+    "store",
+    "label_map",
+    "earlier_label_map",
 ];
 /// The commands whose `--out` is a result. That of the others, such as a credential, must be local.
 const WITH_RESULTS: [&str; 6] = ["synth", "train", "tune", "export", "compact", "predict"];

@@ -6,6 +6,7 @@ mod addresses;
 mod arrivals;
 mod bounds_args;
 mod commands;
+mod gate_args;
 mod job_args;
 mod job_file;
 mod job_view;
@@ -16,6 +17,7 @@ mod on_nodes;
 mod output;
 mod read_args;
 mod security_args;
+mod store_view;
 mod training_view;
 
 use std::{ffi::OsString, io::Write, path::PathBuf};

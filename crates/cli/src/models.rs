@@ -48,7 +48,18 @@ impl ScoreArgs {
         work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
     ) -> Result<T> {
         let found = names.iter().map(|name| global.find_model(name.as_ref()));
-        let (found, mut folders) = (found.collect::<Result<Vec<_>>>()?, 0);
+        let found = found.collect::<Result<Vec<_>>>()?.try_into().ok();
+        self.with_places(found.expect("each name has a place"), global, work)
+    }
+
+    /// Like [`Self::with_models`], for models that have been found already.
+    pub fn with_places<const N: usize, T: Send>(
+        &self,
+        found: [Place; N],
+        global: &Global,
+        work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
+    ) -> Result<T> {
+        let mut folders = 0;
         for model in &found {
             if let Place::Path(path) = model {
                 folders += u64::from(!CompactModel::is_at(path)?);

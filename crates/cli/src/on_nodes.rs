@@ -54,7 +54,15 @@ impl NodeArgs {
         let (user, priority) = (cluster.user().to_owned(), self.priority.unwrap_or_default());
         Ok(Some(OnNodes {
             cluster,
-            job: NewScoring { user, priority, source, reading, label_map, local_answers: false },
+            job: NewScoring {
+                user,
+                priority,
+                source,
+                reading,
+                label_map,
+                local_answers: false,
+                by: Vec::new(),
+            },
         }))
     }
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use rotamax_base::{Error, Result};
+use rotamax_model::label_maps_at;
 use rotamax_sources::{CharNgrams, Format, LabelMap, ReadOptions, TextFeatures, read_label_map};
 
 #[derive(clap::Args)]
@@ -70,7 +71,7 @@ pub struct ReadArgs {
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
     /// The --label-map of an earlier job, to which this job's is added as in a warm start. Repeat it,
-    /// oldest first
+    /// oldest first, or give a store of models for all of its maps
     #[arg(long, value_name = "FILE")]
     earlier_label_map: Vec<PathBuf>,
     /// Match features with the --warm-start model's by index, even if they seem to be renumbered
@@ -125,6 +126,9 @@ impl ReadArgs {
 /// Reads label maps, oldest first, and adds each to those before it.
 pub fn read_label_maps(paths: &[PathBuf]) -> Result<Option<LabelMap>> {
     paths.iter().try_fold(None, |earlier, path| {
-        Ok(Some(read_label_map(path)?.after(&earlier.unwrap_or_default())))
+        let add = |earlier: Option<LabelMap>, map: LabelMap| {
+            Some(map.after(&earlier.unwrap_or_default()))
+        };
+        Ok(label_maps_at(path)?.into_iter().fold(earlier, add))
     })
 }

@@ -33,6 +33,8 @@ pub struct NewScoring {
     pub label_map: Option<LabelMap>,
     /// See [`ScoringRequest::local_answers`].
     pub local_answers: bool,
+    /// The columns for each of whose values an evaluation or a comparison also counts the rows.
+    pub by: Vec<String>,
 }
 
 /// A model that the nodes are to score with.
@@ -104,7 +106,8 @@ impl Client {
             ModelId { job, epoch, fingerprint }
         };
         let (models, local_answers) = (models.iter().map(identify).collect(), job.local_answers);
-        let request = Box::new(ScoringRequest { models, work, out, local_answers });
+        let request =
+            Box::new(ScoringRequest { models, work, out, local_answers, by: job.by.clone() });
         let submission = new.submission(key, nonce, job.source.clone());
         let job = SubmitJob { submission, next_job: 0, retries: None };
         let (upload, uploaded) = (Upload::new(self, &new, key, nonce), Vec::new());
@@ -211,6 +214,7 @@ impl Blocking {
         options.check(&catalogue, map)?;
         let penalty = self.run(model.penalty())?;
         let work = ScoringWork::Evaluate { counts_confusions: options.needs_confusions() };
+        let job = &NewScoring { by: options.by.to_vec(), ..job.clone() };
         let (job, scored) = self.score(job, &[&model], (work, None), follow)?;
         let Tally::Evaluation(measures) = self.run(self.tally(job))? else {
             return Err(another_job());
@@ -242,7 +246,7 @@ impl Blocking {
         let (old, new) =
             (self.open_with_names(&scored_with[0])?, self.open_with_names(&scored_with[1])?);
         let label_map = Some(options.label_map_for(old.catalogue(), new.catalogue())?);
-        let job = &NewScoring { label_map, ..job.clone() };
+        let job = &NewScoring { label_map, by: options.by.clone(), ..job.clone() };
         RowReader::open(&[""; 0], old.catalogue())?.numbered_for(new.catalogue())?;
         let (job, scored) =
             self.score(job, &scored_with.each_ref(), (ScoringWork::Compare, None), follow)?;

@@ -1,6 +1,6 @@
 //! The model that a warm start begins from.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rotamax_algorithm::{
     ClassBlock, Config, DataStats, DataTraits, Findings, InheritedColumns, Novelty, Schedule,
@@ -16,8 +16,9 @@ use crate::budget::{Budget, ParentMemory};
 
 /// What is kept of a parent model while the rows are read. Ingest may take all the memory, so the
 /// model is opened again afterwards.
-pub(crate) struct ClosedParent<'a> {
-    path: &'a Path,
+pub(crate) struct ClosedParent {
+    /// A store of models has been resolved to the folder of its live model.
+    path: PathBuf,
     fingerprint: Digest,
     options: ReadOptions,
     opening_bytes: u64,
@@ -37,17 +38,17 @@ fn for_the_parent(error: Error) -> Error {
     error.at("to open the model of --warm-start")
 }
 
-impl<'a> ClosedParent<'a> {
+impl ClosedParent {
     /// Checks the parent, if there is one. It must be the one that the configuration has `named`.
     pub fn check(
-        path: Option<&'a Path>,
+        path: Option<&Path>,
         named: Option<Digest>,
         budget: &Budget,
     ) -> Result<Option<Self>> {
         let opening_bytes = path.map_or(Ok(0), Folder::opening_bytes)?;
         budget.spare_beside(None, opening_bytes).map_err(for_the_parent)?;
-        Ok(path.zip(open_parent(path, named)?).map(|(path, folder)| Self {
-            path,
+        Ok(open_parent(path, named)?.map(|folder| Self {
+            path: folder.path().to_owned(),
             fingerprint: folder.manifest().provenance.fingerprint,
             options: folder.catalogue().header().options_for_training(),
             opening_bytes,
@@ -66,7 +67,7 @@ impl<'a> ClosedParent<'a> {
     /// Opens it, if it fits beside the data.
     pub fn open(&self, budget: &Budget, data: &Dataset) -> Result<Folder> {
         budget.spare_beside(Some(data), self.opening_bytes).map_err(for_the_parent)?;
-        Ok(open_parent(Some(self.path), Some(self.fingerprint))?.expect("it has a path"))
+        Ok(open_parent(Some(&self.path), Some(self.fingerprint))?.expect("it has a path"))
     }
 }
 

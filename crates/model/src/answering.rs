@@ -2,7 +2,7 @@
 
 use rotamax_base::Result;
 use rotamax_features::{Catalogue, UnseenValues};
-use rotamax_sources::{LabelMap, ValueCounts};
+use rotamax_sources::{LabelMap, RowId, ValueCounts};
 
 use crate::{
     Batch, Batches, Partial, Query, Scorer,
@@ -26,6 +26,8 @@ pub struct Answer {
     pub has_features: bool,
     /// The scores, which cover every class.
     pub partial: Partial,
+    /// The row's value in each column by which the rows are judged.
+    pub(crate) segments: Vec<String>,
     /// The other classes that a label map has merged into the label, each with its loss.
     merged: Vec<(u32, f64)>,
     /// The further classes of [`RenamedClasses::under_old_map`], each with its loss. The last may also
@@ -41,6 +43,7 @@ impl Answer {
             class,
             has_features,
             partial,
+            segments: Vec::new(),
             merged: Vec::new(),
             merged_by_old_map: Vec::new(),
         }
@@ -217,9 +220,12 @@ impl Answering {
         rows_before: u64,
     ) -> impl Iterator<Item = (u64, Answer)> + use<> {
         let numbers = (rows_before..).zip(batch.bad_rows_before).map(|(good, bad)| good + bad);
-        numbers.zip(
-            self.answers.into_iter().zip(batch.labels).map(|(it, label)| Answer { label, ..it }),
-        )
+        let complete = |((answer, label), ids): ((Answer, String), Vec<RowId>)| {
+            let segments =
+                ids.iter().map(|id| String::from_utf8_lossy(&id.to_bytes()).trim().to_owned());
+            Answer { label, segments: segments.collect(), ..answer }
+        };
+        numbers.zip(self.answers.into_iter().zip(batch.labels).zip(batch.ids).map(complete))
     }
 }
 

@@ -9,16 +9,20 @@ use serde::{Deserialize, Serialize};
 
 /// The precisions for which a threshold is reported.
 const USUAL_PRECISIONS: [f64; 3] = [0.9, 0.95, 0.99];
+/// No threshold is lower, since an answer under it is likelier wrong than right. A good model's sure answers
+/// would pay for those on its test rows, but not on unlabelled rows, of which far more are hard.
+const LEAST_THRESHOLD: f64 = 0.5;
 const MILLION: f64 = 1e6;
 
 /// A threshold, and what it gives on some labelled rows.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
     /// At least this share of the rows that are answered is right.
     pub precision: f64,
     /// The value for `--min-probability`. `None` if no threshold gives that precision.
     pub threshold: Option<f64>,
     /// The share of all rows that is answered.
+    #[serde(deserialize_with = "rotamax_base::json_number::one")]
     pub share: f64,
 }
 
@@ -68,14 +72,14 @@ impl CoverageCurve {
         self.totals().map(move |(_, answered, right)| (answered / rows, right / answered))
     }
 
-    /// Returns the lowest thresholds that give precisions of 90, 95 and 99%.
+    /// Returns the lowest thresholds, from 0.5 up, that give precisions of 90, 95 and 99%.
     ///
     /// A threshold must still give its precision if one more answer is wrong. Otherwise a few lucky
     /// rows would pass for 99%, and the lowest threshold would promise too much for new rows.
     pub fn at_usual_precisions(&self) -> [Coverage; 3] {
         USUAL_PRECISIONS.map(|precision| {
-            let good =
-                self.totals().filter(|&(_, answered, right)| right / (answered + 1.0) >= precision);
+            let likely = self.totals().take_while(|it| it.0 >= LEAST_THRESHOLD);
+            let good = likely.filter(|&(_, answered, right)| right / (answered + 1.0) >= precision);
             let (threshold, answered) = good.last().map_or((None, 0.0), |it| (Some(it.0), it.1));
             Coverage { precision, threshold, share: answered / self.rows() }
         })
@@ -97,6 +101,16 @@ mod tests {
         }
         let found = curve.at_usual_precisions().map(|it| (it.threshold, it.share));
         assert_eq!(found, [(Some(0.6), 0.75), (Some(0.8123), 0.5), (None, 0.0)]);
+    }
+
+    #[test]
+    fn sure_answers_do_not_pay_for_those_that_are_likelier_wrong() {
+        let mut curve = CoverageCurve::default();
+        for (probability, right, wrong) in [(0.99, 900, 0), (0.5, 10, 10), (0.04, 0, 80)] {
+            (0..right + wrong).for_each(|row| curve.add(probability, row < right));
+        }
+        let [found, ..] = curve.at_usual_precisions();
+        assert_eq!((found.threshold, found.share), (Some(0.5), 0.92));
     }
 
     #[test]

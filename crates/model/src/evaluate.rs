@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Answers, Batches, Coverage, CoverageCurve, LevelAccuracy, Provenance, Scorer,
-    check_label_map, exact_sum::ExactSum, taxonomy::Taxonomy,
+    check_label_map,
+    exact_sum::ExactSum,
+    segments::{BySegment, SegmentMetrics, SegmentSums},
+    taxonomy::Taxonomy,
 };
 
 /// How many classes an answer must rank to be evaluated.
@@ -94,6 +97,9 @@ pub struct Report {
     /// [`ReportOptions::per_class`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub classes: Vec<ClassMetrics>,
+    /// The figures for each value of each column of [`ReportOptions::by`], with the most mistakes first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub segments: Vec<SegmentMetrics>,
 }
 
 /// The parts of a [`Report`] that are made only on request.
@@ -101,6 +107,8 @@ pub struct Report {
 pub struct ReportOptions<'a> {
     /// Whether to give the figures of each label in the data.
     pub per_class: bool,
+    /// The columns for each of whose values the figures are also given.
+    pub by: &'a [String],
     /// The text between the parts of a label, if labels are paths in a taxonomy. The accuracy at
     /// each level is then given.
     pub label_separator: Option<&'a str>,
@@ -149,6 +157,7 @@ impl GivenClasses {
 pub struct Measures {
     evaluation: Evaluation,
     curve: CoverageCurve,
+    segments: BySegment<SegmentSums>,
 }
 
 impl Measures {
@@ -156,17 +165,20 @@ impl Measures {
         Self {
             evaluation: Evaluation { counts_confusions, ..Default::default() },
             curve: Default::default(),
+            segments: Default::default(),
         }
     }
 
     pub(crate) fn add(&mut self, answer: Answer) {
         self.curve.add(answer.best_probability(), answer.is_in_top(1));
+        self.segments.add(&answer.segments, &SegmentSums::of(&answer));
         self.evaluation.add(answer);
     }
 
-    pub(crate) fn merge(&mut self, Self { evaluation: other, curve }: Self) {
+    pub(crate) fn merge(&mut self, Self { evaluation: other, curve, segments }: Self) {
         let own = &mut self.evaluation;
         self.curve.merge(&curve);
+        self.segments.merge(segments);
         own.rows += other.rows;
         own.known_rows += other.known_rows;
         own.in_top5 += other.in_top5;
@@ -185,7 +197,8 @@ impl Measures {
 
     pub(crate) fn memory_bytes(&self) -> u64 {
         let labels = self.evaluation.by_label.iter();
-        labels.map(|(label, it)| 144 + label.len() as u64 + it.given.memory_bytes()).sum()
+        labels.map(|(label, it)| 144 + label.len() as u64 + it.given.memory_bytes()).sum::<u64>()
+            + self.segments.memory_bytes()
     }
 }
 
@@ -220,7 +233,7 @@ impl Report {
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
         let (catalogue, map) = (model.catalogue(), rows.label_map().clone());
         options.check(catalogue, &map)?;
-        let mut answers = Answers::new(model, rows.labelled(), EVALUATED_TOP);
+        let mut answers = Answers::new(model, rows.by(options.by).labelled(), EVALUATED_TOP);
         let mut measures = Measures::new(options.needs_confusions());
         while let Some(answer) = answers.next_answer()? {
             measures.add(answer);
@@ -259,6 +272,7 @@ impl Report {
                 .taxonomy(catalogue, map)?
                 .map(|it| it.accuracy_by_level(cells))
                 .unwrap_or_default(),
+            segments: measures.segments.metrics(options.by),
             classes: if options.per_class {
                 class_metrics(catalogue, &confusions)
             } else {

@@ -5,6 +5,7 @@
 //! - A [`Scorer`] is any model that can score rows: a [`LocalModel`] for a folder, a
 //!   [`CompactModel`] for a compact file, or a cluster's job in `rotamax-client`.
 //! - [`predict()`], [`Report::measure`], [`explain()`] and [`compare::compare`] work on any scorer.
+//! - A [`ModelStore`] keeps the models that were promoted, and knows which is live.
 //!
 //! This crate knows nothing about how a model was trained, or about clusters.
 
@@ -20,15 +21,18 @@ mod evaluate;
 mod exact_sum;
 mod explain;
 mod folder;
+mod history;
 mod inherit;
 mod local;
 mod output_guard;
 mod part;
 mod predict;
+mod promotion;
 mod renaming;
 mod resident;
 mod scorer;
 mod scoring;
+mod segments;
 mod taxonomy;
 mod threads;
 mod validation;
@@ -51,6 +55,7 @@ pub use folder::{
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
     UnloadedFolder, Unpacker, pack, set_remains_aside, version_in_bucket,
 };
+pub use history::{Entry, History, KeptModel, ModelStore, StoreEvent, label_maps_at};
 pub use inherit::{EncoderCheck, Inheritance};
 pub use local::{LocalModel, default_memory};
 pub use output_guard::{ARCHIVE_CLUSTERS, ARCHIVE_MARK, check_output_place};
@@ -58,6 +63,7 @@ pub use part::{
     LoadedModel, PartScoring, PartSummary, PredictionReport, ScoredRows, ScoringWork, Tally, Wanted,
 };
 pub use predict::{Abstention, Prediction, Predictions, predict};
+pub use promotion::{Judge, Judgement, LiveModel, PromoteOptions, StoreOutcome};
 use renaming::check_label_map;
 pub use scorer::{
     Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes, score_all_classes,
@@ -66,5 +72,6 @@ pub use scoring::{
     BlockSummary, MAX_TABLE_BLOCKS, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection,
     TableBuilder, TableSize, Weights, streamed_squared_norm,
 };
+pub use segments::SegmentMetrics;
 pub use taxonomy::{LevelAccuracy, Taxonomy};
 pub use validation::{LabelledRows, ScoringPass};

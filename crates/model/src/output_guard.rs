@@ -1,4 +1,4 @@
-//! Decides where an output may go: never into a model, an archive, a job's answers or a node's folder.
+//! Decides where an output may go: never into a model, a store of models, an archive, a job's answers or a node's folder.
 //!
 //! Each of those is known by its own files. So a command, Python and a node all give one verdict,
 //! whoever made the folder. [`rotamax_base::guard`] protects a command's own inputs.
@@ -20,13 +20,16 @@ pub(crate) const POINTER: &str = "current.json";
 pub(crate) const SUCCESS: &str = "_SUCCESS";
 /// An unfinished one has a folder whose name begins so.
 pub(crate) const STAGING: &str = "_staging-";
+/// A store of models has this file.
+pub(crate) const STORE_MARK: &str = "rotamax-store.json";
 /// An archive's folder has this file.
 pub const ARCHIVE_MARK: &str = ".rotamax-archive";
 /// An archive that a cluster has used has this file, also in a bucket.
 pub const ARCHIVE_CLUSTERS: &str = ".rotamax-clusters";
 
 /// What a folder is if it has a file of this name with this text. Other programs use such names too.
-const MARKS: [(&str, &str, &str); 5] = [
+const MARKS: [(&str, &str, &str); 6] = [
+    ("store of models", STORE_MARK, ""),
     ("archive", ARCHIVE_MARK, ""),
     ("archive", ARCHIVE_CLUSTERS, ""),
     ("model", CHECKSUMS, "catalogue.bin"),
@@ -52,6 +55,12 @@ pub(crate) fn check_place(output: &Path) -> Result<()> {
         return Err(Error::bad_input(format!(
             "names such as {STAGING}0123456789abcdef are those of unfinished answers; name another output"
         )));
+    }
+    // The rules on replacing a folder or a prefix keep a store safe in any case, but cannot say what it is.
+    if output.join(STORE_MARK).is_file() {
+        return Err(Error::bad_input(
+            "it is a store of models, which only `promote` adds to; name another output",
+        ));
     }
     let is_in_bucket = in_s3(&output).is_some();
     for folder in output.ancestors().skip(1) {

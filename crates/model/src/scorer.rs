@@ -198,6 +198,12 @@ impl<'a> Batches<'a> {
         Self { reader: self.reader.with_label_map(map) }
     }
 
+    /// Reads each row's value in these columns, as its ids.
+    #[must_use]
+    pub(crate) fn by(self, columns: &[String]) -> Self {
+        Self { reader: self.reader.with_id_columns(columns.to_vec()) }
+    }
+
     /// Returns the map by which the rows' labels are renamed.
     pub fn label_map(&self) -> &LabelMap {
         self.reader.label_map()

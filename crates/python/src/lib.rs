@@ -10,6 +10,7 @@ mod data;
 mod fork;
 mod model;
 mod scoring;
+mod store;
 mod task;
 mod train;
 
@@ -33,7 +34,9 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(vector_text, module)?)?;
     module.add_function(wrap_pyfunction!(find_column, module)?)?;
     module.add_function(wrap_pyfunction!(read_label_map, module)?)?;
+    module.add_function(wrap_pyfunction!(label_maps_at, module)?)?;
     module.add_class::<cluster::Cluster>()?;
+    module.add_class::<store::Store>()?;
     module.add_class::<model::Model>()
 }
 
@@ -79,6 +82,15 @@ fn vector_text(floats: &[u8]) -> String {
 fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
     let map = task::on_path(py, &path, rotamax_sources::read_label_map)?;
     Ok(to_json(&std::collections::BTreeMap::from_iter(map.pairs())))
+}
+
+/// Returns the label map in a file, or those of a store of models, as a JSON list.
+#[pyfunction]
+fn label_maps_at(py: Python, path: PathBuf) -> PyResult<String> {
+    let maps = task::on_path(py, &path, rotamax_model::label_maps_at)?;
+    Ok(to_json(&Vec::from_iter(
+        maps.iter().map(|it| std::collections::BTreeMap::from_iter(it.pairs())),
+    )))
 }
 
 #[pyfunction]

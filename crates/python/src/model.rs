@@ -61,7 +61,9 @@ type Predictions<'py, 'a> =
     (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows);
 
 /// The new name of each old label.
-type LabelPairs = std::collections::BTreeMap<String, String>;
+pub type LabelPairs = std::collections::BTreeMap<String, String>;
+/// The format of test rows, their label map, and the columns by which they are judged.
+pub type Reading = (String, Option<LabelPairs>, Vec<String>);
 
 #[pymethods]
 impl Model {
@@ -82,6 +84,11 @@ impl Model {
     #[pyo3(name = "provenance")]
     fn provenance_json(&self) -> String {
         to_json(self.provenance())
+    }
+
+    /// Returns the model's own file or folder, which is not the one that was named if that is a store of models.
+    fn place(&self) -> Option<String> {
+        self.path().map(|it| it.display().to_string())
     }
 
     /// Lets the model go on answering if its folder is replaced.
@@ -249,13 +256,17 @@ impl Model {
         data: Vec<PathBuf>,
         per_class: bool,
         label_separator: Option<&str>,
-        reading: (String, Option<LabelPairs>),
+        reading: Reading,
     ) -> PyResult<String> {
-        let (format, pairs) = reading;
+        let (format, pairs, by) = reading;
         Task::run(py, 0, None, |_| {
             let rows = Batches::open(&data, format.parse::<Format>()?, self.catalogue())?;
             let rows = rows.with_label_map(pairs.map(LabelMap::new).transpose()?);
-            Ok(to_json(&Report::measure(self, rows, ReportOptions { per_class, label_separator })?))
+            Ok(to_json(&Report::measure(
+                self,
+                rows,
+                ReportOptions { per_class, by: &by, label_separator },
+            )?))
         })
     }
 
@@ -283,14 +294,19 @@ impl Model {
         names: (String, String),
         files: (Vec<PathBuf>, Vec<PathBuf>),
         limits: (Option<f64>, Option<f64>),
-        reading: (String, Option<LabelPairs>),
+        reading: Reading,
     ) -> PyResult<(String, String, String, Vec<String>)> {
-        let ((data, old_data), (format, pairs)) = (files, reading);
+        let ((data, old_data), (format, pairs, by)) = (files, reading);
         Task::run(py, 0, None, |_| {
             let limits = Limits::new(limits.0, limits.1)?;
             let label_map = pairs.map(LabelMap::new).transpose()?;
-            let options =
-                CompareOptions { old_data, label_map, limits, ..format.parse::<Format>()?.into() };
+            let options = CompareOptions {
+                old_data,
+                label_map,
+                limits,
+                by,
+                ..format.parse::<Format>()?.into()
+            };
             let found = compare((&names.0, self), (&names.1, new), &data, options)?;
             Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })

@@ -48,6 +48,8 @@ pub struct ScoringCall {
     format: String,
     max_bad_rows: Option<u64>,
     label_map: Option<std::collections::BTreeMap<String, String>>,
+    #[serde(default)]
+    by: Vec<String>,
     method: Method,
 }
 
@@ -73,20 +75,25 @@ impl ScoringCall {
             reading: QueryOptions { format: self.format.parse()?, max_bad_rows: self.max_bad_rows },
             label_map: self.label_map.map(LabelMap::new).transpose()?,
             local_answers: matches!(self.method, Method::Predict { local_answers: true, .. }),
+            by: self.by,
         };
         Ok(match self.method {
             Method::Predict { model, work, out, .. } => {
                 to_json(&cluster.predict_on_nodes(model.into(), &job, work, out, follow)?)
             }
             Method::Evaluate { model, per_class, label_separator } => {
-                let options =
-                    ReportOptions { per_class, label_separator: label_separator.as_deref() };
+                let options = ReportOptions {
+                    per_class,
+                    by: &job.by,
+                    label_separator: label_separator.as_deref(),
+                };
                 to_json(&cluster.evaluate_on_nodes(model.into(), &job, options, follow)?)
             }
             Method::Compare { models, tolerance, max_churn } => {
                 let (limits, label_map) =
                     (Limits::new(tolerance, max_churn)?, job.label_map.clone());
-                let options = CompareOptions { limits, label_map, ..job.reading.into() };
+                let options =
+                    CompareOptions { limits, label_map, by: job.by.clone(), ..job.reading.into() };
                 let [old, new] = models.map(FoundModel::from);
                 let found = cluster.compare_on_nodes(
                     [(&old.to_string(), old), (&new.to_string(), new)],

@@ -20,7 +20,7 @@ use rayon::prelude::*;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, address::in_s3};
 use rotamax_features::UnseenValues;
 use rotamax_model::{
-    Abstention, CompactModel, LocalModel, Prediction, Query, Scorer, Taxonomy, predict,
+    Abstention, CompactModel, LocalModel, ModelStore, Prediction, Query, Scorer, Taxonomy, predict,
     score_all_classes, version_in_bucket,
 };
 use rotamax_sources::{EncodedRow, ValueCounts, version_of_objects};
@@ -54,6 +54,8 @@ type SharedScorer = Box<dyn Scorer + Send + Sync>;
 pub enum Source {
     /// A compact file or a model's folder. The server notices when it is replaced.
     Path(PathBuf),
+    /// The live model of a store. The server notices when another is promoted, or it is rolled back.
+    Store(ModelStore),
     /// Any other model, such as a cluster's.
     Other {
         /// Opens it, at the start and for each `POST /reload`.
@@ -96,6 +98,7 @@ impl Model {
         Self::of(match source {
             Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
+            Source::Store(store) => Box::new(open_folder(&store.folder_of(&store.live()?))?),
             Source::Other { open, .. } => open()?,
         })
     }
@@ -205,6 +208,8 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
 #[derive(Clone, PartialEq)]
 enum Stamp {
     Local(FileStamps),
+    /// The folder of a store's live model, or `None` if the store could not be read.
+    Live(Option<PathBuf>),
     /// Either is `None` if the store could not give it.
     InBucket {
         /// The model's version. In a folder that is its list of checksums, which other programs may upload first.
@@ -246,7 +251,8 @@ impl LastRead {
     fn record(&mut self, stamp: Stamp, error: Option<&Error>, now: Instant) {
         let [first, longest] = RETRY_PAUSES;
         let last_pause = self.failure.filter(|_| self.stamp == stamp).map(|(_, pause)| pause);
-        let shows_repairs = !matches!(stamp, Stamp::InBucket { objects: None, .. });
+        let shows_repairs =
+            !matches!(stamp, Stamp::InBucket { objects: None, .. } | Stamp::Live(_));
         let doubled = |longest: Duration| last_pause.map_or(first, |pause| longest.min(2 * pause));
         let pause = error.map(|error| match error.kind {
             // A store's refusal is of this kind too, and may end with no change to the objects.
@@ -271,10 +277,22 @@ pub(crate) struct Served {
 }
 
 impl Source {
+    /// Returns the source for a compact file, a model's folder or a store of models.
+    pub fn at(path: PathBuf) -> Self {
+        // What cannot be looked at now fails with its reason when it is opened.
+        ModelStore::found_at(&path).ok().flatten().map_or(Self::Path(path), Self::Store)
+    }
+
     /// `in_use` is the stamp of the last reading, if that succeeded.
     fn stamp(&self, in_use: Option<Stamp>) -> Stamp {
         let mut files = BTreeSet::new();
-        let Self::Path(path) = self else { return Stamp::Local(files) };
+        let path = match self {
+            Self::Path(path) => path,
+            Self::Store(store) => {
+                return Stamp::Live(store.live().ok().map(|it| store.folder_of(&it)));
+            }
+            Self::Other { .. } => return Stamp::Local(files),
+        };
         let Some(address) = in_s3(path) else {
             add_to_stamp(path, FOLDER_DEPTH, &mut files);
             return Stamp::Local(files);
@@ -346,7 +364,7 @@ impl Served {
     /// server runs.
     pub async fn watch(self: Arc<Self>) {
         match *self.source {
-            Source::Path(_) => self.reload_on_change().await,
+            Source::Path(_) | Source::Store(_) => self.reload_on_change().await,
             Source::Other { .. } => self.keep_probing().await,
         }
     }
@@ -398,7 +416,8 @@ impl Served {
     async fn reload_on_change(self: Arc<Self>) {
         let mut seen = Stamp::Local(FileStamps::new());
         loop {
-            let is_in_bucket = matches!(seen, Stamp::InBucket { .. });
+            let is_in_bucket = matches!(seen, Stamp::InBucket { .. })
+                || matches!(&*self.source, Source::Store(it) if it.location().local_path().is_none());
             tokio::time::sleep(if is_in_bucket { BUCKET_INTERVAL } else { WATCH_INTERVAL }).await;
             let this = self.clone();
             let in_use =

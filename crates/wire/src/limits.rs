@@ -210,6 +210,7 @@ impl crate::SubmitScoring {
                 "--local-answers needs --local-parts, and an --out that is a folder on the machines' disks",
             ));
         }
+        within("the number of --by columns", request.by.len(), 0..=MAX_ID_COLUMNS)?;
         let is_sound = match (&request.work, request.models.len(), &request.out) {
             (ScoringWork::Predict { columns, min_probability, .. }, 1, Some(_)) => {
                 within("--top", columns.top, 1..=MAX_TOP_IN_A_JOB)?;

@@ -21,6 +21,9 @@ pub struct ScoringRequest {
     /// Whether each machine of a `--local-parts` job has a folder of that name on a disk of its own.
     #[serde(default)]
     pub local_answers: bool,
+    /// For an evaluation or a comparison, the columns for each of whose values the rows are also counted.
+    #[serde(default)]
+    pub by: Vec<String>,
 }
 
 /// One committed epoch of a training job.

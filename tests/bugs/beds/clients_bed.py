@@ -57,7 +57,7 @@ def share_right(model, test, renamed=None):
 
 def retrain(*arguments):
     """Calls the function `retrain` of examples/weekly-retrain.sh, from the checkout that has the
-    binary or this Python."""
+    binary or this Python. The first call makes the store `models` in the working folder."""
     scripts = [
         root / "examples/weekly-retrain.sh"
         for start in (ROTAMAX, sys.executable)
@@ -71,9 +71,10 @@ def retrain(*arguments):
         )
     path = f"{Path(ROTAMAX).parent}:{os.environ['PATH']}"
     code = function[0].replace("--wait", f"--wait {os.environ.get('WEEKLY_OPTIONS', '')}")
+    store = {"STORE": os.path.abspath("models"), "FIRST": "" if os.path.exists("models") else "1"}
     return subprocess.run(
         ["bash", "-c", f'set -euo pipefail\n{code}\nretrain "$@"', "weekly", *arguments],
-        env=os.environ | {"PATH": path},
+        env=os.environ | {"PATH": path} | store,
         capture_output=True,
         text=True,
         timeout=200,

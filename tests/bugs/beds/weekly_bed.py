@@ -4,7 +4,7 @@ import os
 import shutil
 
 import rotamax
-from bed import no_case
+from bed import no_case, run
 from clients_bed import listings, retrain
 
 NAMES = {0: "Cups", 1: "Beakers", 2: "Jugs", 11: "Garden > Rakes"}
@@ -22,8 +22,12 @@ def passes(*arguments):
         no_case(f"set-up: retrain {arguments} ended with {done.returncode}: {done.stderr[-300:]}")
 
 
-def served(path="listings.rmx"):
-    return rotamax.Model.load(path)
+def served():
+    return rotamax.Model.load("models")
+
+
+def roll_back():
+    run("rollback", "models")
 
 
 def work_in(folder):
@@ -33,4 +37,4 @@ def work_in(folder):
 
 def start_warm():
     """Adds to each later submission what docs/weekly.md gives for a warm start."""
-    os.environ["WEEKLY_OPTIONS"] = '${parent:+--warm-start "$parent"}'
+    os.environ["WEEKLY_OPTIONS"] = '--warm-start "$STORE"'

@@ -15,7 +15,7 @@ for week, kinds in (1, 12), (2, 12), (3, 16):
 
 
 def served():
-    return share_right("listings.rmx", "week-3/test.csv", {"Mugz": "K0", "Mugs": "K0"})
+    return share_right("models", "week-3/test.csv", {"Mugz": "K0", "Mugs": "K0"})
 
 
 for arguments in ["week-1"], ["week-2", label_map("typo.csv", K0="Mugz")], ["week-3"]:

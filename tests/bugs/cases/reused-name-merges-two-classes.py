@@ -15,7 +15,7 @@ def third_week(name):
     passes(week(2), label_map("two.csv", Cups="Mugs"))
     done = retrain(week(3), label_map("three.csv", Beakers=name))
     meant = listings("meant.csv", 2000, 7, NAMES | {0: "Mugs", 1: name})
-    result = done.returncode, "Mugs" in served().labels, share_right("listings.rmx", meant)
+    result = done.returncode, "Mugs" in served().labels, share_right("models", meant)
     os.chdir("..")
     return result
 

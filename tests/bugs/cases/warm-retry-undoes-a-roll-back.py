@@ -5,9 +5,9 @@ leaves the server alone."""
 
 import os
 
-from bed import Cluster, ask, bug, no_case, right
+from bed import Cluster, ask, bug, no_case, right, run
 from clients_bed import retrain
-from weekly_bed import passes, served, start_warm, week, work_in
+from weekly_bed import passes, roll_back, served, start_warm, week, work_in
 
 
 def faults(folder, is_warm):
@@ -19,11 +19,13 @@ def faults(folder, is_warm):
     first = served().fingerprint
     passes(week(2))
     retrain("week-2")
-    if served("previous.rmx").fingerprint != first:
-        found.append("after a repeat of week 2, previous.rmx is no longer week 1's model")
     second = served().fingerprint
+    roll_back()
+    if served().fingerprint != first:
+        found.append("after a repeat of week 2, the way back no longer leads to week 1's model")
+    run("rollback", "models", "--to", second)
     passes(week(3))
-    os.replace("previous.rmx", "listings.rmx")
+    roll_back()
     status = retrain("week-3").returncode
     if served().fingerprint != second:
         found.append(f"a repeat of the rolled-back week 3 is served, with status {status}")

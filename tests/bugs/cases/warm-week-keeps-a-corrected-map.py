@@ -7,7 +7,7 @@ import os
 
 from bed import Cluster, bug, no_case, right
 from clients_bed import label_map
-from weekly_bed import passes, served, start_warm, week, work_in
+from weekly_bed import passes, roll_back, served, start_warm, week, work_in
 
 
 def has_jugs(folder, is_warm):
@@ -16,7 +16,7 @@ def has_jugs(folder, is_warm):
     if is_warm:
         start_warm()
     passes(week(2), label_map("wrong.csv", Jugs="Cups"))
-    os.replace("previous.rmx", "listings.rmx")
+    roll_back()
     passes("week-2", label_map("right.csv", Beakers="Cups"))
     passes(week(3))
     result = "Jugs" in served().labels

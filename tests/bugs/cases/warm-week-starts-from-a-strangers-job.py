@@ -1,8 +1,7 @@
 """The weekly script warm-starts as docs/weekly.md says. Between two weeks the cluster is made anew
 over the same archive, and someone else's job gets the number that last week's had.
 
-Right (SC17): the parent is the model in use, as it is on one cluster (the control), or the week
-says that it has none."""
+Right (SC17): the parent is the model in use, as it is on one cluster (the control)."""
 
 import os
 
@@ -14,8 +13,8 @@ COLUMNS = "--label-column category --text-column title --category-column brand"
 
 cluster = Cluster(3)
 run("policy", "--archive", SCRATCH / "archive")
-start_warm()
 passes(week(1))
+start_warm()
 in_use = served().fingerprint
 passes(week(2))
 if f"parent={in_use[:12]}" not in run("status", "listings"):
@@ -30,7 +29,6 @@ for seed in range(3):
 if (done := retrain(week(3))).returncode:
     bug(f"on the new cluster, week 3 ended with {done.returncode}: {done.stderr[-300:]}")
 status = run("status", "listings")
-is_cold = "parent=" not in status and "the job to replace: none" in done.stderr
-if f"parent={in_use[:12]}" not in status and not is_cold:
+if f"parent={in_use[:12]}" not in status:
     bug("with status 0, week 3 started from an unrelated trial's model, and is being served")
 right("the week did not start from another model")

@@ -3,13 +3,17 @@
 use std::{io::Write, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_model::compare::{CompareOptions, Comparison, Limits, compare};
+use rotamax_model::compare::{Comparison, compare};
 use rotamax_sources::Format;
 
-use crate::{Global, models::ScoreArgs, on_nodes::NodeArgs, output, read_args::read_label_maps};
-
-/// The exit status when `--fail-if-worse` or `--max-churn` rejects the new model.
-const WORSE_STATUS: u8 = 5;
+use crate::{
+    Global,
+    gate_args::{GateArgs, WORSE_STATUS},
+    models::ScoreArgs,
+    on_nodes::NodeArgs,
+    output,
+    read_args::read_label_maps,
+};
 
 /// Say whether two models are the same, why not, and which does better
 ///
@@ -17,43 +21,32 @@ const WORSE_STATUS: u8 = 5;
 /// adds metrics with confidence intervals, and the classes that gained and lost most.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
+    /// A model's folder, a compact file, a store or, with a cluster, JOB or JOB@EPOCH
     old: String,
     /// The model to compare with OLD, named in any of the same ways
     new: String,
     /// Files or folders of test rows
     data: Vec<PathBuf>,
-    /// The same test rows with OLD's own features, if those differ from NEW's, as when a vectoriser
-    /// has been fitted again. Repeat it for more files
-    #[arg(long, value_name = "DATA", requires = "data")]
-    old_data: Vec<PathBuf>,
     /// Also write the report as one self-contained web page
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
     /// Exit with status 5 if top-1, macro recall or log-loss is worse by more than the tolerance,
-    /// or a large class is lost, and with status 2 if the rows cannot tell
+    /// or a large class or a segment is lost, and with status 2 if the rows cannot tell
     // It makes the comparison a gate that can stop a release. It is off because a report of a worse
     // model is not a failure of the command. Turn it on in a pipeline that deploys the new model.
     // journal/weekly-gate.md says which models it stops.
     #[arg(long, requires = "data")]
     fail_if_worse: bool,
-    /// The change of top-1 or macro recall, in percentage points, that is put down to the luck of
-    /// training. Each point allows 0.08 of log-loss [default: 0.5]
-    #[arg(long, value_name = "POINTS", requires = "data", allow_negative_numbers = true)]
-    tolerance: Option<f64>,
-    /// Exit with status 5 if more than this share of the answers has changed, such as 0.2
-    // It stops a model that is as good but answers differently. It is off because a new seed alone
-    // changes 1 to 12% of the answers, depending on the data (journal/weekly-gate.md). Turn it on
-    // where changed answers have a cost.
-    #[arg(long, value_name = "SHARE", requires = "data", allow_negative_numbers = true)]
-    max_churn: Option<f64>,
     /// A CSV file of old,new: labels that were renamed or merged. It applies to the rows and to both models
     /// [default: those that the models were trained with, which rename no class of NEW]
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
-    /// An earlier --label-map, to which the later ones are added as in training. Repeat it, oldest first
+    /// An earlier --label-map, to which the later ones are added as in training. Repeat it, oldest first,
+    /// or give a store of models for all of its maps
     #[arg(long, value_name = "FILE")]
     earlier_label_map: Vec<PathBuf>,
+    #[command(flatten)]
+    gate: GateArgs,
     #[command(flatten)]
     scoring: ScoreArgs,
     #[command(flatten)]
@@ -69,14 +62,9 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }
     let maps = [&args.earlier_label_map, args.label_map.as_slice()].concat();
-    let options = CompareOptions {
-        reading: args.scoring.reading(),
-        old_data: args.old_data.clone(),
-        label_map: read_label_maps(&maps)?,
-        limits: Limits::new(args.tolerance, args.max_churn)?,
-    };
+    let options = args.gate.options(args.scoring.reading(), read_label_maps(&maps)?)?;
     let check_page = |models: &[&dyn rotamax_model::Scorer]| {
-        let inputs = [&args.data[..], &args.old_data, &maps].concat();
+        let inputs = [&args.data[..], &args.gate.old_data, &maps].concat();
         args.html.iter().try_for_each(|path| {
             global.check_output(path, &inputs, models).and_then(|()| output::check_store(path))
         })
@@ -104,7 +92,7 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     }
     let printed = global.report(&comparison, Comparison::to_string);
     output::warn(comparison.warnings());
-    let is_gate = args.fail_if_worse || args.max_churn.is_some();
+    let is_gate = args.fail_if_worse || args.gate.max_churn.is_some();
     let Some(test) = comparison.test.filter(|_| is_gate) else { return printed.map(|()| 0) };
     // The verdict stands even if nobody reads the report, as with `| head`.
     let why_worse = test.why_worse().filter(|_| args.fail_if_worse);

@@ -3,7 +3,7 @@
 use std::{fmt, path::PathBuf};
 
 use console::{Term, measure_text_width};
-use rotamax_base::Result;
+use rotamax_base::{Result, text_table};
 use rotamax_model::{
     Batches, ClassMetrics, Coverage, LevelAccuracy, Metrics, Report, ReportOptions,
 };
@@ -21,7 +21,7 @@ const PIPE_WIDTH: usize = 100;
 /// them, and the share of rows that are then answered.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
+    /// A model's folder, a compact file, a store or, with a cluster, JOB or JOB@EPOCH
     model: String,
     /// Files or folders of labelled rows, or - for stdin
     #[arg(required = true)]
@@ -33,6 +33,9 @@ pub struct Args {
     // entry covers it.
     #[arg(long)]
     per_class: bool,
+    /// Also give the figures for each value of this column, such as brand. It may be repeated
+    #[arg(long, value_name = "COLUMN")]
+    by: Vec<String>,
     /// Treat labels as paths in a taxonomy, with this text between their parts, such as ' > '. The
     /// accuracy at each level is then given too
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
@@ -50,6 +53,7 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let options = ReportOptions {
         per_class: args.per_class,
+        by: &args.by,
         label_separator: args.label_separator.as_deref(),
     };
     let label_map = args.label_map.as_deref().map(read_label_map).transpose()?;
@@ -107,6 +111,17 @@ fn write_report(f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
     }
     for LevelAccuracy { level, rows, accuracy } in &report.levels {
         writeln!(f, "{level:>5} {rows:>10} {:>8.2}%", 100.0 * accuracy)?;
+    }
+    for segments in report.segments.chunk_by(|a, b| a.column == b.column) {
+        let rows = segments.iter().map(|it| {
+            let loss = it.log_loss.map_or("-".to_owned(), |loss| format!("{loss:.4}"));
+            [it.value.clone(), it.rows.to_string(), format!("{:.2}%", 100.0 * it.top1), loss]
+        });
+        write!(
+            f,
+            "\n{}",
+            text_table([&segments[0].column, "rows", "top-1", "log-loss"], &[1, 2, 3], rows)
+        )?;
     }
     let terminal_width = Term::stdout().size_checked().map(|(_, columns)| usize::from(columns));
     f.write_str(&class_table(&report.classes, terminal_width.unwrap_or(PIPE_WIDTH)))

@@ -13,12 +13,16 @@ mod etcd;
 mod evaluate;
 mod events;
 mod export;
+mod history;
 mod jobs;
 mod keep;
 mod node;
 mod plan;
 mod policy;
 mod predict;
+mod promote;
+mod rename;
+mod rollback;
 mod serve;
 mod status;
 mod submit;
@@ -42,6 +46,10 @@ pub enum Command {
     Predict(predict::Args),
     Evaluate(evaluate::Args),
     Compare(compare::Args),
+    Promote(promote::Args),
+    Rollback(rollback::Args),
+    History(history::Args),
+    Rename(rename::Args),
     Compact(compact::Args),
     Serve(serve::Args),
     Audit(audit::Args),
@@ -94,6 +102,10 @@ impl Command {
             Self::Predict(args) => predict::run(args, global),
             Self::Evaluate(args) => evaluate::run(args, global),
             Self::Compare(args) => return compare::run(args, global),
+            Self::Promote(args) => return promote::run(args, global),
+            Self::Rollback(args) => return rollback::run(args, global),
+            Self::History(args) => history::run(args, global),
+            Self::Rename(args) => return rename::run(args, global),
             Self::Compact(args) => compact::run(args, global),
             Self::Serve(args) => serve::run(args, global),
             Self::Audit(args) => audit::run(args, global),

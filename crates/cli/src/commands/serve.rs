@@ -21,7 +21,7 @@ use crate::{Global, output};
 /// and Triton. When MODEL is replaced, it switches to the new model without failing a request.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A compact file (which is fastest), a model's folder or, with a cluster, JOB or JOB@EPOCH
+    /// A compact file (which is fastest), a model's folder, a store or, with a cluster, JOB or JOB@EPOCH
     model: PathBuf,
     /// Where to listen. An address that is not loopback needs --token-file, --tls-cert and
     /// --tls-key. Port 0 picks a free port
@@ -77,7 +77,7 @@ fn job_source(cluster: Blocking, job: PathBuf) -> Source {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let source = match global.names_job(&args.model) {
-        false => Source::Path(args.model),
+        false => Source::at(args.model),
         true => job_source(global.connect()?, args.model),
     };
     let threads = args.threads.or_else(|| thread::available_parallelism().ok());

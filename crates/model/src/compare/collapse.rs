@@ -10,7 +10,7 @@ const TINY_RATIO: u64 = 10;
 /// A class has collapsed if it keeps at most one in this many of its right answers.
 const KEPT_ONE_IN: u64 = 4;
 /// The chance that the luck of the rows alone makes any class seem to have collapsed.
-const FALSE_ALARM: f64 = 0.01;
+pub(super) const FALSE_ALARM: f64 = 0.01;
 
 /// What has become of one label's class.
 pub(super) struct Fate {
@@ -44,7 +44,7 @@ pub(super) fn lost_classes(fates: &[Fate], margin: f64) -> Vec<bool> {
 }
 
 /// The chance of at most `wins` heads in `losses + wins` tosses of a fair coin.
-fn sign_test(losses: u64, wins: u64) -> f64 {
+pub(super) fn sign_test(losses: u64, wins: u64) -> f64 {
     let tosses = (losses + wins) as f64;
     let mut log_term = -tosses * std::f64::consts::LN_2;
     let mut chance = log_term.exp();

@@ -7,11 +7,13 @@ use rotamax_kernel::ln;
 use rotamax_sources::LabelMap;
 use serde::{Deserialize, Serialize};
 
-use super::{chance::ChanceTest, estimate::Pairs, lost_features::SeenFeatures};
-use crate::{Answer, CoverageCurve, evaluate::GivenClasses};
+use super::{
+    chance::ChanceTest, estimate::Pairs, lost_features::SeenFeatures, lost_segments::SegmentCounts,
+};
+use crate::{Answer, CoverageCurve, evaluate::GivenClasses, segments::BySegment};
 
 /// Losses are counted in whole units, so that their sum does not depend on their order.
-const UNITS_PER_LOSS: f64 = 1e6;
+pub(super) const UNITS_PER_LOSS: f64 = 1e6;
 
 /// All that a comparison needs to know about some rows. It adds up to the same in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,6 +35,7 @@ pub struct Counts {
     pub(super) curves: [CoverageCurve; 2],
     pub(super) chance: [ChanceTest; 2],
     pub(super) by_label: BTreeMap<String, LabelCounts>,
+    pub(super) by_segment: BySegment<SegmentCounts>,
     /// For each class of the old model, how many of its wrong answers the new one has put right.
     pub(super) freed_rows: GivenClasses,
     /// The same rows as they count if all of the old model's own map still holds, where that differs.
@@ -51,6 +54,9 @@ pub(super) struct LabelCounts {
     pub(super) broken: GivenClasses,
     /// For the rows that both get wrong in different ways, how often the old one gave each class.
     pub(super) both_wrong: GivenClasses,
+    /// For the rows of `fixed` and `both_wrong`, by the old model's answer: the sum of the logarithms of how
+    /// many times likelier it found that answer than the label, in [`UNITS_PER_LOSS`].
+    pub(super) surprise: BTreeMap<u32, u64>,
 }
 
 impl Counts {
@@ -90,9 +96,15 @@ impl Counts {
         let has_label = old.class.or(new.class).is_some();
         self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
         self.changed += u64::from(old_label != new_label);
+        self.by_segment.add(&new.segments, &SegmentCounts::of(old, new));
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
+        if let Some(loss) = old.loss().filter(|_| !old.is_in_top(1) && old_label != new_label) {
+            let best = old.partial.best()[0];
+            let log_ratio = loss - old.partial.loss_of(best);
+            *label.surprise.entry(best.class).or_default() += (log_ratio * UNITS_PER_LOSS) as u64;
+        }
         match (old.is_in_top(1), new.is_in_top(1)) {
             (true, true) => label.both_right += 1,
             (false, true) => {
@@ -122,6 +134,7 @@ impl Counts {
             self.chance[model].merge(&other.chance[model]);
         }
         self.freed_rows.merge(other.freed_rows);
+        self.by_segment.merge(other.by_segment);
         for (label, more) in other.by_label {
             let own = self.by_label.entry(label).or_default();
             (own.rows, own.both_right) = (own.rows + more.rows, own.both_right + more.both_right);
@@ -129,6 +142,9 @@ impl Counts {
             own.fixed.merge(more.fixed);
             own.broken.merge(more.broken);
             own.both_wrong.merge(more.both_wrong);
+            more.surprise
+                .into_iter()
+                .for_each(|(it, sum)| *own.surprise.entry(it).or_default() += sum);
         }
         if let Some(more) = other.under_old_map {
             self.under_old_map.get_or_insert_default().merge(*more);
@@ -154,13 +170,14 @@ impl Counts {
     pub(crate) fn memory_bytes(&self) -> u64 {
         let label_bytes = |(label, it): (&String, &LabelCounts)| {
             let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
-            320 + label.len() as u64 + given.iter().sum::<u64>()
+            360 + label.len() as u64 + 32 * it.surprise.len() as u64 + given.iter().sum::<u64>()
         };
         self.by_label
             .iter()
             .map(label_bytes)
             .chain(self.chance.iter().map(ChanceTest::memory_bytes))
             .chain(self.under_old_map.iter().map(|it| it.memory_bytes()))
+            .chain([self.by_segment.memory_bytes()])
             .sum()
     }
 }

@@ -22,7 +22,12 @@ impl Comparison {
                 }
                 body {
                     p.quiet { "rotamax compare" }
-                    h1 { (identity.verdict()) }
+                    @if let Some(test) = &self.test {
+                        (verdict(test))
+                        p { (identity.verdict()) }
+                    } @else {
+                        h1 { (identity.verdict()) }
+                    }
                     @for warning in self.warnings() { p.worse { "Warning, " (warning) "." } }
                     (inputs(identity))
                     @if let Some(test) = &self.test { (test_set(test)) }
@@ -32,6 +37,20 @@ impl Comparison {
             }
         };
         page.into_string()
+    }
+}
+
+fn verdict(test: &TestSet) -> Markup {
+    let reasons = Vec::from_iter(test.why_worse().into_iter().chain(test.why_too_changed()));
+    html! {
+        @if test.passes {
+            h1.better { "The new model passes the gate." }
+        } @else if reasons.is_empty() {
+            h1 { "The test rows cannot tell whether the new model may pass." }
+        } @else {
+            h1.worse { "The new model does not pass the gate." }
+        }
+        @for reason in reasons { p { "That is because " (reason) "." } }
     }
 }
 
@@ -78,10 +97,17 @@ fn test_set(test: &TestSet) -> Markup {
         @if let Some(other_reading) = &test.under_old_map {
             p { (other_reading.to_string()) }
         }
-        @if let Some(collapse) = test.collapse() {
-            p { "The new model is worse: " (collapse) "." }
-        }
         p.quiet { (test.legend()) }
+        @let segments = test.segment_cells(CLASSES_SHOWN);
+        @if !segments.is_empty() {
+            h2 { "Segments that fell most" }
+            table {
+                tr { th { "segment" } th { "rows" } th { "top-1" } th {} }
+                @for [name, rows, top1, verdict] in segments {
+                    tr { td { (name) } td { (rows) } td { (top1) } td.worse { (verdict) } }
+                }
+            }
+        }
         h2 { "Precision against coverage " span.quiet { "if only the surest rows are answered" } }
         div.coverage {
             (coverage_plot(test))

@@ -8,16 +8,18 @@ mod gate;
 mod html;
 mod identity;
 mod lost_features;
+mod lost_segments;
+mod moved_labels;
+mod options;
 mod pairing;
 mod report;
 mod test_set;
 mod unmapped;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rotamax_base::Result;
-use rotamax_features::{Catalogue, QueryOptions};
-use rotamax_sources::{LabelMap, ValueCounts};
+use rotamax_sources::ValueCounts;
 use serde::Serialize;
 
 pub(crate) use self::pairing::Pairing;
@@ -26,9 +28,11 @@ pub use self::{
     estimate::{Estimate, Paired},
     gate::{DEFAULT_TOLERANCE, Limits},
     identity::{Difference, Identity, Input, Side},
+    lost_segments::SegmentChange,
+    options::CompareOptions,
     test_set::{ClassChange, OldAndNew, TestSet},
 };
-use crate::{Scorer, check_label_map};
+use crate::Scorer;
 
 /// The result of [`compare`]. It can be shown as text, as JSON or as a web page.
 #[derive(Clone, Debug, Serialize)]
@@ -38,48 +42,6 @@ pub struct Comparison {
     pub identity: Identity,
     /// How they do on the test rows, if any were given.
     pub test: Option<TestSet>,
-}
-
-/// How [`compare`] reads the test rows, and judges what they show.
-#[derive(Clone, Debug)]
-pub struct CompareOptions {
-    /// How the files are read.
-    pub reading: QueryOptions,
-    /// The same rows with the old model's own columns or indices. If there are none, both models
-    /// read the same files.
-    pub old_data: Vec<PathBuf>,
-    /// The new names of labels, which apply to the rows and to both models. By default they are
-    /// those that either model was trained with, but no class of the new model is renamed.
-    pub label_map: Option<LabelMap>,
-    /// How far the models may differ.
-    pub limits: Limits,
-}
-
-impl<T: Into<QueryOptions>> From<T> for CompareOptions {
-    fn from(reading: T) -> Self {
-        Self {
-            reading: reading.into(),
-            old_data: Vec::new(),
-            label_map: None,
-            limits: Limits::default(),
-        }
-    }
-}
-
-impl CompareOptions {
-    /// Returns the map that applies to a comparison of these models. It fails if that does not suit them.
-    pub fn label_map_for(&self, old: &Catalogue, new: &Catalogue) -> Result<LabelMap> {
-        match &self.label_map {
-            Some(given) => check_label_map(given, &[old, new]).map(|()| given.clone()),
-            None => {
-                let [earlier, own] = [old, new].map(|it| &it.options().label_map);
-                // A label that the new model answers is in use again, whatever the old map says.
-                let retired = earlier.pairs().filter(|(label, _)| new.class_of(label).is_none());
-                let retired = LabelMap::new(retired.map(|(old, new)| (old.into(), new.into())))?;
-                Ok(own.after(&retired))
-            }
-        }
-    }
 }
 
 /// Compares two models, each of which comes with the name that the report should call it by. `data`
@@ -93,8 +55,7 @@ pub fn compare(
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let options: CompareOptions = options.into();
     let map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
-    let CompareOptions { reading, old_data, limits, .. } = options;
-    let measure = || TestSet::measure(old.1, new.1, &data, &old_data, reading, map, limits);
+    let measure = || TestSet::measure(old.1, new.1, &data, &options, map);
     let test = (!data.is_empty()).then(measure);
     Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })
 }
@@ -109,8 +70,12 @@ pub fn of_counts(
     let own = new.1.catalogue().options();
     let label_map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
     let most_bad_rows = options.reading.max_bad_rows.or(own.max_bad_rows).unwrap_or(0);
-    let models =
-        test_set::Models { catalogues: [old.1.catalogue(), new.1.catalogue()], label_map, values };
+    let models = test_set::Models {
+        catalogues: [old.1.catalogue(), new.1.catalogue()],
+        label_map,
+        values,
+        by: &options.by,
+    };
     let test = Some(counts.finish(&models, most_bad_rows, options.limits, true)?);
     Ok(Comparison { identity: Identity::of(old, new, label_map), test })
 }

@@ -7,7 +7,8 @@ use rotamax_features::UnseenValues;
 use serde_json::Value;
 
 use super::{
-    ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired, TestSet,
+    ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired,
+    SegmentChange, TestSet,
     gate::{FEWEST_ROWS_TO_PASS, Verdict},
     test_set::UnderOldMap,
 };
@@ -137,7 +138,7 @@ impl TestSet {
             let [(old, _), (new, _), (change, interval)] = metric.cells();
             format!("{} went from {old} to {new}, a change of {change} {interval}", metric.name)
         }));
-        reasons.extend(self.collapse());
+        reasons.extend(self.collapse().into_iter().chain(self.lost_segments()));
         (!reasons.is_empty()).then(|| format!("the new model is worse: {}", reasons.join("; ")))
     }
 
@@ -153,6 +154,37 @@ impl TestSet {
             "it has lost the class `{label}` (from {old_right} to {new_right} right of {rows} \
              rows){others}"
         ))
+    }
+
+    /// If any segment is lost, returns a clause that names the one which has lost most.
+    pub(super) fn lost_segments(&self) -> Option<String> {
+        let mut lost = self.segments.iter().filter(|it| it.lost);
+        let SegmentChange { column, value, rows, old_right, new_right, .. } = lost.next()?;
+        let others = match lost.count() {
+            0 => String::new(),
+            count => format!(", and {count} more"),
+        };
+        Some(format!(
+            "it has lost the segment where `{column}` is `{value}` (from {old_right} to {new_right} right of \
+             {rows} rows){others}"
+        ))
+    }
+
+    /// Returns the first few of the segments that have fewer right answers than before.
+    pub(super) fn segment_cells(&self, most: usize) -> Vec<[String; 4]> {
+        let fallen = self.segments.iter().filter(|it| it.new_right < it.old_right).take(most);
+        let cells = |it: &SegmentChange| {
+            let [old, new] =
+                [it.old_right, it.new_right].map(|right| 100.0 * right as f64 / it.rows as f64);
+            let verdict = if it.lost { "lost" } else { "" }.to_owned();
+            [
+                format!("{} = {}", it.column, it.value),
+                it.rows.to_string(),
+                format!("{old:.1}% -> {new:.1}%"),
+                verdict,
+            ]
+        };
+        fallen.map(cells).collect()
     }
 
     /// If more answers have changed than the limit on churn allows, returns a sentence that says so.
@@ -311,8 +343,20 @@ impl fmt::Display for TestSet {
         if let Some(other_reading) = &self.under_old_map {
             writeln!(f, "{other_reading}")?;
         }
-        if let Some(collapse) = self.collapse() {
-            writeln!(f, "The new model is worse: {collapse}.")?;
+        for loss in self.collapse().into_iter().chain(self.lost_segments()) {
+            writeln!(f, "The new model is worse: {loss}.")?;
+        }
+        let segments = self.segment_cells(CLASSES_SHOWN);
+        if !segments.is_empty() {
+            write!(
+                f,
+                "\n{}",
+                text_table(
+                    ["Segments that fell most", "rows", "top-1", ""],
+                    &[1],
+                    segments.into_iter()
+                )
+            )?;
         }
         for (title, classes, mistake) in self.movers().into_iter().filter(|m| !m.1.is_empty()) {
             let rows = classes.iter().take(CLASSES_SHOWN).map(|class| {

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_features::{Catalogue, QueryOptions, RowReader, UnseenValues};
+use rotamax_features::{Catalogue, RowReader, UnseenValues};
 use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
@@ -15,6 +15,8 @@ use super::{
     estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
+    lost_segments::{SegmentChange, segment_changes},
+    options::CompareOptions,
     unmapped::{MOVED_LABELS, why_a_map_may_be_lost, why_a_map_may_be_missing},
 };
 use crate::{
@@ -49,8 +51,9 @@ pub struct TestSet {
     pub limits: Limits,
     /// Whether a gate passes the new model: nothing is worse, and the rows could have shown it.
     pub passes: bool,
-    /// Those of `top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits, and
-    /// `collapsed` if only single classes are worse. If the rows lack features of the old model and
+    /// Those of `top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits, `segments`
+    /// if one is lost, and `collapsed` if of the means none but single classes are worse.
+    /// If the rows lack features of the old model and
     /// show none of that, the three metrics that may be.
     pub worse: Vec<&'static str>,
     /// Why the rows could not show that the new model is worse, if they could not.
@@ -84,6 +87,10 @@ pub struct TestSet {
     /// Those of `lost` that are gone, or have lost nearly all their right answers, and are too large
     /// for that to be luck.
     pub collapsed: Vec<ClassChange>,
+    /// Every value of each column of [`CompareOptions::by`]. Those that are lost come first, and then the
+    /// largest falls.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub segments: Vec<SegmentChange>,
 }
 
 /// The comparison as it would be if all of the old model's own map still held. That model is wrong on every
@@ -134,10 +141,8 @@ impl TestSet {
         old: &dyn Scorer,
         new: &dyn Scorer,
         data: &[PathBuf],
-        old_data: &[PathBuf],
-        mut options: QueryOptions,
+        &CompareOptions { reading: mut options, ref old_data, limits, ref by, .. }: &CompareOptions,
         label_map: &LabelMap,
-        limits: Limits,
     ) -> Result<Self> {
         if data.iter().chain(old_data).any(is_pipe) {
             return Err(Error::bad_input(
@@ -153,14 +158,17 @@ impl TestSet {
             })
         };
         let catalogues = [old.catalogue(), new.catalogue()];
-        let old_rows = match old_data {
+        let old_rows = match old_data[..] {
             [] => rows(old, data)?.numbered_for(new.catalogue())?,
             _ => rows(old, old_data)?,
         };
-        let mut answers =
-            [(old, old_rows.without_warnings()), (new, rows(new, data)?)].map(|(model, rows)| {
-                Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])
-            });
+        let mut answers = [
+            (old, old_rows.without_warnings()),
+            (new, rows(new, data)?.with_id_columns(by.clone())),
+        ]
+        .map(|(model, rows)| {
+            Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])
+        });
         let mut pairing = Pairing::new(!old_data.is_empty());
         while let Some(model) = pairing.wanted() {
             let next = answers[model].next_batch(|batch| {
@@ -175,7 +183,7 @@ impl TestSet {
         }
         let counts = pairing.finish(answers.each_ref().map(Answers::rows))?;
         let models =
-            Models { catalogues, label_map, values: answers.each_ref().map(Answers::values) };
+            Models { catalogues, label_map, values: answers.each_ref().map(Answers::values), by };
         counts.finish(&models, most_bad_rows, limits, old_data.is_empty())
     }
 }
@@ -185,6 +193,8 @@ pub(super) struct Models<'a> {
     pub catalogues: [&'a Catalogue; 2],
     pub label_map: &'a LabelMap,
     pub values: [&'a ValueCounts; 2],
+    /// See [`CompareOptions::by`].
+    pub by: &'a [String],
 }
 
 impl Counts {
@@ -326,6 +336,7 @@ impl Counts {
             gained: ranked(&classes, 1),
             lost: ranked(&classes, -1),
             collapsed: ranked(&collapsed, -1),
+            segments: segment_changes(&self.by_segment, models.by, limits.margin(true)),
             limits,
             passes: false,
             worse: Vec::new(),
@@ -341,6 +352,7 @@ impl Counts {
         if test.worse.is_empty() && !test.collapsed.is_empty() {
             test.worse.push("collapsed");
         }
+        test.worse.extend(test.lost_segments().map(|_| "segments"));
         // However few the rows, a change for the worse that they show is real.
         if test.worse.is_empty() {
             evidence?;

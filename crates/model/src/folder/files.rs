@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use rotamax_base::{Buffer, Digest, Error, Result, address::in_s3};
+use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result, address::in_s3};
 use rotamax_sources::bucket::Key;
 
 use super::{
@@ -19,6 +19,7 @@ use super::{
     in_bucket::{InBucket, downloaded_generation},
     weights_name,
 };
+use crate::history::ModelStore;
 
 /// Returns a value that changes when the model or the compact file at `address` is replaced.
 pub fn version_in_bucket(address: &str) -> Result<Digest> {
@@ -33,7 +34,7 @@ pub fn version_in_bucket(address: &str) -> Result<Digest> {
 /// A folder whose files are checked against its list of checksums as they are read.
 #[derive(Debug)]
 pub(super) struct Files {
-    /// The model, as the user named it.
+    /// The model, as the user or a store of models named it.
     pub path: PathBuf,
     /// Where its files are, which in a bucket is a subfolder.
     folder: PathBuf,
@@ -45,7 +46,19 @@ pub(super) struct Files {
 }
 
 impl Files {
+    /// Opens a model's folder, or that of a store's live model. The latter's path is then that of its own folder,
+    /// so it stays the same model whatever is promoted later.
     pub fn open(path: &Path) -> Result<Self> {
+        let store = |error: &Error| {
+            (error.kind == ErrorKind::BadInput).then(|| ModelStore::found_at(path).ok()?)?
+        };
+        Self::open_folder(path).or_else(|error| {
+            let store = store(&error).ok_or(error)?;
+            Self::open_folder(&store.folder_of(&store.live()?))
+        })
+    }
+
+    fn open_folder(path: &Path) -> Result<Self> {
         let (folder, list) = match InBucket::at(path) {
             Some(bucket) => bucket.current().map(|(folder, list)| (folder, list.bytes.to_vec()))?,
             None => read_local_list(path)?,

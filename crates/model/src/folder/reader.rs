@@ -347,6 +347,16 @@ impl SavedBlocks {
         Ok(Self { files, manifest })
     }
 
+    /// Returns the model's folder. For a store of models, it is that of the model which was live.
+    pub fn path(&self) -> &Path {
+        &self.files.path
+    }
+
+    /// Returns what the model was made from.
+    pub fn provenance(&self) -> &super::Provenance {
+        &self.manifest.provenance
+    }
+
     /// Returns the bytes that were given to
     /// [`ModelWriter::checkpoint`](super::ModelWriter::checkpoint).
     pub fn progress(&self) -> Result<Buffer> {

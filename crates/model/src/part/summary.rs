@@ -18,12 +18,15 @@ pub struct ScoredRows {
     pub rows_with_ancestor: u64,
     /// The rows that were given no label.
     pub rows_without_label: u64,
+    /// The sum of the probabilities of the labels and ancestors that were given, in millionths.
+    #[serde(default)]
+    pub given_millionths: u64,
     /// For each model, how much of each column it knew.
     pub values: Vec<ValueCounts>,
 }
 
 impl ScoredRows {
-    /// Counts the rows that these answers give an ancestor, or no label.
+    /// Counts the rows that these answers give an ancestor, or no label, and adds up the others' probabilities.
     pub fn count_kinds(&mut self, answers: &Predictions) {
         for row in &answers.best {
             match row.first() {
@@ -31,6 +34,8 @@ impl ScoredRows {
                 Some(Prediction { label: Some(_), .. }) => self.rows_with_ancestor += 1,
                 _ => self.rows_without_label += 1,
             }
+            let given = row.first().filter(|it| it.label.is_some());
+            self.given_millionths += given.map_or(0, |it| (it.probability * 1e6).round() as u64);
         }
     }
 }
@@ -53,6 +58,9 @@ pub struct PredictionReport {
     pub rows_with_ancestor: u64,
     /// See [`ScoredRows::rows_without_label`].
     pub rows_without_label: u64,
+    /// The mean probability of the labels and ancestors that were given, if any were. It is the share of them
+    /// that the model expects to be right.
+    pub mean_probability: Option<f64>,
     /// How much of each column the model has never seen.
     pub unseen: Vec<UnseenValues>,
 }
@@ -63,8 +71,11 @@ impl PredictionReport {
         let ScoredRows { rows, bad_rows, rows_with_ancestor, rows_without_label, .. } = *scored;
         let (Provenance { fingerprint, epoch, .. }, unseen) =
             (model, catalogue.unseen_values(&scored.values[0]));
+        let labelled_rows = rows - rows_without_label;
         Self {
             job: None,
+            mean_probability: (labelled_rows > 0)
+                .then(|| (scored.given_millionths as f64 / labelled_rows as f64).round() / 1e6),
             fingerprint: *fingerprint,
             epoch: *epoch,
             rows,
@@ -95,6 +106,7 @@ impl PartSummary {
         counts.bad_rows += more.bad_rows;
         counts.rows_with_ancestor += more.rows_with_ancestor;
         counts.rows_without_label += more.rows_without_label;
+        counts.given_millionths += more.given_millionths;
         counts.values.resize(more.values.len(), Default::default());
         counts.values.iter_mut().zip(&more.values).for_each(|(it, more)| it.add(more));
         self.findings.resize(findings.len(), Default::default());

@@ -44,6 +44,7 @@ impl Bed {
         cluster.settle().await;
         let model = cluster.client.stored_model(ModelName { job, epoch: None }).await.unwrap();
         let rows = NewScoring {
+            by: Vec::new(),
             user: trained.plan.user.to_owned(),
             priority: Default::default(),
             source: cluster.share(&trained),

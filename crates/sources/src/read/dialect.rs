@@ -306,7 +306,7 @@ impl Facts<'_> {
 }
 
 pub(super) fn no_id_column() -> Error {
-    Error::bad_input("--id-column needs a table with a header, or Parquet")
+    Error::bad_input("--by or --id-column needs a table with a header, or Parquet")
 }
 
 /// Whether a line is two or more words between commas or semicolons. In a sentence a space follows

@@ -583,6 +583,9 @@ fn no_such_column(
         (Purpose::Query { .. }, _) if flag != "--id-column" => {
             format!("the model reads a column `{name}`, but the table has only {present}")
         }
+        (_, "--id-column") => {
+            format!("there is no column `{name}`; choose among {present} with --id-column or --by")
+        }
         (_, "--text-column") if name == crate::options::DEFAULT_TEXT_COLUMN => format!(
             "there is no column `{name}`; choose among {present} with --text-column, \
              --category-column and --number-column"

@@ -31,7 +31,7 @@ use crate::{
 /// pipe is answered as it arrives.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A model's folder, a compact file or, with a cluster, JOB or JOB@EPOCH
+    /// A model's folder, a compact file, a store or, with a cluster, JOB or JOB@EPOCH
     model: String,
     /// Files or folders of rows to answer, or - for stdin
     #[arg(required = true)]
@@ -110,7 +110,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             let mut printer = Printer::new(model, style, args.id_column.len(), args.explain);
             let printed =
                 args.answer_rows(model, |batch, answers| printer.write(batch, &answers.best))?;
-            printer.finish(&printed.unseen)?;
+            printer.finish(&printed)?;
             output::warn(printed.unseen.iter().flat_map(|column| &column.warning));
             return Ok(());
         };
@@ -222,8 +222,9 @@ fn report(written: &PredictionReport, out: &Path, global: &Global) -> Result<()>
     global.report(written, |_| {
         format!(
             "wrote {rows} rows to {}: {with_class} with a class{ancestors} and {rows_without_label} \
-             without a label\n\n{}",
+             without a label\n{}\n{}",
             out.display(),
+            printer::mean_probability_line(written),
             output::unseen_table(unseen)
         )
     })

@@ -4,8 +4,7 @@ use std::io::Write;
 
 use rayon::prelude::*;
 use rotamax_base::Result;
-use rotamax_features::UnseenValues;
-use rotamax_model::{Batch, Contribution, Prediction, Query, Scorer, explain};
+use rotamax_model::{Batch, Contribution, Prediction, PredictionReport, Query, Scorer, explain};
 use rotamax_sources::RowId;
 use serde::Serialize;
 use serde_json::json;
@@ -124,18 +123,35 @@ impl<'a> Printer<'a> {
         Ok(())
     }
 
-    /// Ends the output. `unseen` says how much of all the rows the model had never seen.
-    pub fn finish(self, unseen: &[UnseenValues]) -> Result<()> {
+    /// Ends the output with what `report` says about all the rows.
+    pub fn finish(self, report: &PredictionReport) -> Result<()> {
+        let unseen = &report.unseen;
         if self.style == Style::Lines {
             // Each line of stdout must be an answer.
             let shares = Vec::from_iter(unseen.iter().map(|it| format!("{} {it}", it.column)));
-            let _ = writeln!(std::io::stderr(), "values never seen: {}", shares.join(", "));
+            let _ = write!(
+                std::io::stderr(),
+                "values never seen: {}\n{}",
+                shares.join(", "),
+                mean_probability_line(report)
+            );
             return Ok(());
         }
         let line_break = if self.style == Style::Json && self.rows > 0 { "\n" } else { "" };
-        let ending = format!("{}{line_break}], \"unseen\": {}}}\n", self.opening(), json!(unseen));
+        let ending = format!(
+            "{}{line_break}], \"mean_probability\": {}, \"unseen\": {}}}\n",
+            self.opening(),
+            json!(report.mean_probability),
+            json!(unseen)
+        );
         output::print_bytes(ending.as_bytes())
     }
+}
+
+/// Returns a line with the mean probability of the labels that were given, or nothing if none was.
+pub fn mean_probability_line(report: &PredictionReport) -> String {
+    let line = |mean| format!("mean probability of the labels given: {mean:.3}\n");
+    report.mean_probability.map(line).unwrap_or_default()
 }
 
 fn write_row(

@@ -173,7 +173,7 @@ async fn score_rows(
     }
     cx.reserve(fixed_bytes)?;
     let options = QueryOptions { format: step.format, max_bad_rows: Some(step.max_bad_rows) };
-    let id_columns = id_columns(&step.request.work);
+    let id_columns = id_columns(&step.request);
     let with_reader = |(catalogue, loaded): (Arc<Catalogue>, _)| {
         let reader = RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone());
         let reader = reader.with_options(options).with_label_map(Some(step.label_map.clone()));
@@ -187,10 +187,10 @@ async fn score_rows(
     run(cx, scoring, streamed, Some(&step.pieces[0].name)).await
 }
 
-fn id_columns(work: &ScoringWork) -> Vec<String> {
-    match work {
+fn id_columns(request: &rotamax_wire::ScoringRequest) -> Vec<String> {
+    match &request.work {
         ScoringWork::Predict { columns, .. } => columns.ids.clone(),
-        _ => Vec::new(),
+        _ => request.by.clone(),
     }
 }
 

@@ -27,7 +27,7 @@ pub(in crate::ingester) async fn try_reading(
         let reader = || {
             RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone())
                 .with_options(QueryOptions { format: step.format, max_bad_rows: Some(u64::MAX) })
-                .with_id_columns(id_columns(&step.request.work))
+                .with_id_columns(id_columns(&step.request))
                 .within(cx.permit.clone())
         };
         cx.reserve(step.beside_bytes)?;

@@ -1,0 +1,51 @@
+//! The options with which `compare` and `promote` judge a new model against an old one.
+
+use std::path::PathBuf;
+
+use rotamax_base::Result;
+use rotamax_features::QueryOptions;
+use rotamax_model::compare::{CompareOptions, Limits};
+use rotamax_sources::LabelMap;
+
+/// The exit status when the new model may not take the old one's place.
+pub const WORSE_STATUS: u8 = 5;
+
+/// The command must have an argument `data` for the test rows.
+#[derive(clap::Args)]
+pub struct GateArgs {
+    /// Also judge the rows of each value of this column, such as brand. A model that has lost one
+    /// of those segments is worse. It may be repeated
+    #[arg(long, value_name = "COLUMN", requires = "data")]
+    by: Vec<String>,
+    /// The same test rows with the old model's own features, if those differ from the new one's, as
+    /// when a vectoriser has been fitted again. Repeat it for more files
+    #[arg(long, value_name = "DATA", requires = "data")]
+    pub old_data: Vec<PathBuf>,
+    /// The change of top-1 or macro recall, in percentage points, that is put down to the luck of
+    /// training. Each point allows 0.08 of log-loss [default: 0.5]
+    #[arg(long, value_name = "POINTS", requires = "data", allow_negative_numbers = true)]
+    tolerance: Option<f64>,
+    /// Exit with status 5 if more than this share of the answers has changed, such as 0.2
+    // It stops a model that is as good but answers differently. It is off because a new seed alone
+    // changes 1 to 12% of the answers, depending on the data (journal/weekly-gate.md). Turn it on
+    // where changed answers have a cost.
+    #[arg(long, value_name = "SHARE", requires = "data", allow_negative_numbers = true)]
+    pub max_churn: Option<f64>,
+}
+
+impl GateArgs {
+    pub fn options(
+        &self,
+        reading: QueryOptions,
+        label_map: Option<LabelMap>,
+    ) -> Result<CompareOptions> {
+        let limits = Limits::new(self.tolerance, self.max_churn)?;
+        Ok(CompareOptions {
+            reading,
+            old_data: self.old_data.clone(),
+            label_map,
+            limits,
+            by: self.by.clone(),
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! What a user may choose about a comparison.
+
+use std::path::PathBuf;
+
+use rotamax_base::Result;
+use rotamax_features::{Catalogue, QueryOptions};
+use rotamax_sources::LabelMap;
+
+use super::gate::Limits;
+use crate::check_label_map;
+
+/// How a comparison reads the test rows, and judges what they show.
+#[derive(Clone, Debug)]
+pub struct CompareOptions {
+    /// How the files are read.
+    pub reading: QueryOptions,
+    /// The same rows with the old model's own columns or indices. If there are none, both models
+    /// read the same files.
+    pub old_data: Vec<PathBuf>,
+    /// The new names of labels, which apply to the rows and to both models. By default they are
+    /// those that either model was trained with, but no class of the new model is renamed.
+    pub label_map: Option<LabelMap>,
+    /// How far the models may differ.
+    pub limits: Limits,
+    /// The columns for each of whose values the models are also judged.
+    pub by: Vec<String>,
+}
+
+impl<T: Into<QueryOptions>> From<T> for CompareOptions {
+    fn from(reading: T) -> Self {
+        Self {
+            reading: reading.into(),
+            old_data: Vec::new(),
+            label_map: None,
+            limits: Limits::default(),
+            by: Vec::new(),
+        }
+    }
+}
+
+impl CompareOptions {
+    /// Returns the map that applies to a comparison of these models. It fails if that does not suit them.
+    pub fn label_map_for(&self, old: &Catalogue, new: &Catalogue) -> Result<LabelMap> {
+        match &self.label_map {
+            Some(given) => check_label_map(given, &[old, new]).map(|()| given.clone()),
+            None => {
+                let [earlier, own] = [old, new].map(|it| &it.options().label_map);
+                // A label that the new model answers is in use again, whatever the old map says.
+                let retired = earlier.pairs().filter(|(label, _)| new.class_of(label).is_none());
+                let retired = LabelMap::new(retired.map(|(old, new)| (old.into(), new.into())))?;
+                Ok(own.after(&retired))
+            }
+        }
+    }
+}

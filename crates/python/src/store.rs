@@ -1,0 +1,105 @@
+//! A store of models.
+
+use std::path::{Path, PathBuf};
+
+use pyo3::prelude::*;
+use rotamax_base::Error;
+use rotamax_model::{
+    Batches, Folder, Judgement, ModelStore, PromoteOptions, Report, ReportOptions, Scorer,
+    compare::{CompareOptions, Limits, compare},
+};
+use rotamax_sources::{Format, LabelMap};
+use serde_json::json;
+
+use crate::{
+    exception,
+    model::{LabelPairs, Model, Reading},
+    task::Task,
+    to_json,
+};
+
+/// The native half of `rotamax.Store`. Its methods return what the commands print as JSON.
+#[pyclass(frozen, module = "rotamax._native")]
+pub struct Store(ModelStore);
+
+/// A comparison as JSON, as text and as a web page.
+type Forms = (String, String, String);
+
+#[pymethods]
+impl Store {
+    #[new]
+    fn new(path: PathBuf) -> PyResult<Self> {
+        ModelStore::at(&path).map(Self).map_err(exception)
+    }
+
+    fn live(&self, py: Python) -> PyResult<String> {
+        Task::run(py, 1, None, |_| Ok(to_json(&self.0.located(&self.0.live()?))))
+    }
+
+    fn history(&self, py: Python) -> PyResult<String> {
+        Task::run(py, 1, None, |_| Ok(to_json(&json!(self.0.history()?.entries()))))
+    }
+
+    /// Also returns the comparison, if one was made, and the warnings. The `files` are the test rows for `model`
+    /// and for `live`, which is `None` for the store's first model.
+    #[expect(clippy::too_many_arguments, reason = "they are those of the Python method")]
+    fn promote(
+        &self,
+        py: Python,
+        model: &Model,
+        live: Option<&Model>,
+        names: (String, String),
+        files: (Vec<PathBuf>, Vec<PathBuf>),
+        limits: (Option<f64>, Option<f64>),
+        reading: Reading,
+        week: Option<String>,
+    ) -> PyResult<(String, Option<Forms>, Vec<String>)> {
+        let ((data, old_data), (format, pairs, by)) = (files, reading);
+        Task::run(py, 0, None, |_| {
+            let (format, limits) = (format.parse::<Format>()?, Limits::new(limits.0, limits.1)?);
+            let label_map = pairs.map(LabelMap::new).transpose()?;
+            let judge = |_: &Path, now: Option<&Path>, label_map| {
+                let fingerprint = now.map(Folder::fingerprint_at).transpose()?;
+                if fingerprint != live.map(|it| it.provenance().fingerprint) {
+                    return Err(Error::unavailable(
+                        "another model has become live meanwhile, so nothing was changed",
+                    ));
+                }
+                let Some(live) = live else {
+                    let rows =
+                        Batches::open(&data, format, model.catalogue())?.with_label_map(label_map);
+                    let options = ReportOptions { by: &by, ..ReportOptions::default() };
+                    return Ok(Judgement::Alone(Report::measure(model, rows, options)?.into()));
+                };
+                let (old_data, by) = (old_data.clone(), by.clone());
+                let options = CompareOptions { old_data, label_map, limits, by, ..format.into() };
+                Ok(Judgement::Compared(
+                    compare((&names.0, live), (&names.1, model), &data, options)?.into(),
+                ))
+            };
+            let folder = model.path().ok_or_else(|| Error::bad_input("export the model first"))?;
+            let outcome = self.0.promote(
+                folder,
+                &PromoteOptions { first: live.is_none(), week, label_map },
+                &judge,
+            )?;
+            let forms = match &outcome.report {
+                Some(Judgement::Compared(it)) => Some((to_json(it), it.to_string(), it.to_html())),
+                _ => None,
+            };
+            Ok((
+                to_json(&outcome),
+                forms,
+                outcome.report.iter().flat_map(Judgement::warnings).collect(),
+            ))
+        })
+    }
+
+    fn roll_back(&self, py: Python, model: Option<&str>, to: Option<&str>) -> PyResult<String> {
+        Task::run(py, 0, None, |_| Ok(to_json(&self.0.roll_back(model, to)?)))
+    }
+
+    fn rename(&self, py: Python, week: &str, pairs: LabelPairs) -> PyResult<String> {
+        Task::run(py, 1, None, |_| Ok(to_json(&self.0.rename(week, &LabelMap::new(pairs)?)?)))
+    }
+}

@@ -1,0 +1,24 @@
+# Labels that were numbered afresh
+
+**Problem.** If labels are ids from an encoder that is fitted each week, the old model is wrong on every row of a class whose id has moved, and a far
+worse model passes the gate. Three fixes inferred a move from counts and from the distances between ids, with five constants
+([1](bugs/gate-passes-a-bad-model-after-ids-shift.md), [2](bugs/gate-misses-a-shift-among-tiny-classes.md),
+[3](bugs/gate-misses-ids-shifted-by-many-new-classes.md)). They still missed under ten small classes, ids that move both ways, and any shuffle.
+
+**Options.** Only the last was built.
+
+- *Record a sketch of each class's rows in the model.* It is a fact, but only for rows that both weeks share, and old models lack it.
+- *Match answers to labels by counts, for both models.* With one or two test rows a class, a model that guesses would match about half of its
+  rows, which hides the difference that the gate must see.
+- *Measure it with the old model's probabilities.* A class that is confused with its neighbour gives the true label a fair probability, and one whose id has
+  moved gives it almost none. So a move gains the sum of those log-ratios, less what it spoils, and a set of moves is accepted if it gains more than
+  it costs to name: `ln(labels choose moves) + moves · ln(classes)`. It has no constant, and does not read the labels' spelling.
+
+Rows on which both models give the same wrong answer count for nothing, so a model passes against itself. As before, the gate says that it cannot
+tell only if the new model is worse under the moves.
+
+**Measurements.** In the three weeks of `gate-misses-a-few-small-classes-renumbered`, 0.9.0 passes the worse model in all, and this in none. The seven
+earlier cases about ids and splits stay right. On WordNet, Debian's maintainers and the place names, with 1,500 and with 29,000 to 60,000 test rows,
+none of 24 pairs of seeds and none of 6 better models was stopped.
+
+**Limit.** A few moved classes with one test row each can stay under the cost of naming them. They then handicap the old model by only those rows.

@@ -1,0 +1,23 @@
+# A gate by segment
+
+**Problem.** A brand of 10,000 training rows fell from 100% to 0%, and the gate passed, since it was under half a point of every mean. But a gate
+that tests thousands of segments must not stop a model for its seed.
+
+**Measurements.** Four seeds, so 12 ordered pairs, on WordNet, Debian's maintainers and the place names, with half of the rows for testing. The
+rows were divided in five ways: by first word, last word, first letter, label and whole text, which gave 55 to 59,187 segments. Each rule is a sign
+test on the rows that changed, with 1% shared among the segments.
+
+| Rule | Of 180 comparisons, stopped |
+|---|---|
+| The fall is beyond the tolerance | 1: a label of 1,313 rows, with 51 broken and 17 fixed |
+| The fall is beyond 5 points | 0 |
+| Beyond the tolerance, and the probability of the rows' labels fell by over 5% | 0. In that label it fell by 1.8% |
+
+**Choice.** The third. The rows of a segment are alike, so they are no independent sample of the luck of training: one near tie that tips takes many
+with it. Top-1 cannot tell that from a loss, but the probabilities can. For the same reason they must have fallen by a third as much as top-1, so that 200
+copies of one row that go from 0.52 to 0.47 stop nothing. That third was chosen by reasoning.
+
+The rule for [lost classes](weekly-gate.md#a-lost-class) was not used, since it needs a loss of three quarters, and a large brand that loses a tenth matters.
+
+**Sharing the 1%.** Bonferroni's correction over 3,000 segments needs 19 broken rows. Tarone's counts only the segments with enough changed rows to raise
+an alarm, which were 1 to 31 here. So a brand of 7 to 12 test rows that is wholly lost is still seen. One with under 7 never is.
