@@ -28,6 +28,7 @@ use crate::{
         etcd::{self, Session},
         executor::{self, Process},
         network::{self, CLIENTS, Interface},
+        record_store,
     },
 };
 
@@ -277,7 +278,7 @@ impl Cluster {
             disk: Arc::new(Folder(node)),
             // The two kinds of file have different names, so one simulated folder holds both.
             records_disk: Arc::new(Folder(node)),
-            etcd: Arc::new(Session { node, process }),
+            etcd: record_store::client(Session { node, process }),
             machine: Arc::new(Unmetered(plan.clone())),
         };
         let (timeouts, nodes) = (self.timeouts, self.started.clone());

@@ -19,6 +19,7 @@ use crate::{
         etcd,
         executor::{sleep, within},
         network::{self, CLIENTS, ETCD},
+        record_store,
     },
 };
 
@@ -159,6 +160,12 @@ impl Fault {
     ) {
         trace::note(format_args!("FAULT {self:?} of node{node} for {duration:.3?}"));
         match self {
+            // These reach into etcd. A store's own fault is a write that lands after its number is free again.
+            Self::EarlyExpiry | Self::FlippedBitInEtcd | Self::DamagedRecord
+                if record_store::is_chosen() =>
+            {
+                record_store::stall_next_append(duration)
+            }
             Self::Crash | Self::PowerLoss | Self::EmptyDisk | Self::OldDisk => {
                 self.restart(cluster, node, healed).await
             }

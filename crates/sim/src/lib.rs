@@ -41,5 +41,5 @@ pub use wait::eventually;
 pub use world::{
     FaultRates, archive, disk, etcd,
     executor::{now, sleep},
-    network, set_latency,
+    network, record_store, set_latency,
 };

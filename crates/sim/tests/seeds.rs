@@ -100,6 +100,21 @@ fn a_thousand_nodes_keep_every_promise() {
 }
 
 #[test]
+fn records_in_a_store_keep_every_promise() {
+    let total = clean_sweep(1500, Scenario { records_in_store: true, ..Scenario::default() });
+    for what in [
+        "record log: verdicts checked",
+        "record log: numbers used again",
+        "record log: conflicts",
+        "record log: entries removed",
+        "rejected: a deposed leader's transaction",
+        "recovered: epochs adopted",
+    ] {
+        assert!(total.counts.get(what) >= Some(&20), "too little of `{what}` in\n{total}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread_and_after_any_other() {
     let forwards: Vec<_> = (0..200).map(run_seed).collect();
     let backwards = std::thread::spawn(|| Vec::from_iter((0..200).rev().map(run_seed)));

@@ -28,6 +28,11 @@ pub(crate) const UNREACHED_PREFIX: &str = "rotamax/unreached/";
 pub(crate) const OWNER_KEY: &str = "rotamax/owner";
 /// The key that says who made the last transaction, and that transaction's number. See [`Fence`].
 const SEQUENCE_KEY: &str = "rotamax/sequence";
+/// The small keys that followers read, or that transactions compare. None is the prefix of another key.
+pub(crate) const REPEATED_KEYS: [&str; 6] =
+    [LEADER_KEY, LINEAGE_KEY, ALARM_KEY, OWNER_KEY, SEQUENCE_KEY, LEADER_MEMORY_KEY];
+/// The key of the record [`Key::LeaderMemory`](rotamax_wire::record::Key::LeaderMemory).
+pub(crate) const LEADER_MEMORY_KEY: &str = "rotamax/state/leader-memory";
 /// A transaction that etcd has not answered is tried for this many failure timeouts.
 const TRANSACTION_TIMEOUTS: u32 = 5;
 

@@ -33,6 +33,7 @@ mod metrics;
 mod node;
 mod peer_client;
 mod query_server;
+mod record_log;
 mod records;
 mod reports;
 mod shares;
@@ -45,4 +46,7 @@ mod testing;
 pub use etcd::{ALARM_KEY, KEY_PREFIX, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;
+pub use record_log::{
+    LOG_FOLDER, LogEntry, LogSpacing, RECORD_FOLDERS, RecordLog, RecordStore, RepeatedValue,
+};
 pub use store::{CopyFile, check_folder_format, notice_number};

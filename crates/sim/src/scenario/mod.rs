@@ -47,6 +47,11 @@ pub struct Scenario {
     // release.
     #[arg(long, conflicts_with = "recipe")]
     pub split_laps: bool,
+    /// Keep the records in a store of objects, and not in etcd
+    // It tries the log that `rotamax run` uses (journal/records-in-a-store.md). It is off because the
+    // faults of etcd's members are then left out. Turn it on after a change to that log or to elections.
+    #[arg(long)]
+    pub records_in_store: bool,
 }
 
 /// The kind of rows that a scenario's jobs have.
@@ -147,6 +152,9 @@ async fn play(scenario: Scenario) {
     if kind == ScenarioKind::ManyFaults && chance(0.2) {
         // Many faults then last so long that their nodes are forgotten.
         timeouts.forget = Duration::from_secs(pick(&[5, 10]));
+    }
+    if scenario.records_in_store {
+        world::record_store::choose(nodes as u32, Duration::from_millis(pick(&[0, 10, 50])));
     }
     let cluster = Cluster::start_with(plans, timeouts).await;
     if chance(0.25) {

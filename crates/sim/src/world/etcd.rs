@@ -50,7 +50,7 @@ struct Lease {
 }
 
 #[derive(Default)]
-struct Store {
+pub(super) struct Store {
     revision: u64,
     keys: BTreeMap<String, Entry>,
     /// What each key outside the cluster's state held before it was created or deleted.
@@ -84,6 +84,16 @@ thread_local! {
 
 pub(super) fn reset() {
     STORE.set(Store { revision: 1, ..Store::default() });
+}
+
+/// Makes etcd's revisions those of the records' log, whose first entry has the number 1.
+pub(super) fn begin_mirroring() {
+    STORE.set(Store::default());
+}
+
+/// Returns the term that this process holds.
+pub(super) fn term_of(session: Session) -> Option<Term> {
+    STORE.with_borrow(|store| store.term_of(session))
 }
 
 /// Returns the present revision, in a form that can be compared with terms.
@@ -381,6 +391,12 @@ impl Store {
         Ok(Verdict { applied: true, revision: self.revision, read })
     }
 
+    /// Applies an entry of the records' log, which has no leases that could expire here.
+    pub(super) fn mirror(&mut self, from: Session, sent_in: Option<Term>, then: Vec<Operation>) {
+        let applied = self.transact(from, sent_in, Transaction { when: Vec::new(), then });
+        assert!(applied.is_ok_and(|it| it.applied), "no fault of etcd is injected into a log");
+    }
+
     /// Replaces a reference to pages by the record that they hold.
     fn join_pages(&self, (key, value): &mut Write) {
         let Some(pages) = value.as_deref().and_then(Pages::referred_to_by) else { return };
@@ -444,9 +460,18 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub(super) fn note_sending(self, transaction: &Transaction) {
+        for operation in &transaction.then {
+            let Operation::Put { key, .. } = operation else { continue };
+            if let Some(Key::Job(_, JobKey::Epoch(_))) = record_key(key) {
+                Trigger::BeforeCommit.fire(self.node);
+            }
+        }
+    }
+
     /// Sends a request in a task of its own, so that it can land after its sender has given up or
     /// died.
-    async fn call<T: Send + 'static>(
+    pub(super) async fn call<T: Send + 'static>(
         self,
         is_transaction: bool,
         request: impl FnOnce(&mut Store) -> Result<T> + Send + 'static,
@@ -482,13 +507,8 @@ impl Session {
 #[async_trait]
 impl Etcd for Session {
     async fn transact(&self, transaction: Transaction) -> Result<Verdict> {
-        for operation in &transaction.then {
-            let Operation::Put { key, .. } = operation else { continue };
-            if let Some(Key::Job(_, JobKey::Epoch(_))) = record_key(key) {
-                Trigger::BeforeCommit.fire(self.node);
-            }
-        }
-        let (from, sent_in) = (*self, STORE.with_borrow(|store| store.term_of(*self)));
+        self.note_sending(&transaction);
+        let (from, sent_in) = (*self, term_of(*self));
         self.call(true, move |store| store.transact(from, sent_in, transaction)).await
     }
 

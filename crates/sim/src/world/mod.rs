@@ -7,6 +7,7 @@ pub mod etcd;
 pub mod executor;
 pub mod network;
 mod observer;
+pub mod record_store;
 
 use std::{cell::Cell, time::Duration};
 
@@ -73,4 +74,5 @@ pub fn reset(observer: &'static Observer) {
     disk::reset();
     etcd::reset();
     network::reset();
+    record_store::reset();
 }

@@ -26,6 +26,7 @@ mod outages;
 mod ownership;
 mod queue;
 mod read_errors;
+mod record_log;
 mod recovery;
 mod refused_writes;
 mod reports;

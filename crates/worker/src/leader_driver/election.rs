@@ -10,15 +10,12 @@ use std::{convert::Infallible, sync::Mutex};
 use rotamax_base::{Error, Result};
 use rotamax_leader::MembershipSummary;
 use rotamax_runtime::{Compare, LeaseId, Operation, Transaction};
-use rotamax_wire::{
-    Peer,
-    record::{Key, LeaderMemory},
-};
+use rotamax_wire::{Peer, record::LeaderMemory};
 
 use super::LeaderDriver;
 use crate::{
     etcd::{
-        ALARM_KEY, Fence, LEADER_KEY, Revision, STATE_PREFIX, UNREACHED_PREFIX, number, put,
+        ALARM_KEY, Fence, LEADER_KEY, LEADER_MEMORY_KEY, Revision, UNREACHED_PREFIX, number, put,
         read_records,
     },
     records::Records,
@@ -48,7 +45,7 @@ impl LeaderDriver {
     /// Returns what the last leader said that the next one needs. A record that cannot be read is
     /// ignored here, and is reported by the node that wins.
     pub(super) async fn needed_memory(&self) -> Result<LeaderMemory> {
-        let found = self.etcd.peek(&format!("{STATE_PREFIX}{}", Key::LeaderMemory)).await?.pop();
+        let found = self.etcd.peek(LEADER_MEMORY_KEY).await?.pop();
         Ok(found.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default())
     }
 

@@ -1,0 +1,75 @@
+//! The records are in a store of objects. Every verdict of the log is checked too.
+
+use rotamax_sim::{count_of, etcd, record_store};
+
+use crate::*;
+
+async fn start_on_a_store(nodes: usize) -> Cluster {
+    record_store::choose(nodes as u32, Duration::from_millis(50));
+    Cluster::start(NodePlan::large(nodes)).await
+}
+
+#[test]
+fn a_paused_leader_that_wakes_to_find_its_next_number_free_again_confirms_nothing() {
+    on_many_seeds(|| async {
+        let cluster = start_on_a_store(4).await;
+        let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
+        cluster.settle().await;
+        let leader = cluster.leader().await;
+        let move_on = async {
+            let removed = count_of("record log: entries removed");
+            while count_of("record log: entries removed") < removed + 30 {
+                let _ = cluster.status(job).await;
+            }
+        };
+        // The requests that reached it meanwhile make it write at once.
+        cluster.pause(leader, move_on).await;
+        assert_ne!(cluster.leader().await, leader);
+        assert_finishes(&cluster, job).await;
+        cluster.settle().await;
+        assert!(record_store::object_count() < 40, "the log is not kept short");
+    });
+}
+
+#[test]
+fn a_job_outlives_all_its_machines() {
+    on_many_seeds(|| async {
+        let cluster = start_on_a_store(4).await;
+        let plan = JobPlan { epochs: 4, ..JobPlan::default() }.prepare();
+        let job = cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
+        first_commit(job).await;
+        for node in cluster.nodes() {
+            cluster.lose_power(node);
+            disk::replace(node, Default::default());
+        }
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_thousand_nodes_replace_a_silent_leader_with_few_requests() {
+    let test = async {
+        let cluster = start_on_a_store(1000).await;
+        sleep(seconds(10)).await;
+        let counts = || ["record log: requests", "record log: conflicts"].map(count_of);
+        let at_first = counts();
+        sleep(seconds(10)).await;
+        let (before, began, leader) = (counts(), now(), cluster.leader().await);
+        assert!(before[0] - at_first[0] < 200, "{at_first:?} {before:?}");
+        cluster.lose_power(leader);
+        as_soon_as("another leads", async || etcd::leader().is_some_and(|it| it.0 != leader)).await;
+        let elected = now() - began;
+        eventually("the others have joined it", async || {
+            let view = cluster.client.cluster().await;
+            view.is_ok_and(|view| view.nodes.iter().filter(|it| it.up).count() == 999)
+        })
+        .await;
+        let [requests, conflicts] = [0, 1].map(|it| counts()[it] - before[it]);
+        let joined = now() - began;
+        println!("idle: {} requests; elected after {elected:?}", before[0] - at_first[0]);
+        println!("joined after {joined:?}: {requests} requests, {conflicts} conflicts");
+        assert!(joined < seconds(20) && requests < 25_000 && conflicts < 500);
+    };
+    simulate(0, test).assert_clean();
+}
