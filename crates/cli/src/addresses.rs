@@ -6,7 +6,8 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_S3: [&str; 15] = [
+const MAY_BE_IN_S3: [&str; 16] = [
+    "state",
     "data",
     "old_data",
     "validation",
@@ -24,7 +25,7 @@ const MAY_BE_IN_S3: [&str; 15] = [
     "earlier_label_map",
 ];
 /// The commands whose `--out` is a result. That of the others, such as a credential, must be local.
-const WITH_RESULTS: [&str; 6] = ["synth", "train", "tune", "export", "compact", "predict"];
+const WITH_RESULTS: [&str; 7] = ["synth", "train", "run", "tune", "export", "compact", "predict"];
 
 /// Checks the arguments of `command` and of its subcommand. A path must be local unless it is
 /// listed above, so a new option is checked too.

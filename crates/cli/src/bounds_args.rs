@@ -3,7 +3,7 @@
 use rotamax_ingest::Bounds;
 
 /// `--rows`, `--features` and `--classes`.
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Declared size (a job too big is refused before its data is read)")]
 pub struct BoundsArgs {
     /// The data has at most this many rows

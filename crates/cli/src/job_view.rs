@@ -68,7 +68,8 @@ pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
     cluster.run(cluster.wait(job, until, watch))
 }
 
-fn headline(job: &JobView) -> String {
+/// Returns a job's state and progress, in a few words.
+pub fn headline(job: &JobView) -> String {
     let mut text = job.state.name();
     if let Some(last) = job.epochs.last() {
         text += &format!(

@@ -13,6 +13,7 @@ mod job_view;
 mod log;
 mod machine_args;
 mod models;
+mod node_args;
 mod on_nodes;
 mod output;
 mod read_args;

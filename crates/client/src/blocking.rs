@@ -13,6 +13,7 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_features::{Catalogue, CatalogueHeader};
 use rotamax_model::{Blocks, CompactSource, Folder, Partial, Parts, Provenance, Query, Scorer};
+use rotamax_runtime::Network;
 use rotamax_transport::{ConnectionFile, TokioRuntime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -39,17 +40,22 @@ impl Blocking {
 
     /// Like [`Self::connect`], for a connection file that is in memory.
     pub fn connect_with(file: &ConnectionFile) -> Result<Self> {
+        Self::over(&file.nodes, file.network()?, &file.user_name()?)
+    }
+
+    /// Prepares to use the cluster of these nodes as `user`, through a network that has its own credentials.
+    pub fn over(nodes: &[String], network: Arc<dyn Network>, user: &str) -> Result<Self> {
         // A query has a socket for each node, and the usual soft limit is 1,024.
         let _ = rlimit::increase_nofile_limit(16_384);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let tokio =
             Builder::new_multi_thread().worker_threads(cores.min(4)).enable_all().build()?;
         let runtime = TokioRuntime::on(tokio.handle().clone());
-        let client = Client::new(&file.nodes, file.network()?, runtime);
+        let client = Client::new(nodes, network, runtime);
         let open_readers = client.open_readers.clone();
         Ok(Self {
             client,
-            user: file.user_name()?.into(),
+            user: user.into(),
             threads: Arc::new(Threads { tokio: Some(tokio), open_readers }),
             interrupt: Arc::new(|| Ok(())),
             show_warning: None,

@@ -18,6 +18,7 @@ mod machine;
 mod notice;
 pub mod process;
 mod run;
+mod state;
 mod web;
 mod withdrawals;
 
@@ -25,6 +26,7 @@ pub use address::{Address, refuse_open_address};
 pub use archive_writer::{ARCHIVE_COMMAND, ArchiveOrder, NOTES_COMMAND};
 pub use disk::usable_bytes;
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
-use lock::FolderLock;
-pub use run::{Settings, run};
+pub use lock::FolderLock;
+pub use run::{RecordsHome, RunningNode, Security, Settings, run, run_beside};
+pub use state::State;
 pub use withdrawals::WithdrawalNotes;

@@ -6,8 +6,9 @@ use rotamax_base::Result;
 use rotamax_worker::Node;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Drains the node at the first SIGTERM, and ends the process when that is over or at the second.
-pub(crate) fn drain_on_sigterm(node: Arc<Node>) -> Result<()> {
+/// Drains the node at the first SIGTERM, and ends the process when that is over or at the second. The
+/// first gives the status `drained_status`.
+pub(crate) fn drain_on_sigterm(node: Arc<Node>, drained_status: i32) -> Result<()> {
     let mut signals = signal(SignalKind::terminate())?;
     tokio::spawn(async move {
         signals.recv().await;
@@ -20,7 +21,7 @@ pub(crate) fn drain_on_sigterm(node: Arc<Node>) -> Result<()> {
                     Ok(()) => tracing::info!("this node is drained, and ends"),
                     Err(why) => tracing::warn!("this node ends undrained, so keep its disk: {why}"),
                 }
-                0
+                drained_status
             }
         };
         // SAFETY: `_exit` takes no pointer. It does not wait for threads, which may hang on a disk.

@@ -4,6 +4,7 @@ use std::{
     ffi::{c_int, c_void},
     fs, io,
     ops::Range,
+    path::Path,
     slice,
     time::Duration,
 };
@@ -141,6 +142,27 @@ pub fn resident_bytes(pid: u32) -> io::Result<(u64, u64)> {
     field("VmRSS:").zip(field("VmHWM:")).ok_or_else(|| io::Error::other("the process has ended"))
 }
 
+/// Returns the lowest limit on memory of this process's cgroup and of those above it, if there is any.
+pub fn cgroup_memory_bytes() -> Option<u64> {
+    memory_limit(&fs::read_to_string("/proc/self/cgroup").ok()?, Path::new("/sys/fs/cgroup"))
+}
+
+/// `cgroups` has a line `ID:CONTROLLERS:PATH` for each hierarchy. That of version 2 names no controller.
+fn memory_limit(cgroups: &str, mount: &Path) -> Option<u64> {
+    let limit_of = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, file) = match controllers {
+            "" => (mount.to_owned(), "memory.max"),
+            "memory" => (mount.join(controllers), "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        let read =
+            |it: &Path| fs::read_to_string(root.join(it).join(file)).ok()?.trim().parse().ok();
+        Path::new(path).ancestors().filter_map(read).min()
+    };
+    cgroups.lines().filter_map(limit_of).min()
+}
+
 /// Returns this machine's host name.
 pub fn host_name() -> Result<String> {
     Ok(fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned())
@@ -161,6 +183,24 @@ mod tests {
             u64::from_ne_bytes(entry) >> 63 == 1
         };
         memory.chunks(page_bytes()).filter(is_mapped).map(<[u8]>::len).sum()
+    }
+
+    #[test]
+    fn the_lowest_limit_on_the_way_to_the_cgroup_counts() {
+        let mount = tempfile::tempdir().unwrap();
+        let limits = [
+            ("job/step/memory.max", "max\n"),
+            ("job/memory.max", "4096\n"),
+            ("memory/memory.limit_in_bytes", "8192\n"),
+        ];
+        for (file, limit) in limits.map(|(name, limit)| (mount.path().join(name), limit)) {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, limit).unwrap();
+        }
+        let limit = |cgroups| memory_limit(cgroups, mount.path());
+        assert_eq!(limit("0::/job/step\n"), Some(4096));
+        assert_eq!(limit("5:cpu:/job\n4:memory:/pod/of/the/host\n0::/\n"), Some(8192));
+        assert_eq!(limit("0::/other\n"), None);
     }
 
     #[test]

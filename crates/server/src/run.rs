@@ -3,15 +3,17 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use rotamax_base::{Caller, Result};
+use rotamax_runtime::{Etcd, Network};
 use rotamax_transport::{
-    BitRate, ConnectionFile, Credentials, Identity, Link, Listener, Role, ServerTls, Standing,
-    TcpNetwork, TokioRuntime,
+    BitRate, ConnectionFile, Credentials, Identity, Link, Listener, OwnKey, Role, ServerTls,
+    Standing, TcpNetwork, TokioRuntime,
 };
 use rotamax_wire::{NodeSpec, Peer, Timeouts};
-use rotamax_worker::{Host, Node};
+use rotamax_worker::{Host, LogSpacing, Node, RecordLog};
+use tokio::{runtime::Runtime, sync::oneshot};
 
 use crate::{
-    Address, EtcdCluster, EtcdTls, FolderLock, WithdrawalNotes,
+    Address, EtcdCluster, EtcdTls, FolderLock, State, WithdrawalNotes,
     disk::{Folder, check_format},
     disk_budget,
     machine::{DataRoots, ThisMachine},
@@ -21,6 +23,59 @@ use crate::{
 /// A node takes one client's connection for each so many bytes of its memory. The connection's
 /// buffers can hold about 80 KiB, which comes out of what the node keeps for its process.
 const MEMORY_PER_CLIENT_CONNECTION: u64 = 512 << 10;
+
+/// Where a cluster elects its leader and keeps its records.
+pub enum RecordsHome {
+    /// In etcd.
+    Etcd {
+        /// The addresses of the members.
+        members: Vec<Address>,
+        /// How a node authenticates to them, or `None` for plain TCP.
+        tls: Option<EtcdTls>,
+    },
+    /// In a bucket or a shared folder.
+    Store {
+        /// That place.
+        state: State,
+        /// About how many nodes use it.
+        nodes: u32,
+    },
+}
+
+/// How the nodes of a cluster know each other.
+pub enum Security {
+    /// They do not, and use no TLS.
+    None,
+    /// By the credentials that they share.
+    Credentials(Credentials),
+    /// By the keys that each has entered in the state.
+    OwnKey(OwnKey),
+}
+
+/// What work that runs beside a node can see of it.
+#[derive(Clone)]
+pub struct RunningNode {
+    node: Arc<Node>,
+    address: String,
+    network: Arc<dyn Network>,
+}
+
+impl RunningNode {
+    /// See [`Node::is_leading`].
+    pub fn is_leading(&self) -> bool {
+        self.node.is_leading()
+    }
+
+    /// Returns where the node is reached.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Returns a network on which the caller counts as this node.
+    pub fn network(&self) -> Arc<dyn Network> {
+        self.network.clone()
+    }
+}
 
 /// The options of `rotamax node`, with the defaults filled in.
 pub struct Settings {
@@ -38,12 +93,10 @@ pub struct Settings {
     pub advertise: Address,
     /// Where it serves the web page and the metrics, if it does.
     pub web: Option<SocketAddr>,
-    /// The addresses of the etcd members.
-    pub etcd: Vec<Address>,
-    /// How it authenticates to etcd, or `None` for plain TCP.
-    pub etcd_tls: Option<EtcdTls>,
-    /// The cluster's credentials, or `None` to run without TLS.
-    pub credentials: Option<Credentials>,
+    /// Where the cluster's records are.
+    pub records: RecordsHome,
+    /// How it proves who it is, and whom it trusts.
+    pub security: Security,
     /// The folders and `s3://` prefixes that clients may ask it to read.
     pub data_roots: Vec<String>,
     /// Those under which they may have it write the answers of scoring jobs.
@@ -96,12 +149,52 @@ impl Settings {
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
     process::split_code(settings.memory_bytes);
-    process::prepare(settings.threads, settings.memory_bytes)?.block_on(serve(settings))
+    let threads = process::prepare(settings.threads, settings.memory_bytes)?;
+    threads.block_on(serve(settings, 0, drop))
 }
 
-async fn serve(mut settings: Settings) -> Result<Infallible> {
+/// Runs a node for as long as `work` takes, on the `threads` of [`process::prepare`]. The caller must then end
+/// the process. SIGTERM drains the node, and ends the process as that signal would have.
+pub fn run_beside<T: Send>(
+    threads: Runtime,
+    settings: Settings,
+    _lock: FolderLock,
+    work: impl FnOnce(RunningNode) -> Result<T> + Send,
+) -> Result<T> {
+    process::split_code(settings.memory_bytes);
+    let ((started, start), (ended, end)) = (oneshot::channel(), oneshot::channel::<()>());
+    let result = std::thread::scope(|scope| {
+        let working = scope.spawn(move || {
+            let _ended = ended;
+            start.blocking_recv().ok().map(work)
+        });
+        threads.block_on(async {
+            tokio::select! {
+                biased;
+                _ = end => Ok(()),
+                failed = serve(settings, 128 + libc::SIGTERM, |node| drop(started.send(node))) => {
+                    failed.map(|never| match never {})
+                }
+            }
+        })?;
+        let result = working.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        result.expect("the node has started")
+    });
+    threads.shutdown_background();
+    result
+}
+
+async fn serve(
+    mut settings: Settings,
+    drained_status: i32,
+    started: impl FnOnce(RunningNode),
+) -> Result<Infallible> {
     let link = Link::new(settings.link_rate);
-    let tls = settings.credentials.as_ref().map(ServerTls::new).transpose()?;
+    let tls = match &settings.security {
+        Security::None => None,
+        Security::Credentials(credentials) => Some(ServerTls::new(credentials)?),
+        Security::OwnKey(key) => Some(ServerTls::with_own_key(key)?),
+    };
     let listener = Listener::bind(settings.listen, tls.clone(), link.clone())?;
     let web = settings.web.map(|address| web::bind(address, tls, link.clone())).transpose()?;
     if settings.advertise.port == 0 {
@@ -112,9 +205,11 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
     check_format(&objects_path)?;
     let objects = Arc::new(Folder::open(&objects_path)?);
     let host = real_host(&settings, link, objects.clone())?;
+    let network = host.network.clone();
     let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
-    notice::drain_on_sigterm(node.clone())?;
+    notice::drain_on_sigterm(node.clone(), drained_status)?;
+    started(RunningNode { node: node.clone(), address: settings.advertise.to_string(), network });
     tokio::spawn(process::trim_heap(settings.memory_bytes));
     if settings.disk_bytes.is_none() {
         tokio::spawn(disk_budget::follow_free_space(
@@ -143,23 +238,39 @@ async fn serve(mut settings: Settings) -> Result<Infallible> {
 
 fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Result<Host> {
     let runtime = TokioRuntime::current();
-    let identity = settings.credentials.as_ref().map(|c| c.identity(Role::Node)).transpose()?;
-    let etcd = EtcdCluster::new(settings.etcd.clone(), settings.etcd_tls.clone(), runtime.random());
-    let may_be_shared = settings.etcd_tls.as_ref().is_some_and(|it| it.server_name.is_none());
+    let shared = match &settings.security {
+        Security::Credentials(credentials) => Some(credentials),
+        _ => None,
+    };
+    let identity = shared.map(|it| it.identity(Role::Node)).transpose()?;
+    let network = match &settings.security {
+        Security::OwnKey(key) => TcpNetwork::with_own_key(key, link.clone())?,
+        _ => TcpNetwork::new(identity.as_ref(), link.clone())?,
+    };
+    let (etcd, may_be_shared): (Arc<dyn Etcd>, _) = match &settings.records {
+        RecordsHome::Etcd { members, tls } => (
+            Arc::new(EtcdCluster::new(members.clone(), tls.clone(), runtime.random())),
+            tls.as_ref().is_some_and(|it| it.server_name.is_none()),
+        ),
+        RecordsHome::Store { state, nodes } => {
+            let store = Arc::new(state.clone());
+            (Arc::new(RecordLog::new(store, runtime.clone(), LogSpacing::REAL, *nodes)), true)
+        }
+    };
     let owner = identity.as_ref().filter(|_| may_be_shared);
     let credentials = owner.map(Identity::authority_digest).transpose()?;
     Ok(Host {
         runtime,
-        network: Arc::new(TcpNetwork::new(identity.as_ref(), link.clone())?),
+        network: Arc::new(network),
         disk: objects,
         records_disk: Arc::new(Folder::open(&settings.folder.join("records"))?),
-        etcd: Arc::new(etcd),
+        etcd,
         machine: Arc::new(ThisMachine {
             output_roots: DataRoots::for_output(&settings.output_roots)?,
             roots: DataRoots::new(&settings.data_roots)?,
             link,
             credentials,
-            withdrawals: settings.credentials.as_ref().map(WithdrawalNotes::of),
+            withdrawals: shared.map(WithdrawalNotes::of),
             connection: ConnectionFile {
                 nodes: vec![settings.advertise.to_string()],
                 tls: identity,

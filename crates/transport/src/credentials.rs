@@ -275,7 +275,7 @@ impl Credentials {
 
 /// Makes a P-256 key. The default is P-384, for which `ring` has no fast code, and a new leader
 /// must do a handshake with every node.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub(crate) fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 

@@ -56,6 +56,11 @@ impl PassKey {
         Ok(Self(Digest::of(certificates(authority)?.first().map_or(&[], |first| first))))
     }
 
+    /// For a cluster that has no authority, but a secret that only its nodes know.
+    pub fn of_secret(secret: Digest) -> Self {
+        Self(secret)
+    }
+
     /// Returns the names of the protocols that a greeting must offer to carry this pass.
     pub fn write(&self, pass: &Pass) -> Vec<Vec<u8>> {
         let numbers = [pass.scheme, pass.certificate.len() as u16].map(u16::to_be_bytes);

@@ -11,6 +11,7 @@ mod greeting;
 mod link;
 mod listener;
 mod network;
+mod own_key;
 mod pem;
 mod places;
 mod runtime;
@@ -22,5 +23,6 @@ pub use credentials::{Credentials, Identity, Role, check_absent, login_name, wri
 pub use link::{BitRate, Link};
 pub use listener::{Listener, Standing};
 pub use network::TcpNetwork;
+pub use own_key::{OwnKey, Roster};
 pub use runtime::TokioRuntime;
 pub use tls::ServerTls;

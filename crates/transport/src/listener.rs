@@ -21,6 +21,7 @@ use crate::{
     Link, ServerTls,
     arrivals::{Arrivals, HANDSHAKE_TIME, Party},
     greeting::Pass,
+    own_key::check_listed,
     places::Places,
     socket::Socket,
 };
@@ -196,6 +197,7 @@ impl Acceptor {
         };
         let mut stream = tls.acceptor.accept(socket).await?;
         let (socket, session) = stream.get_mut();
+        check_listed(tls.roster.as_deref(), session.peer_certificates()).await?;
         let caller = tls.caller(session.peer_certificates().unwrap_or_default());
         let caller = caller.map_err(io::Error::other)?;
         socket.trust();

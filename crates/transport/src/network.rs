@@ -10,7 +10,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    Identity, Link, Role,
+    Identity, Link, OwnKey, Role, Roster,
+    own_key::check_listed,
     socket::Socket,
     tls::{self, PassMaker},
 };
@@ -21,6 +22,7 @@ const ATTEMPTS_AT_MILLISECONDS: [u64; 3] = [0, 40, 250];
 /// The real [`Network`], which connects to nodes over TCP.
 pub struct TcpNetwork {
     tls: Option<(TlsConnector, PassMaker)>,
+    roster: Option<Arc<dyn Roster>>,
     link: Arc<Link>,
 }
 
@@ -28,7 +30,14 @@ impl TcpNetwork {
     /// Makes a network that uses mutual TLS if there is an `identity`, and plain TCP otherwise.
     pub fn new(identity: Option<&Identity>, link: Arc<Link>) -> Result<Self> {
         let tls = |it: &Identity| Ok::<_, Error>((tls::connector(it)?, PassMaker::new(it)?));
-        Ok(Self { tls: identity.map(tls).transpose()?, link })
+        Ok(Self { tls: identity.map(tls).transpose()?, roster: None, link })
+    }
+
+    /// Makes a network that connects only to those whom the key's roster lists.
+    pub fn with_own_key(key: &OwnKey, link: Arc<Link>) -> Result<Self> {
+        let passes = PassMaker::with_key(&key.identity, key.pass_key)?;
+        let tls = Some((tls::connector_without_authority(key)?, passes));
+        Ok(Self { tls, roster: Some(key.roster.clone()), link })
     }
 
     async fn open(&self, address: &str) -> io::Result<Stream> {
@@ -38,6 +47,7 @@ impl TcpNetwork {
         let pass = passes.new_pass().map_err(io::Error::other)?;
         let mut stream = connector.with_alpn(pass).connect(name, socket).await?;
         let (socket, session) = stream.get_mut();
+        check_listed(self.roster.as_deref(), session.peer_certificates()).await?;
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES));
         Ok(Box::new(stream))

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rotamax_base::{Caller, Digest, Error, Result, UserCertificate};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
-    client::Resumption,
+    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme, WantsVerifier,
+    client::{Resumption, WantsClientCert},
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
@@ -14,9 +14,10 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
-    Credentials, Identity, Role,
+    Credentials, Identity, OwnKey, Role, Roster,
     credentials::read_user_certificate,
     greeting::{Pass, PassKey},
+    own_key::AnyKeyHolder,
     pem::{certificates, unusable},
 };
 
@@ -54,11 +55,30 @@ fn verifier(authorities: &[&str]) -> Result<Arc<dyn ClientCertVerifier>> {
     WebPkiClientVerifier::builder_with_provider(roots, provider()).build().map_err(unusable)
 }
 
+fn any_key_holder() -> Arc<AnyKeyHolder> {
+    Arc::new(AnyKeyHolder(provider().signature_verification_algorithms))
+}
+
+fn client_builder() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>> {
+    let builder = ClientConfig::builder_with_provider(provider());
+    builder.with_protocol_versions(&[&rustls::version::TLS13]).map_err(unusable)
+}
+
 pub(crate) fn connector(identity: &Identity) -> Result<TlsConnector> {
-    let mut config = ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .map_err(unusable)?
-        .with_root_certificates(roots(&[&identity.authority])?)
+    connector_of(client_builder()?.with_root_certificates(roots(&[&identity.authority])?), identity)
+}
+
+/// Whoever uses it must ask the key's roster about the other end.
+pub(crate) fn connector_without_authority(key: &OwnKey) -> Result<TlsConnector> {
+    let builder = client_builder()?.dangerous().with_custom_certificate_verifier(any_key_holder());
+    connector_of(builder, &key.identity)
+}
+
+fn connector_of(
+    builder: ConfigBuilder<ClientConfig, WantsClientCert>,
+    identity: &Identity,
+) -> Result<TlsConnector> {
+    let mut config = builder
         .with_client_auth_cert(certificates(&identity.certificate)?, key(identity)?)
         .map_err(unusable)?;
     // All nodes share a name but not a session cache, so a resumption would only be refused.
@@ -75,11 +95,15 @@ pub(crate) struct PassMaker {
 
 impl PassMaker {
     pub fn new(identity: &Identity) -> Result<Self> {
+        Self::with_key(identity, PassKey::new(&identity.authority)?)
+    }
+
+    pub fn with_key(identity: &Identity, pass_key: PassKey) -> Result<Self> {
         let provider = provider();
         let key = provider.key_provider.load_private_key(key(identity)?).map_err(unusable)?;
         let schemes = provider.signature_verification_algorithms.supported_schemes();
         Ok(Self {
-            key: PassKey::new(&identity.authority)?,
+            key: pass_key,
             certificate: leaf(identity)?.to_vec(),
             signer: key.choose_scheme(&schemes).ok_or_else(|| unusable("the key cannot sign"))?,
         })
@@ -119,6 +143,20 @@ pub struct ServerTls {
     everyone: Arc<dyn ClientCertVerifier>,
     /// The hash of the first admin's certificate.
     first_admin: Option<Digest>,
+    /// If there is one, any key passes the handshake, and the listener must ask this about the caller.
+    pub(crate) roster: Option<Arc<dyn Roster>>,
+}
+
+fn acceptor(node: &Identity, callers: Arc<dyn ClientCertVerifier>) -> Result<TlsAcceptor> {
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(unusable)?
+        .with_client_cert_verifier(callers)
+        .with_single_cert(certificates(&node.certificate)?, key(node)?)
+        .map_err(unusable)?;
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    Ok(Arc::new(config).into())
 }
 
 impl ServerTls {
@@ -132,6 +170,20 @@ impl ServerTls {
         Self::accepting(credentials, "")
     }
 
+    /// Accepts those whom the key's roster lists, and takes each of them for a node.
+    pub fn with_own_key(key: &OwnKey) -> Result<Self> {
+        Ok(Self {
+            acceptor: acceptor(&key.identity, any_key_holder())?,
+            pass_key: key.pass_key,
+            heeds_passes: true,
+            own: leaf(&key.identity)?,
+            members: any_key_holder(),
+            everyone: any_key_holder(),
+            first_admin: None,
+            roster: Some(key.roster.clone()),
+        })
+    }
+
     /// For a port whose callers cannot make passes. A user who did would go before them all.
     #[must_use]
     pub fn for_browsers(self) -> Self {
@@ -141,23 +193,16 @@ impl ServerTls {
     fn accepting(credentials: &Credentials, client_authority: &str) -> Result<Self> {
         let node = credentials.identity(Role::Node)?;
         let everyone = verifier(&[&node.authority, client_authority])?;
-        let mut config = ServerConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(unusable)?
-            .with_client_cert_verifier(everyone.clone())
-            .with_single_cert(certificates(&node.certificate)?, key(&node)?)
-            .map_err(unusable)?;
-        config.send_tls13_tickets = 0;
-        config.session_storage = Arc::new(NoServerSessionStorage {});
         let members = verifier(&[&node.authority])?;
         Ok(Self {
-            acceptor: Arc::new(config).into(),
+            acceptor: acceptor(&node, everyone.clone())?,
             pass_key: PassKey::new(&node.authority)?,
             heeds_passes: true,
             own: leaf(&node)?,
             members,
             everyone,
             first_admin: credentials.first_admin(),
+            roster: None,
         })
     }
 

@@ -244,6 +244,11 @@ impl Node {
         outcome
     }
 
+    /// Returns whether this node believes that it leads. Its term may already have ended.
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_leading()
+    }
+
     /// Takes memory from the node's budget for as long as the result is kept, if it is free now.
     pub fn reserve_memory(&self, bytes: u64) -> Option<impl Send + Sync + use<>> {
         self.memory.try_permit(bytes)

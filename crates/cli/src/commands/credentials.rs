@@ -18,8 +18,8 @@ pub struct Args {
     /// The folder to make
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The addresses of the etcd members, as for `rotamax etcd`
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    /// The addresses of the etcd members, as for `rotamax etcd`. Nodes with --state need none
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     etcd: Vec<Address>,
     /// A few nodes for clients to call. Any number of other nodes can use the credentials too
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]

@@ -23,6 +23,7 @@ mod predict;
 mod promote;
 mod rename;
 mod rollback;
+mod run;
 mod serve;
 mod status;
 mod submit;
@@ -42,6 +43,7 @@ use crate::Global;
 pub enum Command {
     Synth(synth::Args),
     Train(train::Args),
+    Run(run::Args),
     Tune(tune::Args),
     Predict(predict::Args),
     Evaluate(evaluate::Args),
@@ -81,6 +83,7 @@ impl Command {
     pub fn why_no_cluster(&self) -> Option<&'static str> {
         match self {
             Self::Train(_) => Some("`train` runs on this machine; use `submit` for a cluster"),
+            Self::Run(_) => Some("`run` makes a cluster of its own, through --state"),
             Self::Tune(args) if args.is_local() => Some("--local trains on this machine"),
             Self::Plan(_) => Some("`plan` takes the cluster's size from --nodes and --memory"),
             Self::Cluster(args) if args.has_dir() => Some("--dir names the cluster already"),
@@ -98,6 +101,7 @@ impl Command {
         let done = match self {
             Self::Synth(args) => synth::run(args, global),
             Self::Train(args) => train::run(args, global),
+            Self::Run(args) => run::run(args, global),
             Self::Tune(args) => tune::run(args, global),
             Self::Predict(args) => predict::run(args, global),
             Self::Evaluate(args) => evaluate::run(args, global),

@@ -1,16 +1,19 @@
 //! `rotamax node`.
 
-use std::{num::NonZeroU32, path::PathBuf, time::Duration};
+use std::path::{Path, PathBuf};
 
-use rotamax_base::{ByteSize, Error, Result};
-use rotamax_server::{Address, EtcdTls, Settings, process};
-use rotamax_transport::{BitRate, Credentials, Identity, Role};
-use rotamax_wire::Timeouts;
+use rotamax_base::{ByteSize, Result};
+use rotamax_server::{Address, EtcdTls, RecordsHome, Security, Settings, State};
+use rotamax_transport::{Credentials, Identity, Role};
 
-use crate::{Global, security_args::SecurityArgs};
+use crate::{
+    Global,
+    node_args::{NodeOptions, check_memory},
+    security_args::SecurityArgs,
+};
 
-/// The smallest budget that a node accepts. The program itself and its connections take most of it.
-const LEAST_MEMORY: ByteSize = ByteSize(32 << 20);
+/// The nodes of a standing cluster pace their requests to `--state` as if they were this many.
+const ASSUMED_NODES: u32 = 200;
 
 /// Run one node in the foreground
 #[derive(clap::Args)]
@@ -19,31 +22,21 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// The addresses of the etcd members
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    #[arg(
+        long,
+        required_unless_present = "state",
+        value_delimiter = ',',
+        value_name = "HOST:PORT,..."
+    )]
     etcd: Vec<Address>,
+    /// In place of etcd, an s3:// prefix or a shared folder for this cluster's records alone
+    #[arg(long, conflicts_with_all = ["etcd", "etcd_ca"], value_name = "PATH")]
+    state: Option<PathBuf>,
     /// A hard budget for the whole process's memory, such as 4GiB
     #[arg(long, value_name = "SIZE")]
     memory: ByteSize,
-    /// A hard budget for the folder [default: what it holds, and 90% of the free space]
-    #[arg(long, value_name = "SIZE")]
-    disk: Option<ByteSize>,
-    /// Threads for arithmetic, as far as --memory has room for them [default: one for each core]
-    #[arg(long)]
-    threads: Option<NonZeroU32>,
-    /// The node's name, which must be unique in the cluster and the same at every start [default:
-    /// HOST:PORT, from --host]
-    #[arg(long)]
-    name: Option<String>,
-    /// The name of the node's machine. Two copies of a block are never put on one machine [default:
-    /// the host name]
-    #[arg(long)]
-    host: Option<String>,
-    /// The node's rack or availability zone. Copies are spread over zones
-    #[arg(long)]
-    zone: Option<String>,
-    /// A folder or s3:// prefix that clients may ask this node to read. May be repeated
-    #[arg(long, value_name = "PATH")]
-    data_root: Vec<String>,
+    #[command(flatten)]
+    node: NodeOptions,
     /// A folder or s3:// prefix under which they may have it write answers. May be repeated
     #[arg(long, value_name = "PATH")]
     output_root: Vec<String>,
@@ -54,44 +47,9 @@ pub struct Args {
     #[arg(long, default_value = "all", value_parser = ["all", "admins"])]
     data_readers: String,
     #[command(flatten)]
-    network: NetworkArgs,
-    #[command(flatten)]
-    timeouts: TimeoutArgs,
-    #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
     own_etcd: OwnEtcdArgs,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Network")]
-struct NetworkArgs {
-    /// Where to listen for nodes and clients
-    #[arg(long, default_value = "127.0.0.1:7470", value_name = "HOST:PORT")]
-    listen: Address,
-    /// Where others can reach this node [default: --listen, with the host name in place of 0.0.0.0]
-    #[arg(long, value_name = "HOST:PORT")]
-    advertise: Option<Address>,
-    /// Serve the web page and /metrics here. Except on loopback, a visitor needs a certificate
-    #[arg(long, value_name = "HOST:PORT")]
-    web: Option<Address>,
-    /// Cap this node's traffic in each direction, such as 625Mbit
-    #[arg(long, value_name = "RATE")]
-    link_rate: Option<BitRate>,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Timeouts (give every node the same ones)")]
-struct TimeoutArgs {
-    /// A leader that has not reached etcd for this long is replaced [default: 3s]
-    #[arg(long, alias = "lease", value_parser = positive_time, value_name = "TIME")]
-    etcd_lease: Option<Duration>,
-    /// A peer that sends nothing for this long is taken to be down [default: 3s]
-    #[arg(long, alias = "silence", value_parser = positive_time, value_name = "TIME")]
-    failure_timeout: Option<Duration>,
-    /// A node that has been down for this long no longer counts as a member [default: 15m]
-    #[arg(long, value_parser = positive_time, value_name = "TIME")]
-    forget_after: Option<Duration>,
 }
 
 #[derive(clap::Args)]
@@ -108,15 +66,6 @@ struct OwnEtcdArgs {
     etcd_key: Option<PathBuf>,
 }
 
-fn positive_time(text: &str) -> Result<Duration> {
-    match humantime::parse_duration(text).map_err(Error::bad_input)? {
-        time if time < Duration::from_millis(100) => {
-            Err(Error::bad_input("the time must be at least 100ms"))
-        }
-        time => Ok(time),
-    }
-}
-
 pub fn run(args: Args, _: &Global) -> Result<()> {
     match rotamax_server::run(args.settings()?)? {}
 }
@@ -124,63 +73,30 @@ pub fn run(args: Args, _: &Global) -> Result<()> {
 impl Args {
     /// Checks what clap cannot. `cluster up` calls it too, before it starts any node.
     pub fn check(&self) -> Result<()> {
-        if self.memory < LEAST_MEMORY {
-            return Err(Error::bad_input(format!(
-                "a node needs --memory of {LEAST_MEMORY} or more"
-            )));
-        }
-        Ok(())
+        check_memory(self.memory)
     }
 
     fn settings(self) -> Result<Settings> {
         self.check()?;
-        let NetworkArgs { listen, advertise, web, link_rate } = self.network;
-        let credentials =
-            self.security.credentials(self.etcd.iter().chain([&listen]).chain(&web))?;
-        let socket = listen.resolve()?;
-        let advertise = match advertise {
-            Some(advertise) => advertise,
-            None if socket.ip().is_unspecified() => {
-                Address { host: process::host_name()?, ..listen }
+        let addresses = self.etcd.iter().chain([&self.node.listen]).chain(&self.node.web);
+        let credentials = self.security.credentials(addresses)?;
+        let records = match &self.state {
+            Some(state) => {
+                let outputs = self.output_root.iter().map(|it| ("--output-root", Path::new(it)));
+                let state = State::open(state, &Vec::from_iter(outputs))?;
+                RecordsHome::Store { state, nodes: ASSUMED_NODES }
             }
-            None => listen,
+            None => RecordsHome::Etcd {
+                members: self.etcd,
+                tls: self.own_etcd.tls(credentials.as_ref())?,
+            },
         };
-        if socket.port() == 0 && self.name.is_none() {
-            return Err(Error::bad_input("a node that listens on any free port needs a --name"));
-        }
-        let host = self.host.map_or_else(process::host_name, Ok)?;
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let security = credentials.map_or(Security::None, Security::Credentials);
         Ok(Settings {
-            name: self.name.unwrap_or_else(|| format!("{host}:{}", advertise.port)),
-            host,
-            zone: self.zone,
-            listen: socket,
-            advertise,
-            web: web.as_ref().map(Address::resolve).transpose()?,
-            etcd: self.etcd,
-            etcd_tls: self.own_etcd.tls(credentials.as_ref())?,
-            credentials,
-            data_roots: self.data_root,
             output_roots: self.output_root,
             only_admins_read_files: self.data_readers == "admins",
-            threads: self.threads.map_or(cores, u32::from),
-            memory_bytes: self.memory.0,
-            disk_bytes: self.disk.map(|size| size.0),
-            folder: self.dir,
-            link_rate,
-            timeouts: self.timeouts.or_default(),
+            ..self.node.settings(self.dir, self.memory, records, security)?
         })
-    }
-}
-
-impl TimeoutArgs {
-    fn or_default(self) -> Timeouts {
-        let usual = Timeouts::default();
-        Timeouts {
-            etcd_lease: self.etcd_lease.unwrap_or(usual.etcd_lease),
-            failure_timeout: self.failure_timeout.unwrap_or(usual.failure_timeout),
-            forget: self.forget_after.unwrap_or(usual.forget),
-        }
     }
 }
 

@@ -24,10 +24,15 @@ fn every_example_in_the_guide_to_users_runs() {
     run_examples(include_str!("../../../../docs/users.md"));
 }
 
+#[test]
+fn the_example_of_one_command_on_every_machine_works() {
+    run_examples(include_str!("../../../../docs/run.md"));
+}
+
 fn run_examples(guide: &str) {
     let examples = guide.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next());
     let script: String = examples.collect();
-    assert!(script.contains("rotamax submit"));
+    assert!(script.contains("rotamax submit") || script.contains("rotamax run"));
 
     let binaries = Path::new(env!("CARGO_BIN_EXE_rotamax")).parent().unwrap().to_owned();
     let others = env::var_os("PATH").unwrap();

@@ -26,7 +26,7 @@ impl RecordReplica {
         if !may_claim {
             return Err(Error::bad_input(format!(
                 "the records are those of a cluster with other credentials, so give this cluster an \
-                 etcd of its own. If you have renewed the credentials or upgraded, start a node that \
+                 etcd or a --state of its own. If you have renewed the credentials or upgraded, start a node that \
                  has kept its --dir. If none has, run `etcdctl put {OWNER_KEY} {own}`"
             )));
         }
