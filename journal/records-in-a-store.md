@@ -44,6 +44,10 @@ process does, and it writes `result.json`. The others read that, 200 times a sec
 Only the leader lists the inputs, before it submits the job and again once the job has been admitted. A table may then grow
 without harm. A warm start's parent is an upload, which cannot be made again, so a job that has lost it is replaced by a new one.
 
+The first version let any leader write the model, since all would write the same bits. But one that was paused in the middle
+woke after the next week's run, and replaced that run's model. Now a writer looks for `result.json` last of all: after it has read
+the pointer that its swap compares, or while it has the folder's lock. A new leader takes that lock away from a paused one.
+
 ## What is not done
 
 - Committed epochs are not copied to the state, so new machines repeat them.

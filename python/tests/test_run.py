@@ -193,6 +193,44 @@ def test_a_paused_leader_and_a_notice(fleet: Fleet, catalogue: Catalogue, long_j
     assert (status, printed.get("fingerprint")) in [(143, None), (0, long_job)]
 
 
+@pytest.mark.parametrize("in_bucket", [False, True])
+def test_a_leader_that_is_paused_while_it_publishes_replaces_no_later_model(
+    fleet: Fleet, catalogue: Catalogue, store: ObjectStore, long_job: str, in_bucket: bool
+) -> None:
+    out = "s3://shop/run-paused/model" if in_bucket else fleet.out
+    fleet.words = ["run", catalogue.train, "--state", fleet.state, "--nodes", 3]
+    fleet.words += ["--out", out, "--epochs", EPOCHS]
+    fleet.start(3)
+    fleet.await_training()
+    paused = fleet.leader()
+
+    # Writing takes a while, because each epoch has a file of normalizers.
+    def has_begun_to_write() -> object:
+        if in_bucket:
+            return store.keys("run-paused/")
+        return list(fleet.folder.glob(".model.partial/run-*")) or fleet.out.exists()
+
+    eventually(has_begun_to_write, 300)
+    paused.process.send_signal(signal.SIGSTOP)
+    fleet.assert_trains(long_job, [it for it in fleet.machines if it is not paused])
+    command("train", catalogue.train, "--epochs", 3, "-C", 5, "--out", out)
+    paused.process.send_signal(signal.SIGCONT)
+    fleet.assert_trains(long_job, [paused])
+    assert command("evaluate", out, catalogue.test)["fingerprint"] == catalogue.fingerprint
+
+
+def test_machines_end_when_their_state_is_deleted(
+    fleet: Fleet, catalogue: Catalogue, store: ObjectStore
+) -> None:
+    fleet.words = ["run", catalogue.train, "--state", "s3://shop/run-deleted", "--nodes", 9]
+    fleet.words += ["--out", fleet.out]
+    machines = fleet.start(2)
+    eventually(lambda: any("2 of 9 nodes have come" in it.log for it in machines))
+    store.client.delete_object(Bucket="shop", Key="run-deleted/job.json")
+    for machine in machines:
+        assert machine.end()[0] == 1 and "has been deleted" in machine.log
+
+
 def test_all_machines_are_replaced_between_buckets(
     fleet: Fleet, catalogue: Catalogue, store: ObjectStore, long_job: str
 ) -> None:

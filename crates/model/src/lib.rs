@@ -51,7 +51,7 @@ pub use evaluate::{
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
-    BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, Manifest, ModelWriter,
+    BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, LastCheck, Manifest, ModelWriter,
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
     UnloadedFolder, Unpacker, pack, set_remains_aside, version_in_bucket,
 };

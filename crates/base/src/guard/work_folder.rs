@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::{Digest, Error, Result};
+use crate::{Digest, Error, ErrorKind, Result};
 
 /// A run's folder is called this, followed by 16 hexadecimal digits.
 const RUN: &str = "run-";
@@ -41,6 +41,27 @@ impl WorkFolder {
         let name = outer_name(output, suffix);
         let (outer, _) = lock(&name)?;
         Self::enter(&name, outer, is_ours).map_err(|error| Error::from(error).at(name.display()))
+    }
+
+    /// Frees the work folder beside `output` from a run that has it locked, and may be paused for ever. That
+    /// run fails at its next step, and what it has left goes to the next one.
+    pub fn unseat_beside(output: &Path, suffix: &str) -> Result<()> {
+        let name = outer_name(output, suffix);
+        if !name.exists() || !lock(&name).is_err_and(|it| it.kind == ErrorKind::Unavailable) {
+            return Ok(());
+        }
+        // The lock stays with the outer folder, so that is replaced.
+        let locked = outer_name(output, &format!("{suffix}-{:016x}", random()));
+        let replace = || {
+            fs::rename(&name, &locked)?;
+            DirBuilder::new().mode(0o700).create(&name)?;
+            for entry in fs::read_dir(&locked)? {
+                let entry = entry?;
+                fs::rename(entry.path(), name.join(entry.file_name()))?;
+            }
+            fs::remove_dir(&locked)
+        };
+        replace().map_err(|error| Error::from(error).at(name.display()))
     }
 
     /// Fails if something else is in the place of a work folder. It is worth asking before a long job.
@@ -207,6 +228,21 @@ fn random() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_that_is_unseated_fails_and_leaves_its_work_to_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let model = folder.path().join("model");
+        let first = WorkFolder::beside(&model, "partial", |_| false).unwrap();
+        fs::write(first.path().join("file"), "first").unwrap();
+        WorkFolder::unseat_beside(&model, "partial").unwrap();
+        assert!(fs::rename(first.path().join("file"), &model).is_err());
+        let second = WorkFolder::beside(&model, "partial", |_| false).unwrap();
+        drop(first);
+        assert_eq!(fs::read(second.path().join("file")).unwrap(), b"first");
+        drop(second);
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    }
 
     #[test]
     fn where_locks_fail_the_later_run_takes_over_and_the_earlier_one_fails() {

@@ -185,10 +185,15 @@ impl InBucket {
         }
     }
 
-    /// Makes these files of the local `folder` the current model.
-    pub fn publish(&self, folder: &Path, files: &Checksums) -> Result<()> {
+    /// Makes these files of the local `folder` the current model, unless `last_check` fails.
+    pub fn publish(
+        &self,
+        folder: &Path,
+        files: &Checksums,
+        last_check: &dyn Fn() -> Result<()>,
+    ) -> Result<()> {
         for _ in 0..MOST_ATTEMPTS {
-            if self.try_to_publish(folder, files)? {
+            if self.try_to_publish(folder, files, last_check)? {
                 return Ok(());
             }
         }
@@ -196,7 +201,12 @@ impl InBucket {
     }
 
     /// Returns false, and leaves nothing behind, if another writer has published first.
-    fn try_to_publish(&self, folder: &Path, files: &Checksums) -> Result<bool> {
+    fn try_to_publish(
+        &self,
+        folder: &Path,
+        files: &Checksums,
+        last_check: &dyn Fn() -> Result<()>,
+    ) -> Result<bool> {
         let (old_names, replaces) = self.own_names()?;
         let old = self.pointer()?;
         let number = old.as_ref().and_then(|it| number_of(&it.0.folder)).map_or(1, |it| it + 1);
@@ -221,6 +231,8 @@ impl InBucket {
             let is_overtaken = newer()? >= Some(number);
             return if is_overtaken { Ok(false) } else { Err(error) };
         }
+        // It comes after the reading of the pointer that the swap compares.
+        last_check().inspect_err(|_| self.remove(&new_names))?;
         let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
         // The first test is for stores that ignore the condition. After an error the pointer may
         // have been written, so the files must stay.

@@ -25,7 +25,7 @@ pub use self::{
     packed::{Unpacker, pack},
     reader::{Folder, SavedBlocks, UnloadedFolder},
     remains::set_remains_aside,
-    staging::Durability,
+    staging::{Durability, LastCheck},
     writer::{CatalogueWriter, ModelWriter},
 };
 

@@ -35,6 +35,10 @@ pub enum Durability {
     Unsynced,
 }
 
+/// Is asked last of all whether a model may still be put in place, and stops that with an error. A model that
+/// another writer puts there after the answer is not replaced without asking again.
+pub type LastCheck = Box<dyn Fn() -> Result<()> + Send + Sync>;
+
 /// Where a [`Staging`] puts its folder.
 enum Place {
     /// The user chose the destination, and so may keep other files there.
@@ -54,6 +58,7 @@ pub(super) struct Staging {
     work: WorkFolder,
     checksums: Arc<Mutex<Checksums>>,
     scratch_files: AtomicU32,
+    pub last_check: LastCheck,
 }
 
 impl Staging {
@@ -88,7 +93,9 @@ impl Staging {
         place: Place,
     ) -> Result<Self> {
         let (checksums, scratch_files) = Default::default();
-        let staging = Self { durability, destination, place, work, checksums, scratch_files };
+        let last_check = Box::new(|| Ok(()));
+        let staging =
+            Self { durability, destination, place, work, checksums, scratch_files, last_check };
         staging.clear().map_err(staging.at(&staging.destination))?;
         Ok(staging)
     }
@@ -163,9 +170,11 @@ impl Staging {
             Place::WorkFolder => {}
             Place::Bucket(bucket) => {
                 let checksums = self.checksums.lock().expect("no writer panicked");
-                return bucket.publish(&self.work.path().join(NEW), &checksums);
+                return bucket.publish(&self.work.path().join(NEW), &checksums, &*self.last_check);
             }
         }
+        // No other writer can come between, except by taking the work folder away.
+        (self.last_check)()?;
         self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))
     }
 
@@ -316,6 +325,14 @@ pub(super) fn check_destination(destination: &Path) -> Result<()> {
     }
     WorkFolder::check_beside(&resolve(destination)?, PARTIAL)?;
     check_replaceable(destination)
+}
+
+/// See [`super::ModelWriter::unseat_other_writer`]. Writers to a bucket do not wait for each other.
+pub(super) fn unseat_other_writer(destination: &Path) -> Result<()> {
+    match InBucket::at(destination) {
+        Some(_) => Ok(()),
+        None => WorkFolder::unseat_beside(&resolve(destination)?, PARTIAL),
+    }
 }
 
 /// A file that is hashed as it is written, and counts once it is finished.

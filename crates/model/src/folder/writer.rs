@@ -18,7 +18,10 @@ use super::{
     manifest::format_of_recipe,
     normalizers_name,
     reader::read_back,
-    staging::{Durability, NewFile, Staging, check_destination, local_stand_in, resolve},
+    staging::{
+        Durability, LastCheck, NewFile, Staging, check_destination, local_stand_in, resolve,
+        unseat_other_writer,
+    },
     weights_file::WeightsFile,
 };
 use crate::BlockSummary;
@@ -53,6 +56,11 @@ impl ModelWriter {
     /// Fails if a model may not be put at `destination`. It is worth asking before a long job.
     pub fn check_destination(destination: &Path) -> Result<()> {
         crate::check_output_place(destination).and_then(|()| check_destination(destination))
+    }
+
+    /// Makes any unfinished writer to `destination` fail, if it would keep a new one out.
+    pub fn unseat_other_writer(destination: &Path) -> Result<()> {
+        unseat_other_writer(destination)
     }
 
     /// Returns where a model for `destination` really goes: an absolute path, with links followed.
@@ -91,6 +99,13 @@ impl ModelWriter {
     #[must_use]
     pub fn with_sources(self, sources: &[rotamax_sources::DataSource]) -> Self {
         Self { sources: sources.to_vec(), ..self }
+    }
+
+    /// Has the commit put nothing in place unless `check` passes.
+    #[must_use]
+    pub fn with_last_check(mut self, check: LastCheck) -> Self {
+        self.staging.last_check = check;
+        self
     }
 
     /// Begins a checkpoint: a folder with only the manifest, the class blocks and the trainer's own

@@ -10,24 +10,28 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, ModelName, NewJob, outcome};
-use rotamax_model::{Folder, Parts};
+use rotamax_model::{Folder, ModelWriter, Parts};
 use rotamax_server::RunningNode;
+use rotamax_sources::has_expired_credentials;
 use rotamax_wire::{JobId, JobState, JobView, Source};
 
 use super::pins::{PinnedRun, Trained};
 use crate::job_view::{headline, warnings};
 
 const POLL: Duration = Duration::from_millis(200);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 /// While nodes come at least this often, the job waits for the rest, which will share its ingest.
 const ARRIVAL_GAP: Duration = Duration::from_secs(2);
 /// A job that does not fit is refused once no missing node has come for this long.
 const LONGEST_WAIT_TO_FIT: Duration = Duration::from_secs(15 * 60);
 /// The inputs of a job that lacks some object are listed this often, to see whether they are the cause.
 const RELISTING: Duration = Duration::from_secs(30);
-/// An error of this process's own becomes the run's result when it has come this often.
-const MOST_FAILURES: u32 = 3;
+/// An error of this process's own becomes the run's result when it has lasted this long.
+const PATIENCE: Duration = Duration::from_secs(5 * 60);
+/// So does bad input after this long, unless there is a trained model to lose.
+const PATIENCE_WITH_BAD_INPUT: Duration = Duration::from_secs(15);
 const MOST_EXPORT_BYTES: u64 = 256 << 20;
 
 pub struct Conductor<'a> {
@@ -35,7 +39,8 @@ pub struct Conductor<'a> {
     node: &'a RunningNode,
     nodes: usize,
     memory: ByteSize,
-    failures: u32,
+    /// When the attempts that have failed one after the other began to.
+    failing_since: Option<Instant>,
 }
 
 /// How the following of a job has ended.
@@ -47,19 +52,27 @@ enum Ending {
 
 impl<'a> Conductor<'a> {
     pub fn new(run: &'a PinnedRun, node: &'a RunningNode, nodes: u32, memory: ByteSize) -> Self {
-        Self { run, node, nodes: nodes as usize, memory, failures: 0 }
+        Self { run, node, nodes: nodes as usize, memory, failing_since: None }
     }
 
     /// Works until the run has a result, this node no longer leads, or something fails.
     pub fn take_turn(&mut self) {
-        let result = match self.conduct() {
+        let (began, mut is_trained) = (Instant::now(), false);
+        let result = match self.conduct(&mut is_trained) {
             Ok(result) => result,
             Err(error) => {
-                self.failures +=
-                    u32::from(error.kind != ErrorKind::Unavailable && self.node.is_leading());
-                if self.failures < MOST_FAILURES {
+                let is_bad_input =
+                    error.kind == ErrorKind::BadInput && !has_expired_credentials(&error);
+                let patience =
+                    if is_bad_input && !is_trained { PATIENCE_WITH_BAD_INPUT } else { PATIENCE };
+                let may_pass = error.kind == ErrorKind::Unavailable || !self.node.is_leading();
+                // A turn that has trained for long has not been failing all that time.
+                self.failing_since.take_if(|_| may_pass || began.elapsed() > PATIENCE);
+                if may_pass
+                    || self.failing_since.get_or_insert_with(Instant::now).elapsed() < patience
+                {
                     tracing::warn!("{error}");
-                    return sleep(5 * POLL);
+                    return sleep(PAUSE_AFTER_ERROR);
                 }
                 Err(error)
             }
@@ -70,7 +83,7 @@ impl<'a> Conductor<'a> {
     }
 
     /// Returns the run's result. The outer error is this process's, and another attempt may not meet it.
-    fn conduct(&self) -> Result<Result<Trained>> {
+    fn conduct(&self, is_trained: &mut bool) -> Result<Result<Trained>> {
         let node = self.node.clone();
         let check_leads = move || match node.is_leading() {
             true => Ok(()),
@@ -98,7 +111,10 @@ impl<'a> Conductor<'a> {
             };
             let Ending::Over(view) = self.follow(cluster, job, shown)? else { continue };
             match outcome(&view) {
-                Ok(()) => return self.publish(cluster, &view).map(Ok),
+                Ok(()) => {
+                    *is_trained = true;
+                    return self.publish(cluster, &view).map(Ok);
+                }
                 Err(error) if is_superseded(&view) && up < self.nodes => {
                     tracing::info!("the job does not fit yet: {error}");
                     refusal = Some((error, up));
@@ -114,6 +130,7 @@ impl<'a> Conductor<'a> {
         let least = (self.nodes / 2).max(too_few.unwrap_or(0)) + 1;
         let (mut most, mut grew_at) = (0, Instant::now());
         loop {
+            self.run.check_exists()?;
             let nodes = cluster.run(cluster.cluster())?.nodes;
             let up = nodes.iter().filter(|it| it.up && it.drain.is_none()).count();
             if up > most {
@@ -135,7 +152,7 @@ impl<'a> Conductor<'a> {
         &self,
         cluster: &Blocking,
         earlier_jobs: u64,
-        parent: Option<rotamax_base::Digest>,
+        parent: Option<Digest>,
     ) -> Result<JobId> {
         let order = self.run.order();
         let folder = order.warm_start.as_ref().map(|it| Folder::open(Path::new(it))).transpose()?;
@@ -154,6 +171,7 @@ impl<'a> Conductor<'a> {
     fn follow(&self, cluster: &Blocking, job: JobId, shown: u32) -> Result<Ending> {
         let (mut said, mut is_confirmed, mut listed_at) = (String::new(), false, None::<Instant>);
         loop {
+            self.run.check_exists()?;
             let view = cluster.run(cluster.job(job))?;
             if view.admitted && !is_confirmed {
                 self.run.confirm_read_by(job)?;
@@ -172,8 +190,8 @@ impl<'a> Conductor<'a> {
                 }
                 (_, Some(error)) if listed_at.is_none_or(|at| at.elapsed() > RELISTING) => {
                     tracing::warn!("{error}");
-                    if let Some(parent) = self.run.pin_inputs()? {
-                        return self.start_again(cluster, &view, parent);
+                    if self.run.pin_inputs()?.is_some() {
+                        return self.start_again(cluster, job);
                     }
                     listed_at = Some(Instant::now());
                 }
@@ -184,17 +202,15 @@ impl<'a> Conductor<'a> {
     }
 
     /// Lost data is read again, but a lost parent was an upload, which only a new job can make again.
-    fn start_again(
-        &self,
-        cluster: &Blocking,
-        lacking: &JobView,
-        parent: rotamax_base::Digest,
-    ) -> Result<Ending> {
+    fn start_again(&self, cluster: &Blocking, lacking: JobId) -> Result<Ending> {
         tracing::info!("starting the job again, with its parent");
-        cluster.run(cluster.cancel(lacking.job))?;
+        cluster.run(cluster.cancel(lacking))?;
+        // A job that was done stays so, and only a later one supersedes it.
         let jobs = cluster.run(cluster.jobs())?;
-        if jobs.iter().all(|it| it.job <= lacking.job) {
-            self.submit(cluster, jobs.len() as u64, Some(parent))?;
+        if jobs.iter().any(|it| it.job == lacking && it.state == JobState::Done)
+            && jobs.iter().all(|it| it.job <= lacking)
+        {
+            self.submit(cluster, jobs.len() as u64, self.run.pin_inputs()?)?;
         }
         Ok(Ending::Abandoned)
     }
@@ -205,7 +221,13 @@ impl<'a> Conductor<'a> {
         let model = cluster.run(cluster.stored_model(ModelName { job: view.job, epoch: None }))?;
         // The job has ended, so its slices have left this much of the node's budget free.
         let bytes = MOST_EXPORT_BYTES.min(self.memory.0 / 8);
-        let manifest = cluster.run(model.export_within(bytes, out, Parts::All, &|| ()))?;
+        // A former leader may be paused while it writes. It must neither hold this one up, nor wake to
+        // replace a later run's model. This process may be that leader too.
+        let run = self.run.clone();
+        run.check_is_going_on()?;
+        ModelWriter::unseat_other_writer(out)?;
+        let last_check = Box::new(move || run.check_is_going_on());
+        let manifest = cluster.run(model.export_if(last_check, bytes, out, Parts::All, &|| ()))?;
         Ok(Trained {
             fingerprint: manifest.provenance.fingerprint,
             committed_epoch: view.committed_epoch,

@@ -16,7 +16,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address, guard};
 use rotamax_client::NewJob;
-use rotamax_model::{ModelWriter, default_memory, files_of};
+use rotamax_model::{ModelWriter, default_memory};
 use rotamax_server::{Address, FolderLock, RecordsHome, RunningNode, Security, State, process};
 use serde::Serialize;
 
@@ -37,6 +37,8 @@ use crate::{
 const TICK: Duration = Duration::from_millis(100);
 /// A node's looks for the result are this far apart for each node, so all together make 200 a second.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
+/// With one look in this many, it also sees whether the state is still there.
+const LOOKS_PER_CHECK: u64 = 8;
 
 /// Train a model on machines that exist only for this job
 ///
@@ -161,7 +163,7 @@ impl Args {
         for path in self.data.iter().chain(&self.warm_start).filter(|path| !is_address(path)) {
             fs::metadata(path).map_err(|error| Error::bad_input(error).at(path.display()))?;
         }
-        guard::check_not_input(&self.out, &files_of(&self.data))?;
+        guard::check_not_input(&self.out, &self.data)?;
         ModelWriter::check_destination(&self.out)
     }
 }
@@ -213,10 +215,18 @@ fn await_result(
     memory: ByteSize,
 ) -> Result<Result<Trained>> {
     let (mut conductor, mut next_look) = (Conductor::new(run, node, nodes, memory), Instant::now());
+    let mut looks = 0_u64;
     loop {
         let leads = node.is_leading();
         if leads || Instant::now() >= next_look {
-            match run.result() {
+            // Whoever deletes the state must not leave machines waiting for ever.
+            looks += 1;
+            let exists = if leads || looks.is_multiple_of(LOOKS_PER_CHECK) {
+                run.check_exists()
+            } else {
+                Ok(())
+            };
+            match exists.and_then(|()| run.result()) {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) if leads => conductor.take_turn(),
                 Ok(None) => {}

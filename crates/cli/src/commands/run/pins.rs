@@ -25,6 +25,7 @@ const RESULT: &str = "result.json";
 const ADVICE: &str = "give each run a --state of its own";
 
 /// What the command asks for. Its paths are absolute.
+#[derive(Clone)]
 pub struct Order {
     pub data: Vec<String>,
     pub out: String,
@@ -61,6 +62,7 @@ struct Inputs {
 }
 
 /// A state whose job is the one that this command asks for.
+#[derive(Clone)]
 pub struct PinnedRun {
     state: State,
     order: Order,
@@ -84,8 +86,7 @@ impl Order {
     }
 
     fn inputs(&self) -> Result<Inputs> {
-        let (parts, mut versions) =
-            (list_parts(&self.data)?, Hasher::default());
+        let (parts, mut versions) = (list_parts(&self.data)?, Hasher::default());
         for part in &parts {
             // The rest of a stamp is the inode and its time, which differ between machines' copies.
             let stamp = part.version.map(|it| it.stamp()[..2].concat());
@@ -169,8 +170,28 @@ impl PinnedRun {
         self.read(RESULT)
     }
 
+    /// Fails with the kind `NotFound` if the state has been deleted, or has been given to another run.
+    pub fn check_exists(&self) -> Result<()> {
+        match self.read::<PinnedJob>(JOB)? {
+            Some(pinned) if pinned.id == self.id => Ok(()),
+            _ => Err(Error::not_found(format!(
+                "the run's state at {} has been deleted",
+                self.state.location()
+            ))),
+        }
+    }
+
+    /// Fails once the run has ended. `--out` may then hold a later run's model.
+    pub fn check_is_going_on(&self) -> Result<()> {
+        match self.result()? {
+            Some(_) => Err(Error::unavailable("another node has ended the run")),
+            None => self.check_exists(),
+        }
+    }
+
     /// Ends the run, unless it has a result already.
     pub fn finish(&self, result: Result<Trained>) -> Result<()> {
+        self.check_exists()?;
         self.pin(RESULT, result).map(drop)
     }
 
@@ -196,14 +217,17 @@ impl PinnedRun {
         if pinned.parent != present.parent {
             return Err(self.refusal("the model of --warm-start has changed since its run began"));
         }
-        if pinned != present {
-            return Err(self.refusal(format!(
-                "the data has changed since its run began, when it had {} files of {} bytes. It now \
-                 has {} of {}",
-                pinned.files, pinned.bytes, present.files, present.bytes
-            )));
-        }
-        Ok(())
+        let how = match [pinned, present].map(|it| (it.files, it.bytes)) {
+            _ if pinned == present => return Ok(()),
+            [then, now] if then == now => "a file has been rewritten or renamed".to_owned(),
+            [then, now] => {
+                format!(
+                    "it had {} files of {} bytes, and has {} of {}",
+                    then.0, then.1, now.0, now.1
+                )
+            }
+        };
+        Err(self.refusal(format!("the data has changed since its run began: {how}")))
     }
 
     fn refusal(&self, why: impl fmt::Display) -> Error {
