@@ -380,6 +380,7 @@ class Client:
         data: _data.Paths,
         *,
         by: str | Sequence[str] = (),
+        unlabelled: _data.Paths | None = None,
         tolerance: float | None = None,
         max_churn: float | None = None,
         label_map: _data.LabelMap | None = None,
@@ -391,7 +392,13 @@ class Client:
     ) -> Comparison:
         """Like `Model.compare`, but the nodes read and score `data`."""
         models = [self._scorer(old), self._scorer(new)]
-        method = {"models": models, "tolerance": tolerance, "max_churn": max_churn}
+        waiting = [] if unlabelled is None else _inputs.paths_for_nodes(_data.paths(unlabelled))
+        method = {
+            "models": models,
+            "unlabelled": waiting,
+            "tolerance": tolerance,
+            "max_churn": max_churn,
+        }
         rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
         rows["by"] = _data.column_names(by)
         found, text, html, warnings = self._score({"compare": method}, rows, progress)
@@ -502,7 +509,7 @@ def _rows_on_nodes(
         "priority": priority,
         "format": format,
         "max_bad_rows": max_bad_rows,
-        "label_map": _data.label_pairs(label_map),
+        "label_map": _data.label_lines(label_map),
     }
 
 

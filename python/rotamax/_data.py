@@ -3,6 +3,7 @@
 import json
 import numbers
 import os
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -114,21 +115,36 @@ def paths(data: Paths) -> list[str]:
     return [os.fspath(path) for path in ([data] if isinstance(data, str | os.PathLike) else data)]
 
 
-def label_pairs(label_map: LabelMap | None) -> dict[str, str] | None:
-    """The new name of each old label, from a dictionary or from the path of a CSV file."""
+def label_lines(label_map: LabelMap | None) -> list[tuple[str, str]] | None:
+    """Each old label with a new one, from a dictionary or from the path of a CSV file.
+
+    A dictionary splits a label if it gives it a list of new ones.
+    """
     if label_map is None:
         return None
     if isinstance(label_map, str | os.PathLike):
-        return dict(json.loads(_native.read_label_map(os.fspath(label_map))))
+        return [(old, new) for old, new in json.loads(_native.read_label_map(os.fspath(label_map)))]
     if not isinstance(label_map, Mapping):
         raise BadInputError("label_map must be a dictionary, or the path of a CSV file")
-    if any(is_missing(label) for pair in label_map.items() for label in pair):
-        raise BadInputError("label_map has a missing label; give each old label a new name")
-    pairs: dict[str, str] = {}
+    names: dict[str, list[str]] = {}
     for old, new in label_map.items():
-        if pairs.setdefault(label_of(old), label_of(new)) != label_of(new):
+        parts = list(new) if isinstance(new, list | tuple | set) else [new]
+        if not parts or any(is_missing(label) for label in (old, *parts)):
+            raise BadInputError("label_map has a missing label; give each old label a new name")
+        own = sorted(set(map(label_of, parts)))
+        if names.setdefault(label_of(old), own) != own:
             raise BadInputError(f"label_map gives `{label_of(old)}` two new names")
-    return pairs
+    return [(old, new) for old, parts in names.items() for new in parts]
+
+
+def label_pairs(label_map: LabelMap | None) -> dict[str, str] | None:
+    """The new name of each old label, for training. The parts of a split keep their names."""
+    lines = label_lines(label_map)
+    if lines is None:
+        return None
+    counts = Counter(old for old, _ in lines)
+    parts = {new: new for old, new in lines if counts[old] > 1 and counts[new] < 2}
+    return parts | {old: new for old, new in lines if counts[old] == 1}
 
 
 def _label_maps(given: LabelMap) -> list[dict[str, str] | None]:

@@ -351,6 +351,20 @@ def compared_files(
 
 
 @contextmanager
+def unlabelled_files(data: Any, new: Reading, old: Reading | None) -> Iterator[list[str]]:
+    """Yields rows that need no labels, if there are any, as files that both models can read."""
+    if data is None or not is_in_memory(data, None):
+        yield [] if data is None else _paths(data)
+    elif not new.columns:
+        raise BadInputError("the model was trained on a matrix, so give unlabelled rows as files")
+    else:
+        table = _table_for(data, new)
+        with _temporary_file(_FRAME_FILE) as path:
+            table.write_csv(list(dict.fromkeys(new.columns + (old.columns if old else []))), path)
+            yield [str(path)]
+
+
+@contextmanager
 def validation_files(
     data: Any,
     y: ArrayLike | None,

@@ -235,7 +235,7 @@ class Model:
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         With `by`, `segments` has the figures for each value of those columns.
         """
-        reading = format, _data.label_pairs(label_map), _data.column_names(by)
+        reading = format, _data.label_lines(label_map), _data.column_names(by)
         with _inputs.test_files(data, y, self._reading, by=reading[2]) as files:
             report = dict(json.loads(self._native.evaluate(files, False, label_separator, reading)))
         _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
@@ -250,7 +250,7 @@ class Model:
         format: str = "auto",
     ) -> list[dict[str, Any]]:
         """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
-        reading = format, _data.label_pairs(label_map), _data.column_names(())
+        reading = format, _data.label_lines(label_map), _data.column_names(())
         with _inputs.test_files(data, y, self._reading) as files:
             return list(json.loads(self._native.evaluate(files, True, None, reading))["classes"])
 
@@ -273,6 +273,7 @@ class Model:
         y: ArrayLike | None = None,
         *,
         by: str | Iterable[str] = (),
+        unlabelled: Any = None,
         old_data: Any = None,
         label_map: _data.LabelMap | None = None,
         tolerance: float | None = None,
@@ -287,15 +288,24 @@ class Model:
         its own.
 
         `["test"]["passes"]` is the verdict of a gate. `by`, `tolerance`, in percentage points, and
-        `max_churn`, a share, are as for `rotamax compare`.
+        `max_churn`, a share, are as for `rotamax compare`. So is `unlabelled`, which is a table
+        or files, of which only the churn is measured.
         """
         names, limits = (self.name, new.name), (tolerance, max_churn)
         by = _data.column_names(by)
-        with _inputs.compared_files(data, old_data, y, self._reading, new._reading, by) as files:
-            if not files[0] and (by or any(it is not None for it in (old_data, *limits))):
+        with (
+            _inputs.compared_files(data, old_data, y, self._reading, new._reading, by) as files,
+            _inputs.unlabelled_files(unlabelled, new._reading, self._reading) as waiting,
+        ):
+            needing = old_data, tolerance, None if waiting else max_churn
+            if not files[0] and (by or any(it is not None for it in needing)):
                 raise BadInputError("by, old_data, tolerance and max_churn need test rows")
             found, text, html, problems = self._native.compare(
-                new._native, names, files, limits, (format, _data.label_pairs(label_map), by)
+                new._native,
+                names,
+                (*files, waiting),
+                limits,
+                (format, _data.label_lines(label_map), by),
             )
         _warn(problems, stacklevel=2)
         return Comparison(found, text, html)

@@ -78,7 +78,7 @@ class Model:
         data: list[str],
         per_class: bool,
         label_separator: str | None,
-        reading: tuple[str, dict[str, str] | None, list[str]],
+        reading: tuple[str, list[tuple[str, str]] | None, list[str]],
     ) -> str: ...
     def explain(self, rows: Matrix | list[str], most: int) -> str: ...
     def compact(self, file: Path | str, prune: float | None) -> None: ...
@@ -87,9 +87,9 @@ class Model:
         self,
         new: Model,
         names: tuple[str, str],
-        files: tuple[list[str], list[str]],
+        files: tuple[list[str], list[str], list[str]],
         limits: tuple[float | None, float | None],
-        reading: tuple[str, dict[str, str] | None, list[str]],
+        reading: tuple[str, list[tuple[str, str]] | None, list[str]],
     ) -> tuple[str, str, str, list[str]]: ...
     def save(self, folder: Path | str, normalizers: bool) -> None: ...
 
@@ -103,13 +103,13 @@ class Store:
         model: Model,
         live: Model | None,
         names: tuple[str, str],
-        files: tuple[list[str], list[str]],
+        files: tuple[list[str], list[str], list[str]],
         limits: tuple[float | None, float | None],
-        reading: tuple[str, dict[str, str] | None, list[str]],
+        reading: tuple[str, list[tuple[str, str]] | None, list[str]],
         week: str | None,
     ) -> tuple[str, tuple[str, str, str] | None, list[str]]: ...
     def roll_back(self, model: str | None, to: str | None) -> str: ...
-    def rename(self, week: str, pairs: dict[str, str]) -> str: ...
+    def rename(self, week: str, pairs: list[tuple[str, str]]) -> str: ...
 
 @final
 class Cluster:

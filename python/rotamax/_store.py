@@ -29,7 +29,8 @@ class Store:
     @property
     def live(self) -> Model:
         """Opens the model that is live now. It stays that model, whatever is promoted later."""
-        return Model.load(json.loads(self._native.live())["folder"])
+        self._native.live()  # It refuses a plain model's folder.
+        return Model.load(self)
 
     @property
     def thresholds(self) -> dict[float, float | None]:
@@ -51,6 +52,7 @@ class Store:
         by: str | Sequence[str] = (),
         week: str | None = None,
         label_map: _data.LabelMap | None = None,
+        unlabelled: Any = None,
         old_data: Any = None,
         tolerance: float | None = None,
         max_churn: float | None = None,
@@ -66,16 +68,19 @@ class Store:
         if new._folder is None:
             new = Model._temporary(new.save)
         live, columns = None if first else self.live, _data.column_names(by)
-        reading = format, _data.label_pairs(label_map), columns
+        reading = format, _data.label_lines(label_map), columns
         old = live._reading if live else None
-        with _inputs.compared_files(test, old_data, y, old, new._reading, columns) as files:
+        with (
+            _inputs.compared_files(test, old_data, y, old, new._reading, columns) as files,
+            _inputs.unlabelled_files(unlabelled, new._reading, old) as waiting,
+        ):
             if not files[0]:
                 raise BadInputError("a promotion needs test rows")
             found, forms, problems = self._native.promote(
                 new._native,
                 live._native if live else None,
                 (self._place, new.name),
-                files,
+                (*files, waiting),
                 (tolerance, max_churn),
                 reading,
                 week,
@@ -89,7 +94,7 @@ class Store:
 
     def rename(self, label_map: _data.LabelMap, *, week: str) -> dict[str, Any]:
         """Records a week's label map, as `rotamax rename` does."""
-        return dict(json.loads(self._native.rename(week, _data.label_pairs(label_map) or {})))
+        return dict(json.loads(self._native.rename(week, _data.label_lines(label_map) or [])))
 
     def __fspath__(self) -> str:
         return self._place

@@ -150,6 +150,18 @@ def test_a_store_that_cannot_be_read_is_not_empty(models: Models, tmp_path: Path
     assert status("predict", place, models.test) == 1
 
 
+def test_another_model_in_the_live_folder_is_an_error(models: Models, tmp_path: Path) -> None:
+    command(*models.promote(models.good[0], tmp_path, "--first"))
+    own = command(*models.promote(models.good[1], tmp_path))["live"]["folder"]
+    shutil.rmtree(own)
+    shutil.copytree(models.bad[0], own)
+    assert status("evaluate", tmp_path, models.test) == 1
+    assert status(*models.promote(models.bad[1], tmp_path)) == 1
+    command("rollback", tmp_path)
+    assert status("rollback", tmp_path, "--to", models.fingerprint[models.good[1]]) == 1
+    assert Store(tmp_path).live.fingerprint == models.fingerprint[models.good[0]]
+
+
 def test_a_bucket_that_ignores_conditions_is_refused(
     models: Models, store: ObjectStore, monkeypatch: pytest.MonkeyPatch
 ) -> None:

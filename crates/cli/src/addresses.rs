@@ -6,10 +6,11 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_S3: [&str; 16] = [
+const MAY_BE_IN_S3: [&str; 17] = [
     "state",
     "data",
     "old_data",
+    "unlabelled",
     "validation",
     "data_root",
     "output_root",

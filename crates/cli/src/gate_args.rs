@@ -7,16 +7,23 @@ use rotamax_features::QueryOptions;
 use rotamax_model::compare::{CompareOptions, Limits};
 use rotamax_sources::LabelMap;
 
+use crate::on_nodes::for_nodes;
+
 /// The exit status when the new model may not take the old one's place.
 pub const WORSE_STATUS: u8 = 5;
 
 /// The command must have an argument `data` for the test rows.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("rows").arg("data").multiple(true))]
 pub struct GateArgs {
     /// Also judge the rows of each value of this column, such as brand. A model that has lost one
     /// of those segments is worse. It may be repeated
     #[arg(long, value_name = "COLUMN", requires = "data")]
     by: Vec<String>,
+    /// Rows that need no labels, such as those that wait for one. Only their churn is measured, to
+    /// which --max-churn applies too. Repeat it for more files
+    #[arg(long, value_name = "DATA", group = "rows")]
+    pub unlabelled: Vec<PathBuf>,
     /// The same test rows with the old model's own features, if those differ from the new one's, as
     /// when a vectoriser has been fitted again. Repeat it for more files
     #[arg(long, value_name = "DATA", requires = "data")]
@@ -29,7 +36,7 @@ pub struct GateArgs {
     // It stops a model that is as good but answers differently. It is off because a new seed alone
     // changes 1 to 12% of the answers, depending on the data (journal/weekly-gate.md). Turn it on
     // where changed answers have a cost.
-    #[arg(long, value_name = "SHARE", requires = "data", allow_negative_numbers = true)]
+    #[arg(long, value_name = "SHARE", requires = "rows", allow_negative_numbers = true)]
     pub max_churn: Option<f64>,
 }
 
@@ -46,6 +53,12 @@ impl GateArgs {
             label_map,
             limits,
             by: self.by.clone(),
+            // The nodes may be the ones to read them.
+            unlabelled: self
+                .unlabelled
+                .iter()
+                .map(|it| if it == "-" { Ok(it.clone()) } else { for_nodes(it).map(PathBuf::from) })
+                .collect::<Result<_>>()?,
         })
     }
 }

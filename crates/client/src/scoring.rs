@@ -230,6 +230,9 @@ impl Blocking {
 
     /// Has the nodes compare an old model with a new one, each of which comes with the name that the
     /// report should call it by. The report is that of [`rotamax_model::compare::compare`].
+    ///
+    /// The rows of `job` are the test rows, unless it has no paths. The nodes find [`CompareOptions::unlabelled`] in
+    /// the same way, in a second job.
     pub fn compare_on_nodes(
         &self,
         models: [(&str, FoundModel); 2],
@@ -245,20 +248,29 @@ impl Blocking {
         let scored_with = [self.open_for_nodes(&models[0].1)?, self.open_for_nodes(&models[1].1)?];
         let (old, new) =
             (self.open_with_names(&scored_with[0])?, self.open_with_names(&scored_with[1])?);
-        let label_map = Some(options.label_map_for(old.catalogue(), new.catalogue())?);
+        let label_map = Some(options.label_map_for(old.catalogue(), new.catalogue())?.0);
         let job = &NewScoring { label_map, by: options.by.clone(), ..job.clone() };
         RowReader::open(&[""; 0], old.catalogue())?.numbered_for(new.catalogue())?;
-        let (job, scored) =
-            self.score(job, &scored_with.each_ref(), (ScoringWork::Compare, None), follow)?;
-        let Tally::Comparison(counts) = self.run(self.tally(job))? else {
-            return Err(another_job());
+        let count = |job: &NewScoring, work| {
+            let (job, scored) = self.score(job, &scored_with.each_ref(), (work, None), follow)?;
+            match (self.run(self.tally(job))?, scored.values.try_into()) {
+                (Tally::Comparison(counts), Ok(values)) => Ok((*counts, values)),
+                _ => Err(another_job()),
+            }
         };
-        of_counts(
-            (models[0].0, &*old),
-            (models[1].0, &*new),
-            (*counts, [&scored.values[0], &scored.values[1]]),
-            options,
-        )
+        let mut waiting = NewScoring { by: Vec::new(), ..job.clone() };
+        let (Source::Shared(paths) | Source::Local { paths, .. }) = &mut waiting.source else {
+            return Err(Error::bad_input("the nodes must read the rows themselves"));
+        };
+        let unlabelled = options.unlabelled.iter().map(|it| it.to_string_lossy().into_owned());
+        let has_test_rows = !std::mem::replace(paths, unlabelled.collect()).is_empty();
+        let test = (has_test_rows || options.unlabelled.is_empty())
+            .then(|| count(job, ScoringWork::Compare))
+            .transpose()?;
+        let churn = (!options.unlabelled.is_empty())
+            .then(|| count(&waiting, ScoringWork::Churn))
+            .transpose()?;
+        of_counts((models[0].0, &*old), (models[1].0, &*new), test, churn.map(|it| it.0), options)
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Answer {
     pub partial: Partial,
     /// The row's value in each column by which the rows are judged.
     pub(crate) segments: Vec<String>,
+    /// The row's features and their values.
+    pub(crate) nonzeros: Vec<(u32, f32)>,
     /// The other classes that a label map has merged into the label, each with its loss.
     merged: Vec<(u32, f64)>,
     /// The further classes of [`RenamedClasses::under_old_map`], each with its loss. The last may also
@@ -44,6 +46,7 @@ impl Answer {
             has_features,
             partial,
             segments: Vec::new(),
+            nonzeros: Vec::new(),
             merged: Vec::new(),
             merged_by_old_map: Vec::new(),
         }
@@ -220,12 +223,20 @@ impl Answering {
         rows_before: u64,
     ) -> impl Iterator<Item = (u64, Answer)> + use<> {
         let numbers = (rows_before..).zip(batch.bad_rows_before).map(|(good, bad)| good + bad);
-        let complete = |((answer, label), ids): ((Answer, String), Vec<RowId>)| {
-            let segments =
-                ids.iter().map(|id| String::from_utf8_lossy(&id.to_bytes()).trim().to_owned());
-            Answer { label, segments: segments.collect(), ..answer }
-        };
-        numbers.zip(self.answers.into_iter().zip(batch.labels).zip(batch.ids).map(complete))
+        let complete =
+            |(((answer, label), ids), query): (((Answer, String), Vec<RowId>), Query)| {
+                let segments =
+                    ids.iter().map(|id| String::from_utf8_lossy(&id.to_bytes()).trim().to_owned());
+                Answer { label, segments: segments.collect(), nonzeros: query.nonzeros, ..answer }
+            };
+        numbers.zip(
+            self.answers
+                .into_iter()
+                .zip(batch.labels)
+                .zip(batch.ids)
+                .zip(batch.queries)
+                .map(complete),
+        )
     }
 }
 

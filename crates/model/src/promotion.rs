@@ -6,7 +6,6 @@
 //! - Only a roll-back that names it brings back a model that has been taken out of use.
 
 use std::{
-    collections::BTreeMap,
     hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
     time::SystemTime,
@@ -92,10 +91,6 @@ fn random_name() -> String {
     format!("{:016x}", RandomState::new().hash_one(std::process::id()))
 }
 
-fn pairs_of(map: &LabelMap) -> BTreeMap<String, String> {
-    map.pairs().map(|(old, new)| (old.to_owned(), new.to_owned())).collect()
-}
-
 /// Returns the entry that would come after `history`, with nothing but its event and the live model.
 fn next_entry(history: Option<&History>, event: StoreEvent, live: &KeptModel) -> Entry {
     Entry {
@@ -153,14 +148,15 @@ impl Judged {
                     .as_ref()
                     .ok_or_else(|| Error::bad_input("a promotion needs test rows"))?;
                 if !test.passes {
-                    let worse = test.why_worse().or_else(|| test.why_too_changed());
+                    let worse = test.why_worse().or_else(|| it.why_too_changed());
                     event =
                         if worse.is_some() { StoreEvent::Rejected } else { StoreEvent::Undecided };
                     reason = worse.or_else(|| test.cannot_tell.clone());
                 }
                 against = Some(it.identity.old.provenance.fingerprint);
-                figures =
-                    Some(Digest::of(&serde_json::to_vec(test).expect("its keys are strings")));
+                figures = Some(Digest::of(
+                    &serde_json::to_vec(&(test, &it.unlabelled)).expect("its keys are strings"),
+                ));
                 (it.identity.new.provenance.fingerprint, test.top1.new.value, test.coverage.new)
             }
         };
@@ -189,6 +185,10 @@ impl ModelStore {
     /// Returns a model with the place of its copy.
     pub fn located(&self, model: &KeptModel) -> LiveModel {
         LiveModel { model: model.clone(), folder: self.folder_of(model) }
+    }
+
+    fn check_copy_of(&self, model: &KeptModel) -> Result<()> {
+        model.check_copy(Folder::fingerprint_at(&self.folder_of(model))?)
     }
 
     /// Describes a call that has added no entry. `entry` is the one that it repeats, if any.
@@ -280,9 +280,11 @@ impl ModelStore {
         copied: &mut Option<Judged>,
     ) -> Result<Option<StoreOutcome>> {
         let history = if options.first { self.history_if_begun()? } else { Some(self.history()?) };
-        let (week, pairs) = (options.week.as_deref(), options.label_map.as_ref().map(pairs_of));
+        let (week, pairs) =
+            (options.week.as_deref(), options.label_map.as_ref().map(LabelMap::lines));
         let mut label_map = options.label_map.clone();
         if let Some(history) = &history {
+            self.check_copy_of(history.live())?;
             if let Some(outcome) = self.outcome_without_judging(history, source.provenance(), week)
             {
                 return Ok(Some(outcome));
@@ -307,7 +309,16 @@ impl ModelStore {
             None => {
                 let live = history.as_ref().map(|it| self.folder_of(it.live()));
                 let report = judge(source.path(), live.as_deref(), label_map.clone())?;
-                Judged::new(source.provenance(), options.week.clone(), label_map, report)?
+                let mut judged =
+                    Judged::new(source.provenance(), options.week.clone(), label_map, report)?;
+                // A split is judged at the old class, but the thresholds must hold for the new ones.
+                if matches!(&judged.report, Judgement::Compared(it) if !it.splits.is_empty())
+                    && let Judgement::Alone(own) =
+                        judge(source.path(), None, judged.label_map.clone())?
+                {
+                    (judged.model.top1, judged.model.coverage) = (own.metrics.top1, own.coverage);
+                }
+                judged
             }
         };
         let report = Some(judged.report.clone());
@@ -434,6 +445,7 @@ impl ModelStore {
                 let problem = "the live model is the store's first, so there is none to go back to";
                 return Err(Error::bad_input(problem).at(self.location()));
             };
+            self.check_copy_of(target)?;
             Folder::check_whole(&self.folder_of(target), Parts::WithoutNormalizers)?;
             self.record(Entry {
                 model: Some(live.clone()),
@@ -458,7 +470,7 @@ impl ModelStore {
     /// Records a week's label map, in place of any that it had. It holds whatever becomes of the week's model.
     /// The outcome has a reason if a later week's model is live, so that this week need not train.
     pub fn rename(&self, week: &str, map: &LabelMap) -> Result<StoreOutcome> {
-        let pairs = pairs_of(map);
+        let pairs = map.lines();
         self.settle(|| {
             let history = self.history()?;
             joined(history.label_maps_with((Some(week), Some(&pairs)))?)?;

@@ -2,17 +2,52 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
 use rotamax_kernel::{exp, ln};
 use rotamax_sources::LabelMap;
 
 /// Fails if a map cannot have been meant for these models. One that any of them was trained with passes.
 pub(crate) fn check_label_map(map: &LabelMap, models: &[&Catalogue]) -> Result<()> {
+    let is_class = |label: &String| models.iter().any(|it| it.class_of(label).is_some());
+    if let Some(whole) = map.splits().keys().next().filter(|_| map.is_empty())
+        && !map.splits().iter().any(|(whole, parts)| is_class(whole) || parts.iter().any(is_class))
+    {
+        return Err(Error::bad_input(format!(
+            "the label map matches no label: it gives `{whole}` two new names or more, but no class has \
+             any of those names; correct the map, or leave it out"
+        )));
+    }
     match models.iter().any(|it| it.options().label_map == *map) || map.is_empty() {
         true => Ok(()),
         false => map.check_renames(models.iter().flat_map(|it| it.labels()).map(String::as_str)),
     }
+}
+
+/// Returns the map that also joins the parts of each class which has been split since the `old` model was
+/// trained, and the labels of those classes. The old model could not know the parts, so it is judged at the whole.
+pub(crate) fn with_splits_joined(
+    old: &Catalogue,
+    map: &LabelMap,
+) -> Result<(LabelMap, Vec<String>)> {
+    let renamed = RenamedClasses::new(old, map);
+    let has = |label: &String| old.class_of(label).is_some() || !renamed.of(label).is_empty();
+    let (mut whole_of, mut wholes) = (BTreeMap::<&String, &String>::new(), Vec::new());
+    for (whole, parts) in
+        map.splits().iter().filter(|(whole, parts)| has(whole) && !parts.iter().all(has))
+    {
+        // Two classes that have given rows to one new class are judged together.
+        let name = *whole_of.get(whole).unwrap_or(&whole);
+        for part in parts.iter().chain([whole]) {
+            if let Some(other) = whole_of.insert(part, name) {
+                whole_of.values_mut().filter(|it| **it == other).for_each(|it| *it = name);
+            }
+        }
+        wholes.push(whole.clone());
+    }
+    let back =
+        LabelMap::new(whole_of.into_iter().map(|(part, whole)| (part.clone(), whole.clone())))?;
+    Ok((back.after(map), wholes))
 }
 
 /// Returns the renames of the `old` model's own map that a comparison's `map` leaves out. They may have been

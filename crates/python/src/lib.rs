@@ -81,7 +81,7 @@ fn vector_text(floats: &[u8]) -> String {
 #[pyfunction]
 fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
     let map = task::on_path(py, &path, rotamax_sources::read_label_map)?;
-    Ok(to_json(&std::collections::BTreeMap::from_iter(map.pairs())))
+    Ok(to_json(&map.lines()))
 }
 
 /// Returns the label map in a file, or those of a store of models, as a JSON list.

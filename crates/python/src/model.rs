@@ -60,8 +60,10 @@ type BadRows = Vec<(usize, String)>;
 type Predictions<'py, 'a> =
     (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows);
 
-/// The new name of each old label.
-pub type LabelPairs = std::collections::BTreeMap<String, String>;
+/// The lines of a label map, each with an old label and a new one.
+pub type LabelPairs = Vec<(String, String)>;
+/// The test rows, the same with the old model's own features, and rows that need no labels.
+pub type ComparedFiles = (Vec<PathBuf>, Vec<PathBuf>, Vec<PathBuf>);
 /// The format of test rows, their label map, and the columns by which they are judged.
 pub type Reading = (String, Option<LabelPairs>, Vec<String>);
 
@@ -292,11 +294,11 @@ impl Model {
         py: Python,
         new: &Self,
         names: (String, String),
-        files: (Vec<PathBuf>, Vec<PathBuf>),
+        files: ComparedFiles,
         limits: (Option<f64>, Option<f64>),
         reading: Reading,
     ) -> PyResult<(String, String, String, Vec<String>)> {
-        let ((data, old_data), (format, pairs, by)) = (files, reading);
+        let ((data, old_data, unlabelled), (format, pairs, by)) = (files, reading);
         Task::run(py, 0, None, |_| {
             let limits = Limits::new(limits.0, limits.1)?;
             let label_map = pairs.map(LabelMap::new).transpose()?;
@@ -305,6 +307,7 @@ impl Model {
                 label_map,
                 limits,
                 by,
+                unlabelled,
                 ..format.parse::<Format>()?.into()
             };
             let found = compare((&names.0, self), (&names.1, new), &data, options)?;

@@ -47,7 +47,7 @@ pub struct ScoringCall {
     priority: String,
     format: String,
     max_bad_rows: Option<u64>,
-    label_map: Option<std::collections::BTreeMap<String, String>>,
+    label_map: Option<crate::model::LabelPairs>,
     #[serde(default)]
     by: Vec<String>,
     method: Method,
@@ -56,9 +56,23 @@ pub struct ScoringCall {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Method {
-    Predict { model: Found, work: ScoringWork, out: String, local_answers: bool },
-    Evaluate { model: Found, per_class: bool, label_separator: Option<String> },
-    Compare { models: [Found; 2], tolerance: Option<f64>, max_churn: Option<f64> },
+    Predict {
+        model: Found,
+        work: ScoringWork,
+        out: String,
+        local_answers: bool,
+    },
+    Evaluate {
+        model: Found,
+        per_class: bool,
+        label_separator: Option<String>,
+    },
+    Compare {
+        models: [Found; 2],
+        unlabelled: Vec<std::path::PathBuf>,
+        tolerance: Option<f64>,
+        max_churn: Option<f64>,
+    },
 }
 
 impl ScoringCall {
@@ -89,11 +103,16 @@ impl ScoringCall {
                 };
                 to_json(&cluster.evaluate_on_nodes(model.into(), &job, options, follow)?)
             }
-            Method::Compare { models, tolerance, max_churn } => {
+            Method::Compare { models, unlabelled, tolerance, max_churn } => {
                 let (limits, label_map) =
                     (Limits::new(tolerance, max_churn)?, job.label_map.clone());
-                let options =
-                    CompareOptions { limits, label_map, by: job.by.clone(), ..job.reading.into() };
+                let options = CompareOptions {
+                    limits,
+                    label_map,
+                    by: job.by.clone(),
+                    unlabelled,
+                    ..job.reading.into()
+                };
                 let [old, new] = models.map(FoundModel::from);
                 let found = cluster.compare_on_nodes(
                     [(&old.to_string(), old), (&new.to_string(), new)],

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use crate::{
     exception,
-    model::{LabelPairs, Model, Reading},
+    model::{ComparedFiles, LabelPairs, Model, Reading},
     task::Task,
     to_json,
 };
@@ -49,30 +49,31 @@ impl Store {
         model: &Model,
         live: Option<&Model>,
         names: (String, String),
-        files: (Vec<PathBuf>, Vec<PathBuf>),
+        files: ComparedFiles,
         limits: (Option<f64>, Option<f64>),
         reading: Reading,
         week: Option<String>,
     ) -> PyResult<(String, Option<Forms>, Vec<String>)> {
-        let ((data, old_data), (format, pairs, by)) = (files, reading);
+        let ((data, old_data, unlabelled), (format, pairs, by)) = (files, reading);
         Task::run(py, 0, None, |_| {
             let (format, limits) = (format.parse::<Format>()?, Limits::new(limits.0, limits.1)?);
             let label_map = pairs.map(LabelMap::new).transpose()?;
             let judge = |_: &Path, now: Option<&Path>, label_map| {
                 let fingerprint = now.map(Folder::fingerprint_at).transpose()?;
-                if fingerprint != live.map(|it| it.provenance().fingerprint) {
+                if now.is_some() && fingerprint != live.map(|it| it.provenance().fingerprint) {
                     return Err(Error::unavailable(
                         "another model has become live meanwhile, so nothing was changed",
                     ));
                 }
-                let Some(live) = live else {
+                let Some(live) = live.filter(|_| now.is_some()) else {
                     let rows =
                         Batches::open(&data, format, model.catalogue())?.with_label_map(label_map);
                     let options = ReportOptions { by: &by, ..ReportOptions::default() };
                     return Ok(Judgement::Alone(Report::measure(model, rows, options)?.into()));
                 };
-                let (old_data, by) = (old_data.clone(), by.clone());
-                let options = CompareOptions { old_data, label_map, limits, by, ..format.into() };
+                let (old_data, by, unlabelled) = (old_data.clone(), by.clone(), unlabelled.clone());
+                let options =
+                    CompareOptions { old_data, label_map, limits, by, unlabelled, ..format.into() };
                 Ok(Judgement::Compared(
                     compare((&names.0, live), (&names.1, model), &data, options)?.into(),
                 ))

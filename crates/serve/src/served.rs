@@ -98,7 +98,7 @@ impl Model {
         Self::of(match source {
             Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
-            Source::Store(store) => Box::new(open_folder(&store.folder_of(&store.live()?))?),
+            Source::Store(store) => Box::new(open_folder(store.location().path())?),
             Source::Other { open, .. } => open()?,
         })
     }

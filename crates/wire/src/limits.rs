@@ -217,7 +217,8 @@ impl crate::SubmitScoring {
                 within("the number of id columns", columns.ids.len(), 0..=MAX_ID_COLUMNS)?;
                 Abstention::new(*min_probability, None).and(columns.check()).map(|()| true)?
             }
-            (ScoringWork::Evaluate { .. }, 1, None) | (ScoringWork::Compare, 2, None) => true,
+            (ScoringWork::Evaluate { .. }, 1, None)
+            | (ScoringWork::Compare | ScoringWork::Churn, 2, None) => true,
             _ => false,
         };
         let only_scores =

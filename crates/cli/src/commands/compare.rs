@@ -25,7 +25,7 @@ pub struct Args {
     old: String,
     /// The model to compare with OLD, named in any of the same ways
     new: String,
-    /// Files or folders of test rows
+    /// Files or folders of labelled test rows
     data: Vec<PathBuf>,
     /// Also write the report as one self-contained web page
     #[arg(long, value_name = "FILE")]
@@ -37,7 +37,7 @@ pub struct Args {
     // journal/weekly-gate.md says which models it stops.
     #[arg(long, requires = "data")]
     fail_if_worse: bool,
-    /// A CSV file of old,new: labels that were renamed or merged. It applies to the rows and to both models
+    /// A CSV file of old,new: labels that were renamed, merged or split. It applies to the rows and to both models
     /// [default: those that the models were trained with, which rename no class of NEW]
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
@@ -55,16 +55,17 @@ pub struct Args {
 
 /// Returns the exit status.
 pub fn run(args: Args, global: &Global) -> Result<u8> {
-    if args.data.is_empty() && args.scoring.format != Format::Auto {
+    let has_no_rows = args.data.is_empty() && args.gate.unlabelled.is_empty();
+    if has_no_rows && args.scoring.format != Format::Auto {
         return Err(Error::bad_input("--format applies to test rows, and none were given"));
     }
-    if args.data.is_empty() && args.scoring.max_bad_rows.is_some() {
+    if has_no_rows && args.scoring.max_bad_rows.is_some() {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }
     let maps = [&args.earlier_label_map, args.label_map.as_slice()].concat();
     let options = args.gate.options(args.scoring.reading(), read_label_maps(&maps)?)?;
     let check_page = |models: &[&dyn rotamax_model::Scorer]| {
-        let inputs = [&args.data[..], &args.gate.old_data, &maps].concat();
+        let inputs = [&args.data[..], &args.gate.old_data, &args.gate.unlabelled, &maps].concat();
         args.html.iter().try_for_each(|path| {
             global.check_output(path, &inputs, models).and_then(|()| output::check_store(path))
         })
@@ -93,14 +94,14 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     let printed = global.report(&comparison, Comparison::to_string);
     output::warn(comparison.warnings());
     let is_gate = args.fail_if_worse || args.gate.max_churn.is_some();
-    let Some(test) = comparison.test.filter(|_| is_gate) else { return printed.map(|()| 0) };
+    let test = comparison.test.as_ref().filter(|_| is_gate);
     // The verdict stands even if nobody reads the report, as with `| head`.
-    let why_worse = test.why_worse().filter(|_| args.fail_if_worse);
-    if let Some(reason) = why_worse.or_else(|| test.why_too_changed()) {
+    let why_worse = test.and_then(|it| it.why_worse()).filter(|_| args.fail_if_worse);
+    if let Some(reason) = why_worse.or_else(|| comparison.why_too_changed()) {
         let _ = writeln!(std::io::stderr(), "error: {reason}");
         return Ok(WORSE_STATUS);
     }
-    match test.cannot_tell {
+    match test.and_then(|it| it.cannot_tell.as_ref()) {
         Some(reason) => {
             Err(Error::bad_input(format!("cannot tell whether the new model may pass: {reason}")))
         }

@@ -167,7 +167,7 @@ impl Job {
         let command = match request.work {
             ScoringWork::Predict { .. } => "predict",
             ScoringWork::Evaluate { .. } => "evaluate",
-            ScoringWork::Compare => "compare",
+            ScoringWork::Compare | ScoringWork::Churn => "compare",
         };
         let (models, out) = (request.models.clone(), request.out.clone());
         Some(Box::new(ScoringView {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
 use rotamax_kernel::ln;
 use rotamax_sources::LabelMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chance::ChanceTest, estimate::Pairs, lost_features::SeenFeatures, lost_segments::SegmentCounts,
+    chance::ChanceTest, churn::ChangeCounts, estimate::Pairs, lost_features::SeenFeatures,
+    lost_segments::SegmentCounts,
 };
 use crate::{Answer, CoverageCurve, evaluate::GivenClasses, segments::BySegment};
 
@@ -26,7 +28,7 @@ pub struct Counts {
     pub(super) loss: Pairs,
     /// The part of the new model's `loss` that comes from giving probability to labels that only it has.
     lost_to_new_labels: u64,
-    pub(super) changed: u64,
+    pub(super) changes: ChangeCounts,
     /// The rows whose label neither model has, and the first such label in the alphabet.
     pub(super) unknown_rows: u64,
     pub(super) unknown_label: Option<String>,
@@ -60,6 +62,31 @@ pub(super) struct LabelCounts {
 }
 
 impl Counts {
+    /// Adds only whether a row's answer has changed, and returns that.
+    pub(super) fn add_unlabelled(
+        &mut self,
+        answers: [(&Catalogue, &Answer); 2],
+        label_map: &LabelMap,
+    ) -> bool {
+        let [old_label, new_label] = answers.map(|(model, answer)| {
+            label_map.apply(&model.labels()[answer.partial.best()[0].class as usize])
+        });
+        self.changes.add(answers.map(|it| it.1), old_label != new_label);
+        old_label != new_label
+    }
+
+    /// Returns how many rows one model or the other could not read. Fails if they are over `most`.
+    pub(super) fn checked_bad_rows(&self, most: u64) -> Result<u64> {
+        let (_, bad_rows) = self.rows_and_bad_rows();
+        if bad_rows > most {
+            return Err(Error::bad_input(format!(
+                "one model or the other cannot read {bad_rows} of the rows, and at most \
+                 {most} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
+            )));
+        }
+        Ok(bad_rows)
+    }
+
     /// Adds a row. `is_new` says of each class of the new model whether the old one lacks it.
     pub(super) fn add(
         &mut self,
@@ -67,9 +94,7 @@ impl Counts {
         label_map: &LabelMap,
         is_new: &[bool],
     ) {
-        let [old_label, new_label] = answers.map(|(model, answer)| {
-            label_map.apply(&model.labels()[answer.partial.best()[0].class as usize])
-        });
+        let has_changed = self.add_unlabelled(answers, label_map);
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
             curve.add(answer.best_probability(), answer.is_in_top(1));
         }
@@ -95,12 +120,11 @@ impl Counts {
         }
         let has_label = old.class.or(new.class).is_some();
         self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
-        self.changed += u64::from(old_label != new_label);
         self.by_segment.add(&new.segments, &SegmentCounts::of(old, new));
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
-        if let Some(loss) = old.loss().filter(|_| !old.is_in_top(1) && old_label != new_label) {
+        if let Some(loss) = old.loss().filter(|_| !old.is_in_top(1) && has_changed) {
             let best = old.partial.best()[0];
             let log_ratio = loss - old.partial.loss_of(best);
             *label.surprise.entry(best.class).or_default() += (log_ratio * UNITS_PER_LOSS) as u64;
@@ -112,7 +136,7 @@ impl Counts {
                 self.freed_rows.add(old);
             }
             (true, false) => label.broken.add(new),
-            (false, false) if old_label != new_label => label.both_wrong.add(old),
+            (false, false) if has_changed => label.both_wrong.add(old),
             (false, false) => {}
         }
     }
@@ -125,7 +149,7 @@ impl Counts {
         self.top5.merge(&other.top5);
         self.loss.merge(&other.loss);
         self.lost_to_new_labels += other.lost_to_new_labels;
-        self.changed += other.changed;
+        self.changes.merge(other.changes);
         self.unknown_rows += other.unknown_rows;
         self.unknown_label = self.unknown_label.take().into_iter().chain(other.unknown_label).min();
         self.blank_rows += other.blank_rows;
@@ -164,7 +188,7 @@ impl Counts {
 
     /// Returns how many rows both models have answered, and how many others there were.
     pub(crate) fn rows_and_bad_rows(&self) -> (u64, u64) {
-        (self.top1.count(), self.all_rows - self.top1.count())
+        (self.changes.rows, self.all_rows - self.changes.rows)
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -177,7 +201,7 @@ impl Counts {
             .map(label_bytes)
             .chain(self.chance.iter().map(ChanceTest::memory_bytes))
             .chain(self.under_old_map.iter().map(|it| it.memory_bytes()))
-            .chain([self.by_segment.memory_bytes()])
+            .chain([self.by_segment.memory_bytes(), self.changes.memory_bytes()])
             .sum()
     }
 }

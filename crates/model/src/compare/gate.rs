@@ -50,6 +50,10 @@ impl Limits {
         self.tolerance
     }
 
+    pub(super) fn max_churn(&self) -> Option<f64> {
+        self.max_churn
+    }
+
     /// Returns the tolerance in the units of a share, or else of the log-loss.
     pub(super) fn margin(&self, is_share: bool) -> f64 {
         self.tolerance * if is_share { 0.01 } else { LOG_LOSS_PER_POINT }

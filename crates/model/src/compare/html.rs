@@ -2,7 +2,7 @@
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use super::{ClassChange, Comparison, Estimate, Identity, TestSet, report::Metric};
+use super::{ChangedRow, ClassChange, Comparison, Estimate, Identity, TestSet, report::Metric};
 use crate::CoverageCurve;
 
 const CLASSES_SHOWN: usize = 20;
@@ -23,14 +23,23 @@ impl Comparison {
                 body {
                     p.quiet { "rotamax compare" }
                     @if let Some(test) = &self.test {
-                        (verdict(test))
+                        (verdict(test, self.why_too_changed()))
                         p { (identity.verdict()) }
                     } @else {
                         h1 { (identity.verdict()) }
                     }
                     @for warning in self.warnings() { p.worse { "Warning, " (warning) "." } }
                     (inputs(identity))
-                    @if let Some(test) = &self.test { (test_set(test)) }
+                    @if let Some(note) = self.note_on_splits() { p { (note) } }
+                    @if let Some(test) = &self.test {
+                        (test_set(test))
+                        (changed_rows("Test rows whose answer changed", &test.changed_rows))
+                    }
+                    @if let Some(churn) = &self.unlabelled {
+                        h2 { "On the unlabelled rows" }
+                        p class=[churn.exceeded_limit.map(|_| "worse")] { (churn.sentence()) }
+                        (changed_rows("Unlabelled rows whose answer changed", &churn.changed_rows))
+                    }
                     (labels("Classes added", &identity.classes_added))
                     (labels("Classes gone", &identity.classes_gone))
                 }
@@ -40,8 +49,8 @@ impl Comparison {
     }
 }
 
-fn verdict(test: &TestSet) -> Markup {
-    let reasons = Vec::from_iter(test.why_worse().into_iter().chain(test.why_too_changed()));
+fn verdict(test: &TestSet, why_too_changed: Option<String>) -> Markup {
+    let reasons = Vec::from_iter(test.why_worse().into_iter().chain(why_too_changed));
     html! {
         @if test.passes {
             h1.better { "The new model passes the gate." }
@@ -51,6 +60,26 @@ fn verdict(test: &TestSet) -> Markup {
             h1.worse { "The new model does not pass the gate." }
         }
         @for reason in reasons { p { "That is because " (reason) "." } }
+    }
+}
+
+fn changed_rows(title: &str, rows: &[ChangedRow]) -> Markup {
+    html! {
+        @if !rows.is_empty() {
+            h2 { (title) " " span.quiet { "those of which both models are surest" } }
+            table.movers {
+                tr { th { "the row's heaviest features" } th { "label" } th { "old" } th { "new" } }
+                @for row in rows {
+                    tr {
+                        td { (row.features.join(", ")) }
+                        td { (row.label.as_deref().unwrap_or_default()) }
+                        @for (answer, probability) in row.answers.iter().zip(row.probabilities) {
+                            td { (answer) " " span.quiet { (format!("{probability:.2}")) } }
+                        }
+                    }
+                }
+            }
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Compares two models: whether they are the same, why not, and how they do on test rows.
 
 mod chance;
+mod churn;
 mod collapse;
 mod counts;
 mod estimate;
@@ -18,12 +19,13 @@ mod unmapped;
 
 use std::path::Path;
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_sources::ValueCounts;
 use serde::Serialize;
 
 pub(crate) use self::pairing::Pairing;
 pub use self::{
+    churn::{ChangedRow, Churn},
     counts::Counts,
     estimate::{Estimate, Paired},
     gate::{DEFAULT_TOLERANCE, Limits},
@@ -42,6 +44,12 @@ pub struct Comparison {
     pub identity: Identity,
     /// How they do on the test rows, if any were given.
     pub test: Option<TestSet>,
+    /// How their answers differ on the unlabelled rows, if any were given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlabelled: Option<Churn>,
+    /// The classes that the label map splits, and whose parts are judged as one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<String>,
 }
 
 /// Compares two models, each of which comes with the name that the report should call it by. `data`
@@ -54,28 +62,65 @@ pub fn compare(
 ) -> Result<Comparison> {
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let options: CompareOptions = options.into();
-    let map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
-    let measure = || TestSet::measure(old.1, new.1, &data, &options, map);
-    let test = (!data.is_empty()).then(measure);
-    Ok(Comparison { identity: Identity::of(old, new, map), test: test.transpose()? })
+    let (map, _) = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
+    let (models, reading) = ([old.1, new.1], options.reading_for(new.1.catalogue()));
+    if !options.unlabelled.is_empty()
+        && !options.old_data.is_empty()
+        && !old.1.catalogue().is_text()
+    {
+        return Err(Error::bad_input(
+            "the old model has features of its own, which the unlabelled rows lack",
+        ));
+    }
+    let test = (!data.is_empty()).then(|| {
+        Pairing::default().count_files(
+            models,
+            [&options.old_data, &data],
+            (reading, map, &options.by),
+        )
+    });
+    let unlabelled = (!options.unlabelled.is_empty()).then(|| {
+        Pairing::unlabelled().count_files(models, [&[], &options.unlabelled], (reading, map, &[]))
+    });
+    of_counts(old, new, test.transpose()?, unlabelled.transpose()?.map(|it| it.0), &options)
 }
 
-/// Like [`compare`], for rows that a cluster has counted. `values` says how much of them each model knew.
+/// Like [`compare`], for rows that have been counted, as by a cluster. The counts of the `test` rows come with
+/// how much of them each model knew.
 pub fn of_counts(
     old: (&str, &dyn Scorer),
     new: (&str, &dyn Scorer),
-    (counts, values): (Counts, [&ValueCounts; 2]),
+    test: Option<(Counts, [ValueCounts; 2])>,
+    unlabelled: Option<Counts>,
     options: &CompareOptions,
 ) -> Result<Comparison> {
-    let own = new.1.catalogue().options();
-    let label_map = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
-    let most_bad_rows = options.reading.max_bad_rows.or(own.max_bad_rows).unwrap_or(0);
-    let models = test_set::Models {
-        catalogues: [old.1.catalogue(), new.1.catalogue()],
-        label_map,
-        values,
-        by: &options.by,
+    let catalogues = [old.1.catalogue(), new.1.catalogue()];
+    let (label_map, splits) = options.label_map_for(catalogues[0], catalogues[1])?;
+    let most_bad_rows = options.reading_for(catalogues[1]).max_bad_rows.unwrap_or(0);
+    let judge = |(counts, values): (Counts, [ValueCounts; 2])| {
+        let models = test_set::Models {
+            catalogues,
+            label_map: &label_map,
+            values: values.each_ref(),
+            by: &options.by,
+        };
+        counts.finish(&models, most_bad_rows, options.limits, options.old_data.is_empty())
     };
-    let test = Some(counts.finish(&models, most_bad_rows, options.limits, true)?);
-    Ok(Comparison { identity: Identity::of(old, new, label_map), test })
+    let churn = |it: Counts| {
+        it.changes.finish(
+            catalogues,
+            &label_map,
+            it.checked_bad_rows(most_bad_rows)?,
+            options.limits.max_churn(),
+        )
+    };
+    let (mut test, unlabelled) = (test.map(judge).transpose()?, unlabelled.map(churn).transpose()?);
+    if let Some(test) =
+        test.as_mut().filter(|_| unlabelled.iter().any(|it| it.exceeded_limit.is_some()))
+    {
+        test.worse.retain(|&it| it != "churn");
+        test.worse.push("churn");
+        test.passes = false;
+    }
+    Ok(Comparison { identity: Identity::of(old, new, &label_map), test, unlabelled, splits })
 }

@@ -7,7 +7,7 @@ use rotamax_features::{Catalogue, QueryOptions};
 use rotamax_sources::LabelMap;
 
 use super::gate::Limits;
-use crate::check_label_map;
+use crate::renaming::{check_label_map, with_splits_joined};
 
 /// How a comparison reads the test rows, and judges what they show.
 #[derive(Clone, Debug)]
@@ -24,6 +24,8 @@ pub struct CompareOptions {
     pub limits: Limits,
     /// The columns for each of whose values the models are also judged.
     pub by: Vec<String>,
+    /// Files of rows that need no labels, of which only the churn is measured.
+    pub unlabelled: Vec<PathBuf>,
 }
 
 impl<T: Into<QueryOptions>> From<T> for CompareOptions {
@@ -34,21 +36,35 @@ impl<T: Into<QueryOptions>> From<T> for CompareOptions {
             label_map: None,
             limits: Limits::default(),
             by: Vec::new(),
+            unlabelled: Vec::new(),
         }
     }
 }
 
 impl CompareOptions {
-    /// Returns the map that applies to a comparison of these models. It fails if that does not suit them.
-    pub fn label_map_for(&self, old: &Catalogue, new: &Catalogue) -> Result<LabelMap> {
+    /// Returns how both models read the rows. They have the same limit on bad rows, by default the `new` one's.
+    pub(super) fn reading_for(&self, new: &Catalogue) -> QueryOptions {
+        let most = self.reading.max_bad_rows.or(new.options().max_bad_rows).unwrap_or(0);
+        QueryOptions { max_bad_rows: Some(most), ..self.reading }
+    }
+
+    /// Returns the map that applies to a comparison of these models, and the split classes whose parts it joins.
+    /// It fails if the map does not suit the models.
+    pub fn label_map_for(
+        &self,
+        old: &Catalogue,
+        new: &Catalogue,
+    ) -> Result<(LabelMap, Vec<String>)> {
         match &self.label_map {
-            Some(given) => check_label_map(given, &[old, new]).map(|()| given.clone()),
+            Some(given) => {
+                check_label_map(given, &[old, new]).and_then(|()| with_splits_joined(old, given))
+            }
             None => {
                 let [earlier, own] = [old, new].map(|it| &it.options().label_map);
                 // A label that the new model answers is in use again, whatever the old map says.
                 let retired = earlier.pairs().filter(|(label, _)| new.class_of(label).is_none());
                 let retired = LabelMap::new(retired.map(|(old, new)| (old.into(), new.into())))?;
-                Ok(own.after(&retired))
+                Ok((own.after(&retired), Vec::new()))
             }
         }
     }

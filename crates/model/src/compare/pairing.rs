@@ -1,15 +1,15 @@
 //! Brings two models' answers to each row together. The models may read different columns, so a row
 //! that either cannot read is left out for both.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_features::Catalogue;
-use rotamax_sources::LabelMap;
+use rotamax_features::{Catalogue, QueryOptions, RowReader};
+use rotamax_sources::{LabelMap, ValueCounts};
 
 use super::Counts;
 use crate::{
-    Answer,
+    Answer, Answers, Batches, EVALUATED_TOP, Scorer, is_pipe,
     renaming::{RenamedClasses, dropped_renames},
 };
 
@@ -21,6 +21,8 @@ pub(crate) struct Pairing {
     has_ended: [bool; 2],
     /// Whether the old model reads files of its own.
     has_old_data: bool,
+    /// Whether only the changes of the answers are counted.
+    is_unlabelled: bool,
     /// It is filled in at the first row.
     labels: Option<Labels>,
     counts: Counts,
@@ -57,8 +59,60 @@ fn new_classes([old, new]: [&Catalogue; 2], map: &LabelMap) -> Vec<bool> {
 }
 
 impl Pairing {
-    pub fn new(has_old_data: bool) -> Self {
-        Self { has_old_data, ..Self::default() }
+    /// Makes one for rows that need no labels.
+    pub fn unlabelled() -> Self {
+        Self { is_unlabelled: true, ..Self::default() }
+    }
+
+    /// Scores `data` with both models. Each reads it for itself, because they may cut text into
+    /// different features. Numbered features are taken to be numbered as the new model has them,
+    /// unless the old model has the same rows in `old_data`. Also returns how much of the rows each model knew.
+    pub(super) fn count_files(
+        mut self,
+        [old, new]: [&dyn Scorer; 2],
+        [old_data, data]: [&[PathBuf]; 2],
+        (reading, label_map, by): (QueryOptions, &LabelMap, &[String]),
+    ) -> Result<(Counts, [ValueCounts; 2])> {
+        if data.iter().chain(old_data).any(is_pipe) {
+            return Err(Error::bad_input(
+                "the data is read once for each model, so it must be files",
+            ));
+        }
+        let rows = |model, data: &[PathBuf]| {
+            let rows = RowReader::open(data, Scorer::catalogue(model))?;
+            let rows = rows.with_options(reading).with_label_map(Some(label_map.clone()));
+            Result::<_>::Ok(if self.is_unlabelled {
+                rows.without_bad_rows()
+            } else {
+                rows.labelled()
+            })
+        };
+        let catalogues = [old.catalogue(), new.catalogue()];
+        let old_rows = match old_data {
+            [] => rows(old, data)?.numbered_for(new.catalogue())?,
+            _ => rows(old, old_data)?,
+        };
+        let new_rows = rows(new, data)?.with_id_columns(by.to_vec());
+        let mut answers =
+            [(old, old_rows.without_warnings()), (new, new_rows)].map(|(model, rows)| {
+                Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])
+            });
+        self.has_old_data = !old_data.is_empty();
+        while let Some(model) = self.wanted() {
+            let next = answers[model].next_batch(|batch| {
+                if model == 0 {
+                    self.note_old_features(batch, catalogues[0]);
+                }
+            })?;
+            match next.is_empty() {
+                true => self.end(model),
+                false => self.add(model, next, catalogues, label_map)?,
+            }
+        }
+        Ok((
+            self.finish(answers.each_ref().map(Answers::rows))?,
+            answers.map(|it| it.values().clone()),
+        ))
     }
 
     /// Returns the model whose next answers it needs, until the rows of both have ended.
@@ -83,6 +137,11 @@ impl Pairing {
             let row = old_row.min(new_row);
             let answers = self.waiting.each_mut().map(|it| it.pop_front_if(|next| next.0 == row));
             let [Some((_, old)), Some((_, new))] = answers else { continue };
+            if self.is_unlabelled {
+                self.counts
+                    .add_unlabelled([(catalogues[0], &old), (catalogues[1], &new)], label_map);
+                continue;
+            }
             if !catalogues[0].is_same_label(&old.label, catalogues[1], &new.label) {
                 return Err(self.disagreement());
             }

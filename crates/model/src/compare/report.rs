@@ -7,7 +7,7 @@ use rotamax_features::UnseenValues;
 use serde_json::Value;
 
 use super::{
-    ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired,
+    Churn, ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired,
     SegmentChange, TestSet,
     gate::{FEWEST_ROWS_TO_PASS, Verdict},
     test_set::UnderOldMap,
@@ -276,7 +276,40 @@ impl fmt::Display for UnderOldMap {
     }
 }
 
+impl Churn {
+    /// Returns a sentence that says how many answers changed.
+    pub(super) fn sentence(&self) -> String {
+        let [value, low, high] =
+            [self.changed.value, self.changed.low, self.changed.high].map(|it| 100.0 * it);
+        let left_out =
+            format!(" Rows that could not be read, and were left out: {}", self.bad_rows);
+        let left_out = if self.bad_rows > 0 { &left_out } else { "" };
+        format!(
+            "{value:.2}% [{low:.2}, {high:.2}] of the answers to {} unlabelled rows changed.{left_out}",
+            self.rows
+        )
+    }
+}
+
 impl Comparison {
+    /// If more answers to the test rows or the unlabelled rows have changed than the limit allows, says so.
+    pub fn why_too_changed(&self) -> Option<String> {
+        self.test.as_ref().and_then(TestSet::why_too_changed).or_else(|| {
+            let churn = self.unlabelled.as_ref()?;
+            let [changed, most] = [churn.changed.value, churn.exceeded_limit?].map(|it| 100.0 * it);
+            Some(format!(
+                "the new model changes {changed:.2}% of the unlabelled rows' answers, and --max-churn allows {most:.2}%"
+            ))
+        })
+    }
+
+    /// If any class has been split, returns a sentence that says how it is judged.
+    pub(super) fn note_on_splits(&self) -> Option<String> {
+        let names = rotamax_sources::name_list(self.splits.iter());
+        (!self.splits.is_empty())
+            .then(|| format!("The parts of a split class are judged as that class: {names}."))
+    }
+
     /// Returns a sentence for each column in which the test rows are unlike a model's training
     /// rows, and one if they give no verdict for a reason other than being few.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
@@ -312,7 +345,9 @@ impl fmt::Display for Comparison {
                 writeln!(f, "\nClasses {what} ({}): {shown}{more}", labels.len())?;
             }
         }
-        self.test.as_ref().map_or(Ok(()), |test| write!(f, "\n{test}"))
+        self.note_on_splits().iter().try_for_each(|note| writeln!(f, "\n{note}"))?;
+        self.test.iter().try_for_each(|test| write!(f, "\n{test}"))?;
+        self.unlabelled.iter().try_for_each(|churn| writeln!(f, "\n{}", churn.sentence()))
     }
 }
 

@@ -1,28 +1,24 @@
 //! How two models do on the same rows. Classes are matched by label.
 
-use std::{cmp::Reverse, collections::BTreeMap, path::PathBuf};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use rotamax_base::{Error, Result};
-use rotamax_features::{Catalogue, RowReader, UnseenValues};
+use rotamax_features::{Catalogue, UnseenValues};
 use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
 use super::{
-    Pairing,
     chance::ChanceTest,
+    churn::ChangedRow,
     collapse::{Fate, lost_classes},
     counts::{Counts, LabelCounts},
     estimate::{Estimate, Outcomes, Paired},
     gate::{FEWEST_ROWS_TO_PASS, Limits},
     lost_features::why_old_is_hidden,
     lost_segments::{SegmentChange, segment_changes},
-    options::CompareOptions,
     unmapped::{MOVED_LABELS, why_a_map_may_be_lost, why_a_map_may_be_missing},
 };
-use crate::{
-    Answers, Batches, Coverage, CoverageCurve, EVALUATED_TOP, Scorer, is_pipe,
-    renaming::dropped_renames,
-};
+use crate::{Coverage, CoverageCurve, renaming::dropped_renames};
 
 /// If most test rows say nothing about the models, at least this many must.
 const ENOUGH_ROWS: u64 = 200;
@@ -76,6 +72,8 @@ pub struct TestSet {
     pub(super) under_old_map: Option<Box<UnderOldMap>>,
     /// The share of rows whose best label changed, which is called the churn.
     pub changed: Estimate,
+    /// The changed rows of which both models are surest.
+    pub changed_rows: Vec<ChangedRow>,
     /// How many rows went from wrong to right.
     pub fixed_rows: u64,
     /// How many rows went from right to wrong.
@@ -87,7 +85,7 @@ pub struct TestSet {
     /// Those of `lost` that are gone, or have lost nearly all their right answers, and are too large
     /// for that to be luck.
     pub collapsed: Vec<ClassChange>,
-    /// Every value of each column of [`CompareOptions::by`]. Those that are lost come first, and then the
+    /// Every value of each column of [`super::CompareOptions::by`]. Those that are lost come first, and then the
     /// largest falls.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub segments: Vec<SegmentChange>,
@@ -133,67 +131,12 @@ impl ClassChange {
     }
 }
 
-impl TestSet {
-    /// Scores `data` with both models. Each reads it for itself, because they may cut text into
-    /// different features. Numbered features are taken to be numbered as the new model has them,
-    /// unless the old model has the same rows in `old_data`.
-    pub(super) fn measure(
-        old: &dyn Scorer,
-        new: &dyn Scorer,
-        data: &[PathBuf],
-        &CompareOptions { reading: mut options, ref old_data, limits, ref by, .. }: &CompareOptions,
-        label_map: &LabelMap,
-    ) -> Result<Self> {
-        if data.iter().chain(old_data).any(is_pipe) {
-            return Err(Error::bad_input(
-                "the data is read once for each model, so it must be files",
-            ));
-        }
-        // Both models have the same limit on bad rows.
-        options.max_bad_rows = options.max_bad_rows.or(new.catalogue().options().max_bad_rows);
-        let most_bad_rows = *options.max_bad_rows.get_or_insert(0);
-        let rows = |model, data: &[PathBuf]| {
-            RowReader::open(data, Scorer::catalogue(model)).map(|it| {
-                it.with_options(options).with_label_map(Some(label_map.clone())).labelled()
-            })
-        };
-        let catalogues = [old.catalogue(), new.catalogue()];
-        let old_rows = match old_data[..] {
-            [] => rows(old, data)?.numbered_for(new.catalogue())?,
-            _ => rows(old, old_data)?,
-        };
-        let mut answers = [
-            (old, old_rows.without_warnings()),
-            (new, rows(new, data)?.with_id_columns(by.clone())),
-        ]
-        .map(|(model, rows)| {
-            Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])
-        });
-        let mut pairing = Pairing::new(!old_data.is_empty());
-        while let Some(model) = pairing.wanted() {
-            let next = answers[model].next_batch(|batch| {
-                if model == 0 {
-                    pairing.note_old_features(batch, catalogues[0]);
-                }
-            })?;
-            match next.is_empty() {
-                true => pairing.end(model),
-                false => pairing.add(model, next, catalogues, label_map)?,
-            }
-        }
-        let counts = pairing.finish(answers.each_ref().map(Answers::rows))?;
-        let models =
-            Models { catalogues, label_map, values: answers.each_ref().map(Answers::values), by };
-        counts.finish(&models, most_bad_rows, limits, old_data.is_empty())
-    }
-}
-
 /// The old model and the new one, and how much of the rows each knew.
 pub(super) struct Models<'a> {
     pub catalogues: [&'a Catalogue; 2],
     pub label_map: &'a LabelMap,
     pub values: [&'a ValueCounts; 2],
-    /// See [`CompareOptions::by`].
+    /// See [`super::CompareOptions::by`].
     pub by: &'a [String],
 }
 
@@ -284,13 +227,7 @@ impl Counts {
         limits: Limits,
         share_data: bool,
     ) -> Result<TestSet> {
-        let ((_, bad_rows), [old, new]) = (self.rows_and_bad_rows(), models.catalogues);
-        if bad_rows > most_bad_rows {
-            return Err(Error::bad_input(format!(
-                "one model or the other cannot read {bad_rows} of the rows, and at most \
-                 {most_bad_rows} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
-            )));
-        }
+        let (bad_rows, [old, new]) = (self.checked_bad_rows(most_bad_rows)?, models.catalogues);
         let why_hidden =
             share_data.then(|| why_old_is_hidden(old, new, &self.old_features)).flatten();
         let unseen = OldAndNew {
@@ -330,7 +267,8 @@ impl Counts {
             top5: self.top5.shares(),
             macro_recall: Paired::mean_of_shares(&outcomes),
             log_loss: (self.loss.count() > 0).then(|| self.loss.means(f64::INFINITY)),
-            changed: Estimate::share(self.changed, rows),
+            changed: self.changes.share(),
+            changed_rows: self.changes.changed_rows(models.catalogues, models.label_map),
             fixed_rows: self.by_label.values().map(|label| label.fixed.rows()).sum(),
             broken_rows: self.by_label.values().map(|label| label.broken.rows()).sum(),
             gained: ranked(&classes, 1),

@@ -19,7 +19,7 @@ use super::{
     in_bucket::{InBucket, downloaded_generation},
     weights_name,
 };
-use crate::history::ModelStore;
+use crate::history::{KeptModel, ModelStore};
 
 /// Returns a value that changes when the model or the compact file at `address` is replaced.
 pub fn version_in_bucket(address: &str) -> Result<Digest> {
@@ -39,6 +39,8 @@ pub(super) struct Files {
     /// Where its files are, which in a bucket is a subfolder.
     folder: PathBuf,
     pub checksums: Checksums,
+    /// What a store's log says of the model, if it was found through that.
+    pub live: Option<KeptModel>,
     /// The local files that [`Self::hold_weights`] opened, by their numbers.
     held_weights: OnceLock<BTreeMap<u32, HeldFile>>,
     /// The files of weights that have been fetched from a bucket, by their numbers.
@@ -54,7 +56,8 @@ impl Files {
         };
         Self::open_folder(path).or_else(|error| {
             let store = store(&error).ok_or(error)?;
-            Self::open_folder(&store.folder_of(&store.live()?))
+            let live = store.live()?;
+            Ok(Self { live: Some(live.clone()), ..Self::open_folder(&store.folder_of(&live))? })
         })
     }
 
@@ -66,7 +69,14 @@ impl Files {
         let not_a_list = || damaged(&path.join(CHECKSUMS), "it is not a list of checksums");
         let checksums = Checksums::parse(&list).ok_or_else(not_a_list)?;
         let (held_weights, fetched_weights) = Default::default();
-        Ok(Self { path: path.to_owned(), folder, checksums, held_weights, fetched_weights })
+        Ok(Self {
+            path: path.to_owned(),
+            folder,
+            checksums,
+            live: None,
+            held_weights,
+            fetched_weights,
+        })
     }
 
     pub fn is_in_bucket(&self) -> bool {

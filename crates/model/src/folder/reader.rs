@@ -344,6 +344,7 @@ impl SavedBlocks {
     pub fn open(path: &Path) -> Result<Self> {
         let files = Files::open(path)?;
         let manifest = files.parse(MANIFEST, |bytes| Manifest::parse(&bytes))?;
+        files.live.iter().try_for_each(|it| it.check_copy(manifest.provenance.fingerprint))?;
         Ok(Self { files, manifest })
     }
 

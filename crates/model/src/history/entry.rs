@@ -1,8 +1,6 @@
 //! What a store's log holds. `docs/model-format.md` describes the files.
 
-use std::collections::BTreeMap;
-
-use rotamax_base::Digest;
+use rotamax_base::{Digest, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::Coverage;
@@ -41,6 +39,23 @@ pub struct KeptModel {
     pub coverage: [Coverage; 3],
 }
 
+impl KeptModel {
+    /// Fails unless the model that was found in its folder is this one.
+    pub fn check_copy(&self, found: Digest) -> Result<()> {
+        (found == self.fingerprint).then_some(()).ok_or_else(|| {
+            Error::damaged(format!(
+                "the store's folder models/{} has model {} in place of {}; restore that folder, or roll back",
+                self.id,
+                found.short(),
+                self.fingerprint.short()
+            ))
+        })
+    }
+}
+
+/// The lines of a label map, each with an old label and a new one.
+pub type LabelPairs = Vec<(String, String)>;
+
 /// One step of a store's history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -63,7 +78,7 @@ pub struct Entry {
     /// The week that it belongs to, if one was named.
     pub week: Option<String>,
     /// The label map that was given. It replaces an earlier one of the same week.
-    pub label_map: Option<BTreeMap<String, String>>,
+    pub label_map: Option<LabelPairs>,
     /// The model that is live after it, so that a reader needs only the last entry.
     pub live: KeptModel,
 }

@@ -9,15 +9,12 @@
 mod entry;
 mod log;
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use rotamax_base::{Error, FormatVersion, Result};
 use rotamax_sources::{LabelMap, Location, bucket::Key, compare_names, read_label_map};
 
-pub use self::entry::{Entry, KeptModel, StoreEvent};
+pub use self::entry::{Entry, KeptModel, LabelPairs, StoreEvent};
 use self::log::EntryLog;
 use crate::output_guard::STORE_MARK;
 
@@ -160,7 +157,7 @@ pub struct History {
 }
 
 /// A week and a label map as an entry has them.
-type WeekAndMap<'a> = (Option<&'a str>, Option<&'a BTreeMap<String, String>>);
+type WeekAndMap<'a> = (Option<&'a str>, Option<&'a LabelPairs>);
 
 impl History {
     /// The entries, oldest first.
@@ -214,7 +211,7 @@ impl History {
     }
 
     /// Returns the map that is recorded for a week.
-    pub(crate) fn map_of(&self, week: &str) -> Option<&BTreeMap<String, String>> {
+    pub(crate) fn map_of(&self, week: &str) -> Option<&LabelPairs> {
         let mut entries = self.entries.iter().rev().filter(|it| it.week.as_deref() == Some(week));
         entries.find_map(|it| it.label_map.as_ref())
     }

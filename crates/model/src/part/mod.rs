@@ -45,6 +45,8 @@ pub enum ScoringWork {
     },
     /// It measures an old model and a new one, as `compare` does.
     Compare,
+    /// It counts how often their answers differ, on rows that need no labels.
+    Churn,
 }
 
 /// A model's catalogue and all its weights, in a node's memory.
@@ -129,7 +131,11 @@ impl PartScoring {
             if !Arc::ptr_eq(&catalogue, &newest) {
                 reader = reader.with_names_of(&newest);
             }
-            let rows = Batches::new(if table.is_some() { reader } else { reader.labelled() });
+            let rows = Batches::new(match work {
+                ScoringWork::Predict { .. } => reader,
+                ScoringWork::Churn => reader.without_bad_rows(),
+                _ => reader.labelled(),
+            });
             let renamed = match work {
                 ScoringWork::Compare => {
                     RenamedClasses::compared_with(&oldest, &catalogue, rows.label_map())
@@ -153,6 +159,7 @@ impl PartScoring {
                 Output::Measures(Box::new(Measures::new(counts_confusions)))
             }
             ScoringWork::Compare => Output::Pairs(Box::default()),
+            ScoringWork::Churn => Output::Pairs(Box::new(Pairing::unlabelled())),
         };
         let counts =
             ScoredRows { values: vec![Default::default(); sides.len()], ..Default::default() };

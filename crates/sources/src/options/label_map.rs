@@ -27,6 +27,9 @@ struct Renames {
     /// The retired names that a later map has given to another class, each with the name that had replaced it.
     /// They are not stored either.
     reused: BTreeMap<String, String>,
+    /// The labels that were given several new names, with those names. Only the rows can say which each has now,
+    /// so they rename nothing, and are not stored.
+    splits: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl PartialEq for Renames {
@@ -36,9 +39,10 @@ impl PartialEq for Renames {
 }
 
 impl LabelMap {
-    /// Makes a map from pairs of an old label and its new name. A pair may say that a label stays.
+    /// Makes a map from pairs of an old label and its new name. A pair may say that a label stays, and
+    /// several for one label that it has been split.
     pub fn new(pairs: impl IntoIterator<Item = (String, String)>) -> Result<Self> {
-        let mut new_by_old = BTreeMap::new();
+        let mut names = BTreeMap::<_, BTreeSet<_>>::new();
         for (old, new) in pairs {
             let (old, new) = (standard_label(&old), standard_label(&new));
             if old.is_empty() || new.is_empty() {
@@ -46,16 +50,16 @@ impl LabelMap {
                     "the label map pairs `{old}{new}` with an empty label; give each old label a new name"
                 )));
             }
-            if let Some(other) = new_by_old.insert(old.clone(), new.clone()).filter(|it| *it != new)
-            {
-                return Err(Error::bad_input(format!(
-                    "the label map gives `{old}` two new names, `{other}` and `{new}`; a map cannot \
-                     split a class, so keep the name that most of its rows now have"
-                )));
-            }
+            names.entry(old).or_default().insert(new);
         }
+        let splits = BTreeMap::from_iter(names.extract_if(.., |_, new| new.len() > 1));
+        let mut new_by_old = BTreeMap::from_iter(
+            names.into_iter().filter_map(|(old, mut new)| Some((old, new.pop_first()?))),
+        );
         let renamed_again = |new| new_by_old.get(new).filter(|&next| next != new);
-        for (old, new) in &new_by_old {
+        let parts =
+            splits.iter().flat_map(|(whole, parts)| parts.iter().map(move |it| (whole, it)));
+        for (old, new) in new_by_old.iter().chain(parts) {
             if let Some(next) = renamed_again(new) {
                 return Err(Error::bad_input(format!(
                     "the label map renames `{old}` to `{new}`, and `{new}` to `{next}`, so `{new}` \
@@ -63,16 +67,20 @@ impl LabelMap {
                 )));
             }
         }
-        Ok(Self::of_checked_pairs(new_by_old, BTreeMap::new()))
+        // The parts of a split are in use, even if an earlier map has retired their names.
+        let parts = splits.values().flatten().filter(|&it| !splits.contains_key(it));
+        new_by_old.extend(parts.map(|it| (it.clone(), it.clone())));
+        Ok(Self::of_checked_pairs(new_by_old, BTreeMap::new(), splits))
     }
 
     fn of_checked_pairs(
         mut new_by_old: BTreeMap<String, String>,
         reused: BTreeMap<String, String>,
+        splits: BTreeMap<String, BTreeSet<String>>,
     ) -> Self {
         let staying = new_by_old.extract_if(.., |old, new| old == new).map(|pair| pair.0).collect();
         let new_names = new_by_old.values().cloned().collect();
-        Self(Arc::new(Renames { new_by_old, new_names, staying, reused }))
+        Self(Arc::new(Renames { new_by_old, new_names, staying, reused, splits }))
     }
 
     /// The map that renames as the `earlier` one does, and then as this one does. A label that this one
@@ -86,7 +94,28 @@ impl LabelMap {
         let mut reused = earlier.0.reused.clone();
         reused.extend(earlier.pairs().filter(is_reused).map(owned));
         reused.retain(|label, _| !self.0.staying.contains(label));
-        Self::of_checked_pairs(pairs.map(owned).collect(), reused)
+        let mut splits = self.0.splits.clone();
+        for (whole, parts) in &earlier.0.splits {
+            let further = parts.iter().filter_map(|it| self.0.splits.get(it)).flatten();
+            let parts = parts.iter().chain(further).map(|it| self.apply(it).to_owned());
+            splits.entry(self.apply(whole).to_owned()).or_default().extend(parts);
+        }
+        Self::of_checked_pairs(pairs.map(owned).collect(), reused, splits)
+    }
+
+    /// Each label that has been split, and the labels that its rows may have now.
+    pub fn splits(&self) -> &BTreeMap<String, BTreeSet<String>> {
+        &self.0.splits
+    }
+
+    /// All that [`Self::new`] needs to make it again, which is its pairs and its splits.
+    pub fn lines(&self) -> Vec<(String, String)> {
+        let parts = self
+            .0
+            .splits
+            .iter()
+            .flat_map(|(whole, parts)| parts.iter().map(move |it| (&**whole, &**it)));
+        self.pairs().chain(parts).map(|(old, new)| (old.to_owned(), new.to_owned())).collect()
     }
 
     /// Fails if, in the maps that it was [made of](Self::after), one class has got a name that another has

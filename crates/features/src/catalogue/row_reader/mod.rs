@@ -59,6 +59,7 @@ pub struct RowReader<'a> {
     renumbering: Option<Renumbering>,
     only_held_out: bool,
     needs_labels: bool,
+    skips_bad_rows: bool,
     bad_rows: BadRowLog,
     /// What the files that have ended have shown of their dialect.
     evidence: Evidence,
@@ -91,6 +92,7 @@ impl<'a> RowReader<'a> {
             renumbering: None,
             only_held_out: false,
             needs_labels: false,
+            skips_bad_rows: false,
             bad_rows: BadRowLog::default(),
             evidence: Evidence::default(),
             was_touched: false,
@@ -167,7 +169,13 @@ impl<'a> RowReader<'a> {
     /// Requires labels, so that a row without one is a bad row.
     #[must_use]
     pub fn labelled(self) -> Self {
-        Self { needs_labels: true, ..self }
+        Self { needs_labels: true, ..self.without_bad_rows() }
+    }
+
+    /// Leaves out the bad rows that are tolerated, even if the rows need no labels.
+    #[must_use]
+    pub fn without_bad_rows(self) -> Self {
+        Self { skips_bad_rows: true, ..self }
     }
 
     /// Gives only the rows that the model's training left out. See [`ReadOptions::hold_out`].
@@ -229,7 +237,7 @@ impl<'a> RowReader<'a> {
                 }
                 Err(error) => {
                     self.tolerate(error)?;
-                    if !self.needs_labels {
+                    if !self.skips_bad_rows {
                         self.row.make_bad(self.catalogue.is_text());
                         return Ok(true);
                     }
