@@ -1,6 +1,7 @@
 //! Finds models in an archive by listing it, and keeps the notes beside them. That needs no cluster.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
@@ -9,7 +10,10 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_s3, guard};
 use rotamax_model::{Folder, Parts};
-use rotamax_sources::bucket::{Key, names_under};
+use rotamax_sources::{
+    Location,
+    bucket::{Key, names_under},
+};
 use rotamax_wire::{
     JobId,
     archive::{ArchivedModel, ChosenArchive, MARK, PARENTS, file_name},
@@ -32,6 +36,15 @@ pub(crate) struct Listing {
     pub notes: Vec<Note>,
     /// The clusters that have used the archive, in the order of their arrival.
     pub clusters: Vec<u64>,
+}
+
+/// All that an archive has, by the paths within it.
+#[derive(Default)]
+pub struct Contents {
+    /// The models' folders, with those of parents.
+    pub places: BTreeSet<String>,
+    /// The notes' files.
+    pub notes: BTreeSet<String>,
 }
 
 impl Archive {
@@ -118,11 +131,61 @@ impl Archive {
         match name {
             Some(_) => entries.extend(children(&top.join(NOTES))?),
             None => {
+                // Only root may read this folder, which a volume has at its top.
+                entries.retain(|it| !it.ends_with("lost+found"));
                 entries =
                     entries.iter().map(|it| children(it)).collect::<Result<Vec<_>>>()?.concat();
             }
         }
         self.check_mounted().map(|()| entries)
+    }
+
+    /// Lists every model and every note.
+    pub fn contents(&self) -> Result<Contents> {
+        let mut paths = self.entries(None)?;
+        if in_s3(&self.0).is_some() {
+            paths.extend(Location::new(&self.0)?.list()?.iter().map(|it| self.0.join(it)));
+        } else {
+            let notes = paths.iter().filter(|it| it.ends_with(NOTES)).map(|it| children(it));
+            paths.extend(notes.collect::<Result<Vec<_>>>()?.concat());
+        }
+        let mut contents = Contents::default();
+        for path in paths.iter().filter_map(|it| it.strip_prefix(&self.0).ok()?.to_str()) {
+            let list = match Vec::from_iter(path.split('/'))[..] {
+                [PARENTS, name] if name.parse::<Digest>().is_ok() => &mut contents.places,
+                [_, name] if ArchivedModel::parse(name).is_some() => &mut contents.places,
+                [_, NOTES, name] if Note::parse(name).is_some() => &mut contents.notes,
+                _ => continue,
+            };
+            list.insert(path.to_owned());
+        }
+        Ok(contents)
+    }
+
+    /// Takes a former archive's `notes`, so that names keep their meanings. The notes count the clusters by
+    /// that archive's list, so it takes the list too, unless other clusters than this one have come here.
+    pub fn take_history(
+        &self,
+        former: &Self,
+        notes: &BTreeSet<String>,
+        cluster: u64,
+    ) -> Result<()> {
+        let (own, theirs) = (self.clusters()?, former.clusters()?);
+        if own.iter().all(|&it| it == cluster) && theirs.iter().any(|&it| it != cluster) {
+            let lines = String::from_iter(theirs.iter().map(|it| format!("{it:016x}\n")));
+            Location::new(self.0.join(CLUSTERS))?.write(lines.as_bytes())?;
+            self.share_list();
+        }
+        self.arrive(cluster)?;
+        notes.difference(&self.contents()?.notes).try_for_each(|it| write_note(&self.0.join(it)))
+    }
+
+    /// Lets whoever may write to the archive add a cluster to its list. Only that file's owner can do so.
+    fn share_list(&self) {
+        if let Ok(folder) = fs::metadata(&self.0) {
+            let mode = folder.permissions().mode() & 0o666;
+            _ = fs::set_permissions(self.0.join(CLUSTERS), fs::Permissions::from_mode(mode));
+        }
     }
 
     fn check_mounted(&self) -> Result<()> {
@@ -153,19 +216,7 @@ impl Archive {
         let (arrival, clusters) = self.arrive(cluster)?;
         for NewNote { name, model, era, deleted_in } in notes.iter().cloned() {
             let note = Note { model, cluster, era, arrival, clusters, deleted_in };
-            let folder = self.0.join(file_name(&name)).join(NOTES);
-            let path = folder.join(note.to_string());
-            let write = || -> Result<()> {
-                if !path.exists() {
-                    guard::create_folders(&folder)?;
-                    File::create(&path)?.sync_all()?;
-                }
-                Ok(File::open(&folder)?.sync_all()?)
-            };
-            match in_s3(&path) {
-                Some(address) => _ = Key::new(address)?.swap(None, Vec::new())?,
-                None => write().map_err(|error| error.at(path.display()))?,
-            }
+            write_note(&self.0.join(file_name(&name)).join(NOTES).join(note.to_string()))?;
         }
         Ok(())
     }
@@ -186,9 +237,7 @@ impl Archive {
             } else {
                 let append = || {
                     let mut file = File::options().append(true).create(true).open(&path)?;
-                    // Whoever may write to the archive may add a cluster. Only the owner can set this.
-                    let mode = fs::metadata(&self.0)?.permissions().mode() & 0o666;
-                    _ = file.set_permissions(fs::Permissions::from_mode(mode));
+                    self.share_list();
                     file.write_all(line.as_bytes())?;
                     file.sync_all().and_then(|()| File::open(&self.0)?.sync_all())
                 };
@@ -196,6 +245,22 @@ impl Archive {
             }
         }
         Err(Error::unavailable("other clusters keep changing this list").at(path.display()))
+    }
+}
+
+/// Makes the empty file of a note, unless it is there.
+fn write_note(path: &Path) -> Result<()> {
+    let folder = path.parent().expect("a note is in a folder");
+    let write = || -> Result<()> {
+        if !path.exists() {
+            guard::create_folders(folder)?;
+            File::create(path)?.sync_all()?;
+        }
+        Ok(File::open(folder)?.sync_all()?)
+    };
+    match in_s3(path) {
+        Some(address) => Key::new(address)?.swap(None, Vec::new()).map(drop),
+        None => write().map_err(|error| error.at(path.display())),
     }
 }
 

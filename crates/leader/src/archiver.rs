@@ -23,11 +23,11 @@ use crate::{
 /// At most this many attempts are made at once. A node runs only one task at a time.
 const MOST_AT_ONCE: usize = 4;
 /// The pause after a failure doubles from the first of these to the second.
-const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
+pub(crate) const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
 /// It doubles up to this for a model that is found nowhere, because its former archive may have gone for good.
-const LONGEST_PAUSE_OF_A_SEARCH: Duration = Duration::from_secs(10 * 60);
+pub(crate) const LONGEST_PAUSE_OF_A_SEARCH: Duration = Duration::from_secs(10 * 60);
 /// A first task that takes this long is taken to hang. Each one after it gets twice as long.
-const FIRST_TIME_LIMIT: Duration = Duration::from_secs(10 * 60);
+pub(crate) const FIRST_TIME_LIMIT: Duration = Duration::from_secs(10 * 60);
 
 #[derive(Default)]
 pub(crate) struct Archiver {
@@ -263,7 +263,7 @@ impl NodeChoice {
 
 /// The nodes that may write, or that may be a witness for this `writer`. A node that is leaving may be a
 /// witness, because only one machine may be staying.
-fn candidates<'a>(
+pub(crate) fn candidates<'a>(
     cluster: &'a Cluster,
     writer: Option<&'a NodeName>,
 ) -> impl Iterator<Item = &'a Member> {

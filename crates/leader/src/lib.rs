@@ -34,6 +34,7 @@
 #![warn(missing_docs)]
 
 mod accounts;
+mod archive_move;
 mod archiver;
 mod cluster;
 mod committed_epochs;
@@ -76,6 +77,7 @@ use rotamax_wire::{
 
 use self::{
     accounts::Accounts,
+    archive_move::ArchiveMove,
     archiver::Archiver,
     cluster::Cluster,
     copy_limit::CopyLimit,
@@ -122,6 +124,7 @@ pub struct Leader {
     jobs: JobQueue,
     accounts: Accounts,
     archiver: Archiver,
+    archive_move: ArchiveMove,
     name_notes: NameNotes,
     repair: Repair,
     /// It takes the place of `repair` while this leader is overfull.
@@ -168,6 +171,7 @@ impl Leader {
             jobs,
             accounts,
             archiver,
+            archive_move: ArchiveMove::default(),
             name_notes: NameNotes::default(),
             repair: Repair::default(),
             sweep: Sweep::default(),
@@ -356,6 +360,10 @@ impl Leader {
         }
         let archive = self.accounts.policy().chosen_archive();
         self.name_notes.advance(&mut self.cluster, &mut self.record, &self.jobs, archive);
+        let (policy, id) = (self.accounts.policy(), self.record.id);
+        if let Some(left) = self.archive_move.advance(&mut self.cluster, &self.jobs, policy, id) {
+            self.accounts.set_former_archives(&mut self.cluster, left);
+        }
         let quota_bytes = |user: &str| self.accounts.quota_bytes(user);
         self.dirty = self.jobs.admit(&mut self.cluster, review_is_due, quota_bytes);
         if self.jobs.take_need_of_spare_metadata() {

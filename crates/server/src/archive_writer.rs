@@ -21,6 +21,9 @@ pub const ARCHIVE_COMMAND: &str = "write-to-archive";
 /// The one that reads a [`rotamax_wire::name_history::WriteNotes`] in the same way.
 pub const NOTES_COMMAND: &str = "note-in-archive";
 
+/// The one that reads a [`rotamax_wire::archive::MoveArchive`].
+pub const MOVE_COMMAND: &str = "move-to-archive";
+
 /// What a node tells the process.
 #[derive(Serialize, Deserialize)]
 pub struct ArchiveOrder {

@@ -14,7 +14,9 @@ use futures::future::BoxFuture;
 use rotamax_base::{Digest, Error, Result};
 use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
-use rotamax_wire::{Archive, JobId, Opened, Withdrawal, name_history::WriteNotes};
+use rotamax_wire::{
+    Archive, JobId, Opened, Withdrawal, archive::MoveArchive, name_history::WriteNotes,
+};
 use rotamax_worker::Machine;
 use rustix::{
     fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat},
@@ -23,7 +25,7 @@ use rustix::{
 
 use crate::{
     ArchiveOrder, WithdrawalNotes,
-    archive_writer::{NOTES_COMMAND, run_writer},
+    archive_writer::{MOVE_COMMAND, NOTES_COMMAND, run_writer},
     crash, process,
 };
 
@@ -58,6 +60,10 @@ impl Machine for ThisMachine {
 
     fn archive(&self, task: Archive) -> BoxFuture<'static, Result<Opened>> {
         Box::pin(ArchiveOrder { task, cluster: self.connection.clone() }.carry_out())
+    }
+
+    fn move_archive(&self, task: MoveArchive) -> BoxFuture<'static, Result<Vec<String>>> {
+        Box::pin(run_writer(MOVE_COMMAND, task))
     }
 
     fn write_notes(&self, task: WriteNotes) -> BoxFuture<'static, Result<()>> {

@@ -13,7 +13,9 @@ use rotamax_base::{FormatVersion, Result};
 use rotamax_client::Client;
 use rotamax_planner::{IngestScale, slice_budget_bytes};
 use rotamax_runtime::{Connection, Dialer};
-use rotamax_wire::{Archive, NodeSpec, Opened, Peer, RecoverOptions, Recovery, Timeouts};
+use rotamax_wire::{
+    Archive, NodeSpec, Opened, Peer, RecoverOptions, Recovery, Timeouts, archive::MoveArchive,
+};
 use rotamax_worker::{Host, Machine, Node};
 use tempfile::TempDir;
 
@@ -126,6 +128,10 @@ impl Machine for Unmetered {
 
     fn archive(&self, task: Archive) -> BoxFuture<'static, Result<Opened>> {
         Box::pin(archive::carry_out(task, self.0.host))
+    }
+
+    fn move_archive(&self, task: MoveArchive) -> BoxFuture<'static, Result<Vec<String>>> {
+        Box::pin(archive::carry_out_move(task, self.0.host))
     }
 
     fn cores(&self) -> u32 {

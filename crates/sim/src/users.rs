@@ -46,7 +46,12 @@ impl Cluster {
 
     /// Gives the cluster the [simulated archive](crate::archive).
     pub async fn set_archive(&self) -> Result<()> {
-        self.client.ask(AdminChange::SetArchive(Some(archive::choose()))).await.map(drop)
+        self.set_archive_at("/archive").await
+    }
+
+    /// Gives the cluster an archive at this address.
+    pub async fn set_archive_at(&self, address: &str) -> Result<()> {
+        self.client.ask(AdminChange::SetArchive(Some(archive::choose(address)))).await.map(drop)
     }
 
     /// Asks for the job's status.

@@ -35,6 +35,59 @@ impl ChosenArchive {
     }
 }
 
+/// An archive that the cluster has left, and whose models have yet to be copied to the present one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerArchive {
+    /// See [`ChosenArchive::address`].
+    pub address: String,
+    /// See [`ChosenArchive::mark`].
+    pub mark: Option<String>,
+    /// Why the last step of its move has failed, if it has.
+    pub error: Option<String>,
+}
+
+impl FormerArchive {
+    /// The archive, as it was chosen.
+    pub fn chosen(&self) -> ChosenArchive {
+        ChosenArchive { address: self.address.clone(), mark: self.mark.clone() }
+    }
+
+    /// Whether it has this address.
+    pub fn is_at(&self, address: &str) -> bool {
+        self.address.trim_end_matches('/') == address.trim_end_matches('/')
+    }
+}
+
+/// Take one step of copying a former archive to the present one. The reply has the *places* of some models,
+/// which are their paths within an archive: `NAME/MODEL` or `@parents/FINGERPRINT`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveArchive {
+    /// The archive that is copied, and is never changed.
+    pub former: ChosenArchive,
+    /// The present archive.
+    pub archive: ChosenArchive,
+    /// The cluster's identity.
+    pub cluster: u64,
+    /// What to do.
+    pub step: MoveStep,
+}
+
+/// The steps of a [`MoveArchive`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MoveStep {
+    /// Return the next [`PLACES_AT_ONCE`] places after this one, in order. The first such step has an empty
+    /// place, and also copies the notes, so that no name passes to an older model during the move.
+    List(String),
+    /// Copy the model at this place unless it is whole in the present archive, and return the place. Return
+    /// none if it has been removed from the former one.
+    Copy(String),
+    /// Check the model at this place in the present archive, as a second machine.
+    Open(String),
+}
+
+/// See [`MoveStep::List`].
+pub const PLACES_AT_ONCE: usize = 500;
+
 /// What the name of a model's folder says. They are ordered by their times.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ArchivedModel {

@@ -127,6 +127,7 @@ impl ClientRequest {
                 | AdminChange::RevokeUser(name)
                 | AdminChange::SetQuota(name, _),
             ) => UserCertificate::check_name(name),
+            Self::AdminChange(AdminChange::ForgetArchive(address)) => check_archive(address),
             Self::AdminChange(AdminChange::SetArchive(Some(it))) => check_archive(&it.address)
                 .and_then(|()| {
                     check_text(

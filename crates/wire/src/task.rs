@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BlockRun, Destination, Durability, FencingToken, IngestStep, JobId, Located, NodeName, Object,
     Peer, StepName, StepOutput, StoredCopy,
+    archive::MoveArchive,
     name_history::{NewNote, WriteNotes},
 };
 
@@ -33,6 +34,7 @@ request_enum! {
         SaveFromMemory -> bool,
         Archive -> Opened,
         WriteNotes -> (),
+        MoveArchive -> Vec<String>,
         CallPeer -> bool,
     }
 }

@@ -6,7 +6,7 @@ use rotamax_base::{ByteSize, Digest, Error, Result, UserCertificate};
 use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 use crate::JobId;
-use crate::archive::ChosenArchive;
+use crate::archive::{ChosenArchive, FormerArchive};
 
 /// What the cluster knows of one user. A record is never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,23 +183,36 @@ pub struct Policy {
     pub archive: Option<String>,
     /// See [`ChosenArchive::mark`].
     pub archive_mark: Option<String>,
+    /// The archives whose models are still to be copied to that one, oldest first.
+    pub former_archives: Vec<FormerArchive>,
 }
 
 /// A record without an archive has no such key, so that a recovery, which writes the policy again,
 /// changes nothing but `expiry_start`. A message cannot leave out a field.
 impl Serialize for Policy {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { default_quota_bytes, expire_after_seconds, expiry_start, archive, archive_mark } =
-            self;
+        let Self {
+            default_quota_bytes,
+            expire_after_seconds,
+            expiry_start,
+            archive,
+            archive_mark,
+            former_archives,
+        } = self;
         let is_message = !serializer.is_human_readable();
         let optional = [("archive", archive), ("archive_mark", archive_mark)];
         let optional = optional.iter().filter(|it| it.1.is_some() || is_message);
-        let mut fields = serializer.serialize_struct("Policy", 3 + optional.clone().count())?;
+        let has_former = is_message || !former_archives.is_empty();
+        let count = 3 + optional.clone().count() + usize::from(has_former);
+        let mut fields = serializer.serialize_struct("Policy", count)?;
         fields.serialize_field("default_quota_bytes", default_quota_bytes)?;
         fields.serialize_field("expire_after_seconds", expire_after_seconds)?;
         fields.serialize_field("expiry_start", expiry_start)?;
         for (name, value) in optional {
             fields.serialize_field(name, value)?;
+        }
+        if has_former {
+            fields.serialize_field("former_archives", former_archives)?;
         }
         fields.end()
     }
@@ -259,6 +272,8 @@ pub enum AdminChange {
     SetExpiry(Option<u64>),
     /// Sets [`Policy::archive`].
     SetArchive(Option<ChosenArchive>),
+    /// Takes the archive at this address out of [`Policy::former_archives`].
+    ForgetArchive(String),
 }
 
 impl fmt::Display for AdminChange {
@@ -277,6 +292,7 @@ impl fmt::Display for AdminChange {
             Self::SetExpiry(None) => write!(f, "jobs never expire"),
             Self::SetArchive(Some(it)) => write!(f, "models are archived in {}", it.address),
             Self::SetArchive(None) => write!(f, "no archive"),
+            Self::ForgetArchive(address) => write!(f, "nothing more is copied from {address}"),
         }
     }
 }

@@ -8,7 +8,8 @@ use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
 use rotamax_sources::CheckedPath;
 use rotamax_wire::{
-    Archive, JobId, NodeSpec, Opened, Timeouts, Withdrawal, name_history::WriteNotes,
+    Archive, JobId, NodeSpec, Opened, Timeouts, Withdrawal, archive::MoveArchive,
+    name_history::WriteNotes,
 };
 
 use crate::{departure::Departure, memory::Memory, metrics::Counters};
@@ -62,6 +63,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Carries out an [`Archive`] task. Dropping the future stops the work. A simulated machine has no
     /// archive.
     fn archive(&self, _task: Archive) -> BoxFuture<'static, Result<Opened>> {
+        Box::pin(async { Err(Error::unavailable("this machine can reach no archive")) })
+    }
+
+    /// Carries out a [`MoveArchive`] task, in the same way.
+    fn move_archive(&self, _task: MoveArchive) -> BoxFuture<'static, Result<Vec<String>>> {
         Box::pin(async { Err(Error::unavailable("this machine can reach no archive")) })
     }
 

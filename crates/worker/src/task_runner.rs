@@ -159,6 +159,10 @@ impl TaskRunner {
                 let reply = replier(&it, token, reports);
                 reply(self.machine.archive(it).await?);
             }
+            Task::MoveArchive(it) => {
+                let reply = replier(&it, token, reports);
+                reply(self.machine.move_archive(it).await?);
+            }
             Task::WriteNotes(it) => {
                 let reply = replier(&it, token, reports);
                 self.machine.write_notes(it).await?;

@@ -76,6 +76,8 @@ pub enum Command {
     WriteToArchive,
     #[command(name = rotamax_server::NOTES_COMMAND, hide = true)]
     NoteInArchive,
+    #[command(name = rotamax_server::MOVE_COMMAND, hide = true)]
+    MoveToArchive,
 }
 
 impl Command {
@@ -132,6 +134,7 @@ impl Command {
             Self::Completions(args) => completions::run(args, global),
             Self::WriteToArchive => archive::write_for_node(),
             Self::NoteInArchive => archive::note_for_node(),
+            Self::MoveToArchive => archive::moving::move_for_node(),
         };
         done.map(|()| 0)
     }

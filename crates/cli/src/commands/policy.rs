@@ -20,9 +20,12 @@ pub struct Args {
     #[arg(long, value_name = "AGE|never", value_parser = expiry)]
     expire_after: Option<AdminChange>,
     /// Also write every finished model to this s3:// address, or this folder that all nodes share.
-    /// This also applies to the jobs that there are now
+    /// It also gets the models of the jobs that there are now, and all those of the former archive
     #[arg(long, value_name = "ADDRESS|none", value_parser = ArchiveOption::parse)]
     archive: Option<ArchiveOption>,
+    /// Stop copying models from this former archive, as when it has gone for good
+    #[arg(long, value_name = "ADDRESS", value_parser = ArchiveOption::parse_address)]
+    forget_archive: Option<String>,
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
@@ -32,9 +35,18 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     for change in [args.default_quota, archive, args.expire_after].into_iter().flatten() {
         cluster.run(cluster.change(change))?;
     }
+    if let Some(address) = args.forget_archive {
+        if !cluster.run(cluster.users())?.1.former_archives.iter().any(|it| it.is_at(&address)) {
+            let problem =
+                "it is no former archive that is still being copied; `rotamax policy` lists those";
+            return Err(Error::bad_input(problem).at(address));
+        }
+        cluster.run(cluster.change(AdminChange::ForgetArchive(address)))?;
+    }
     let policy = cluster.run(cluster.users())?.1;
     let mut json = serde_json::json!(policy);
     json["archive"] = policy.archive.clone().into();
+    json["former_archives"] = serde_json::json!(policy.former_archives);
     global.report(&json, |_| describe(&policy))
 }
 
@@ -47,8 +59,17 @@ fn describe(policy: &Policy) -> String {
         ExpiryStart::UndatedRecovery => ", counted from the recovery".to_owned(),
         ExpiryStart::Recovery(at) => format!(", counted from the recovery at {}", utc_time(at)),
     };
+    let former = policy.former_archives.iter().map(|it| {
+        let state = match (&policy.archive, &it.error) {
+            (None, _) => "is to be copied to the next archive".to_owned(),
+            (_, None) => "is being copied, so keep it".to_owned(),
+            (_, Some(error)) => format!("is not yet copied, so keep it: {error}"),
+        };
+        format!("\nformer archive {} {state}", it.address)
+    });
+    let former = String::from_iter(former);
     format!(
-        "default quota  {}\nexpire after   {}{start}\narchive        {}",
+        "default quota  {}\nexpire after   {}{start}\narchive        {}{former}",
         quota.as_deref().unwrap_or("none"),
         age.map_or_else(|| "never".to_owned(), |age| age.to_string()),
         policy.archive.as_deref().unwrap_or("none")

@@ -12,12 +12,13 @@ use rotamax_planner::Metadata;
 use rotamax_wire::{
     AdminChange, AuditAction, AuditEvent, Command, ExpiryStart, Peer, Policy, UserRecord, UserView,
     Users, Withdrawal, Withdrawals,
+    archive::FormerArchive,
     record::{ClusterRecord, Key},
 };
 
 use self::{audience::Audience, audit::AuditLog};
 use crate::{
-    Action, SessionId,
+    Action, SessionId, archive_move,
     cluster::Cluster,
     write_log::{WriteLog, put},
 };
@@ -269,9 +270,12 @@ impl Accounts {
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
             AdminChange::SetArchive(archive) => {
-                let (archive, mark) = archive.map(|it| (it.address, it.mark)).unzip();
-                let policy =
-                    Policy { archive, archive_mark: mark.flatten(), ..self.policy.clone() };
+                let policy = archive_move::with_archive(&self.policy, archive)?;
+                (AuditAction::SetPolicy, self.save_policy(cluster, policy))
+            }
+            AdminChange::ForgetArchive(address) => {
+                let mut policy = self.policy.clone();
+                policy.former_archives.retain(|it| !it.is_at(&address));
                 (AuditAction::SetPolicy, self.save_policy(cluster, policy))
             }
         };
@@ -351,6 +355,15 @@ impl Accounts {
     }
 
     /// Stores the policy. Returns the record's key if it has changed.
+    /// Records how far the move from the former archives has got.
+    pub fn set_former_archives(
+        &mut self,
+        cluster: &mut Cluster,
+        former_archives: Vec<FormerArchive>,
+    ) {
+        self.save_policy(cluster, Policy { former_archives, ..self.policy.clone() });
+    }
+
     fn save_policy(&mut self, cluster: &mut Cluster, policy: Policy) -> Option<Key> {
         (std::mem::replace(&mut self.policy, policy.clone()) != policy).then(|| {
             cluster.log.put(Key::Policy, &policy);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rotamax_base::Error;
 use rotamax_wire::{
     Archive, JobState,
-    archive::{ChosenArchive, UNNAMED, file_name},
+    archive::{ArchivedModel, ChosenArchive, UNNAMED, file_name},
     limits::printable,
     record::ClusterRecord,
 };
@@ -158,6 +158,13 @@ impl Job {
         self.progress.dropped.is_some()
             && !self.has_been_archived()
             && (!archive.has_place(address) || !self.is_lacking_in_archive())
+    }
+
+    /// Whether this model is its own, and the archiver has yet to bring it to the present archive.
+    pub fn is_still_to_archive(&self, model: &ArchivedModel) -> bool {
+        self.is_sought_in_archive()
+            && !self.has_been_archived()
+            && self.archived_model().as_ref() == Some(model)
     }
 
     /// Whether so many tasks have missed its model that this is no fault of single nodes. A wait then fails.

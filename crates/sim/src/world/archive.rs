@@ -3,7 +3,10 @@
 use std::{cell::RefCell, collections::BTreeMap, future::pending};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_wire::{Archive, Opened, archive::ChosenArchive};
+use rotamax_wire::{
+    Archive, Opened,
+    archive::{ChosenArchive, MoveArchive, MoveStep, PLACES_AT_ONCE},
+};
 
 /// What becomes of an attempt to write or to open a model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,11 +61,11 @@ pub fn replace() {
     STORE.with_borrow_mut(|store| store.volume += 1);
 }
 
-/// Returns the archive that is there now, for the policy.
-pub(crate) fn choose() -> ChosenArchive {
+/// Returns the archive that is at this address now, for the policy. All are on one volume.
+pub(crate) fn choose(address: &str) -> ChosenArchive {
     STORE.with_borrow_mut(|store| {
         store.is_chosen = true;
-        ChosenArchive { address: "/archive".into(), mark: Some(store.volume.to_string()) }
+        ChosenArchive { address: address.into(), mark: Some(store.volume.to_string()) }
     })
 }
 
@@ -76,19 +79,50 @@ pub fn model_at(address: &str) -> Option<Digest> {
     STORE.with_borrow(|store| store.models.get(address).copied())
 }
 
+fn away() -> Error {
+    Error::unavailable("the archive does not answer")
+}
+
+/// Fails unless the machine `host` reaches the archive. Returns what else is wrong there.
+async fn reach(archive: &ChosenArchive, host: usize) -> Result<Option<ArchiveFault>> {
+    let (fault, mark) = STORE.with_borrow(|store| (store.fault, store.volume.to_string()));
+    match fault {
+        Some(ArchiveFault::Refuses) => Err(away()),
+        Some(ArchiveFault::OnlyOn(other)) if other != host => Err(away()),
+        Some(ArchiveFault::Hangs) => pending().await,
+        _ if archive.mark.as_ref().is_some_and(|it| *it != mark) => {
+            Err(Error::not_found("it is another archive"))
+        }
+        _ => Ok(fault),
+    }
+}
+
+/// Carries out a step of a move on the machine `host`.
+pub(crate) async fn carry_out_move(task: MoveArchive, host: usize) -> Result<Vec<String>> {
+    let fault = reach(&task.archive, host).await?;
+    let [former, present] = [task.former, task.archive].map(|it| it.address + "/");
+    let models = STORE.with_borrow(|store| store.models.clone());
+    let places = match task.step {
+        MoveStep::List(after) => {
+            let places = models.keys().filter_map(|address| address.strip_prefix(&former));
+            places.filter(|&it| *it > *after).take(PLACES_AT_ONCE).map(str::to_owned).collect()
+        }
+        MoveStep::Copy(_) if fault == Some(ArchiveFault::TakesNothing) => return Err(away()),
+        MoveStep::Copy(place) => {
+            let Some(model) = model_at(&(former + &place)) else { return Ok(Vec::new()) };
+            STORE.with_borrow_mut(|store| store.models.insert(present + &place, model));
+            vec![place]
+        }
+        MoveStep::Open(place) => {
+            model_at(&(present + &place)).ok_or_else(away).map(|_| vec![place])?
+        }
+    };
+    if fault == Some(ArchiveFault::LosesReplies) { Err(away()) } else { Ok(places) }
+}
+
 /// Carries out the task on the machine `host`.
 pub(crate) async fn carry_out(task: Archive, host: usize) -> Result<Opened> {
-    let (fault, mark) = STORE.with_borrow(|store| (store.fault, store.volume.to_string()));
-    let away = || Error::unavailable("the archive does not answer");
-    match fault {
-        Some(ArchiveFault::Refuses) => return Err(away()),
-        Some(ArchiveFault::OnlyOn(other)) if other != host => return Err(away()),
-        Some(ArchiveFault::Hangs) => pending().await,
-        _ if task.archive.mark.as_ref().is_some_and(|it| *it != mark) => {
-            return Err(Error::not_found("it is another archive"));
-        }
-        _ => {}
-    }
+    let fault = reach(&task.archive, host).await?;
     if task.may_write && model_at(&task.address) != Some(task.fingerprint) {
         if fault == Some(ArchiveFault::TakesNothing) {
             return Err(Error::unavailable("the model cannot be written"));

@@ -185,3 +185,42 @@ fn a_broken_cache_is_rebuilt_while_the_only_witness_hangs_in_another_jobs_task()
         assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
     });
 }
+
+#[test]
+fn a_former_archive_stays_on_record_until_the_new_one_has_every_model_whatever_fails() {
+    use ArchiveFault::{Hangs, LosesReplies, OnlyOn, Refuses, TakesNothing};
+    let test = |fault: ArchiveFault, is_moved_twice: bool| async move {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        let mut models = Vec::new();
+        for seed in 1..=4 {
+            let job = archived_job(&cluster, JobPlan { seed, ..JobPlan::default() }, true).await;
+            let address = records(job).unwrap().progress.archive_address.unwrap();
+            models.push((address.replacen("/archive", "/last", 1), archive::model_at(&address)));
+        }
+        cluster.delete_unless_needed(1).await.unwrap();
+        cluster.delete_unless_needed(2).await.unwrap();
+        archive::set_fault(Some(fault));
+        if is_moved_twice {
+            cluster.set_archive_at("/next").await.unwrap();
+        }
+        cluster.set_archive_at("/last").await.unwrap();
+        // This job goes before it has moved its own model.
+        cluster.delete(3).await.unwrap();
+        sleep(seconds(20)).await;
+        let leader = cluster.leader().await;
+        cluster.crash(leader);
+        sleep(seconds(10)).await;
+        cluster.boot(leader);
+        let former = async || cluster.client.users().await.unwrap().1.former_archives;
+        assert_eq!(former().await[0].address, "/archive");
+        archive::set_fault(None);
+        sleep(seconds(if fault == Hangs { 620 } else { 0 })).await;
+        eventually("the move ends", async || former().await.is_empty()).await;
+        assert!(models.iter().all(|(address, model)| archive::model_at(address) == *model));
+        cluster.settle().await;
+    };
+    for seed in 0..20 {
+        let fault = [Refuses, Hangs, LosesReplies, TakesNothing, OnlyOn(0)][seed as usize % 5];
+        simulate(seed, test(fault, seed % 2 == 1)).assert_clean();
+    }
+}

@@ -1,5 +1,7 @@
 //! The `--archive` option, and the hidden command with which a node writes a model there.
 
+pub mod moving;
+
 use std::{
     env,
     fs::{self, File},
@@ -42,9 +44,14 @@ impl ArchiveOption {
         if text == "none" {
             return Ok(Self(None));
         }
+        Self::parse_address(text).map(|archive| Self(Some(archive)))
+    }
+
+    /// Returns the address by which the nodes know an archive.
+    pub fn parse_address(text: &str) -> Result<String> {
         address::check_supported(text)?;
         let archive = crate::on_nodes::for_nodes(Path::new(text))?;
-        check_archive(&archive).map(|()| Self(Some(archive)))
+        check_archive(&archive).map(|()| archive)
     }
 
     /// Whether the policy has this address already.
