@@ -423,6 +423,9 @@ pub struct Progress {
     /// schedule.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_header: Option<crate::ModelHeader>,
+    /// What it trains on in place of example blocks that have been lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stand_ins: Option<StandIns>,
     /// Where its finished model has been archived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_address: Option<String>,
@@ -435,6 +438,23 @@ pub struct Progress {
     /// How far a scoring job has got. No other job has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring: Option<crate::ScoringProgress>,
+}
+
+/// Example blocks as a node had them in memory, saved because their stored bytes were nowhere any more.
+///
+/// They have been rounded and indexed for one schedule. So they give their own job the same bits, and are of no
+/// use to any other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandIns {
+    /// The release that saved them. Another may lay its memory out otherwise, and so does not load them.
+    pub release: String,
+    /// Each one, by the number of its example block.
+    pub blocks: std::collections::BTreeMap<u32, Object>,
+}
+
+impl StandIns {
+    /// They are listed in a record that every commit writes, so a job has at most this many.
+    pub const MOST: usize = 2048;
 }
 
 /// Which objects of an archived job the nodes no longer have. The records that listed them are gone too.

@@ -31,7 +31,7 @@ request_enum! {
         VerifyCopies -> (),
         RemakeShard -> (),
         ListCopies -> Vec<StoredCopy>,
-        SaveFromMemory -> bool,
+        SaveFromMemory -> Option<Object>,
         Archive -> Opened,
         WriteNotes -> (),
         MoveArchive -> Vec<String>,
@@ -205,6 +205,8 @@ pub struct Hold {
     /// Whether no files could give the example blocks again. The node then keeps their stored bytes on its
     /// disk too, for [`SaveFromMemory`].
     pub is_irreplaceable: bool,
+    /// The numbers of the example blocks whose objects are [stand-ins](crate::record::StandIns).
+    pub stand_ins: Vec<u32>,
 }
 
 /// Take part in a plan until this task is released, or until a later one carries on its epoch. The
@@ -294,14 +296,30 @@ pub struct MakeCopy {
     pub durability: Durability,
 }
 
-/// Save an example block that has no copy left, from the bytes that the node has kept since it loaded
-/// the block. The reply is false if the node no longer has them.
+/// Save an example block that has no copy left. The reply is what has been saved, unless the node no longer
+/// has the block in that form.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SaveFromMemory {
-    /// The hash of the example block.
-    pub example_block: Object,
+    /// What to save.
+    pub form: BlockForm,
     /// Where to save it.
     pub to: Destination,
+}
+
+/// A form in which a node may have an example block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BlockForm {
+    /// The stored bytes, which it has kept since it loaded the block.
+    Original(Object),
+    /// What it trains on, which can become a [stand-in](crate::record::StandIns).
+    Indexed {
+        /// The hash of the job's schedule.
+        schedule: Digest,
+        /// The example block's number.
+        number: u32,
+        /// The hashes of the objects from which it may have been loaded.
+        loaded_from: Vec<Digest>,
+    },
 }
 
 /// Read some of the node's own copies in full, and check them against their hashes. Each that fails

@@ -249,6 +249,7 @@ mod tests {
                 working_bytes: 0,
                 is_guest: false,
                 is_irreplaceable: false,
+                stand_ins: Vec::new(),
             };
             let open = Rotate {
                 hold: token(1),

@@ -2,7 +2,8 @@
 their example blocks.
 
 Right: the blocks are saved again from the third (SV17), and the job goes on, also if the rows
-nearly fill that node's memory and do not fit on its disk."""
+nearly fill that node's memory and do not fit on its disk. That node has only their indexed form,
+so the job must then record stand-ins, and train on from those after all nodes have restarted."""
 
 from bed import ask, bug, no_case, right, synth, until
 from leader_bed import Bed
@@ -33,15 +34,25 @@ def problem(memory, seconds):
                 path.unlink()
 
     def lost():
-        return sum(not cluster.holders(it) for it in blocks)
+        saved = (cluster.record("jobs/1/progress").get("stand_ins") or {}).get("blocks", {})
+        forms = (saved.get(str(at), {}).get("digest", it) for at, it in enumerate(blocks))
+        return sum(len(cluster.holders(it)) < 2 for it in forms)
 
     at_first = lost() or no_case("the third node's disk has every block")
     cluster.restart()
     until(lambda: not lost() or cluster.state(1) == "failed", seconds)
     state, error, left = cluster.state(1), cluster.error(1) or "", lost()
-    cluster.down()
     if left or state == "failed":
-        return f"{left} of {at_first} lost blocks have no copy, and the job is {state} {error}"
+        cluster.down()
+        return f"{left} of {at_first} lost blocks lack a copy, and the job is {state} {error}"
+    cluster.kill(*cluster.nodes)
+    cluster.restart()
+    epoch = until(lambda: cluster.job(1).get("committed_epoch"), 60) or no_case("no job")
+    goes_on = until(lambda: cluster.job(1).get("committed_epoch", 0) > epoch + 1, 90)
+    job = cluster.job(1)
+    cluster.down()
+    if not goes_on:
+        return f"the job does not go on after a restart of every node: {job.get('error')}"
 
 
 if found := problem("256MiB", 90):

@@ -81,7 +81,7 @@ impl Examples {
         self.buffer.len()
     }
 
-    /// The whole buffer, to send to another node of the same build. It is not meant to be stored.
+    /// The whole buffer, for a node of the same release. No other release can read it.
     pub fn as_bytes(&self) -> &[u8] {
         &self.buffer
     }

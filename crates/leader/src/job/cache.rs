@@ -134,6 +134,7 @@ impl Job {
         // This goes first, and a new leader then takes the other records to be stale.
         self.progress.dropped =
             Some(if drops_data { Dropped::ModelAndData } else { Dropped::Model });
+        self.progress.stand_ins = None;
         self.save_progress(cluster);
         let mut keys = vec![JobKey::Schedule];
         keys.extend(self.parent.take().map(|_| JobKey::Parent));

@@ -68,6 +68,7 @@ impl Job {
             schedule,
             footprint,
         );
+        self.stand_ins().for_each(|(number, object)| training.use_stand_in(number, *object));
         training.set_next_epoch(self.next_epoch());
         training.set_admitted_memory(self.progress.admitted_memory_bytes);
         Some(Box::new(Laps { training, inheriting: None }))

@@ -41,8 +41,10 @@ impl Job {
         let text_bytes = text_bytes + plan.map_or(0, |it| 8 * it.breaks.len() as u64);
         let parent = self.parent.iter().map(|it| it.objects().count());
         let header = usize::from(progress.model_header.is_some());
-        let objects =
-            self.uploads().chain(self.scoring_objects()).count() + parent.sum::<usize>() + header;
+        let objects = self.uploads().chain(self.scoring_objects()).count()
+            + self.stand_ins().count()
+            + parent.sum::<usize>()
+            + header;
         self.submission_metadata
             + Metadata::of_records(PROGRESS_BYTES + text_bytes, JOB_BYTES + text_bytes / 2)
             + Metadata::of_objects(objects as u64, self.submission.replicas)

@@ -36,6 +36,7 @@ impl Job {
     pub(super) fn inputs(&self) -> impl Iterator<Item = &Object> {
         (self.scheduled_objects().chain(self.uploads()))
             .chain(self.data.iter().flat_map(|data| data.objects()))
+            .chain(self.stand_ins().map(|(_, object)| object))
             .chain(self.parent.iter().flat_map(ParentRecord::objects))
             .chain(self.scoring_objects())
     }

@@ -101,13 +101,7 @@ impl Job {
             self.rescue = Rescue::default();
             return;
         }
-        if let (Some(data), Some(schedule)) = (&self.data, self.schedule) {
-            let (blocks, replicas) = (&data.example_blocks, self.submission.replicas);
-            rebuilds.promised.extend(self.rescue.review(cluster, schedule, blocks, replicas));
-        } else {
-            // Its tasks would keep their copies for ever.
-            self.rescue = Rescue::default();
-        }
+        rebuilds.promised.extend(self.review_rescue(cluster));
         if self.is_halted() || self.has_other_recipe() || self.needs_no_model_on_nodes() {
             return;
         }
@@ -147,7 +141,10 @@ impl Job {
     /// none until it has left the queue, and so has the disk to make them again.
     fn parts(&self) -> impl Iterator<Item = (Part, &Object)> {
         self.data.iter().filter(|_| self.progress.started).flat_map(|data| {
-            let example_blocks = data.example_blocks.iter().enumerate();
+            let example_blocks = (0..)
+                .zip(&data.example_blocks)
+                .map(|(number, original)| self.stand_in(number).unwrap_or(original))
+                .enumerate();
             let parent = self.parent.iter().flat_map(ParentRecord::objects);
             let kept = self.committed_epochs.epochs.iter();
             let kept = kept.filter(|it| self.committed_epochs.keeps(it.view.epoch));

@@ -2,12 +2,15 @@
 //!
 //! A node keeps the stored bytes of the blocks that it has loaded for as long as it has memory or
 //! disk to spare, and does not report when it drops them. So each node that has loaded a lost block is asked.
+//! If none has those bytes and no files could give them again, one saves the block in the form that it trains
+//! on. The job records that object as the block's [stand-in](StandIns).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rotamax_base::Digest;
-use rotamax_wire::{Durability, NodeName, Object, SaveFromMemory};
+use rotamax_base::{Digest, RELEASE};
+use rotamax_wire::{BlockForm, Durability, NodeName, Object, SaveFromMemory, record::StandIns};
 
+use super::Job;
 use crate::{
     cluster::Cluster, committed_epochs::DELAYS_BEFORE_AN_UNHURRIED_REBUILD, membership::Member,
     tasks::TaskHandle,
@@ -16,12 +19,28 @@ use crate::{
 /// One job saves at most this many blocks at once from one node.
 const MAX_SAVES_PER_NODE: usize = 16;
 
-/// The rescue of one job's example blocks.
+/// The rescue of one job's example blocks, by their numbers.
 #[derive(Default)]
 pub(super) struct Rescue {
-    saves: BTreeMap<Digest, (NodeName, TaskHandle<SaveFromMemory>)>,
-    /// For each block that is being looked for, the nodes that have said that they lack its bytes.
-    lacking: BTreeMap<Digest, BTreeSet<NodeName>>,
+    saves: BTreeMap<u32, (Asked, TaskHandle<SaveFromMemory>)>,
+    /// For each block that is being looked for, the answers that a node lacks it.
+    lacking: BTreeMap<u32, BTreeSet<Asked>>,
+}
+
+/// A node, and the form of a block for which it is asked.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Asked {
+    node: NodeName,
+    is_indexed: bool,
+}
+
+/// An example block that has no copy.
+struct LostBlock {
+    number: u32,
+    original: Object,
+    /// An earlier stand-in, which has no copy either.
+    stand_in: Option<Object>,
+    may_get_stand_in: bool,
 }
 
 /// The nodes that are up, and have loaded the example block with this number for this schedule.
@@ -34,61 +53,133 @@ pub(super) fn holders(
     cluster.members.up().filter(has_it).map(Member::name)
 }
 
+impl Job {
+    /// Its stand-ins that this release can load, each with the number of its example block.
+    pub(super) fn stand_ins(&self) -> impl Iterator<Item = (u32, &Object)> {
+        let usable = self.progress.stand_ins.iter().filter(|it| it.release == RELEASE);
+        usable.flat_map(|it| &it.blocks).map(|(&number, object)| (number, object))
+    }
+
+    pub(super) fn stand_in(&self, number: u32) -> Option<&Object> {
+        self.progress.stand_ins.as_ref().filter(|it| it.release == RELEASE)?.blocks.get(&number)
+    }
+
+    /// Collects the saves that have ended, and starts others. Returns the objects that have no copy, and
+    /// whose blocks may yet be saved in this way.
+    pub(super) fn review_rescue(&mut self, cluster: &mut Cluster) -> Vec<Digest> {
+        let Some(schedule) = self.schedule.filter(|_| self.data.is_some()) else {
+            // Its tasks would keep their copies for ever.
+            self.rescue = Rescue::default();
+            return Vec::new();
+        };
+        let saved = self.rescue.collect(cluster);
+        self.record_stand_ins(cluster, saved);
+        let has_use_for_more = self.files().is_none()
+            && !self.is_halted()
+            && !self.needs_no_model_on_nodes()
+            && self.stand_ins().count() + self.rescue.saves.len() < StandIns::MOST;
+        let blocks = (0..).zip(self.data.iter().flat_map(|data| &data.example_blocks));
+        let lost = blocks.filter_map(|(number, &original)| {
+            let stand_in = self.stand_in(number).copied();
+            let wanted = stand_in.unwrap_or(original);
+            (!cluster.replicas.has(&wanted)).then(|| {
+                let may_get_stand_in = has_use_for_more && cluster.is_missing(&wanted);
+                LostBlock { number, original, stand_in, may_get_stand_in }
+            })
+        });
+        let lost = Vec::from_iter(lost);
+        self.rescue.start(cluster, schedule, &lost, self.submission.replicas)
+    }
+
+    fn record_stand_ins(&mut self, cluster: &mut Cluster, saved: Vec<(u32, Object)>) {
+        if saved.is_empty() {
+            return;
+        }
+        let mut blocks = BTreeMap::from_iter(self.stand_ins().map(|(number, it)| (number, *it)));
+        for (number, object) in saved {
+            blocks.insert(number, object);
+            self.work
+                .laps_mut()
+                .into_iter()
+                .for_each(|it| it.training.use_stand_in(number, object));
+        }
+        self.progress.stand_ins = Some(StandIns { release: RELEASE.to_owned(), blocks });
+        self.save_progress(cluster);
+    }
+}
+
 impl Rescue {
-    /// Collects the saves that have ended, and starts others. `blocks` are all the job's example
-    /// blocks. Returns those that have no copy and may yet be saved in this way.
-    pub fn review(
+    /// Starts the saves that are due. See [`Job::review_rescue`] for what it returns.
+    fn start(
         &mut self,
         cluster: &mut Cluster,
         schedule: Object,
-        blocks: &[Object],
+        lost: &[LostBlock],
         replicas: u8,
     ) -> Vec<Digest> {
-        self.collect(cluster);
-        self.lacking.retain(|digest, _| cluster.replicas.of(digest).is_empty());
+        self.lacking.retain(|number, _| lost.binary_search_by_key(number, |it| it.number).is_ok());
         let mut hopeful = Vec::new();
-        for (number, block) in (0..).zip(blocks) {
-            if cluster.replicas.has(block) {
-                continue;
-            }
-            let lacking = self.lacking.get(&block.digest);
-            let unasked = holders(cluster, schedule, number)
-                .filter(|node| lacking.is_none_or(|lacking| !lacking.contains(*node)));
-            let mut nodes = Vec::from_iter(unasked.cloned());
-            let is_being_saved = self.saves.contains_key(&block.digest);
-            hopeful.extend((is_being_saved || !nodes.is_empty()).then_some(block.digest));
+        for block in lost {
+            let (number, wanted) = (block.number, block.stand_in.unwrap_or(block.original));
+            let mut unasked = self.unasked(cluster, schedule, block);
+            let is_being_saved = self.saves.contains_key(&number);
+            hopeful.extend((is_being_saved || !unasked.is_empty()).then_some(wanted.digest));
             // Nodes that are down will probably return, and the job trains on meanwhile.
-            let is_due = cluster.is_missing(block)
-                || cluster.replicas.is_lost_for(block, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
+            let is_due = cluster.is_missing(&wanted)
+                || cluster.replicas.is_lost_for(&wanted, DELAYS_BEFORE_AN_UNHURRIED_REBUILD);
             if is_being_saved || !is_due {
                 continue;
             }
-            nodes.retain(|node| {
-                self.saves.values().filter(|(on, _)| on == node).count() < MAX_SAVES_PER_NODE
+            unasked.retain(|it| {
+                self.saves.values().filter(|(on, _)| on.node == it.node).count()
+                    < MAX_SAVES_PER_NODE
             });
             // The nodes take turns, so that a save which has failed is tried elsewhere.
-            if let Some(place) = cluster.next_hashed_turn().checked_rem(nodes.len()) {
-                let node = nodes.swap_remove(place);
-                let to = cluster.destination(&node, block.bytes, replicas, Durability::Fsynced);
-                let task = SaveFromMemory { example_block: *block, to };
-                let handle = cluster.start(&node, task, 0);
-                self.saves.insert(block.digest, (node, handle));
+            if let Some(place) = cluster.next_hashed_turn().checked_rem(unasked.len()) {
+                let asked = unasked.swap_remove(place);
+                let form = match asked.is_indexed {
+                    false => BlockForm::Original(block.original),
+                    true => {
+                        let loaded_from = vec![wanted.digest, block.original.digest];
+                        BlockForm::Indexed { schedule: schedule.digest, number, loaded_from }
+                    }
+                };
+                let to =
+                    cluster.destination(&asked.node, wanted.bytes, replicas, Durability::Fsynced);
+                let handle = cluster.start(&asked.node, SaveFromMemory { form, to }, 0);
+                self.saves.insert(number, (asked, handle));
             }
         }
         hopeful
     }
 
-    fn collect(&mut self, cluster: &mut Cluster) {
-        self.saves.retain(|digest, (node, handle)| {
+    /// What is left to ask for a block. The indexed form comes only once no node has the original.
+    fn unasked(&self, cluster: &Cluster, schedule: Object, block: &LostBlock) -> Vec<Asked> {
+        let lacking = self.lacking.get(&block.number);
+        let in_form = |is_indexed| {
+            let all = holders(cluster, schedule, block.number);
+            let all = all.map(|node| Asked { node: node.clone(), is_indexed });
+            Vec::from_iter(all.filter(|it| lacking.is_none_or(|lacking| !lacking.contains(it))))
+        };
+        let originals = if block.stand_in.is_none() { in_form(false) } else { Vec::new() };
+        if originals.is_empty() && block.may_get_stand_in { in_form(true) } else { originals }
+    }
+
+    /// Takes in the saves that have ended, and returns the new stand-ins.
+    fn collect(&mut self, cluster: &mut Cluster) -> Vec<(u32, Object)> {
+        let mut stand_ins = Vec::new();
+        self.saves.retain(|&number, (asked, handle)| {
             match cluster.tasks.poll(handle) {
                 Ok(None) => return true,
-                Ok(Some(true)) => tracing::warn!("{node} has saved {digest:?} from its memory"),
-                Ok(Some(false)) => {
-                    _ = self.lacking.entry(*digest).or_default().insert(node.clone())
+                Ok(Some(Some(saved))) => {
+                    tracing::warn!("{} has saved {:?} from its memory", asked.node, saved.digest);
+                    stand_ins.extend(asked.is_indexed.then_some((number, saved)));
                 }
+                Ok(Some(None)) => _ = self.lacking.entry(number).or_default().insert(asked.clone()),
                 Err(fault) => _ = cluster.members.blame(&fault.node, &fault.failure),
             }
             false
         });
+        stand_ins
     }
 }

@@ -174,6 +174,7 @@ impl Training {
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
             is_irreplaceable: !self.has_files,
+            stand_ins: &self.stand_ins,
         };
         let capacity = offer.share.saturating_sub(self.placement.nodes().len());
         self.placement.fill_vacancies(cluster, slice_data, &offer.free, capacity);

@@ -65,6 +65,8 @@ pub(super) struct Training {
     job: JobId,
     config: Config,
     data: DataRecord,
+    /// The numbers of the example blocks whose objects in `data` have been replaced by stand-ins.
+    stand_ins: Vec<u32>,
     /// Whether the data can be read again from files.
     has_files: bool,
     schedule: Object,
@@ -119,6 +121,7 @@ impl Training {
             job,
             config: submission.config.with_epochs_for(data.shape),
             data,
+            stand_ins: Vec::new(),
             has_files,
             schedule,
             costs: LapCosts::estimated(footprint.layout()),
@@ -359,6 +362,13 @@ impl Training {
         self.last_fault = Some(why);
     }
 
+    /// Has the nodes load this [stand-in](rotamax_wire::record::StandIns) in place of an example block.
+    pub fn use_stand_in(&mut self, number: u32, stand_in: Object) {
+        self.data.example_blocks[number as usize] = stand_in;
+        self.stand_ins.retain(|&it| it != number);
+        self.stand_ins.push(number);
+    }
+
     /// Stops counting on caches for an example block that `loader` could get from nowhere. A node keeps
     /// a slice that it no longer holds only until it needs the memory, and does not report that. The
     /// other nodes may only have been out of reach, so they still count while a stored copy may return.
@@ -511,6 +521,7 @@ impl Training {
             schedule: self.schedule,
             example_blocks: &self.data.example_blocks,
             is_irreplaceable: !self.has_files,
+            stand_ins: &self.stand_ins,
         };
         self.placement.start_loads(cluster, slice_data);
         // A replay shares the replicas' buffers with the next epoch, so that epoch first comes to a

@@ -123,6 +123,7 @@ impl JobRecords {
         let epochs = if self.job.plan.keep_epochs { 1..=last } else { last..=last };
         let mut kept = self.inputs();
         kept.extend(self.schedule);
+        kept.extend(self.progress.stand_ins.iter().flat_map(|it| it.blocks.values()));
         kept.extend(self.schedule.and(self.progress.model_header).map(|header| header.object));
         kept.extend(epochs.flat_map(|epoch| self.blocks(epoch)).map(|block| block.object));
         kept.extend(self.normalizers.values().flatten().map(|shard| shard.object));

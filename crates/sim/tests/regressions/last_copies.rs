@@ -66,8 +66,8 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
 
 /// The data is stored while only two nodes are up, so all of it goes with their disks. The other three
 /// have room for the stored bytes of a block or two each, which is not enough for all the blocks.
-/// Unless they `have_disk`, their disks have no room either. Returns whether any block stays lost.
-async fn loses_a_block_beside_full_nodes(have_disk: bool) -> bool {
+/// Unless they `have_disk`, their disks have no room either.
+async fn lose_blocks_beside_full_nodes(have_disk: bool) -> (Cluster, JobId) {
     // Dense rows have no index, so they fill the memory that is set aside for them.
     let plan = JobPlan { values: Values::Dense, rows: 400, ..long_job() };
     let cluster = start_led_by(0, nodes_for_slices(5, &plan, 1)).await;
@@ -82,6 +82,12 @@ async fn loses_a_block_beside_full_nodes(have_disk: bool) -> bool {
     let is_everywhere = async || records(job).unwrap().slices.iter().map(Vec::len).eq([5]);
     as_soon_as("every node has all the data", is_everywhere).await;
     lose_the_disks_of_a_block(&cluster, job).await;
+    (cluster, job)
+}
+
+/// Returns whether any block stays lost.
+async fn loses_a_block_beside_full_nodes(have_disk: bool) -> bool {
+    let (cluster, job) = lose_blocks_beside_full_nodes(have_disk).await;
     assert_finishes(&cluster, job).await;
     let blocks = records(job).unwrap().data.unwrap().example_blocks;
     blocks.iter().any(|it| holders(it.digest).is_empty())
@@ -92,6 +98,28 @@ fn a_job_trains_on_from_nodes_that_had_no_room_for_the_stored_bytes() {
     on_many_seeds(|| async {
         let is_lost = loses_a_block_beside_full_nodes(false).await;
         assert!(is_lost, "the nodes had the room");
+    });
+}
+
+#[test]
+fn blocks_whose_stored_bytes_are_nowhere_get_stand_ins_that_outlast_a_power_cut() {
+    on_many_seeds(|| async {
+        let (cluster, job) = lose_blocks_beside_full_nodes(false).await;
+        let is_saved = async || {
+            let records = records(job).unwrap();
+            let stand_ins = records.progress.stand_ins.map(|it| it.blocks).unwrap_or_default();
+            let mut blocks = (0..).zip(records.data.unwrap().example_blocks);
+            blocks.all(|(at, it)| holders(stand_ins.get(&at).unwrap_or(&it).digest).len() >= 2)
+        };
+        eventually("every block is on two disks in some form", is_saved).await;
+        assert!(records(job).unwrap().progress.stand_ins.is_some(), "the nodes had the room");
+        cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        assert_finishes(&cluster, job).await;
+        // The checker requires the reference's bits of a class block that is computed again.
+        let class_block = records(job).unwrap().blocks(150).next().unwrap().object.digest;
+        damage_every_copy(class_block);
+        eventually("the model is rebuilt", async || holders(class_block).len() >= 2).await;
     });
 }
 

@@ -2,12 +2,15 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Deref,
     sync::{Arc, Mutex},
 };
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rotamax_algorithm::{ExampleBlock, Examples, LapRunner, Schedule};
-use rotamax_wire::{BlockRun, Failure, FencingToken, Hold, JobId, Located, Pull, SaveFromMemory};
+use rotamax_wire::{
+    BlockForm, BlockRun, Failure, FencingToken, Hold, JobId, Located, Object, Pull, SaveFromMemory,
+};
 
 use super::{Held, SliceExecutor, buffer::BlockBuffer};
 use crate::memory::{CachedBlock, CachedBlockKey, MemoryPermit};
@@ -77,6 +80,17 @@ impl HeldSlice {
         let result = work(&mut runner);
         self.idle_runners.lock().unwrap().push(runner);
         result
+    }
+}
+
+/// The bytes of an example block in memory, which a node that has no memory to spare can save without a copy.
+struct IndexedBytes(Arc<CachedBlock>);
+
+impl Deref for IndexedBytes {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.0.examples.as_bytes()
     }
 }
 
@@ -160,6 +174,7 @@ impl SliceExecutor {
         let place = hold.slice.place_of(index).expect("it is one of the hold's");
         let (examples, stored) = match self.peers.fetch(&hold.example_blocks[place as usize]).await
         {
+            Ok(stored) if hold.stand_ins.contains(&index) => (Examples::from_buffer(stored)?, None),
             Ok(stored) => {
                 let schedule = schedule.clone();
                 let index = move || {
@@ -193,20 +208,28 @@ impl SliceExecutor {
     pub async fn save_from_memory(
         &self,
         token: FencingToken,
-        SaveFromMemory { example_block, to }: SaveFromMemory,
-    ) -> Result<bool, Failure> {
+        SaveFromMemory { form, to }: SaveFromMemory,
+    ) -> Result<Option<Object>, Failure> {
+        let example_block = match form {
+            BlockForm::Original(example_block) => example_block,
+            BlockForm::Indexed { schedule, number, loaded_from } => {
+                let key = |example_block| CachedBlockKey { schedule, number, example_block };
+                let cached =
+                    loaded_from.into_iter().find_map(|it| self.memory.cached_block(key(it)));
+                let Some(cached) = cached else { return Ok(None) };
+                return self.peers.save(Arc::new(IndexedBytes(cached)), &to, token).await.map(Some);
+            }
+        };
         if let Some(original) = self.memory.original(example_block.digest) {
-            return Ok(self.peers.save(original, &to, token).await? == example_block);
+            return self.peers.save(original, &to, token).await.map(Some);
         }
         if !self.store.has_originals() {
-            return Ok(false);
+            return Ok(None);
         }
         let (store, _permit) = (self.store.clone(), self.memory.permit(example_block.bytes).await?);
         match self.runtime.blocking(move || store.read_original(example_block.digest)).await {
-            Some(original) => {
-                Ok(self.peers.save(Arc::new(original), &to, token).await? == example_block)
-            }
-            None => Ok(false),
+            Some(original) => self.peers.save(Arc::new(original), &to, token).await.map(Some),
+            None => Ok(None),
         }
     }
 

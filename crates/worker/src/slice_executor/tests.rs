@@ -61,6 +61,7 @@ impl Replica {
             working_bytes: 1 << 20,
             is_guest: false,
             is_irreplaceable: false,
+            stand_ins: Vec::new(),
         };
         Self { node, executor, hold }
     }

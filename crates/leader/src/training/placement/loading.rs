@@ -34,6 +34,12 @@ impl SlicePlacement {
                 slice,
                 is_guest,
                 is_irreplaceable: slice_data.is_irreplaceable,
+                stand_ins: slice_data
+                    .stand_ins
+                    .iter()
+                    .copied()
+                    .filter(|&it| slice.contains(it))
+                    .collect(),
             };
             changing.extend((!is_guest).then_some((node, slice)));
             replica.load =

@@ -32,6 +32,8 @@ pub(super) struct SliceData<'a> {
     pub example_blocks: &'a [Object],
     /// See [`Hold::is_irreplaceable`].
     pub is_irreplaceable: bool,
+    /// See [`Hold::stand_ins`].
+    pub stand_ins: &'a [u32],
 }
 
 /// How far a replica has got with loading its slices.

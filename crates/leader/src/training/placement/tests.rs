@@ -50,7 +50,13 @@ impl Fixture {
 }
 
 fn slice_data<'a>(footprint: &'a Footprint, example_blocks: &'a [Object]) -> SliceData<'a> {
-    SliceData { footprint, schedule: object(), example_blocks, is_irreplaceable: false }
+    SliceData {
+        footprint,
+        schedule: object(),
+        example_blocks,
+        is_irreplaceable: false,
+        stand_ins: &[],
+    }
 }
 
 #[test]
