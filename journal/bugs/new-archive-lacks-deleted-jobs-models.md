@@ -13,6 +13,9 @@ that names keep their meanings. Each model is then copied by one machine and ope
 - Ending the move after some failures would take an unmounted volume for a lost one. So `policy` shows the error, and only
   `--forget-archive` gives up. The one exception rests on a fact: a new archive with the former one's mark has been moved by hand.
 
+At first names were looked up only in the new archive. During a move, one user's deleted name then gave another user's model. So a name is
+now looked up in the former archives too, and fails while one of them cannot be read.
+
 **Test.** The case of this name in `tests/bugs`, and `a_former_archive_stays_on_record_until_the_new_one_has_every_model_whatever_fails` in
 `crates/sim/tests/regressions/archives.rs`.
 

@@ -13,5 +13,8 @@ folder's own files are now uploaded too, and are written back as they were (`mod
 
 **Cost.** The client copies and hashes such a parent's catalogue twice more. The nodes keep a packed folder's catalogue twice, and its
 labels and words too. A parent that an earlier release uploaded with a stand-in still cannot be written, since the nodes never had its files.
+They have its weights, but neither its schedule nor the options and the penalty of its manifest, and an old catalogue only in a form that no
+longer gives its fingerprint. Writing a folder with made-up values was rejected without a trial: only 0.7.0 can audit that child, and the
+archive would vouch for a model that nobody had trained. The user's own copy in `@parents` is found, and moves with the archive.
 
 **Found by:** a tester.

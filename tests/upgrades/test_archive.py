@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from known_issues.clusters import attempt, run
+from known_issues.clusters import attempt, eventually, run
 
 from .release import (
     RELEASE,
@@ -52,6 +52,20 @@ def test_the_archived_models_answer_by_name_once_their_jobs_are_gone(cluster: Ol
     for name in recorded("archived-exports.json"):
         cluster.run("delete", name)
     for name in [*recorded("archived-exports.json"), "gone"]:
+        found = predictions(name, rows_of(name, "test"), "--cluster", cluster.folder)
+        check_predictions(found, (RELEASE / f"answers/archived-{name}.predicted").read_text())
+
+
+def test_a_new_archive_gets_the_old_ones_models_and_names(
+    cluster: OldCluster, archive: Path
+) -> None:
+    names = [*recorded("archived-exports.json"), "gone"]
+    for name in names[:-1]:
+        cluster.run("delete", name)
+    cluster.run("policy", "--archive", Path("new-archive").resolve())
+    eventually("the move ends", lambda: not cluster.run("policy")["former_archives"])
+    shutil.rmtree(archive)
+    for name in names:
         found = predictions(name, rows_of(name, "test"), "--cluster", cluster.folder)
         check_predictions(found, (RELEASE / f"answers/archived-{name}.predicted").read_text())
 

@@ -100,8 +100,34 @@ impl Archive {
         }
     }
 
-    /// Lists all that a cluster's archive has of a name.
-    pub(crate) fn list(chosen: &ChosenArchive, name: &str) -> Result<Listing> {
+    /// Lists all that a cluster's archive will have of a name, once the `former` ones have been copied to it.
+    pub(crate) fn list_with_former(
+        chosen: &ChosenArchive,
+        former: &[ChosenArchive],
+        name: &str,
+        cluster: u64,
+    ) -> Result<Listing> {
+        let mut all = Self::list(chosen, name)?;
+        for former in former {
+            let mut more = match Self::list(former, name) {
+                Err(_) if former.has_mark_of(chosen) => continue,
+                listed => listed.map_err(|error| {
+                    error.at("the former archive that `rotamax policy` lists is not yet copied")
+                })?,
+            };
+            more.models.retain(|(model, _)| all.models.iter().all(|it| it.0 != *model));
+            all.models.extend(more.models);
+            all.notes.extend(more.notes);
+            if takes_list(&all.clusters, &more.clusters, cluster) {
+                all.clusters = more.clusters;
+            }
+        }
+        all.models.sort();
+        Ok(all)
+    }
+
+    /// Lists all that one archive has of a name.
+    fn list(chosen: &ChosenArchive, name: &str) -> Result<Listing> {
         let archive = Self::new(&chosen.address);
         let entries = archive.entries(Some(name)).map_err(unreadable)?;
         let clusters = archive.clusters().map_err(unreadable)?;
@@ -171,7 +197,7 @@ impl Archive {
         cluster: u64,
     ) -> Result<()> {
         let (own, theirs) = (self.clusters()?, former.clusters()?);
-        if own.iter().all(|&it| it == cluster) && theirs.iter().any(|&it| it != cluster) {
+        if takes_list(&own, &theirs, cluster) {
             let lines = String::from_iter(theirs.iter().map(|it| format!("{it:016x}\n")));
             Location::new(self.0.join(CLUSTERS))?.write(lines.as_bytes())?;
             self.share_list();
@@ -246,6 +272,11 @@ impl Archive {
         }
         Err(Error::unavailable("other clusters keep changing this list").at(path.display()))
     }
+}
+
+/// Whether an archive with its `own` list of clusters takes that of the one which `cluster` has left for it.
+fn takes_list(own: &[u64], former: &[u64], cluster: u64) -> bool {
+    own.iter().all(|&it| it == cluster) && former.iter().any(|&it| it != cluster)
 }
 
 /// Makes the empty file of a note, unless it is there.

@@ -120,9 +120,12 @@ impl Blocking {
     fn history(&self, name: &str, view: &NameView) -> Result<NameHistory> {
         let listing = match view.archive.as_ref().filter(|_| needs_archive(view, self.user())) {
             None => Listing::default(),
-            Some(archive) => Archive::list(archive, name).map_err(|error| {
-                error.at(format_args!("the archive may have what `{name}` means"))
-            })?,
+            Some(archive) => {
+                Archive::list_with_former(archive, &view.former_archives, name, view.cluster)
+                    .map_err(|error| {
+                        error.at(format_args!("the archive may have what `{name}` means"))
+                    })?
+            }
         };
         Ok(NameHistory::new(name, view, &listing))
     }
@@ -136,7 +139,7 @@ impl Blocking {
                 .locate(ModelName { job: it.job, epoch: Some(it.committed_epoch) })
                 .map(Some);
         }
-        let path = self.archive()?.map_or(Ok(None), |it| it.find(fingerprint, None))?;
+        let path = self.search_archives(|it| it.find(fingerprint, None))?;
         Ok(path.map(|path| FoundModel::Folder { path, job: None }))
     }
 
@@ -186,19 +189,28 @@ impl Blocking {
         Ok(self.run(self.users())?.1.archive.as_deref().map(Archive::new))
     }
 
+    /// Searches the archive, and then those of the former ones that can be read.
+    fn search_archives(
+        &self,
+        find: impl Fn(&Archive) -> Result<Option<PathBuf>>,
+    ) -> Result<Option<PathBuf>> {
+        let policy = self.run(self.users())?.1;
+        let Some(archive) = &policy.archive else { return Ok(None) };
+        let mut former = policy.former_archives.iter().map(|it| Archive::new(&it.address));
+        Ok(find(&Archive::new(archive))?.or_else(|| former.find_map(|it| find(&it).ok()?)))
+    }
+
     /// Finds the parent of a warm start. `holder` has the submission's key, if any job has.
     pub fn find_parent(&self, text: &str, holder: Option<&KeyedJob>) -> Result<FoundModel> {
         if let Some(model) = self.recorded_input(text, Use::Model, holder)? {
             return Ok(FoundModel::Job(model));
         }
         if let Some(holder) = holder.filter(|it| it.submission.parent.is_none())
-            && let Some((uploaded, archive)) = holder.submission.config.parent.zip(self.archive()?)
-            && let Some(path) = match text.parse::<ModelName>() {
-                Ok(numbered) => archive.find_of_job(uploaded, numbered.job)?,
-                Err(_) => {
-                    archive.find(uploaded, Some(split_epoch(text).map_or(text, |it| it.0)))?
-                }
-            }
+            && let Some(uploaded) = holder.submission.config.parent
+            && let Some(path) = self.search_archives(|archive| match text.parse::<ModelName>() {
+                Ok(numbered) => archive.find_of_job(uploaded, numbered.job),
+                Err(_) => archive.find(uploaded, Some(split_epoch(text).map_or(text, |it| it.0))),
+            })?
         {
             return Ok(FoundModel::Folder { path, job: None });
         }

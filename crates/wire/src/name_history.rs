@@ -152,6 +152,8 @@ pub struct NameView {
     pub notes_fail: bool,
     /// Its archive, if it has one.
     pub archive: Option<ChosenArchive>,
+    /// The archives whose models that one may still lack.
+    pub former_archives: Vec<ChosenArchive>,
     /// The jobs that have the name, oldest first.
     pub jobs: Vec<NamedJob>,
     /// Those that have expired, as far back as the audit events go.

@@ -32,6 +32,13 @@ impl RequestHandler<'_> {
             record,
             notes_fail: self.notes_fail,
             archive: self.accounts.policy().chosen_archive(),
+            former_archives: self
+                .accounts
+                .policy()
+                .former_archives
+                .iter()
+                .map(|it| it.chosen())
+                .collect(),
             jobs: jobs.collect(),
             expiries: self.expiries_of(name),
         }

@@ -49,10 +49,7 @@ fn in_former<T>(former: &ChosenArchive, work: impl FnOnce(&Path) -> Result<T>) -
 
 fn list(task: &MoveArchive, top: &Path, after: &str) -> Result<Vec<String>> {
     let MoveArchive { former, archive, cluster, .. } = task;
-    // An archive that was moved by hand has taken its mark with it.
-    let is_same =
-        former.mark.as_ref().is_some_and(|it| !it.is_empty()) && former.mark == archive.mark;
-    if is_same && !is_mounted(former)? {
+    if former.has_mark_of(archive) && !is_mounted(former)? {
         return Ok(Vec::new());
     }
     in_former(former, |former| {
