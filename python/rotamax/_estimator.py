@@ -27,6 +27,7 @@ _READING_KEYS = (
     *_table.FEATURE_KEYS,
     "ngrams",
     "char_ngrams",
+    "terms",
     "min_count",
     "max_features",
     "max_bad_rows",
@@ -69,6 +70,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         given, both are chosen from the data.
     char_ngrams : str or tuple, default=None
         The lengths of the runs of characters that are features of a text too, such as "2-4".
+    terms : {"fine", "plain"}, default=None
+        "fine", the default, also makes words of punctuation, cuts words at digits and counts a term
+        once in a row. "plain" gives scikit-learn's tf-idf.
     min_count : int, default=None
         Features in fewer rows than this are dropped. By default it is 2 for text and categories.
     max_features : int, default=None
@@ -123,6 +127,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         vector_column: str | Sequence[str] | None = None,
         ngrams: int | None = None,
         char_ngrams: str | tuple[int, int] | None = None,
+        terms: str | None = None,
         min_count: int | None = None,
         max_features: int | None = None,
         max_bad_rows: int | None = None,
@@ -151,6 +156,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.vector_column = vector_column
         self.ngrams = ngrams
         self.char_ngrams = char_ngrams
+        self.terms = terms
         self.min_count = min_count
         self.max_features = max_features
         self.max_bad_rows = max_bad_rows

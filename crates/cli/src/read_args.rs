@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use rotamax_base::{Error, Result};
 use rotamax_model::label_maps_at;
-use rotamax_sources::{CharNgrams, Format, LabelMap, ReadOptions, TextFeatures, read_label_map};
+use rotamax_sources::{
+    CharNgrams, Format, LabelMap, ReadOptions, TermRule, TextFeatures, read_label_map,
+};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
@@ -45,6 +47,10 @@ pub struct ReadArgs {
     /// The features of one text column, such as title=words:2,chars:2-4. Repeat it for more
     #[arg(long, value_name = "NAME=FEATURES", value_parser = column_features)]
     text_features: Vec<(String, TextFeatures)>,
+    /// `fine` also makes words of punctuation, cuts words at digits and counts a term once in a row.
+    /// `plain` gives scikit-learn's tf-idf [default: fine]
+    #[arg(long, value_name = "RULE")]
+    terms: Option<TermRule>,
     /// Drop the features that occur in fewer rows than this [default: 2 for text and categories,
     /// otherwise 1]
     #[arg(long, value_name = "ROWS")]
@@ -100,6 +106,7 @@ impl ReadArgs {
                 .into_iter()
                 .chain(self.text_features.clone())
                 .collect(),
+            terms: self.terms.or(file.terms),
             min_count: self.min_count.or(file.min_count),
             max_bad_rows: self.max_bad_rows.or(file.max_bad_rows),
             max_features: self.max_features.or(file.max_features),

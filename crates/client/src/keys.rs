@@ -221,7 +221,8 @@ fn other_reading(now: &ReadOptions, then: &ReadOptions, recipe: u32) -> Option<S
     if recipe < 8 {
         now.label_map = now.own_label_map.take().unwrap_or(now.label_map);
     }
-    other_key(&now, then, &[])
+    // Before recipe 11 there was no choice of terms, and the same command now gets other ones.
+    other_key(&now, then, if recipe < 11 { &["terms"] } else { &[] })
 }
 
 /// The first key, apart from those `ignored`, that has different values in the JSON of the two.

@@ -38,6 +38,7 @@ const INDICES_AT_ONCE: usize = 1 << 18;
 pub struct Numbering {
     pub(crate) stats: DataStats,
     pub(crate) groups: Option<FeatureGroups>,
+    pub(crate) term_rule: rotamax_sources::TermRule,
     /// Each [`Limit::absence`], with the index of its column, which is its name.
     pub(crate) absences: Vec<(u32, u64)>,
     /// For each shard, its ranks that are kept, in ascending order.
@@ -651,7 +652,13 @@ impl NumberedFeatures {
             // A number column's place among the features is not its place among the ranks.
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);
         }
-        let numbering = Numbering { stats, groups, absences, shards: chosen.shards };
+        let numbering = Numbering {
+            stats,
+            groups,
+            term_rule: header.options.term_rule(),
+            absences,
+            shards: chosen.shards,
+        };
         Ok(Numbered {
             header,
             page_bytes: chosen.page_bytes,

@@ -15,7 +15,8 @@ mod support;
 
 pub use options::{
     CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, LabelMap, MissingLabels,
-    ModelColumns, NumberedTable, ParentOptions, ReadOptions, TextFeatures, is_missing_mark,
+    ModelColumns, NumberedTable, ParentOptions, ReadOptions, TermRule, TextFeatures,
+    is_missing_mark,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,

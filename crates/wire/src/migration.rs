@@ -61,5 +61,12 @@ fn from_version_6(key: &[&str], record: &mut Value) {
 /// Converts a record of release 0.7.0. Version 8 has only added fields that may be absent.
 fn from_version_7(_key: &[&str], _record: &mut Value) {}
 
-/// Converts a record of release 0.8.0 or 0.9.0. Version 9 has only added fields that may be absent.
-fn from_version_8(_key: &[&str], _record: &mut Value) {}
+/// Converts a record of release 0.8.0 or 0.9.0.
+fn from_version_8(key: &[&str], record: &mut Value) {
+    // There was only one rule for the terms of a text, which is no longer the default.
+    if let ["jobs", ..] = key
+        && let Some(Value::Object(options)) = record.get_mut("options")
+    {
+        options.insert("terms".into(), "plain".into());
+    }
+}

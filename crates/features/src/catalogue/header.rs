@@ -11,7 +11,7 @@ use rotamax_algorithm::{
     Shape, VectorBasis,
 };
 use rotamax_base::{Digest, Error, Hasher};
-use rotamax_sources::{CellTypes, Names, ReadOptions};
+use rotamax_sources::{CellTypes, Names, ReadOptions, TermRule};
 use serde::{Deserialize, Serialize};
 
 use crate::featuriser::{FeatureGroups, Featuriser};
@@ -19,6 +19,8 @@ use crate::featuriser::{FeatureGroups, Featuriser};
 /// Ends what [`CatalogueHeader::prediction_digest`] covers, for a model of text that does not have
 /// [`ReadOptions::uncomposed_text`]. So the models of earlier releases keep their fingerprints.
 const COMPOSED_TEXT: &[u8] = b"composed text";
+/// Follows that, for a model whose text has [`TermRule::Fine`].
+const FINE_TERMS: &[u8] = b"fine terms";
 
 /// The memory that a feature takes in addition to its name, for the name's offset, its key and its
 /// run.
@@ -277,6 +279,10 @@ impl CatalogueHeader {
         }
         if self.is_text() && !self.options.uncomposed_text {
             bytes.extend_from_slice(COMPOSED_TEXT);
+        }
+        if self.is_text() && self.options.reads_text() && self.options.term_rule() == TermRule::Fine
+        {
+            bytes.extend_from_slice(FINE_TERMS);
         }
         Digest::of(&bytes)
     }

@@ -16,7 +16,7 @@ use super::{
     pages::{index_name, write_name},
 };
 use crate::featuriser::{FeatureGroup, FeatureGroups};
-use rotamax_sources::{CharNgrams, Format, Names, ReadOptions, standard_label};
+use rotamax_sources::{CharNgrams, Format, Names, ReadOptions, TermRule, standard_label};
 
 /// The part that versions 1 and 2 share. `V` is the version's vocabulary.
 #[derive(Deserialize)]
@@ -193,6 +193,7 @@ fn convert(
     let options = ReadOptions {
         untyped_cells: true,
         uncomposed_text: true,
+        terms: Some(TermRule::Plain),
         ..options.for_model(groups.is_some())
     };
     let contents = Contents { stats, labels, groups, runs, term_counts: TermCounts::default() };
@@ -250,7 +251,11 @@ fn options_of_version_3(mut keys: Map<String, Value>) -> Option<ReadOptions> {
     for dropped in ["exact_numbers", "decoded_cells", "decoded_fields", "trusted_lines"] {
         keys.remove(dropped);
     }
-    Some(ReadOptions { uncomposed_text: true, ..serde_json::from_value(keys.into()).ok()? })
+    Some(ReadOptions {
+        uncomposed_text: true,
+        terms: Some(TermRule::Plain),
+        ..serde_json::from_value(keys.into()).ok()?
+    })
 }
 
 /// Turns the options that release 0.6.0 wrote back into those of version 3, 4 or 5, which refuse unknown keys.

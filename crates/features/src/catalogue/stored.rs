@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use rotamax_algorithm::{Limit, RowSample, RowSetSketch, RowSketch, SeenSpread, VectorBasis};
 use rotamax_base::{FormatVersion, Result};
-use rotamax_sources::{CellTypes, Names, ReadOptions};
+use rotamax_sources::{CellTypes, Names, ReadOptions, TermRule};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -170,7 +170,11 @@ impl CatalogueHeader {
                 ..8 => (RowSetSketch::default(), rest),
                 _ => postcard::take_from_bytes(rest).ok()?,
             };
-            Some((stored.into_header(end, sketches, row_set)?, rest))
+            let mut header = stored.into_header(end, sketches, row_set)?;
+            if version < 9 {
+                header.options.terms = Some(TermRule::Plain);
+            }
+            Some((header, rest))
         }))
     }
 }

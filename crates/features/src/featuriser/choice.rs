@@ -20,10 +20,10 @@ pub(super) const RICHEST: TextFeatures =
 const TRIPLES: Option<CharNgrams> = Some(CharNgrams::new(3, 3));
 /// Every choice that can be made, from the fewest terms to the most.
 pub(super) const CHOICES: [TextFeatures; 5] = [
-    TextFeatures { char_ngrams: None, ..RICHEST },
     TextFeatures { ngrams: 0, char_ngrams: TRIPLES },
-    TextFeatures { char_ngrams: TRIPLES, ..RICHEST },
+    TextFeatures { char_ngrams: None, ..RICHEST },
     TextFeatures { ngrams: 0, ..RICHEST },
+    TextFeatures { char_ngrams: TRIPLES, ..RICHEST },
     RICHEST,
 ];
 

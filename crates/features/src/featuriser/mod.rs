@@ -41,7 +41,7 @@ pub(crate) use self::{
 };
 use rotamax_sources::{
     Cell, CellSink, CellTypes, CharNgrams, ColumnKind, FOUND_TERM_BYTES, FeatureColumn,
-    FeatureColumns, RawRow, ReadOptions, TermPlace, TextFeatures, TextSize, as_utf8, composed,
+    FeatureColumns, RawRow, ReadOptions, TermPlace, TermRule, TextFeatures, as_utf8, composed,
     is_composed, parse_vector,
 };
 
@@ -91,7 +91,7 @@ impl Kind {
     #[inline]
     fn most_terms(self, bytes: u64) -> u64 {
         match self {
-            Self::Words(longest) => bytes.div_ceil(2) * u64::from(longest),
+            Self::Words(longest) => bytes * u64::from(longest) + 2,
             Self::Characters(lengths) => (bytes + 1) * lengths.lengths().count() as u64,
             Self::Category | Self::Number => 1,
             Self::Vector => 0,
@@ -203,14 +203,17 @@ impl Featuriser {
         let ReadOptions { untyped_cells, uncomposed_text, .. } = *options;
         let seeds =
             groups.iter().filter(|it| it.kind != Kind::Vector).map(FeatureGroup::seed).collect();
-        let tokeniser =
-            Tokeniser::new(if uncomposed_text { WordRule::Old } else { WordRule::Present });
+        let tokeniser = Tokeniser::new(match options.term_rule() {
+            _ if uncomposed_text => WordRule::Old,
+            TermRule::Plain => WordRule::Plain,
+            TermRule::Fine => WordRule::Fine,
+        });
         Self {
             columns,
             inputs,
             groups,
             seeds,
-            merger: Some(RepeatMerger::default()),
+            merger: Some(RepeatMerger::new(options.term_rule())),
             measures_texts: options.text_names().iter().any(|it| options.features_of(it).is_none()),
             hashes_cells: options.hold_out.is_some(),
             tokeniser,
@@ -300,6 +303,7 @@ impl Featuriser {
         let out = &mut terms.text;
         match kind {
             Kind::Words(longest) => {
+                let has_ends = self.tokeniser.rule() == WordRule::Fine && on("ends");
                 let (starts, longest) = (self.tokeniser.words(text, out), longest as usize);
                 word_runs::add_places(starts, longest, group, places);
                 match self.merger {
@@ -313,8 +317,16 @@ impl Featuriser {
                     ),
                 }
                 *length = starts.len() as u32 - 1;
+                if has_ends && longest > 1 && starts.len() > 1 {
+                    for span in word_runs::write_ends(starts, out) {
+                        let (start, bytes) = (span.start as u32, span.len() as u32);
+                        let check = xxh3_64_with_seed(&out[span.clone()], !seed) as u16;
+                        keys.push(xxh3_64_with_seed(&out[span], seed));
+                        places.push(TermPlace { start, bytes, group, check, is_run: false });
+                    }
+                }
                 if self.measures_texts {
-                    terms.text_sizes.push((group, size_of_text(&out[starts[0]..], *length)));
+                    terms.text_sizes.push((group, self.tokeniser.size()));
                 }
             }
             Kind::Characters(lengths) => self.tokeniser.characters(text, lengths, out, emit),
@@ -370,17 +382,12 @@ impl Featuriser {
     }
 }
 
-/// The size of one text, given as its words with a space after each.
-fn size_of_text(spaced_words: &[u8], words: u32) -> TextSize {
-    let characters = match spaced_words.is_ascii() {
-        true => spaced_words.len(),
-        false => spaced_words.iter().filter(|byte| !(0x80..0xc0).contains(*byte)).count(),
-    };
-    TextSize {
-        texts: (words > 0).into(),
-        words: words.into(),
-        characters: characters as u64 - u64::from(words),
-    }
+/// Whether a part of the fine rule is on in this trial. `TERM_PARTS` lists some of marks, digits, once and ends.
+pub fn on(part: &str) -> bool {
+    static PARTS: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        std::env::var("TERM_PARTS").unwrap_or("marks digits once".into())
+    });
+    PARTS.contains(part)
 }
 
 impl CellSink for Featuriser {

@@ -1,9 +1,10 @@
 //! Turns the occurrences of a row's terms into its distinct terms, each with its count.
 
 use rotamax_base::Result;
-use rotamax_sources::{RawRow, TermPlace};
+use rotamax_sources::{RawRow, TermPlace, TermRule};
 
 use super::key_sorter::KeySorter;
+use super::on;
 
 /// The memory for one distinct term of a row: its key, its value and its place.
 pub(super) const ROW_TERM_BYTES: usize = 24;
@@ -13,11 +14,17 @@ const MANY_OCCURRENCES: usize = 4 << 10;
 /// Merges the repeats of a term. It keeps its memory from one row to the next.
 #[derive(Clone, Debug, Default)]
 pub struct RepeatMerger {
+    rule: TermRule,
     sorter: KeySorter,
     distinct: Vec<(u64, f32, TermPlace)>,
 }
 
 impl RepeatMerger {
+    /// A merger that counts a term as this rule does.
+    pub fn new(rule: TermRule) -> Self {
+        Self { rule, ..Self::default() }
+    }
+
     /// Leaves a row of text with each key once, in ascending order, and with its count or its number.
     pub fn merge(&mut self, row: &mut RawRow) -> Result<()> {
         let Some(terms) = &mut row.text else { return Ok(()) };
@@ -30,7 +37,8 @@ impl RepeatMerger {
         }
         self.distinct.extend(equal.map(|same| {
             let (key, first) = (same[0].0, same[0].1 as usize);
-            (key, row.values[first] * same.len() as f32, terms.places[first])
+            let count = if self.rule == TermRule::Fine && on("once") { 1 } else { same.len() };
+            (key, row.values[first] * count as f32, terms.places[first])
         }));
         row.keys.clear();
         row.keys.extend(self.distinct.iter().map(|term| term.0));

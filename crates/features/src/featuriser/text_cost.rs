@@ -39,7 +39,10 @@ impl Featuriser {
         let mut total = TextCost::default();
         for (input, text) in texts {
             let cost = |features| -> u64 {
-                Kind::of_text(features).into_iter().map(|kind| cost_of(kind, text)).sum()
+                Kind::of_text(features)
+                    .into_iter()
+                    .map(|kind| cost_of(kind, text, self.tokeniser.rule()))
+                    .sum()
             };
             let (given, mut most) = (options.features_of(&self.inputs[*input].name).map(cost), 0);
             for (total, choice) in total.iter_mut().zip(CHOICES) {
@@ -52,12 +55,12 @@ impl Featuriser {
 }
 
 /// What [`Featuriser::add`] reserves for these terms of a text, and what the distinct ones then take.
-fn cost_of(kind: Kind, text: &[u8]) -> u64 {
+fn cost_of(kind: Kind, text: &[u8], rule: WordRule) -> u64 {
     if text.len() <= LONG_CELL_BYTES {
         return 2 * text.len() as u64 + FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
     }
     let (mut keys, mut tokeniser, out) =
-        (HashSet::default(), Tokeniser::new(WordRule::Present), &mut Vec::new());
+        (HashSet::default(), Tokeniser::new(rule), &mut Vec::new());
     let mut count = |all: &[u8], span: std::ops::Range<usize>| {
         if keys.len() < MOST_COUNTED_TERMS {
             keys.insert(xxh3_64(&all[span]));
@@ -73,7 +76,7 @@ fn cost_of(kind: Kind, text: &[u8]) -> u64 {
         Kind::Characters(lengths) => tokeniser.characters(text, lengths, out, count),
         Kind::Category | Kind::Number | Kind::Vector => unreachable!("only texts are deferred"),
     }
-    let size = kind.cutting_size(text, WordRule::Present);
+    let size = kind.cutting_size(text, rule);
     let distinct = if keys.len() < MOST_COUNTED_TERMS { keys.len() } else { size.terms };
     (OCCURRENCE_BYTES * size.terms + size.working_bytes + SCORED_TERM_BYTES * distinct) as u64
 }

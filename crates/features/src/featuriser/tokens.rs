@@ -3,11 +3,12 @@
 
 use std::{ops::Range, sync::LazyLock};
 
+use super::on;
 use icu_properties::props::{
     BinaryProperty, DefaultIgnorableCodePoint, EnumeratedProperty, GeneralCategory,
     GeneralCategoryGroup,
 };
-use rotamax_sources::CharNgrams;
+use rotamax_sources::{CharNgrams, TextSize};
 
 /// Text is searched this many bytes at a time, with a bit for each.
 const BLOCK_BYTES: usize = 64;
@@ -19,21 +20,31 @@ const STRETCH_BYTES: usize = 1024;
 /// It is invisible, but scripts without spaces use it to part words.
 const ZERO_WIDTH_SPACE: char = '\u{200b}';
 
-/// Which characters outside ASCII make up words.
-#[derive(Clone, Copy, Debug)]
+/// What a decoder puts in place of bytes that are no character. Those part words, and so does this.
+const REPLACEMENT: char = char::REPLACEMENT_CHARACTER;
+
+/// Which characters make up words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WordRule {
-    /// Letters and digits, with the marks that follow them.
-    Present,
+    /// A word has only letters, only digits, or only punctuation and symbols, with the marks that
+    /// follow them.
+    Fine,
+    /// A word has letters and digits, with the marks that follow them.
+    Plain,
     /// The rule of a model that has [`rotamax_sources::ReadOptions::uncomposed_text`]. It knows only
     /// Latin accents and the signs of Indic scripts as marks.
     Old,
 }
 
 /// What one character does to the word that is being read.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    /// It continues the word, or starts one.
+    /// It continues a word of letters, or starts one.
     Letter,
+    /// The same for digits, which are letters except in [`WordRule::Fine`].
+    Digit,
+    /// The same for punctuation and symbols, which are separators except in [`WordRule::Fine`].
+    Symbol,
     /// It continues the word, if there is one, as an accent or a tone mark does.
     Mark,
     /// It is a word by itself.
@@ -44,25 +55,56 @@ enum Role {
     Separator,
 }
 
+impl Role {
+    /// Whether a character of this role starts a word, after one of the role `before`.
+    fn starts_word_after(self, before: Self) -> bool {
+        match self {
+            Self::Letter | Self::Digit | Self::Symbol => self != before,
+            Self::Ideograph => true,
+            Self::Mark | Self::Invisible | Self::Separator => false,
+        }
+    }
+
+    /// Its role in [`WordRule::Plain`].
+    fn plain(self) -> Self {
+        match self {
+            Self::Digit => Self::Letter,
+            Self::Symbol => Self::Separator,
+            _ => self,
+        }
+    }
+}
+
 impl WordRule {
     #[inline]
     fn role_of(self, letter: char) -> Role {
-        if letter.is_ascii() {
-            return if letter.is_ascii_alphanumeric() { Role::Letter } else { Role::Separator };
-        }
-        if letter.is_alphanumeric() {
-            return if is_ideograph(letter) { Role::Ideograph } else { Role::Letter };
-        }
+        let role = self.fine_role_of(letter);
+        let is_off =
+            (role == Role::Digit && !on("digits")) || (role == Role::Symbol && !on("marks"));
+        if self == Self::Fine && !is_off { role } else { role.plain() }
+    }
+
+    #[inline]
+    fn fine_role_of(self, letter: char) -> Role {
         match (self, letter) {
+            (_, 'a'..='z' | 'A'..='Z') => Role::Letter,
+            (_, '0'..='9') => Role::Digit,
+            _ if letter.is_ascii_punctuation() => Role::Symbol,
+            _ if letter.is_ascii() => Role::Separator,
+            _ if letter.is_alphabetic() && is_ideograph(letter) => Role::Ideograph,
+            _ if letter.is_alphabetic() => Role::Letter,
+            _ if letter.is_numeric() => Role::Digit,
             (Self::Old, '\u{300}'..='\u{36f}' | '\u{900}'..='\u{963}' | '\u{980}'..='\u{dff}') => {
                 Role::Letter
             }
-            (Self::Old, _) | (_, ZERO_WIDTH_SPACE) => Role::Separator,
+            (Self::Old, _) | (_, ZERO_WIDTH_SPACE | REPLACEMENT) => Role::Separator,
             _ if DefaultIgnorableCodePoint::for_char(letter) => Role::Invisible,
-            _ if GeneralCategoryGroup::Mark.contains(GeneralCategory::for_char(letter)) => {
-                Role::Mark
-            }
-            _ => Role::Separator,
+            _ => match GeneralCategory::for_char(letter) {
+                it if GeneralCategoryGroup::Mark.contains(it) => Role::Mark,
+                it if GeneralCategoryGroup::Punctuation.contains(it) => Role::Symbol,
+                it if GeneralCategoryGroup::Symbol.contains(it) => Role::Symbol,
+                _ => Role::Separator,
+            },
         }
     }
 
@@ -89,10 +131,12 @@ impl WordRule {
                 rule.lower_in_place(&mut bytes).map_or([0; 2], |()| bytes)
             })
         }
-        static PRESENT: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Present));
+        static FINE: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Fine));
+        static PLAIN: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Plain));
         static OLD: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Old));
         match self {
-            Self::Present => &PRESENT,
+            Self::Fine => &FINE,
+            Self::Plain => &PLAIN,
             Self::Old => &OLD,
         }
     }
@@ -112,17 +156,15 @@ impl CuttingSize {
     pub fn of_words(text: &[u8], longest: usize, rule: WordRule) -> Self {
         let mut words = 0;
         for stretch in text.utf8_chunks() {
-            let mut is_in_word = false;
-            for letter in stretch.valid().chars() {
-                match rule.role_of(letter) {
-                    Role::Letter => words += usize::from(!std::mem::replace(&mut is_in_word, true)),
-                    Role::Ideograph => (words, is_in_word) = (words + 1, false),
-                    Role::Separator => is_in_word = false,
-                    Role::Mark | Role::Invisible => {}
+            let mut before = Role::Separator;
+            for role in stretch.valid().chars().map(|letter| rule.role_of(letter)) {
+                words += usize::from(role.starts_word_after(before));
+                if !matches!(role, Role::Mark | Role::Invisible) {
+                    before = role;
                 }
             }
         }
-        Self::new(words * longest, text.len() + words, words)
+        Self::new(words * longest + 2 * usize::from(longest > 1), text.len() + words, words)
     }
 
     /// The size for [`Tokeniser::characters`].
@@ -154,35 +196,49 @@ pub(super) struct Tokeniser {
     /// Where each word or character starts in the cleaned text, and then where a further one would
     /// start.
     starts: Vec<usize>,
-    /// A stretch of text in lower case, with spaces in place of whatever parts its words.
+    /// A stretch of text in lower case, with spaces in place of the separators.
     lowered: Vec<u8>,
     /// Where each word starts in `lowered`, and where it ends.
-    edges: Vec<usize>,
+    edges: [Vec<usize>; 2],
+    size: TextSize,
 }
 
 impl Tokeniser {
     pub fn new(rule: WordRule) -> Self {
-        Self { rule, starts: Vec::new(), lowered: Vec::new(), edges: Vec::new() }
+        Self {
+            rule,
+            starts: Vec::new(),
+            lowered: Vec::new(),
+            edges: Default::default(),
+            size: TextSize::default(),
+        }
     }
 
     pub fn rule(&self) -> WordRule {
         self.rule
     }
 
+    /// The size of the last text that was cut into words. Only its runs of letters and digits count
+    /// as words here, so the size does not depend on the rule.
+    pub fn size(&self) -> TextSize {
+        TextSize { texts: (self.size.words > 0).into(), ..self.size }
+    }
+
     /// Appends each word to `out` with a space after it. Returns where each starts, and then where a
-    /// further one would. A word is a sequence of letters, digits and marks, in lower case.
+    /// further one would. The words are in lower case.
     #[inline]
     pub fn words(&mut self, mut text: &[u8], out: &mut Vec<u8>) -> &[usize] {
         self.starts.clear();
         self.starts.push(out.len());
+        self.size = TextSize::default();
         while !text.is_empty() {
             let further = text.get(STRETCH_BYTES..).unwrap_or_default();
-            let end = further.iter().position(|it| it.is_ascii() && !it.is_ascii_alphanumeric());
+            let end = further.iter().position(u8::is_ascii_whitespace);
             let stretch;
             (stretch, text) = text.split_at(end.map_or(text.len(), |end| STRETCH_BYTES + end));
             match (stretch.len() <= 2 * STRETCH_BYTES).then(|| self.lower(stretch)).flatten() {
                 Some(()) => self.copy_lowered_words(out),
-                None => clean_words(self.rule, stretch, out, &mut self.starts),
+                None => self.size.add(clean_words(self.rule, stretch, out, &mut self.starts)),
             }
         }
         &self.starts
@@ -232,31 +288,43 @@ impl Tokeniser {
     /// Does for `self.lowered` what [`clean_words`] does, with no branch for each byte.
     #[inline]
     fn copy_lowered_words(&mut self, out: &mut Vec<u8>) {
-        let Self { lowered, edges, starts, .. } = self;
-        edges.clear();
-        let mut carry = 0;
+        let Self { rule, lowered, edges: [firsts, stops], starts, size } = self;
+        firsts.clear();
+        stops.clear();
+        let mut earlier = [0; 3];
         for (number, block) in lowered.as_chunks().0.iter().enumerate() {
-            // Of the bytes that are left, only a space has none of these three bits.
-            let in_word = top_bits(block, |bytes| bytes | bytes << 1 | bytes << 3);
-            let mut changes = in_word ^ (in_word << 1 | carry);
-            carry = in_word >> 63;
-            edges.extend((0..changes.count_ones()).map(|_| {
-                let edge = number * BLOCK_BYTES + changes.trailing_zeros() as usize;
-                changes &= changes - 1;
-                edge
-            }));
+            let ByteKinds { letters, digits, symbols, continuing } = ByteKinds::of(block);
+            let kinds = match rule {
+                WordRule::Fine => {
+                    let d = if on("digits") { digits } else { 0 };
+                    [letters | digits & !d, d, if on("marks") { symbols } else { 0 }]
+                }
+                WordRule::Plain | WordRule::Old => [letters | digits, 0, 0],
+            };
+            // Each kind of the byte before.
+            let before: [u64; 3] = std::array::from_fn(|it| kinds[it] << 1 | earlier[it] >> 63);
+            let any_kind = |bits: fn(u64, u64) -> u64| {
+                kinds.iter().zip(before).fold(0, |all, (&now, before)| all | bits(now, before))
+            };
+            push_places(firsts, number, any_kind(|now, before| now & !before));
+            push_places(stops, number, any_kind(|now, before| before & !now));
+            size.words += u64::from(((letters | digits) & !(before[0] | before[1])).count_ones());
+            size.characters += u64::from(((letters | digits) & !continuing).count_ones());
+            earlier = kinds;
         }
         let mut end = out.len();
-        out.resize(end + lowered.len(), 0);
+        out.resize(end + lowered.len() + firsts.len(), 0);
         let (from, to) = (&lowered[..], &mut out[..]);
-        starts.extend(edges.as_chunks().0.iter().map(|&[start, stop]| {
-            match stop - start {
-                ..WORD_STEP_BYTES => {
+        starts.extend(firsts.iter().zip(&*stops).map(|(&start, &stop)| {
+            let bytes = stop - start;
+            match bytes {
+                ..=WORD_STEP_BYTES => {
                     to[end..][..WORD_STEP_BYTES].copy_from_slice(&from[start..][..WORD_STEP_BYTES]);
                 }
-                bytes => copy_long_word(&from[start..=stop], &mut to[end..=end + bytes]),
+                _ => copy_long_word(&from[start..stop], &mut to[end..end + bytes]),
             }
-            end += stop - start + 1;
+            to[end + bytes] = b' ';
+            end += bytes + 1;
             end
         }));
         out.truncate(end);
@@ -304,17 +372,53 @@ impl Tokeniser {
     }
 }
 
-/// Puts ASCII letters in lower case, and turns all other ASCII but digits into spaces. Returns the
-/// bits that any of the bytes has. By itself, it compiles to vector code.
+/// Puts ASCII letters in lower case, and turns control characters into spaces. Returns the bits that
+/// any of the bytes has. By itself, it compiles to vector code.
 #[inline(never)]
 fn lower_ascii(block: &mut [u8; BLOCK_BYTES]) -> u8 {
     let mut all_bits = 0;
     for byte in block {
-        let other = if byte.is_ascii_digit() | !byte.is_ascii() { *byte } else { b' ' };
+        let other = if byte.is_ascii_control() { b' ' } else { *byte };
         all_bits |= *byte;
         *byte = if (*byte | 0x20).is_ascii_lowercase() { *byte | 0x20 } else { other };
     }
     all_bits
+}
+
+/// Which bytes of a block of [`Tokeniser::lowered`] are of each kind, with a bit for each byte.
+struct ByteKinds {
+    /// Outside ASCII, only letters are left.
+    letters: u64,
+    digits: u64,
+    symbols: u64,
+    /// They are not the first of their characters.
+    continuing: u64,
+}
+
+impl ByteKinds {
+    #[inline]
+    fn of(block: &[u8; BLOCK_BYTES]) -> Self {
+        let letters = bits_where(block, |byte| byte.is_ascii_lowercase() | !byte.is_ascii());
+        let digits = bits_where(block, |byte| byte.is_ascii_digit());
+        let symbols = !(letters | digits | bits_where(block, |byte| byte == b' '));
+        Self { letters, digits, symbols, continuing: bits_where(block, |byte| byte & 0xc0 == 0x80) }
+    }
+}
+
+/// Has a bit for each byte that passes `test`.
+#[inline(always)]
+fn bits_where(block: &[u8; BLOCK_BYTES], test: impl Fn(u8) -> bool) -> u64 {
+    top_bits(&block.map(|byte| if test(byte) { 0xff } else { 0 }), |bytes| bytes)
+}
+
+/// Appends the place in the text of each of the `bits` of the block with this number.
+#[inline(always)]
+fn push_places(places: &mut Vec<usize>, block: usize, mut bits: u64) {
+    places.extend((0..bits.count_ones()).map(|_| {
+        let place = block * BLOCK_BYTES + bits.trailing_zeros() as usize;
+        bits &= bits - 1;
+        place
+    }));
 }
 
 /// Applies `test` to eight bytes at a time, and gathers the top bit of each byte of the results.
@@ -341,34 +445,48 @@ fn push(out: &mut Vec<u8>, letter: char) {
 }
 
 /// Appends each word to `out` with one space after it, and the position after that space to
-/// `starts`.
-fn clean_words(rule: WordRule, text: &[u8], out: &mut Vec<u8>, starts: &mut Vec<usize>) {
-    let mut start = out.len();
-    let mut end_word = |out: &mut Vec<u8>, start: &mut usize| {
-        if out.len() > *start {
+/// `starts`. Returns the text's [size](Tokeniser::size).
+fn clean_words(
+    rule: WordRule,
+    text: &[u8],
+    out: &mut Vec<u8>,
+    starts: &mut Vec<usize>,
+) -> TextSize {
+    let (mut start, mut size) = (out.len(), TextSize::default());
+    let mut end_word = |out: &mut Vec<u8>| {
+        if out.len() > start {
             out.push(b' ');
-            *start = out.len();
-            starts.push(*start);
+            start = out.len();
+            starts.push(start);
         }
     };
     for stretch in text.utf8_chunks() {
+        let mut before = Role::Separator;
         for letter in stretch.valid().chars() {
-            match rule.role_of(letter) {
-                Role::Letter if letter.is_ascii() => push(out, letter.to_ascii_lowercase()),
-                Role::Letter if letter.is_lowercase() => push(out, letter),
-                Role::Letter => letter.to_lowercase().for_each(|it| push(out, it)),
-                Role::Mark if out.len() > start => push(out, letter),
-                Role::Mark | Role::Invisible => {}
-                Role::Separator => end_word(out, &mut start),
-                Role::Ideograph => {
-                    end_word(out, &mut start);
+            let role = rule.role_of(letter);
+            match role {
+                Role::Mark if !matches!(before, Role::Separator | Role::Ideograph) => {
                     push(out, letter);
-                    end_word(out, &mut start);
+                    size.characters += u64::from(before != Role::Symbol);
+                    continue;
                 }
+                Role::Mark | Role::Invisible => continue,
+                _ if role != before || role == Role::Ideograph => end_word(out),
+                _ => {}
+            }
+            size.words += u64::from(role.plain().starts_word_after(before.plain()));
+            size.characters += u64::from(role.plain() != Role::Separator);
+            before = role;
+            match role {
+                Role::Separator => {}
+                _ if letter.is_ascii() => push(out, letter.to_ascii_lowercase()),
+                _ if letter.is_lowercase() => push(out, letter),
+                _ => letter.to_lowercase().for_each(|it| push(out, it)),
             }
         }
-        end_word(out, &mut start);
+        end_word(out);
     }
+    size
 }
 
 /// Returns the term that [`WordRule::Old`] makes of a word n-gram's text.
@@ -417,14 +535,26 @@ mod tests {
     fn a_mark_belongs_to_its_word_in_every_script() {
         // Thai, Lao, Burmese, Khmer, Tibetan, Hindi, Hebrew, Yoruba, Russian and Ainu.
         let text = "น้ำ ເຂົ້າ မြန်မာ ខ្មែរ ཞེ༹ས हिन्दी אֶ֑רֶץ ẹ́ja за́мок セ゚カ";
-        assert_eq!(words(WordRule::Present, text), Vec::from_iter(text.split(' ')));
+        assert_eq!(words(WordRule::Plain, text), Vec::from_iter(text.split(' ')));
         assert_eq!(words(WordRule::Old, "น้ำ हिन्दी"), ["น", "ำ", "हिन्दी"]);
     }
 
     #[test]
     fn an_invisible_character_neither_ends_a_word_nor_makes_one() {
         let text = "Tea\u{ad}pot ❤\u{fe0f} #\u{20e3} می\u{200c}روم น้ำ\u{200b}ชา 葛\u{e0100}城";
-        assert_eq!(words(WordRule::Present, text), ["teapot", "میروم", "น้ำ", "ชา", "葛", "城"]);
+        assert_eq!(words(WordRule::Plain, text), ["teapot", "میروم", "น้ำ", "ชา", "葛", "城"]);
+    }
+
+    #[test]
+    fn the_fine_rule_parts_letters_digits_and_punctuation() {
+        let expected = "mug , 350 ml ( no . 7 b )-- 5 % off";
+        assert_eq!(words(WordRule::Fine, "Mug, 350ml (No.7B)-- 5% off").join(" "), expected);
+        let expected = "« чай » № ٣ м ² 茶 。 ❤ café a b";
+        assert_eq!(
+            words(WordRule::Fine, "«Чай» №٣ м² 茶。❤\u{fe0f}Café a\u{fffd}b").join(" "),
+            expected
+        );
+        assert_eq!(words(WordRule::Plain, "Mug, 350ml (No.7B)"), ["mug", "350ml", "no", "7b"]);
     }
 
     proptest! {
@@ -442,12 +572,15 @@ mod tests {
             let mut text = plain.repeat(copies).into_bytes();
             let place = place.index(text.len() + 1);
             text.splice(place..place, odd);
-            for rule in [WordRule::Present, WordRule::Old] {
+            let mut sizes = Vec::new();
+            for rule in [WordRule::Fine, WordRule::Plain, WordRule::Old] {
                 let (mut quick, mut general, mut starts) = (vec![7], vec![7], vec![1]);
-                clean_words(rule, &text, &mut general, &mut starts);
-                prop_assert_eq!(Tokeniser::new(rule).words(&text, &mut quick).to_vec(), starts);
-                prop_assert_eq!(quick, general);
+                let (size, mut tokeniser) = (clean_words(rule, &text, &mut general, &mut starts), Tokeniser::new(rule));
+                prop_assert_eq!(tokeniser.words(&text, &mut quick).to_vec(), starts);
+                prop_assert_eq!((quick, tokeniser.size), (general, size));
+                sizes.push(size);
             }
+            prop_assert_eq!(sizes[0], sizes[1]);
         }
     }
 }

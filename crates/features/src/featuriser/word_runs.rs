@@ -25,6 +25,17 @@ pub(super) fn add_places(
     }
 }
 
+/// Appends the terms `<start> FIRST` and `LAST <end>` to the text, and returns their ranges.
+pub(super) fn write_ends(starts: &[usize], text: &mut Vec<u8>) -> [std::ops::Range<usize>; 2] {
+    let (first, last) = (text.len(), starts.len() - 2);
+    text.extend_from_slice(b"<start> ");
+    text.extend_from_within(starts[0]..starts[1] - 1);
+    let second = text.len();
+    text.extend_from_within(starts[last]..starts[last + 1]);
+    text.extend_from_slice(b"<end>");
+    [first..second, second..text.len()]
+}
+
 /// Appends the keys by which a catalogue knows the terms at these places.
 #[inline]
 pub(super) fn add_catalogue_keys(
@@ -127,7 +138,7 @@ mod tests {
         let (mut counting, mut catalogue) = (Vec::new(), Vec::new());
         for seed in [0, rotamax_kernel::mix(1)] {
             let (mut tokeniser, mut out, mut places) =
-                (Tokeniser::new(WordRule::Present), Vec::new(), Vec::new());
+                (Tokeniser::new(WordRule::Fine), Vec::new(), Vec::new());
             let starts = tokeniser.words(text.as_bytes(), &mut out);
             add_places(starts, 3, 0, &mut places);
             add_counting_keys(&mut out, starts, 3, seed, (&mut counting, &mut places));

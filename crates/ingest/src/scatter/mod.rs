@@ -132,8 +132,11 @@ impl Scatterer {
             (self.numbering.stats(), std::mem::take(&mut replies.shuffle_keys));
         let classes = self.find_classes(chunk, &shuffle_keys)?;
         let occurrences = chunk.occurrences();
-        let mut text_rows =
-            self.numbering.groups.as_ref().map(|it| TextRows::new(it, &occurrences));
+        let mut text_rows = self
+            .numbering
+            .groups
+            .as_ref()
+            .map(|it| TextRows::new(it, self.numbering.term_rule, &occurrences));
         let (mut records, mut row) = (chunk.records, PaddedRow::default());
         let (mut features, mut values, mut vector, mut steps) = (vec![], vec![], vec![], vec![]);
         let mut bytes =

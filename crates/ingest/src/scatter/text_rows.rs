@@ -5,7 +5,7 @@ use rotamax_algorithm::{PaddedRow, varint};
 use rotamax_base::Result;
 use rotamax_features::FeatureGroups;
 use rotamax_kernel::prefetch;
-use rotamax_sources::record::damaged;
+use rotamax_sources::{TermRule, record::damaged};
 
 use super::replies::{LocalFeature, Replies, foreign_rows};
 
@@ -26,6 +26,7 @@ enum Weighing {
 /// Takes a chunk's rows in order.
 pub(super) struct TextRows<'a> {
     groups: &'a FeatureGroups,
+    rule: TermRule,
     /// The weighing and the scale of each group that has terms.
     weighings: Vec<(Weighing, f32)>,
     /// The occurrences of the rows that are left.
@@ -35,7 +36,7 @@ pub(super) struct TextRows<'a> {
 }
 
 impl<'a> TextRows<'a> {
-    pub fn new(groups: &'a FeatureGroups, occurrences: &'a [u32]) -> Self {
+    pub fn new(groups: &'a FeatureGroups, rule: TermRule, occurrences: &'a [u32]) -> Self {
         let weighing = |group| match groups.bins(group) {
             0 if groups.is_text(group) => {
                 Weighing::Text { longest_run: groups.longest_run(group) as usize }
@@ -45,7 +46,7 @@ impl<'a> TextRows<'a> {
         };
         let with_terms = (0..groups.len() as u16).filter(|&group| !groups.is_vector(group));
         let weighings = with_terms.map(|group| (weighing(group), groups.scale(group))).collect();
-        Self { groups, weighings, occurrences, repeats: Vec::new() }
+        Self { groups, rule, weighings, occurrences, repeats: Vec::new() }
     }
 
     /// Takes the next row's record, up to its vectors. It appends the non-zeros to `row`, and returns
@@ -63,7 +64,7 @@ impl<'a> TextRows<'a> {
             match self.weighings[group] {
                 _ if length == 0 => {}
                 (Weighing::Text { longest_run }, scale) => {
-                    self.add_text(length, longest_run.min(length), scale, replies, row)?;
+                    self.add_text(length, longest_run, scale, replies, row)?;
                 }
                 (Weighing::Category, scale) => {
                     let term = self.take_occurrences(1, replies)?[0] as usize / 2;
@@ -102,13 +103,20 @@ impl<'a> TextRows<'a> {
         replies: &mut Replies,
         row: &mut PaddedRow,
     ) -> Result<()> {
-        let count = longest_run * (2 * words + 1 - longest_run) / 2;
+        let ends = 2 * usize::from(
+            self.rule == TermRule::Fine && longest_run > 1 && rotamax_features::on("ends"),
+        );
+        let longest_run = longest_run.min(words);
+        let count = longest_run * (2 * words + 1 - longest_run) / 2 + ends;
         let (occurrences, table) =
             (self.take_occurrences(count, replies)?, &mut replies.features[..]);
 
         // While this text is read, a term's factor is multiplied by its count.
         self.repeats.clear();
-        for &repeat in occurrences.iter().filter(|&occurrence| occurrence % 2 == 1) {
+        let counts_repeats = self.rule == TermRule::Plain || !rotamax_features::on("once");
+        for &repeat in
+            occurrences.iter().filter(|&occurrence| counts_repeats && occurrence % 2 == 1)
+        {
             self.repeats.push((
                 repeat / 2,
                 table.get(repeat as usize / 2).ok_or_else(foreign_rows)?.factor,
@@ -121,7 +129,14 @@ impl<'a> TextRows<'a> {
         self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor = factor);
         row.keep_scaled(kept, scale / squares.sqrt());
 
-        if has_negative { supply_names(occurrences, words, replies) } else { Ok(()) }
+        for end in occurrences[count - ends..].iter().map(|&it| it as usize / 2) {
+            replies.supply_name(end, [end].into_iter())?;
+        }
+        if has_negative {
+            supply_names(&occurrences[..count - ends], words, replies)
+        } else {
+            Ok(())
+        }
     }
 }
 

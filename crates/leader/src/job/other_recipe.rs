@@ -7,7 +7,7 @@ use rotamax_algorithm::{RECIPE, program_with_recipe};
 use rotamax_base::Error;
 use rotamax_sources::DataSource;
 use rotamax_wire::{
-    PINNED_RECIPE,
+    PINNED_RECIPE, Source,
     record::{JobKey, Progress},
 };
 
@@ -103,6 +103,12 @@ impl Job {
     /// Drops all that the other release has worked out, except for a data set that it has stored.
     fn start_afresh(&mut self, cluster: &mut Cluster) {
         self.submission.config.recipe = RECIPE;
+        // It gets the default terms, unless its parent or another job's data decides them.
+        if self.submission.config.parent.is_none()
+            && !matches!(self.submission.source, Source::SameAs(_))
+        {
+            self.submission.options.terms = None;
+        }
         (self.schedule, self.progress.model_header) = (None, None);
         if self.data.is_none() {
             // This release may read the files into other rows, so the job is admitted again.

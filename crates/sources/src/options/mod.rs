@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use self::feature_columns::{ColumnKind, FeatureColumn, FeatureColumns};
 pub use self::stored_data::ModelColumns;
 use self::text_features::LONGEST_WORD_NGRAM;
-pub use self::text_features::{CharNgrams, TextFeatures};
+pub use self::text_features::{CharNgrams, TermRule, TextFeatures};
 pub use self::{
     format::Format,
     label_map::LabelMap,
@@ -51,6 +51,8 @@ pub struct ReadOptions {
     pub char_ngrams: Option<CharNgrams>,
     /// The features of particular text columns, by name. They override `ngrams` and `char_ngrams`.
     pub text_features: BTreeMap<String, TextFeatures>,
+    /// How texts are cut into words, and their terms counted. See [`Self::term_rule`].
+    pub terms: Option<TermRule>,
     /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
     /// and 1 for numbered features.
     pub min_count: Option<u64>,
@@ -191,11 +193,12 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 19] = [
+    pub const KEYS: [&str; 20] = [
         "format",
         "ngrams",
         "char_ngrams",
         "text_features",
+        "terms",
         "min_count",
         "max_bad_rows",
         "max_features",
@@ -325,6 +328,7 @@ impl ReadOptions {
         }
         options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
+        options.terms = options.terms.or(parent.terms);
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
             if self.ngrams.is_none() && self.char_ngrams.is_none() {
@@ -558,10 +562,16 @@ impl ReadOptions {
             .chain(self.id_columns.iter().map(String::as_str))
     }
 
-    /// Whether a text column is known to have runs of characters among its features.
-    pub(crate) fn has_char_ngrams(&self) -> bool {
-        let features = |name: &String| self.features_of(name)?.char_ngrams;
-        self.text_names().iter().any(|name| features(name).is_some())
+    /// The rule for the terms of every text column.
+    pub fn term_rule(&self) -> TermRule {
+        self.terms.unwrap_or_default()
+    }
+
+    /// Whether a text's quotes and backslashes are known to change its features.
+    pub(crate) fn reads_punctuation(&self) -> bool {
+        let has_runs = |name: &String| self.features_of(name)?.char_ngrams;
+        let is_fine = self.term_rule() == TermRule::Fine;
+        self.text_names().iter().any(|name| is_fine || has_runs(name).is_some())
     }
 
     /// Every column that is named, with the flag that names it.

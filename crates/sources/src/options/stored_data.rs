@@ -136,6 +136,13 @@ impl ReadOptions {
                 (self.max_features.is_some() || inherits_limits)
                     && self.most_terms(true) != stored.most_terms(true),
             ),
+            (
+                "--terms",
+                (self.terms.is_some() || is_warm_start)
+                    && is_text
+                    && stored.reads_text()
+                    && self.term_rule() != stored.term_rule(),
+            ),
             ("--max-bad-rows", self.max_bad_rows.is_some_and(|it| it != stored.bad_row_limit())),
             (
                 "--missing-label",

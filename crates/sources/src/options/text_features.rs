@@ -8,6 +8,31 @@ use serde::{Deserialize, Serialize};
 pub(super) const LONGEST_WORD_NGRAM: u32 = 5;
 const LONGEST_CHAR_NGRAM: u32 = 8;
 
+/// How a text is cut into words, and how often a term counts in a row. `journal/default-terms.md` has
+/// the measurements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TermRule {
+    /// A word is a run of letters, of digits or of punctuation. A term counts once in a row.
+    #[default]
+    Fine,
+    /// A word is a run of letters and digits, and a term counts as often as it occurs. Every model
+    /// of release 0.9.0 or earlier has this rule.
+    Plain,
+}
+
+impl FromStr for TermRule {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "fine" => Ok(Self::Fine),
+            "plain" => Ok(Self::Plain),
+            _ => Err(Error::bad_input("terms must be `fine` or `plain`")),
+        }
+    }
+}
+
 /// The lengths of the character n-grams that become features. It is written `2-4`, or just `3`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -37,7 +37,7 @@ pub enum Clue {
     UnquotedText,
     /// Between tabs, a line that Spark could have written kept its quotes and backslashes.
     KeptEscapes,
-    /// The same in raw text whose label has none, so that they change only runs of characters.
+    /// The same in raw text whose label has none, so that they change only its punctuation.
     KeptEscapesInText,
 
     /// A record was read with backslashes as escapes.
@@ -233,12 +233,12 @@ impl Evidence {
                 "a quote opens in this row and closes on a later line, but other rows' quotes are \
                  ordinary characters; {between_tabs}"
             ),
-            Clue::NeedlessQuotes if !has(Clue::UnquotedText) && options.has_char_ngrams() => {
+            Clue::NeedlessQuotes if !has(Clue::UnquotedText) && options.reads_punctuation() => {
                 "every text is in quotes, which may or may not be part of it; pass --format \
                  quoted-tsv to remove them, or --format tsv to keep them"
                     .to_owned()
             }
-            Clue::KeptEscapesInText if !options.has_char_ngrams() => return None,
+            Clue::KeptEscapesInText if !options.reads_punctuation() => return None,
             Clue::KeptEscapes | Clue::KeptEscapesInText if !has(Clue::BareQuote) => {
                 "this row's quotes and backslashes may be Spark's, or part of its values; pass \
                  --format spark-tsv to remove them, or --format tsv to keep them"
