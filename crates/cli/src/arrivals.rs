@@ -46,9 +46,8 @@ impl Arrivals {
         let receiver = Self(shared.clone());
         thread::spawn(move || {
             let read = || {
-                let mut reader = RowReader::open(&paths, &catalogue)?
-                    .with_options(reading)
-                    .with_id_columns(id_columns);
+                let mut reader =
+                    RowReader::open_with(&paths, reading, &catalogue)?.with_id_columns(id_columns);
                 while let Some(row) = reader.next_row()? {
                     let row = BatchRow::new(reader.raw_row(), row);
                     let pending = shared.pending.lock().unwrap();

@@ -21,6 +21,9 @@ pub struct ScoreArgs {
     /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     pub format: Format,
+    /// Read a Delta table at this version [default: its newest]
+    #[arg(long, value_name = "N")]
+    table_version: Option<u64>,
     /// Tolerate up to N rows that cannot be read. `predict` gives each an empty answer, and other
     /// commands leave them out [default: what the model was trained with]
     #[arg(long, value_name = "N")]
@@ -37,7 +40,11 @@ pub struct ScoreArgs {
 impl ScoreArgs {
     /// Returns the options for reading the rows.
     pub fn reading(&self) -> QueryOptions {
-        QueryOptions { format: self.format, max_bad_rows: self.max_bad_rows }
+        QueryOptions {
+            format: self.format,
+            table_version: self.table_version,
+            max_bad_rows: self.max_bad_rows,
+        }
     }
 
     /// Runs `work` on the named models, which share the threads and the memory.

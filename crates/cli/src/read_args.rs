@@ -15,6 +15,9 @@ pub struct ReadArgs {
     /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet [default: auto]
     #[arg(long)]
     format: Option<Format>,
+    /// Read a Delta table at this version [default: its newest]
+    #[arg(long, value_name = "N")]
+    table_version: Option<u64>,
     /// In a table, the column to predict [default: label]
     #[arg(long, value_name = "NAME")]
     label_column: Option<String>,
@@ -99,6 +102,7 @@ impl ReadArgs {
         let columns = |flags: &[String], file| if flags.is_empty() { file } else { flags.to_vec() };
         let mut options = ReadOptions {
             format: self.format.unwrap_or(file.format),
+            table_version: self.table_version.or(file.table_version),
             ngrams: self.ngrams.or(file.ngrams),
             char_ngrams: self.char_ngrams.or(file.char_ngrams),
             text_features: file

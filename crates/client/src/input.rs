@@ -13,7 +13,7 @@ use rotamax_base::{Error, ErrorKind, Hasher, Result};
 use rotamax_model::{Folder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_sources::{
-    DataSource, Part, Piece, ReadOptions, cut_pieces, list_parts, list_parts_in_turn,
+    DataSource, Part, Piece, ReadOptions, cut_pieces, list_parts_in_turn, list_training_parts,
 };
 use rotamax_wire::Object;
 
@@ -86,13 +86,13 @@ impl Input {
 
     /// The pieces of the files at or under `paths`, in row order, cut to suit `options`.
     pub fn list(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Self>> {
-        Self::cut(list_parts(paths)?, |part| part.read_with(options))
+        Self::cut(list_training_parts(paths, options)?, |part| part.read_with(options))
     }
 
     /// The pieces of the files that a job's model is to score, which can be read whatever options
     /// that model turns out to have. As in `evaluate`, the paths keep their order.
     pub fn list_held_out(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
-        Self::cut(list_parts_in_turn(paths)?, Part::read_by_any_model)
+        Self::cut(list_parts_in_turn(paths, None)?, Part::read_by_any_model)
     }
 
     /// Where the files of these pieces are.

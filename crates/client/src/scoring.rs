@@ -84,6 +84,7 @@ impl Client {
         let own = models.last().expect("there is a model").header().options().clone();
         let options = ReadOptions {
             format: job.reading.format,
+            table_version: job.reading.table_version,
             max_bad_rows: job.reading.max_bad_rows.or(own.max_bad_rows),
             label_map: job.label_map.clone().unwrap_or_else(|| own.label_map.clone()),
             ..own

@@ -27,7 +27,7 @@ use crate::{
 use rotamax_features::{Catalogue, CatalogueHeader, Pages, data_hash};
 use rotamax_sources::{
     CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadOptions, cut_pieces,
-    is_pipe, is_s3_address, list_parts,
+    is_pipe, is_s3_address, list_training_parts,
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
@@ -81,7 +81,8 @@ pub struct Spill {
 /// Ingests the files at or under `paths`.
 pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dataset> {
     options.read.validate()?;
-    let parts = Vec::from_iter(list_parts(paths)?.into_iter().map(|p| p.read_with(&options.read)));
+    let parts = list_training_parts(paths, &options.read)?;
+    let parts = Vec::from_iter(parts.into_iter().map(|p| p.read_with(&options.read)));
     let job = Ingest::new(options);
     let total_bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;

@@ -13,7 +13,7 @@ use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_ingest::Dataset;
 use rotamax_kernel::hash_words;
 use rotamax_model::{BlockEntry, BlockSummary, Folder, Manifest, StoredBlock};
-use rotamax_sources::{Format, ReadOptions};
+use rotamax_sources::{DataSource, Format, ReadOptions};
 use serde::Serialize;
 
 use crate::{
@@ -46,6 +46,8 @@ pub struct AuditOptions {
     pub sample: Sample,
     /// The format of the data's files. The other reading options are taken from the model.
     pub format: Format,
+    /// The version at which to read a Delta table. By default it is the one in the model's manifest.
+    pub table_version: Option<u64>,
     /// How much of this machine to use.
     pub machine: Machine,
     /// The folder of the parent model, if the model was a warm start.
@@ -101,7 +103,7 @@ struct ClosedModel {
 
 impl ClosedModel {
     /// Makes the checks that need no data.
-    fn check(folder: Folder, options: &AuditOptions) -> Result<Self> {
+    fn check(folder: Folder, source: &Source, options: &AuditOptions) -> Result<Self> {
         // This also refuses a model of an older recipe, and names the version that can audit it.
         let schedule = folder.schedule()?;
         if !folder.has_normalizers() {
@@ -113,12 +115,17 @@ impl ClosedModel {
         folder.verify()?;
         folder.verify_copies_of_catalogue()?;
         let provenance = &folder.manifest().provenance;
+        let read = ReadOptions {
+            format: options.format,
+            table_version: options.table_version,
+            ..folder.catalogue().header().options_for_training()
+        };
         Ok(Self {
             fingerprint: provenance.fingerprint,
             parent: provenance.config.parent,
-            read: ReadOptions {
-                format: options.format,
-                ..folder.catalogue().header().options_for_training()
+            read: match source {
+                Source::Files(paths) => DataSource::pinning(&provenance.sources, paths, read),
+                _ => read,
             },
             checked_blocks,
             has_earlier_data: folder.catalogue().header().has_earlier_blocks,
@@ -134,7 +141,7 @@ fn check(
 ) -> Result<AuditReport> {
     let budget = Budget::new(options.machine.memory_bytes)?;
     // Ingest may take all the memory, so the model is closed meanwhile.
-    let closed = ClosedModel::check(open(model, &budget, None)?, options)?;
+    let closed = ClosedModel::check(open(model, &budget, None)?, &source, options)?;
     let has_earlier_data = closed.has_earlier_data;
     check_against_data((model, closed), source, (options, budget), progress).map_err(|error| {
         match error.kind {
@@ -263,8 +270,15 @@ impl Sample {
 fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
     if data.hash() != provenance.data_hash {
+        let of_table = |source: &DataSource| {
+            Some(format!(
+                "; it read version {} of the table {}",
+                source.table_version?, source.address
+            ))
+        };
+        let tables = String::from_iter(provenance.sources.iter().filter_map(of_table));
         return Err(failed(format!(
-            "the model was trained on data {} ({} rows), and this is data {} ({} rows)",
+            "the model was trained on data {} ({} rows), and this is data {} ({} rows){tables}",
             provenance.data_hash.short(),
             manifest.shape.rows,
             data.hash().short(),

@@ -178,7 +178,7 @@ impl<'a> Batches<'a> {
         options: impl Into<QueryOptions>,
         catalogue: &'a Catalogue,
     ) -> Result<Self> {
-        Ok(Self::new(RowReader::open(paths, catalogue)?.with_options(options)))
+        Ok(Self::new(RowReader::open_with(paths, options.into(), catalogue)?))
     }
 
     /// Takes its rows from a reader that is open already.

@@ -86,7 +86,11 @@ impl ScoringCall {
                 Some(parts) => Source::Local { paths: self.paths, parts },
                 None => Source::Shared(self.paths),
             },
-            reading: QueryOptions { format: self.format.parse()?, max_bad_rows: self.max_bad_rows },
+            reading: QueryOptions {
+                format: self.format.parse()?,
+                table_version: None,
+                max_bad_rows: self.max_bad_rows,
+            },
             label_map: self.label_map.map(LabelMap::new).transpose()?,
             local_answers: matches!(self.method, Method::Predict { local_answers: true, .. }),
             by: self.by,

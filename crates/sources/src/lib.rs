@@ -35,7 +35,8 @@ pub use read::{
     location::Location,
     mounts::{is_unmounted, note_if_unmounted},
     part::{
-        Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with, share_format,
+        Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with,
+        list_training_parts, share_format,
     },
     partition_values::PartitionValues,
     piece::{Piece, number_lines},

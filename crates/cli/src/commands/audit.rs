@@ -46,6 +46,9 @@ pub struct Args {
     /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     format: Format,
+    /// Read a Delta table at this version [default: the one in the model's manifest]
+    #[arg(long, value_name = "N")]
+    table_version: Option<u64>,
     #[command(flatten)]
     machine: MachineArgs,
 }
@@ -86,7 +89,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let (warm_start, _exported_parent) = parent.unzip();
     let (format, machine) = (args.format, args.machine.into());
-    let options = AuditOptions { sample, format, machine, warm_start };
+    let options =
+        AuditOptions { sample, format, table_version: args.table_version, machine, warm_start };
     let view = TrainingView::new();
     let report = audit(&model, Source::Files(&args.data), &options, &|e| view.show(e))?;
     drop(view);

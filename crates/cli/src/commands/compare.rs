@@ -59,6 +59,9 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     if has_no_rows && args.scoring.format != Format::Auto {
         return Err(Error::bad_input("--format applies to test rows, and none were given"));
     }
+    if args.data.is_empty() && args.scoring.reading().table_version.is_some() {
+        return Err(Error::bad_input("--table-version applies to test rows, and none were given"));
+    }
     if has_no_rows && args.scoring.max_bad_rows.is_some() {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }

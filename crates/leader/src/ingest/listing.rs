@@ -219,6 +219,7 @@ impl Listing {
                 in_turn: self.in_turn && matches!(source, Source::Shared(_)),
                 reads_contents: self.reads_contents,
                 may_lack_paths: matches!(source, Source::Local { .. }),
+                table_version: cx.submission.options.table_version,
                 table_versions: self
                     .input
                     .as_ref()

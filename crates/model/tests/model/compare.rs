@@ -86,7 +86,7 @@ fn rows_that_mostly_say_nothing_give_no_verdict() {
             ("cup 9:1\n", blank),
         ];
         fs::write(old.path("test.svm"), rows.map(|(row, n)| row.repeat(n)).concat()).unwrap();
-        let options = QueryOptions { format: Format::Auto, max_bad_rows: Some(1000) };
+        let options = QueryOptions { max_bad_rows: Some(1000), ..Format::Auto.into() };
         compare(("old", &old.model()), ("new", &new.model()), &[old.path("test.svm")], options)
     };
     assert!(test(&old, [90, 6, 4, 0]).unwrap().to_string().contains("were left out: 4"));

@@ -44,6 +44,11 @@ pub(crate) const DEFAULT_TEXT_COLUMN: &str = "text";
 pub struct ReadOptions {
     /// The layout of every file.
     pub format: Format,
+    /// The version at which to read a Delta table. By default it is the newest. No model keeps it.
+    pub table_version: Option<u64>,
+    /// The versions at which an audit reads tables, by their addresses.
+    #[serde(skip)]
+    pub table_versions: BTreeMap<String, u64>,
     /// The longest word n-gram that is a feature of a text, or 0 for no words. If neither this nor
     /// `char_ngrams` is given, both are chosen from the data. Otherwise it is 1 by default.
     pub ngrams: Option<u32>,
@@ -193,8 +198,9 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 20] = [
+    pub const KEYS: [&str; 21] = [
         "format",
+        "table_version",
         "ngrams",
         "char_ngrams",
         "text_features",
@@ -369,6 +375,8 @@ impl ReadOptions {
         // The format was that of the training files. Later files may have another.
         let mut options = Self {
             format: Format::Auto,
+            table_version: None,
+            table_versions: BTreeMap::new(),
             remembered: true,
             features_were_chosen: false,
             numbered_table: None,

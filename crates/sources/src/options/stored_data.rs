@@ -127,6 +127,10 @@ impl ReadOptions {
         let differences = [
             ("--format", self.format != Format::Auto && self.format != stored.format),
             (
+                "--table-version",
+                self.table_version.is_some() && self.table_version != stored.table_version,
+            ),
+            (
                 "--min-count",
                 (self.min_count.is_some() || inherits_limits)
                     && self.least_rows(is_text) != stored.least_rows(is_text),

@@ -1,10 +1,14 @@
 //! A short account of where a data set's files are, which a model keeps.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use serde::{Deserialize, Serialize};
 
-use super::{part::Part, s3};
+use super::{
+    part::{Part, list_training_parts},
+    s3,
+};
+use crate::ReadOptions;
 
 /// Up to this many tables, and as many other files, are described one by one.
 const MOST_NAMED: usize = 4;
@@ -47,6 +51,31 @@ impl DataSource {
         let together = if others.len() > MOST_NAMED { others.len() } else { 1 };
         sources.extend(others.chunks(together).map(|it| Self::new(common_address(it), None, it)));
         sources
+    }
+
+    /// Returns `options` with the versions that a model's `recorded` sources name, if the tables at
+    /// `paths` still have those. They may have been moved, but a table that only has the same rows is
+    /// read at its newest version.
+    pub fn pinning(
+        recorded: &[Self],
+        paths: &[impl AsRef<Path>],
+        options: ReadOptions,
+    ) -> ReadOptions {
+        let tables = |sources: &[Self]| {
+            BTreeMap::from_iter(sources.iter().filter_map(|it| {
+                Some((it.address.clone(), (it.table_version?, it.files, it.bytes)))
+            }))
+        };
+        let wanted = tables(recorded);
+        let mut pinned = options.clone();
+        match Vec::from_iter(wanted.values())[..] {
+            _ if options.table_version.is_some() => return options,
+            [] => return options,
+            [&(version, ..)] => pinned.table_version = Some(version),
+            _ => pinned.table_versions = wanted.iter().map(|(at, it)| (at.clone(), it.0)).collect(),
+        }
+        let found = list_training_parts(paths, &pinned).map(|parts| tables(&Self::of(&parts)));
+        if found.is_ok_and(|it| it.values().eq(wanted.values())) { pinned } else { options }
     }
 
     fn new(address: String, table_version: Option<u64>, parts: &[&Part]) -> Self {

@@ -251,7 +251,7 @@ impl Facts<'_> {
         Roles::find(
             self.options,
             self.purpose,
-            |name| partition.locate(name, header.find(name)?),
+            |name| partition.locate(name, || header.find(name)),
             lacking,
         )
     }

@@ -194,12 +194,15 @@ impl Objects {
                 .any(|(input, kind)| input == name && *kind == ColumnKind::Vector)
         };
         let get = |name: &str| -> Result<_> {
+            if let Some(value) = self.partition.own_value(name)? {
+                return Ok((Presence::Present, Ok(Value::OfFolder(value.cell()))));
+            }
             Ok(match find(object, name, &self.wanted)? {
                 (it, Some(value)) if value.get().starts_with('[') && is_vector(name) => {
                     (it, Ok(Value::Spelt(value.get().into())))
                 }
                 (it, Some(value)) => (it, Value::of(name, value)),
-                (it, None) => match self.partition.value(name)? {
+                (it, None) => match self.partition.stand_in(name)? {
                     Some(value) => (Presence::Present, Ok(Value::OfFolder(value.cell()))),
                     None => (it, Ok(Value::Null)),
                 },

@@ -54,6 +54,8 @@ pub struct Part {
     pub added_columns: Vec<String>,
     /// See [`Piece::partition_values`].
     pub partition_values: PartitionValues,
+    /// See [`Piece::depth`].
+    pub depth: u8,
 }
 
 /// The ways of cutting a file.
@@ -120,9 +122,24 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
     list_parts_with(paths, &Search::new(ListingRules::default()))
 }
 
+/// Like [`list_parts`], but for training with these options, which may name a table's version.
+pub fn list_training_parts(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Part>> {
+    let (table_version, table_versions) = (options.table_version, options.table_versions.clone());
+    list_parts_with(
+        paths,
+        &Search::new(ListingRules { table_version, table_versions, ..Default::default() }),
+    )
+}
+
 /// Like [`list_parts`], but the paths keep their order, and each is a data set of its own.
-pub fn list_parts_in_turn(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
-    list_parts_with(paths, &Search::new(ListingRules { in_turn: true, ..ListingRules::default() }))
+pub fn list_parts_in_turn(
+    paths: &[impl AsRef<Path>],
+    table_version: Option<u64>,
+) -> Result<Vec<Part>> {
+    list_parts_with(
+        paths,
+        &Search::new(ListingRules { in_turn: true, table_version, ..Default::default() }),
+    )
 }
 
 /// Lists the files at or under `paths`, by the rules and within the limits of `search`.
@@ -152,7 +169,7 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
     }
     // The listing of a folder has looked for tables around all that it found, except for links' targets.
     let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {
-        entries.iter_mut().filter(|Entry { name, kind, table }| {
+        entries.iter_mut().filter(|Entry { name, kind, table, .. }| {
             let is_link = || matches!(kind, Kind::File) && Path::new(name).is_symlink();
             table.is_none()
                 && !matches!(kind, Kind::Pipe)
@@ -160,6 +177,15 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
         })
     });
     named_files::check(unchecked, search)?;
+    for (path, entries) in paths.iter().zip(&mut lists) {
+        entries.iter_mut().for_each(|entry| entry.depth = depth_under(path.as_ref(), entry));
+    }
+    let mut tables = lists.iter().flatten().map(|entry| entry.table.is_some()).peekable();
+    if search.rules.table_version.is_some() && tables.peek().is_some() && !tables.any(|it| it) {
+        return Err(Error::bad_input(
+            "--table-version applies to a Delta table, and the data has none",
+        ));
+    }
     let plain = paths.iter().zip(&lists).flat_map(|(path, entries)| {
         let is_plain = |it: &&Entry| it.table.is_none() && !matches!(it.kind, Kind::Pipe);
         entries.iter().filter(is_plain).map(|entry| (path.as_ref(), &*entry.name))
@@ -167,6 +193,15 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
     named_files::check_writers(plain.clone().map(|(_, name)| name), search.access)?;
     named_files::check_no_log_is_hidden(plain)?;
     Ok(lists)
+}
+
+/// Returns the [`Piece::depth`] of a file that was found under `path`.
+fn depth_under(path: &Path, entry: &Entry) -> u8 {
+    if entry.table.as_ref().is_some_and(|(table, _)| table.logs_partitions()) {
+        return 0;
+    }
+    let names = Path::new(&entry.name).strip_prefix(path).map_or(0, |it| it.components().count());
+    names.saturating_sub(1).try_into().unwrap_or(u8::MAX)
 }
 
 fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result<Vec<Part>> {
@@ -253,6 +288,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
             version: part.version,
             added_columns: part.added_columns.clone(),
             partition_values: part.partition_values.clone(),
+            depth: part.depth,
             reads: ReadLog::empty(),
             ..Piece::whole(&part.name, part.bytes)
         };
@@ -294,7 +330,7 @@ fn identity_of(table: &Snapshot) -> (String, u64) {
 }
 
 /// Takes a file's size and version, and looks at its start unless it is compressed.
-fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Part> {
+fn describe(Entry { name, kind, table, depth }: Entry, access: FileAccess) -> Result<Part> {
     let (bytes, version, detected) = match kind {
         Kind::Pipe => (0, None, None),
         Kind::File => {
@@ -338,6 +374,7 @@ fn describe(Entry { name, kind, table }: Entry, access: FileAccess) -> Result<Pa
         table,
         added_columns: lacking.transpose()?.unwrap_or_default(),
         partition_values: partition_values.unwrap_or_default(),
+        depth,
     })
 }
 

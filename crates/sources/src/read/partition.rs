@@ -31,41 +31,67 @@ impl FolderValue {
 
 /// The columns that have one value in all the rows of a file, which need not store them.
 pub(super) struct Partition {
-    values: BTreeMap<Vec<u8>, FolderValue>,
+    /// The values of the file's own partition, which overrule any column that it stores.
+    own: Values,
+    /// These only stand in for a column that the file lacks. A folder above the data set may have a name such
+    /// as `category=all` for another reason.
+    stand_ins: Values,
     wanted: Vec<String>,
 }
+
+type Values = BTreeMap<Vec<u8>, FolderValue>;
 
 impl Partition {
     /// Of two folders that name one column, the nearer to the file counts. A table's log comes before
     /// both, because the names of its folders mean nothing.
     pub fn of(piece: &Piece, options: &ReadOptions) -> Self {
-        let decoded = |text| Vec::from_iter(percent_decode_str(text));
-        let folders = piece.name.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
-        let named = folders.filter_map(|folder| folder.split_once('=')).map(|(name, value)| {
-            (decoded(name), FolderValue((value != MISSING).then(|| decoded(value).into())))
-        });
-        let lacking = piece.added_columns.iter().map(|name| (name, None));
-        let logged = piece.partition_values.iter();
-        let of_table = lacking.chain(logged).map(|(name, value)| {
+        let of_folder = |folder: &&str| {
+            let (name, value) = folder.split_once('=')?;
+            let decoded = |text: &str| Vec::from_iter(percent_decode_str(text));
+            Some((decoded(name), FolderValue((value != MISSING).then(|| decoded(value).into()))))
+        };
+        let of_log = |(name, value): (&String, Option<&String>)| {
             (name.as_bytes().into(), FolderValue(value.map(|it| it.as_bytes().into())))
-        });
+        };
+        let path = Vec::from_iter(piece.name.split('/'));
+        let folders = &path[..path.len() - 1];
+        let (above, within) = folders.split_at(folders.len().saturating_sub(piece.depth.into()));
+        let lacking = piece.added_columns.iter().map(|name| of_log((name, None)));
+        let logged = piece.partition_values.iter().map(of_log);
         Self {
-            values: named.chain(of_table).collect(),
+            own: within.iter().filter_map(of_folder).chain(logged).collect(),
+            stand_ins: above.iter().filter_map(of_folder).chain(lacking).collect(),
             wanted: options.wanted_columns().map(str::to_owned).collect(),
         }
     }
 
-    /// The value of the column `name`, if a folder has it.
-    pub fn value(&self, name: &str) -> Result<Option<&FolderValue>> {
-        let place = find_column(self.values.keys().map(Vec::as_slice), name, &self.wanted)?;
-        Ok(place.and_then(|place| self.values.values().nth(place)))
+    /// The value that the column `name` has whatever the file stores, if there is one.
+    pub fn own_value(&self, name: &str) -> Result<Option<&FolderValue>> {
+        self.find(&self.own, name)
     }
 
-    /// Finds the column `name`, given where the file has it. The file's own column comes first.
-    pub fn locate<T>(&self, name: &str, in_file: Option<T>) -> Result<Option<ColumnIn<T>>> {
-        Ok(match in_file {
+    /// The value that the column `name` has if the file lacks it, if there is one.
+    pub fn stand_in(&self, name: &str) -> Result<Option<&FolderValue>> {
+        self.find(&self.stand_ins, name)
+    }
+
+    fn find<'a>(&self, values: &'a Values, name: &str) -> Result<Option<&'a FolderValue>> {
+        let place = find_column(values.keys().map(Vec::as_slice), name, &self.wanted)?;
+        Ok(place.and_then(|place| values.values().nth(place)))
+    }
+
+    /// Finds the column `name`. `in_file` looks for it in the file, unless the partition has it.
+    pub fn locate<T>(
+        &self,
+        name: &str,
+        in_file: impl FnOnce() -> Result<Option<T>>,
+    ) -> Result<Option<ColumnIn<T>>> {
+        if let Some(value) = self.own_value(name)? {
+            return Ok(Some(ColumnIn::Folder(value.clone())));
+        }
+        Ok(match in_file()? {
             Some(place) => Some(ColumnIn::File(place)),
-            None => self.value(name)?.cloned().map(ColumnIn::Folder),
+            None => self.stand_in(name)?.cloned().map(ColumnIn::Folder),
         })
     }
 }

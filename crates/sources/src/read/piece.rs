@@ -33,6 +33,10 @@ pub struct Piece {
     /// The columns that the log of the file's table gives for all its rows.
     #[serde(default)]
     pub partition_values: PartitionValues,
+    /// How many of the folders on the file's path are inside the one that the user named, and so are
+    /// partitions. It is 0 in a Delta table.
+    #[serde(default)]
+    pub depth: u8,
     /// What this process has read of the piece's file, which must stay as it was.
     #[serde(skip)]
     pub reads: ReadLog,
@@ -55,6 +59,7 @@ impl Piece {
             lines_before: None,
             added_columns: Vec::new(),
             partition_values: PartitionValues::default(),
+            depth: 0,
             reads: ReadLog::default(),
             shares_row_groups: false,
         }

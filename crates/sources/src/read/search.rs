@@ -26,6 +26,8 @@ pub struct ListingRules {
     pub may_lack_paths: bool,
     /// Whether each file is read, to fill in [`crate::Part::contents`].
     pub reads_contents: bool,
+    /// The version that the user has named for every table. It overrules `table_versions`.
+    pub table_version: Option<u64>,
     /// The version at which to read each table, by its address. Any other is read at its newest. With
     /// `may_lack_paths` each machine has its own table, so a Delta table's later files are listed too.
     pub table_versions: BTreeMap<String, u64>,

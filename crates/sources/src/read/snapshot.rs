@@ -57,6 +57,11 @@ impl Snapshot {
         (&self.table, self.version)
     }
 
+    /// Whether its log gives the partitions' values, so that the names of its folders mean nothing.
+    pub fn logs_partitions(&self) -> bool {
+        self.kind == Lakehouse::Delta
+    }
+
     pub fn file_count(&self) -> usize {
         self.files.len()
     }

@@ -48,7 +48,8 @@ pub(super) fn read<R: Read>(
     search: &Search,
 ) -> Result<Snapshot> {
     let batches = log.iter().filter_map(|name| name.trim_end_matches(COMPACT).parse().ok());
-    let version = search.rules.table_versions.get(table).copied().or(batches.max()).unwrap_or(0);
+    let pinned = search.rules.table_version.or(search.rules.table_versions.get(table).copied());
+    let version = pinned.or(batches.max()).unwrap_or(0);
     let compactions = log.iter().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
     let mut compacted = compactions.clone().filter(|&batch| batch <= version).max();
     let mut later_batches = compacted.map_or(0, |it| it + 1)..=version;

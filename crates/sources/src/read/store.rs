@@ -44,15 +44,17 @@ pub struct Entry {
     pub kind: Kind,
     /// The table whose log has the file, and the columns that the log gives it.
     pub(super) table: Option<(Arc<Snapshot>, PartitionValues)>,
+    /// See [`crate::Piece::depth`].
+    pub(super) depth: u8,
 }
 
 impl Entry {
     fn plain(name: String, kind: Kind) -> Self {
-        Self { name, kind, table: None }
+        Self { name, kind, table: None, depth: 0 }
     }
 
     fn logged(name: String, kind: Kind, table: &Arc<Snapshot>, file: &DataFile) -> Self {
-        Self { name, kind, table: Some((table.clone(), file.partition_values.clone())) }
+        Self { name, kind, table: Some((table.clone(), file.partition_values.clone())), depth: 0 }
     }
 
     /// Adds it to `entries`, if `search` wants it.

@@ -192,7 +192,7 @@ impl Args {
                 give(answer(batch)?)?;
             }
         } else {
-            let rows = RowReader::open(&self.data, catalogue)?.with_options(reading);
+            let rows = RowReader::open_with(&self.data, reading, catalogue)?;
             let mut rows = Batches::new(rows.with_id_columns(id_column));
             let mut answer_next = || rows.next_batch(bytes, top)?.map(answer).transpose();
             let mut next = answer_next();

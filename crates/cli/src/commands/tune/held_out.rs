@@ -7,11 +7,10 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
-use rotamax_features::{Catalogue, RowReader};
+use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{
     Answers, Batches, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, Query, Scorer, is_pipe,
 };
-use rotamax_sources::Format;
 
 use super::grid::Trial;
 
@@ -27,9 +26,9 @@ const MOST_HASHES: usize = 1 << 14;
 /// Where the held-out rows are.
 pub enum HeldOutSource {
     /// Every row of these files.
-    Files(Vec<PathBuf>, Format),
+    Files(Vec<PathBuf>, QueryOptions),
     /// The rows of the training files that training left out.
-    PartOf(Vec<PathBuf>, Format),
+    PartOf(Vec<PathBuf>, QueryOptions),
 }
 
 /// The held-out rows of one grid, whose features are numbered by the catalogue that its trials share.
@@ -87,8 +86,8 @@ impl HeldOutSource {
     }
 
     fn open<'a>(&self, catalogue: &'a Catalogue) -> Result<RowReader<'a>> {
-        let (Self::Files(paths, format) | Self::PartOf(paths, format)) = self;
-        let reader = RowReader::open(paths, catalogue)?.with_options(*format);
+        let (Self::Files(paths, reading) | Self::PartOf(paths, reading)) = self;
+        let reader = RowReader::open_with(paths, *reading, catalogue)?;
         Ok(if let Self::Files(..) = self { reader } else { reader.only_held_out() })
     }
 

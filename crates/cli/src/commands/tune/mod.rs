@@ -9,8 +9,9 @@ mod results;
 use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
+use rotamax_features::QueryOptions;
 use rotamax_model::{ModelWriter, is_pipe};
-use rotamax_sources::{ReadOptions, list_parts, list_parts_in_turn};
+use rotamax_sources::{ReadOptions, list_parts_in_turn, list_training_parts};
 
 use self::{
     grid::{Axis, Grid, Trial},
@@ -139,12 +140,15 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     }
     let has_pipe = args.data.iter().chain(&args.validation).any(is_pipe);
     let held_out = if args.validation.is_empty() {
-        read.hold_out = Some(share_to_hold_out(&args.data, args.hold_out)?);
-        HeldOutSource::PartOf(args.data.clone(), read.format)
+        read.hold_out = Some(share_to_hold_out(&args.data, &read, args.hold_out)?);
+        HeldOutSource::PartOf(
+            args.data.clone(),
+            QueryOptions { table_version: read.table_version, ..read.format.into() },
+        )
     } else {
         // A missing file should be found now, and not after the first model has been trained.
-        list_parts_in_turn(&args.validation)?;
-        HeldOutSource::Files(args.validation, read.format)
+        list_parts_in_turn(&args.validation, None)?;
+        HeldOutSource::Files(args.validation, read.format.into())
     };
     let grids = Grid::all((config, read), &in_file, &args.axes)?;
     if grids.len() > 1 && has_pipe {
@@ -184,11 +188,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 /// Returns the `N` for which one row in `N` is held out.
-fn share_to_hold_out(data: &[PathBuf], chosen: Option<u32>) -> Result<u32> {
+fn share_to_hold_out(data: &[PathBuf], read: &ReadOptions, chosen: Option<u32>) -> Result<u32> {
     if data.iter().any(is_pipe) {
         return Err(Error::bad_input("rows cannot be held out of a pipe; give --validation"));
     }
-    let bytes: u64 = list_parts(data)?.iter().map(|part| part.bytes).sum();
+    let bytes: u64 = list_training_parts(data, read)?.iter().map(|part| part.bytes).sum();
     let usual = (bytes / HELD_OUT_BYTES).clamp(HOLD_OUT, u32::MAX.into()) as u32;
     Ok(chosen.unwrap_or(usual))
 }

@@ -24,13 +24,15 @@ use rotamax_sources::{
 pub struct QueryOptions {
     /// The layout of every file.
     pub format: Format,
+    /// The version at which [`RowReader::open_with`] lists a Delta table. By default it is the newest.
+    pub table_version: Option<u64>,
     /// How many rows that cannot be read are tolerated. By default, as many as in training.
     pub max_bad_rows: Option<u64>,
 }
 
 impl From<Format> for QueryOptions {
     fn from(format: Format) -> Self {
-        Self { format, max_bad_rows: None }
+        Self { format, ..Self::default() }
     }
 }
 
@@ -78,8 +80,19 @@ fn is_known(label: &str, catalogue: &Catalogue, options: &ReadOptions) -> bool {
 impl<'a> RowReader<'a> {
     /// Lists the files at or under `paths`. Each is opened when its turn comes.
     pub fn open(paths: &[impl AsRef<Path>], catalogue: &'a Catalogue) -> Result<Self> {
-        let pieces = cut_pieces(&list_parts_in_turn(paths)?, u64::MAX);
-        Ok(Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) })
+        Self::open_with(paths, QueryOptions::default(), catalogue)
+    }
+
+    /// Like [`Self::open`], with the user's options.
+    pub fn open_with(
+        paths: &[impl AsRef<Path>],
+        options: QueryOptions,
+        catalogue: &'a Catalogue,
+    ) -> Result<Self> {
+        let pieces = cut_pieces(&list_parts_in_turn(paths, options.table_version)?, u64::MAX);
+        let reader =
+            Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) };
+        Ok(reader.with_options(options))
     }
 
     fn without_rows(catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>) -> Self {
@@ -129,7 +142,7 @@ impl<'a> RowReader<'a> {
     /// Sets the files' format, and the limit on bad rows.
     #[must_use]
     pub fn with_options(mut self, options: impl Into<QueryOptions>) -> Self {
-        let QueryOptions { format, max_bad_rows } = options.into();
+        let QueryOptions { format, max_bad_rows, .. } = options.into();
         self.options.format = format;
         self.options.max_bad_rows = max_bad_rows.or(self.options.max_bad_rows);
         self

@@ -149,7 +149,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let write = |name, rows| fs::write(folder.path().join(name), rows).unwrap();
         let list = |names: [&str; 2]| {
-            let parts = list_parts_in_turn(&names.map(|it| folder.path().join(it))).unwrap();
+            let parts = list_parts_in_turn(&names.map(|it| folder.path().join(it)), None).unwrap();
             Vec::from_iter(parts.into_iter().map(|it| (it, Origin::Anywhere)))
         };
         let [sorted, given] = [["feb.svm", "jan.svm"], ["jan.svm", "feb.svm"]];

@@ -35,6 +35,11 @@ pub(super) fn read<R: Read>(
 ) -> Result<Snapshot> {
     let (version, last) = versions_to_read(table, log, search);
     let snapshot = Snapshot::new(Lakehouse::Delta, table, version);
+    let newest = log.iter().filter_map(|name| version_shown_by(name)).max().unwrap_or(0);
+    if search.rules.table_version > Some(newest) {
+        return Err(snapshot
+            .problem(format_args!("it has no version {version}, as its newest is {newest}")));
+    }
     let mut replay = Replay { snapshot, protocol: None, metadata: None, only_adds: false };
     let (first_commit, checkpoint) = newest_checkpoint(log, version).unwrap_or_default();
     let commits = (first_commit..=last).map(|it| format!("{it:0VERSION_DIGITS$}.json"));
@@ -59,6 +64,9 @@ pub(super) fn read<R: Read>(
 /// The first and the last version whose files are listed. They differ only for a machine's own table, which
 /// may have been at any version since the pinned one. `search` then knows the wanted files by their names.
 fn versions_to_read(table: &str, log: &BTreeSet<String>, search: &Search) -> (u64, u64) {
+    if let Some(named) = search.rules.table_version {
+        return (named, named);
+    }
     let mut versions = log.iter().filter_map(|name| version_shown_by(name));
     let newest = versions.clone().max().unwrap_or(0);
     match search.rules.table_versions.get(table) {

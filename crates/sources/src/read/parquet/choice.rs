@@ -95,10 +95,10 @@ impl Columns<usize> {
             None => role.find(schema, usual),
         };
         let find_scalar =
-            |role: &Role, name: &str| partition.locate(name, role.find(schema, &spelt(name)?)?);
+            |role: &Role, name: &str| partition.locate(name, || role.find(schema, &spelt(name)?));
         let scalar = |role: &Role, name: &str| match (require(role, name), find_scalar(role, name))
         {
-            (Err(_), Ok(Some(in_folder))) => Ok(in_folder),
+            (_, Ok(Some(in_folder @ ColumnIn::Folder(_)))) => Ok(in_folder),
             (in_file, _) => in_file.map(ColumnIn::File),
         };
         let label = match Role::scalar("--label-column") {
@@ -140,7 +140,7 @@ impl Columns<usize> {
             let spelling = spelt(name)?;
             let is_absent =
                 !schema.root_schema().get_fields().iter().any(|it| it.name() == spelling);
-            if is_absent && let Some(value) = partition.locate(name, None)? {
+            if is_absent && let Some(value) = partition.locate(name, || Ok(None))? {
                 return Ok(Input::Scalar(value));
             }
             let field = |role, field| require(role, &format!("{spelling}.{field}"));
