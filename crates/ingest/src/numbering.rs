@@ -27,7 +27,7 @@ use rotamax_features::{
     CatalogueHeader, Contents, FeatureGroups, FeatureRun, Featuriser, Pages, TermCounts,
     frequency_steps, push_run,
 };
-use rotamax_sources::{Clue, ReadOptions};
+use rotamax_sources::{Clue, ReadOptions, TermRule};
 
 /// The shards' indices are read for about this many features at a time.
 const INDICES_AT_ONCE: usize = 1 << 18;
@@ -38,7 +38,7 @@ const INDICES_AT_ONCE: usize = 1 << 18;
 pub struct Numbering {
     pub(crate) stats: DataStats,
     pub(crate) groups: Option<FeatureGroups>,
-    pub(crate) term_rule: rotamax_sources::TermRule,
+    pub(crate) term_rule: TermRule,
     /// Each [`Limit::absence`], with the index of its column, which is its name.
     pub(crate) absences: Vec<(u32, u64)>,
     /// For each shard, its ranks that are kept, in ascending order.

@@ -294,7 +294,9 @@ impl Featuriser {
         };
         hash_cell(text);
         let (places, length, group) = (&mut terms.places, &mut terms.lengths[group], group as u16);
-        let mut emit = |all: &[u8], span: Range<usize>| {
+        let emit = |(keys, places): (&mut Vec<u64>, &mut Vec<TermPlace>),
+                    all: &[u8],
+                    span: Range<usize>| {
             let (start, bytes) = (span.start as u32, span.len() as u32);
             let check = xxh3_64_with_seed(&all[span.clone()], !seed) as u16;
             keys.push(xxh3_64_with_seed(&all[span], seed));
@@ -303,7 +305,7 @@ impl Featuriser {
         let out = &mut terms.text;
         match kind {
             Kind::Words(longest) => {
-                let has_ends = self.tokeniser.rule() == WordRule::Fine && on("ends");
+                let has_ends = self.tokeniser.rule() == WordRule::Fine;
                 let (starts, longest) = (self.tokeniser.words(text, out), longest as usize);
                 word_runs::add_places(starts, longest, group, places);
                 match self.merger {
@@ -319,20 +321,20 @@ impl Featuriser {
                 *length = starts.len() as u32 - 1;
                 if has_ends && longest > 1 && starts.len() > 1 {
                     for span in word_runs::write_ends(starts, out) {
-                        let (start, bytes) = (span.start as u32, span.len() as u32);
-                        let check = xxh3_64_with_seed(&out[span.clone()], !seed) as u16;
-                        keys.push(xxh3_64_with_seed(&out[span], seed));
-                        places.push(TermPlace { start, bytes, group, check, is_run: false });
+                        emit((keys, places), out, span);
                     }
                 }
                 if self.measures_texts {
                     terms.text_sizes.push((group, self.tokeniser.size()));
                 }
             }
-            Kind::Characters(lengths) => self.tokeniser.characters(text, lengths, out, emit),
+            Kind::Characters(lengths) => {
+                self.tokeniser
+                    .characters(text, lengths, out, |all, span| emit((keys, places), all, span))
+            }
             Kind::Category => {
                 if let Some(span) = tokens::category(text, out) {
-                    emit(out, span);
+                    emit((keys, places), out, span);
                 }
             }
             Kind::Number => match cell.number()? {
@@ -341,7 +343,7 @@ impl Featuriser {
                 }
                 Some(number) => {
                     // Adding zero turns -0 into 0.
-                    emit(&[], 0..0);
+                    emit((keys, places), &[], 0..0);
                     values.push(number + 0.0);
                     hash_cell(&(number + 0.0).to_le_bytes());
                     terms.numbers.push((group, number + 0.0));
@@ -380,14 +382,6 @@ impl Featuriser {
         texts.iter().try_for_each(|(input, text)| self.add(*input, Cell::Text(text), row))?;
         self.finish(row)
     }
-}
-
-/// Whether a part of the fine rule is on in this trial. `TERM_PARTS` lists some of marks, digits, once and ends.
-pub fn on(part: &str) -> bool {
-    static PARTS: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
-        std::env::var("TERM_PARTS").unwrap_or("marks digits once".into())
-    });
-    PARTS.contains(part)
 }
 
 impl CellSink for Featuriser {

@@ -4,7 +4,6 @@ use rotamax_base::Result;
 use rotamax_sources::{RawRow, TermPlace, TermRule};
 
 use super::key_sorter::KeySorter;
-use super::on;
 
 /// The memory for one distinct term of a row: its key, its value and its place.
 pub(super) const ROW_TERM_BYTES: usize = 24;
@@ -37,7 +36,7 @@ impl RepeatMerger {
         }
         self.distinct.extend(equal.map(|same| {
             let (key, first) = (same[0].0, same[0].1 as usize);
-            let count = if self.rule == TermRule::Fine && on("once") { 1 } else { same.len() };
+            let count = if self.rule == TermRule::Fine { 1 } else { same.len() };
             (key, row.values[first] * count as f32, terms.places[first])
         }));
         row.keys.clear();

@@ -3,7 +3,6 @@
 
 use std::{ops::Range, sync::LazyLock};
 
-use super::on;
 use icu_properties::props::{
     BinaryProperty, DefaultIgnorableCodePoint, EnumeratedProperty, GeneralCategory,
     GeneralCategoryGroup,
@@ -79,9 +78,7 @@ impl WordRule {
     #[inline]
     fn role_of(self, letter: char) -> Role {
         let role = self.fine_role_of(letter);
-        let is_off =
-            (role == Role::Digit && !on("digits")) || (role == Role::Symbol && !on("marks"));
-        if self == Self::Fine && !is_off { role } else { role.plain() }
+        if self == Self::Fine { role } else { role.plain() }
     }
 
     #[inline]
@@ -295,10 +292,7 @@ impl Tokeniser {
         for (number, block) in lowered.as_chunks().0.iter().enumerate() {
             let ByteKinds { letters, digits, symbols, continuing } = ByteKinds::of(block);
             let kinds = match rule {
-                WordRule::Fine => {
-                    let d = if on("digits") { digits } else { 0 };
-                    [letters | digits & !d, d, if on("marks") { symbols } else { 0 }]
-                }
+                WordRule::Fine => [letters, digits, symbols],
                 WordRule::Plain | WordRule::Old => [letters | digits, 0, 0],
             };
             // Each kind of the byte before.

@@ -1,5 +1,7 @@
 //! Gives a key to each word of a text, and to each run of its words.
 
+use std::ops::Range;
+
 use rotamax_sources::TermPlace;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,7 +28,7 @@ pub(super) fn add_places(
 }
 
 /// Appends the terms `<start> FIRST` and `LAST <end>` to the text, and returns their ranges.
-pub(super) fn write_ends(starts: &[usize], text: &mut Vec<u8>) -> [std::ops::Range<usize>; 2] {
+pub(super) fn write_ends(starts: &[usize], text: &mut Vec<u8>) -> [Range<usize>; 2] {
     let (first, last) = (text.len(), starts.len() - 2);
     text.extend_from_slice(b"<start> ");
     text.extend_from_within(starts[0]..starts[1] - 1);

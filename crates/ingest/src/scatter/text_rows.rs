@@ -103,17 +103,16 @@ impl<'a> TextRows<'a> {
         replies: &mut Replies,
         row: &mut PaddedRow,
     ) -> Result<()> {
-        let ends = 2 * usize::from(
-            self.rule == TermRule::Fine && longest_run > 1 && rotamax_features::on("ends"),
-        );
+        // The terms of the text's start and end follow the runs, and have names of their own.
+        let ends = 2 * usize::from(self.rule == TermRule::Fine && longest_run > 1);
         let longest_run = longest_run.min(words);
         let count = longest_run * (2 * words + 1 - longest_run) / 2 + ends;
         let (occurrences, table) =
             (self.take_occurrences(count, replies)?, &mut replies.features[..]);
 
-        // While this text is read, a term's factor is multiplied by its count.
+        // While this text is read, a term's factor is multiplied by its count, if the rule counts it.
         self.repeats.clear();
-        let counts_repeats = self.rule == TermRule::Plain || !rotamax_features::on("once");
+        let counts_repeats = self.rule == TermRule::Plain;
         for &repeat in
             occurrences.iter().filter(|&occurrence| counts_repeats && occurrence % 2 == 1)
         {

@@ -172,7 +172,7 @@ async fn score_rows(
         }
     }
     cx.reserve(fixed_bytes)?;
-    let options = QueryOptions { format: step.format, max_bad_rows: Some(step.max_bad_rows) };
+    let options = QueryOptions { max_bad_rows: Some(step.max_bad_rows), ..step.format.into() };
     let id_columns = id_columns(&step.request);
     let with_reader = |(catalogue, loaded): (Arc<Catalogue>, _)| {
         let reader = RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone());

@@ -26,7 +26,7 @@ pub(in crate::ingester) async fn try_reading(
         let catalogue = cx.compute(|| Arc::new(Catalogue::without_pages(header))).await;
         let reader = || {
             RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone())
-                .with_options(QueryOptions { format: step.format, max_bad_rows: Some(u64::MAX) })
+                .with_options(QueryOptions { max_bad_rows: Some(u64::MAX), ..step.format.into() })
                 .with_id_columns(id_columns(&step.request))
                 .within(cx.permit.clone())
         };
