@@ -4,8 +4,9 @@
 
 **Cause.** The notes of revocations are applied only when a recovery rewrites the records, and this cluster looks healthy.
 
-**It is still open.** In one attempt, a node read its notes when it started, and applied them with `Withdrawal::missing_from` whenever it
-began to lead. The case then passed. The change was left out, because the whole suite had not been run on it.
+**Fix.** A node reads its notes when it starts. It refuses each noted certificate that a leader's list accepts, and reports it, so that
+the leader revokes it again. `cluster recover` hands the operator's notes to a node in the same way. An earlier attempt applied only the
+leader's own notes, which would miss a leader whose credentials are read-only.
 
 **Test.** The case of this name in `tests/bugs`.
 

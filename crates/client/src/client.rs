@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     collections::VecDeque,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -23,6 +23,7 @@ use rotamax_wire::{
 use tokio::sync::Notify;
 
 use crate::{
+    addresses::{Addresses, NODES_PER_ROUND},
     hedge::{Backoff, first_response, is_transient},
     link::Link,
     releases::Releases,
@@ -39,8 +40,6 @@ const ASK_HEDGE: Duration = Duration::from_millis(400);
 /// A query goes to every node that holds a class block, so enough connections are kept open to
 /// avoid a handshake with each.
 const IDLE_CONNECTIONS: usize = 2048;
-/// One round of retries asks at most this many nodes.
-const NODES_PER_ROUND: usize = 4;
 /// After a node has failed or been slow, it is tried last for this long.
 const SUSPECT_TIME: Duration = Duration::from_secs(10);
 
@@ -61,11 +60,9 @@ pub struct Client {
     pub(crate) dialer: Arc<Dialer>,
     pub(crate) link: Arc<Link>,
     /// The addresses to which requests for the leader can be sent.
-    nodes: Arc<[String]>,
+    addresses: Arc<Mutex<Addresses>>,
     /// The timeouts of the node that replied last, or the defaults until one has.
     timeouts: Arc<Mutex<Timeouts>>,
-    /// The position in `nodes` of the node that answered last, which is asked first next time.
-    preferred: Arc<AtomicUsize>,
     /// How many readers have yet to tell the leader that they have finished.
     pub(crate) open_readers: Arc<AtomicUsize>,
     /// Whether the caller has yet to hear that a change is only in etcd.
@@ -81,7 +78,6 @@ pub struct Client {
 impl Client {
     /// Makes a client from the `host:port` of at least one node. Nothing is sent yet.
     pub fn new(nodes: &[String], network: Arc<dyn Network>, runtime: Arc<dyn Runtime>) -> Self {
-        assert!(!nodes.is_empty(), "a client needs a node to ask");
         Self {
             dialer: Arc::new(
                 Dialer::new(network, runtime.clone(), PROTOCOL, CALL_TIMEOUT)
@@ -90,8 +86,7 @@ impl Client {
             ),
             link: Arc::new(Link::new(runtime.clone())),
             command_began: None,
-            nodes: nodes.into(),
-            preferred: Arc::new((runtime.random() as usize % nodes.len()).into()),
+            addresses: Arc::new(Mutex::new(Addresses::new(nodes, runtime.random()))),
             open_readers: Arc::default(),
             has_unsaved_change: Arc::default(),
             has_been_answered: Arc::default(),
@@ -106,6 +101,10 @@ impl Client {
     #[must_use]
     pub fn for_one_command(self) -> Self {
         Self { command_began: Some(self.runtime.now()), ..self }
+    }
+
+    fn addresses(&self) -> MutexGuard<'_, Addresses> {
+        self.addresses.lock().unwrap()
     }
 
     /// Undoes [`Self::for_one_command`].
@@ -173,7 +172,7 @@ impl Client {
         let releases = Releases::new(self.has_been_answered.load(Ordering::Relaxed));
         let rounds = async {
             let mut backoff = Backoff::new();
-            let mut first = self.preferred.load(Ordering::Relaxed);
+            let mut first = self.addresses().preferred();
             loop {
                 let round = self.ask_some_nodes(first, (&last_tried, &releases), &request, hedge);
                 first += NODES_PER_ROUND;
@@ -189,7 +188,8 @@ impl Client {
                 };
                 match response {
                     Err(error) if is_transient(&error) => {
-                        match releases.refusal_after(self.nodes.len()) {
+                        let count = self.addresses().count();
+                        match releases.refusal_after(count) {
                             Some(refusal) => return Err(refusal),
                             None => last_failure = Some(error),
                         }
@@ -198,7 +198,7 @@ impl Client {
                         match (*reply, &mut request.client_request) {
                             (GuardedReply::RevisionIs(number), ClientRequest::Guarded(guarded)) => {
                                 guarded.revision = Some(number);
-                                first = self.preferred.load(Ordering::Relaxed);
+                                first = self.addresses().preferred();
                                 continue;
                             }
                             (GuardedReply::Done(response), _) => return Ok(response),
@@ -223,7 +223,7 @@ impl Client {
         }
         response.unwrap_or_else(|| {
             // A caller that asks again must not meet only the same silent nodes.
-            self.preferred.store(last_tried.into_inner() + 1, Ordering::Relaxed);
+            self.addresses().prefer(last_tried.into_inner() + 1);
             let waited = self.deadline(began, limit).saturating_sub(began);
             let silence = || Error::unavailable(format!("no answer within {waited:.1?}"));
             let why = last_failure.unwrap_or_else(silence);
@@ -286,7 +286,7 @@ impl Client {
         request: &Ask,
         hedge: Duration,
     ) -> Result<Answer<'a>> {
-        let count = self.nodes.len();
+        let count = self.addresses().count();
         let attempts = (first..first + count.min(NODES_PER_ROUND)).map(|turn| async move {
             last_tried.store(turn % count, Ordering::Relaxed);
             let has_begun = Arc::new(Notify::new());
@@ -309,14 +309,16 @@ impl Client {
         releases: &Releases,
         has_begun: Arc<Notify>,
     ) -> Result<ClientResponse> {
-        let address = &self.nodes[position_in_turn(turn, self.nodes.len())];
+        let address = self.addresses().in_turn(turn).clone();
+        let address = &*address;
         let call = self.dialer.call_with_progress(address, request, move || has_begun.notify_one());
-        let AskReply { response, timeouts } = releases.call((turn, address), call).await?;
+        let AskReply { response, timeouts, contacts } =
+            releases.call((turn, address), call).await?;
         self.has_been_answered.store(true, Ordering::Relaxed);
         *self.timeouts.lock().unwrap() = timeouts;
         self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
         let response = self.unwrap_unsaved(response?);
-        self.preferred.store(turn, Ordering::Relaxed);
+        self.addresses().note_answer(address, &contacts);
         Ok(response)
     }
 
@@ -327,7 +329,8 @@ impl Client {
         let request = Recover { options };
         let (mut spent, mut last_ended) = (Duration::ZERO, self.runtime.now());
         let mut refusal = None;
-        let mut addresses = VecDeque::from_iter(self.nodes.iter());
+        let given = self.addresses().given().to_vec();
+        let mut addresses = VecDeque::from_iter(&given);
         while let Some(address) = addresses.pop_front() {
             let error = match self.ask_to_recover(address, request.clone()).await {
                 Ok(Ok(recovery)) => return self.await_leader().await.map(|()| recovery),
@@ -382,31 +385,5 @@ impl Client {
     pub(crate) fn is_suspect(&self, address: &str) -> bool {
         let since = self.suspects.lock().unwrap().get(address).copied();
         since.is_some_and(|since| self.runtime.now() < since + SUSPECT_TIME)
-    }
-}
-
-/// Returns the position of the node whose turn it is, among `count`. Neighbours in a long list often
-/// share a rack, and fall silent together. So successive turns are far apart, and yet `count` of them
-/// reach every node.
-fn position_in_turn(turn: usize, count: usize) -> usize {
-    let is_coprime = |stride: &usize| (2..=*stride).all(|it| stride % it + count % it > 0);
-    let stride = (count * 3 / 8..count).find(is_coprime).filter(|_| count > 2 * NODES_PER_ROUND);
-    turn % count * stride.unwrap_or(1) % count
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn turns_reach_every_node_and_two_rounds_leave_any_half_of_the_list() {
-        for count in 1..=100 {
-            let turns =
-                |turns: std::ops::Range<usize>| turns.map(move |it| position_in_turn(it, count));
-            assert_eq!(std::collections::BTreeSet::from_iter(turns(0..count)).len(), count);
-            for first in 0..count {
-                assert!(turns(first..first + 2 * NODES_PER_ROUND).any(|it| it >= count / 2));
-            }
-        }
     }
 }

@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod addresses;
 mod archive;
 mod blocking;
 mod client;

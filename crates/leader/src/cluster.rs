@@ -315,6 +315,18 @@ impl Cluster {
         self.locate_in_turn(object, turn)
     }
 
+    /// Puts last those of an object's nodes to which `reader` has a failed link.
+    pub fn route_to(&self, reader: &NodeName, mut object: Located) -> Located {
+        object.storage_nodes.sort_by_key(|it| self.members.has_failed_link(reader, &it.name));
+        object
+    }
+
+    /// Locates an object that `reader` is to read.
+    pub fn locate_for(&mut self, reader: &NodeName, object: Object) -> Located {
+        let located = self.locate(object);
+        self.route_to(reader, located)
+    }
+
     /// Locates each of these objects.
     pub fn locate_all(&mut self, objects: &[Object]) -> Vec<Located> {
         objects.iter().map(|&object| self.locate(object)).collect()
@@ -413,7 +425,7 @@ impl Cluster {
 
     /// Tells the node `to` to fetch a copy of the object.
     pub fn start_copy(&mut self, object: Object, to: &NodeName, durability: Durability) {
-        let task = MakeCopy { from: self.locate(object), durability };
+        let task = MakeCopy { from: self.locate_for(to, object), durability };
         let handle = self.start(to, task, 0);
         self.replicas.add_transfer(&object, to, handle);
     }

@@ -75,6 +75,7 @@ pub(crate) fn candidates<'a>(
         has_ample_space(member, bytes)
             && member.spare_copies() > 0
             && !members.is_quarantined(member)
+            && !members.has_broken_link(near, member.name())
             && (member.name() == near || !member.has_slow_link)
     };
     let is_preferred = |member: &&Member| {

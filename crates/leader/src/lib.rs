@@ -38,10 +38,12 @@ mod archive_move;
 mod archiver;
 mod cluster;
 mod committed_epochs;
+mod contacts;
 mod copy_limit;
 mod destinations;
 mod drains;
 mod events;
+mod fault_streak;
 mod file_lists;
 mod ingest;
 mod ingest_notes;
@@ -80,6 +82,7 @@ use self::{
     archive_move::ArchiveMove,
     archiver::Archiver,
     cluster::Cluster,
+    contacts::Contacts,
     copy_limit::CopyLimit,
     drains::Drains,
     job::Job,
@@ -132,6 +135,7 @@ pub struct Leader {
     copy_limit: CopyLimit,
     drains: Drains,
     reachability: Reachability,
+    contacts: Contacts,
     /// The cluster's identity and the next job's number, as they are stored in etcd.
     record: ClusterRecord,
     memory: OwnMemory,
@@ -177,6 +181,7 @@ impl Leader {
             sweep: Sweep::default(),
             copy_limit: CopyLimit::default(),
             drains: Drains::default(),
+            contacts: Contacts::default(),
             reachability: Reachability::default(),
             record,
             memory,
@@ -416,6 +421,7 @@ impl Leader {
     }
 
     fn review_reachability(&mut self) {
+        self.contacts.review(&mut self.cluster);
         for session in self.reachability.review(&mut self.cluster) {
             self.leave(session);
             self.cluster.actions.push(Action::Close(session));
@@ -652,6 +658,7 @@ impl Leader {
             }
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
             Report::NoticeMarked => self.drains.note_mark(cluster, &mut self.record, &node),
+            Report::Withdrawn(noted) => self.accounts.revoke_again(cluster, self.record.id, &noted),
             Report::UsersTaken => self.accounts.audience().note_confirmed(session),
             Report::News(token, news) => cluster.tasks.note_news(session, &node, token, *news),
             Report::Finished(token, result) => {

@@ -229,6 +229,12 @@ impl Cluster {
         Self { client: Client::new(&addresses, link, Arc::new(Process::WORLD)), ..self.clone() }
     }
 
+    /// Returns a new client that is given only these nodes' addresses.
+    pub fn client_of(&self, nodes: &[usize]) -> Client {
+        let addresses = Vec::from_iter(nodes.iter().copied().map(network::address));
+        Client::new(&addresses, Arc::new(Interface(CLIENTS)), Arc::new(Process::WORLD))
+    }
+
     /// Returns the index of every node, whether or not it is running.
     pub fn nodes(&self) -> Vec<usize> {
         (0..self.plans.len()).collect()

@@ -61,6 +61,8 @@ pub struct AskReply {
     /// The replying node's timeouts, from which a client learns how long to wait for nodes. They
     /// come with an error too, since they matter most while there is no leader.
     pub timeouts: Timeouts,
+    /// The addresses of a few present members, which the client may ask later. An error comes with none.
+    pub contacts: std::sync::Arc<[std::sync::Arc<str>]>,
 }
 
 /// Reads from the copies on a node's disk. The node replies once when it is ready. It then sends

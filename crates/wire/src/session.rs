@@ -69,6 +69,8 @@ pub enum Command {
     Release(FencingToken),
     /// These peers' heartbeats have stopped. Give up every transfer with them until they are back.
     PeersAreSuspected(Arc<[NodeName]>),
+    /// The addresses of a few members, for [`crate::AskReply::contacts`].
+    Contacts(Arc<[Arc<str>]>),
     /// These peers were suspected, and have been heard from again.
     PeersAreBack(Arc<[NodeName]>),
     /// Something that concerns all the steps of this job's ingest.
@@ -158,6 +160,8 @@ pub enum Report {
     NoticeMarked,
     /// The node has taken one more list of the users.
     UsersTaken,
+    /// The last list accepts these certificates, although their withdrawals are noted on the node's machine.
+    Withdrawn(Vec<crate::Withdrawal>),
 }
 
 /// Why a copy has been set aside.

@@ -1,7 +1,7 @@
 //! Certificates that have been **withdrawn**, which is to say revoked or replaced.
 //!
 //! A backup of the nodes' folders cannot know of a later withdrawal. So each is also noted among the
-//! credentials, which a restore leaves alone, and a recovery applies those notes to the records.
+//! credentials, which a restore leaves alone, and the notes are applied to any records that lack them.
 
 use rotamax_base::UserCertificate;
 use serde::{Deserialize, Serialize};

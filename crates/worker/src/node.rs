@@ -320,7 +320,7 @@ impl Node {
                 );
                 let is_user = caller != Caller::Node;
                 let is_polling = self.intake.is_polling(user, &it.client_request);
-                let is_coming = Notify::new();
+                let (is_coming, is_for_client) = (Notify::new(), it.passed_on_for.is_none());
                 let reply = async {
                     let response = match it.passed_on_for {
                         Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
@@ -331,7 +331,12 @@ impl Node {
                                 .await
                         }
                     };
-                    AskReply { response, timeouts: self.timeouts }
+                    let contacts = if is_for_client && response.is_ok() {
+                        follower.contacts()
+                    } else {
+                        Arc::default()
+                    };
+                    AskReply { response, timeouts: self.timeouts, contacts }
                 };
                 let reply = connection.keep_waiting_and_announce(reply, is_coming.notified());
                 let reply = Box::pin(reply).await?;
@@ -425,6 +430,7 @@ impl Node {
             }
             Request::Recover(it) => {
                 let mut connection = Responder::new(connection, &it);
+                follower.learn_withdrawals(&it.options.withdrawals);
                 let recovery = records.recover(it.options, self.ask(ListJobs));
                 Box::pin(reply_with(&mut connection, recovery)).await
             }

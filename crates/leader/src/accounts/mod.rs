@@ -91,6 +91,19 @@ impl Accounts {
         Ok(Withdrawals { made, unaware: self.audience.unaware(cluster.now).cloned() })
     }
 
+    /// Revokes each of these certificates that the records of the cluster with the identity `id` still accept.
+    pub fn revoke_again(&mut self, cluster: &mut Cluster, id: u64, noted: &[Withdrawal]) {
+        for withdrawal in noted.iter().filter(|it| it.cluster == id) {
+            if let Some(revoked) = withdrawal.missing_from(&self.users) {
+                let name = &withdrawal.certificate.name;
+                cluster
+                    .log
+                    .announce(format!("revoked {name} again, as restored records lacked that"));
+                self.save_user(cluster, revoked);
+            }
+        }
+    }
+
     /// Fails unless the certificate is a user's present one. Returns whether that user is an admin.
     pub fn authenticate(
         &mut self,

@@ -143,6 +143,11 @@ enum State {
 }
 
 impl Ingest {
+    /// Whether its steps have been failing for so long that the job counts as stalled.
+    pub fn keeps_failing(&self, cluster: &Cluster) -> bool {
+        self.steps.faults.keep_coming(cluster)
+    }
+
     pub fn new() -> Self {
         Self {
             steps: StepScheduler::new(false),

@@ -14,20 +14,16 @@ pub(super) fn is_large(cluster: &Cluster) -> bool {
     cluster.members.len() > cluster.scale.most_peers
 }
 
-/// A link counts as broken until this many failure timeouts after its last failure.
-const TIMEOUTS_OF_A_BROKEN_LINK: u32 = 40;
-
 /// Whether this node of a large cluster is to blame for a broken link. It is if the node at the
 /// other end has no more failed links than it has. A link that has failed only once may have been busy.
 pub(super) fn is_hard_to_reach(cluster: &Cluster, member: &Member) -> bool {
-    let memory = TIMEOUTS_OF_A_BROKEN_LINK * cluster.timeouts.failure_timeout;
     let broken = member
         .link_failures
-        .iter()
-        .filter(|(_, it)| it.count > 1 && cluster.now < it.last + memory);
+        .keys()
+        .filter(|peer| cluster.members.has_broken_link(member.name(), peer));
     let has_no_more =
         |peer| cluster.members[peer].link_failures.len() <= member.link_failures.len();
-    is_large(cluster) && broken.map(|(peer, _)| peer).any(has_no_more)
+    is_large(cluster) && broken.into_iter().any(has_no_more)
 }
 
 /// Whether this node has fallen silent, and others should do its work again before it is known to be down.

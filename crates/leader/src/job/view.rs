@@ -124,7 +124,7 @@ impl Job {
 
     /// Updates whether the job counts as stalled. It is blocked if it is waiting for something and
     /// will not be helped by other jobs finishing: either none of them is running, or its own data
-    /// is out of reach. A job that has a task running `is_unblocked`.
+    /// is out of reach. A job that has a task running `is_unblocked`, which does not help if its tasks keep failing.
     pub fn check_for_stall(
         &mut self,
         cluster: &mut Cluster,
@@ -134,9 +134,13 @@ impl Job {
         let awaited_read = || cluster.tasks.awaited_read(&cluster.members, self.id);
         self.awaited_read = self.is_active().then(awaited_read).flatten();
         let delay = TIMEOUTS_BEFORE_STALLED * cluster.timeouts.failure_timeout;
-        let may_be_blocked = self.is_active() && !is_unblocked;
+        let keeps_failing = match self.training() {
+            Some(training) => training.keeps_failing(cluster),
+            None => self.work.ingest().is_some_and(|it| it.keeps_failing(cluster)),
+        };
+        let may_be_blocked = self.is_active() && (keeps_failing || !is_unblocked);
         let reason = self.reason_for_waiting().filter(|_| may_be_blocked);
-        let reason = reason.filter(|_| !any_running || self.lacks_data(cluster));
+        let reason = reason.filter(|_| keeps_failing || !any_running || self.lacks_data(cluster));
         self.stall_state = match (reason, self.stall_state) {
             (None, _) => StallState::Unblocked,
             (Some(_), StallState::Unblocked) => StallState::BlockedSince(cluster.now),

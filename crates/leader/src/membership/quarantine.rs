@@ -10,7 +10,26 @@ use super::{Member, Membership};
 /// The length of a quarantine, in failure timeouts.
 pub(super) const QUARANTINE_TIMEOUTS: u32 = 10;
 
+/// A link is avoided until this many failure timeouts after its last failure.
+const TIMEOUTS_OF_A_FAILED_LINK: u32 = 40;
+
 impl Membership {
+    /// Whether a transfer between these two members has failed lately, while both were up.
+    pub fn has_failed_link(&self, one: &NodeName, other: &NodeName) -> bool {
+        self.failures_of_link(one, other) > 0
+    }
+
+    /// Whether that has happened again, so that the link was not just busy.
+    pub fn has_broken_link(&self, one: &NodeName, other: &NodeName) -> bool {
+        self.failures_of_link(one, other) > 1
+    }
+
+    fn failures_of_link(&self, one: &NodeName, other: &NodeName) -> u32 {
+        let memory = TIMEOUTS_OF_A_FAILED_LINK * self.timeouts.failure_timeout;
+        let failures = self.get(one).and_then(|member| member.link_failures.get(other));
+        failures.filter(|it| self.now < it.last + memory).map_or(0, |it| it.count)
+    }
+
     /// Whether the member should get work only if no other node can do it.
     pub fn is_quarantined(&self, member: &Member) -> bool {
         self.is_unreliable(member) || self.lags(member)

@@ -41,7 +41,8 @@ impl Training {
         self.guest_since.is_none_or(|since| cluster.now < since + LONGEST_STAY)
             && self.to_adopt.is_empty()
             && !self.is_replaying()
-            && (self.last_fault.is_some() || self.waiting_for(cluster, committed_epochs).is_none())
+            && (self.faults.last().is_some()
+                || self.waiting_for(cluster, committed_epochs).is_none())
     }
 
     /// Makes a job that has no nodes a guest, if it would then end soon. `rooms` lists nodes, best

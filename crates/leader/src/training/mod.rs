@@ -44,6 +44,7 @@ use self::{
 use super::{
     cluster::Cluster,
     committed_epochs::{Committed, CommittedEpochs, Goal, Inputs},
+    fault_streak::FaultStreak,
     repair::{DesiredObjects, DesiredReplicas},
     retries::RetryLimit,
     tasks::Fault,
@@ -104,7 +105,7 @@ pub(super) struct Training {
     /// When it first became a [`guest`], if it has.
     guest_since: Option<Duration>,
     /// The latest fault since a lap was last saved, for the job's status.
-    last_fault: Option<String>,
+    faults: FaultStreak,
     retries: RetryLimit,
 }
 
@@ -141,7 +142,7 @@ impl Training {
             backoff_until: Duration::ZERO,
             cut_backoff: CutBackoff::default(),
             guest_since: None,
-            last_fault: None,
+            faults: FaultStreak::default(),
             retries: RetryLimit::default(),
         }
     }
@@ -335,13 +336,18 @@ impl Training {
         }
         self.remakes.poll(cluster, &mut faults);
         if self.laps_done() > done_before {
-            self.last_fault = None;
+            self.faults.end();
         }
         for fault in &faults {
             self.note_fault(cluster, fault);
             self.retries.record_failure(cluster, fault)?;
         }
         self.check_replay(cluster, committed_epochs)
+    }
+
+    /// See [`FaultStreak::stalls`].
+    pub fn keeps_failing(&self, cluster: &Cluster) -> bool {
+        self.faults.stalls(cluster)
     }
 
     /// Backs off after a fault. A node that seems to have a bad link also loses its slices, or the
@@ -359,7 +365,7 @@ impl Training {
         if cluster.members.is_up(node) && !std::mem::replace(&mut self.is_backing_off, true) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;
         }
-        self.last_fault = Some(why);
+        self.faults.add(cluster, why);
     }
 
     /// Has the nodes load this [stand-in](rotamax_wire::record::StandIns) in place of an example block.
@@ -481,7 +487,8 @@ impl Training {
         committed_epochs.epochs.push(committed);
         self.retries.reset();
         self.is_unplanned = true;
-        (self.is_between_epochs, self.useful_nodes, self.last_fault) = (true, None, None);
+        (self.is_between_epochs, self.useful_nodes) = (true, None);
+        self.faults.end();
         true
     }
 
@@ -572,13 +579,13 @@ impl Training {
     ) -> Option<String> {
         if let Some(Pass { goal, .. }) = &self.replay {
             let (count, epoch) = (goal.class_blocks.len(), goal.epoch);
-            let fault = self.last_fault.as_ref().map(|it| format!(", after a fault on {it}"));
+            let fault = self.faults.last().map(|it| format!(", after a fault on {it}"));
             return Some(format!(
                 "{count} class blocks of epoch {epoch} to be rebuilt, because copies were lost{}",
                 fault.unwrap_or_default()
             ));
         }
-        if self.drivers().any(|driver| !driver.is_idle()) && self.last_fault.is_none() {
+        if self.drivers().any(|driver| !driver.is_idle()) && self.faults.last().is_none() {
             return None;
         }
         let hosts: BTreeSet<&str> =
@@ -596,7 +603,7 @@ impl Training {
             );
         }
         let retry =
-            self.last_fault.as_ref().map(|fault| format!("another try, after a fault on {fault}"));
+            self.faults.last().map(|fault| format!("another try, after a fault on {fault}"));
         retry.or_else(|| {
             // Objects have too few copies for a while after any node dies. Only a shortage that
             // outlasts the repairs shows a lack of capacity.

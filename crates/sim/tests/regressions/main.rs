@@ -21,6 +21,7 @@ mod fencing;
 mod full_disks;
 mod ingest;
 mod last_copies;
+mod links;
 mod losses;
 mod outages;
 mod ownership;

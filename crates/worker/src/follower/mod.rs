@@ -17,7 +17,7 @@ use std::{
 
 use rotamax_base::{Caller, Error, ErrorKind, Result};
 use rotamax_runtime::Runtime;
-use rotamax_wire::{Ask, ListUsers, NodeSpec, Peer, Term, Timeouts, Users};
+use rotamax_wire::{Ask, ListUsers, NodeSpec, Peer, Term, Timeouts, Users, Withdrawal};
 
 use crate::{
     departure::Departure,
@@ -28,6 +28,7 @@ use crate::{
     metrics::Counters,
     peer_client::PeerClient,
     records::RecordReplica,
+    reports::Reports,
     slice_executor::SliceExecutor,
     store::ObjectStore,
     task_runner::TaskRunner,
@@ -60,6 +61,12 @@ struct State {
     leader: Option<Peer>,
     /// The users, as the latest leader gave them.
     users: Option<Arc<Users>>,
+    /// The withdrawals that were noted on this machine when the process began, or that a recovery has brought.
+    withdrawals: Vec<Withdrawal>,
+    /// Where to report to the leader that gave the users.
+    reports: Option<Reports>,
+    /// See [`rotamax_wire::AskReply::contacts`].
+    contacts: Arc<[Arc<str>]>,
     /// Whether that leader gave everyone a quota.
     has_default_quota: bool,
     /// When the leader that gave the users was last heard in that session. They may have changed since.
@@ -110,7 +117,10 @@ impl Follower {
             tasks,
             records: records.clone(),
             driver: driver.clone(),
-            state: Mutex::default(),
+            state: Mutex::new(State {
+                withdrawals: shared.machine.withdrawals(),
+                ..State::default()
+            }),
         })
     }
 

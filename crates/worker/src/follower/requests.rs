@@ -8,7 +8,7 @@ use rotamax_wire::{
     Withdrawal,
 };
 
-use super::Follower;
+use super::{Follower, State};
 use crate::reports::Reports;
 
 /// A piece whose owner has a quota waits this many failure timeouts for a slow leader to count it.
@@ -138,7 +138,42 @@ impl Follower {
         let mut state = self.state();
         (state.users, state.has_default_quota) = (Some(users), has_default_quota);
         state.users_confirmed_at.get_or_insert(self.runtime.now());
+        state.reports = Some(reports.clone());
+        self.apply_withdrawals(&mut state);
         reports.send(Report::UsersTaken);
+    }
+
+    /// Takes the withdrawals that an operator has noted, which count even if etcd needs no recovery.
+    pub fn learn_withdrawals(&self, withdrawals: &[Withdrawal]) {
+        let mut state = self.state();
+        let new = Vec::from_iter(
+            withdrawals.iter().filter(|it| !state.withdrawals.contains(it)).cloned(),
+        );
+        state.withdrawals.extend(new);
+        self.apply_withdrawals(&mut state);
+    }
+
+    /// Refuses each withdrawn certificate that the leader's list accepts, and tells the leader. Its records may
+    /// be from a backup, which nothing else shows if etcd was restored together with the nodes.
+    fn apply_withdrawals(&self, state: &mut State) {
+        let State { users: Some(users), reports: Some(reports), withdrawals, .. } = state else {
+            return;
+        };
+        let mut missing = Vec::new();
+        for withdrawal in withdrawals.iter().filter(|it| Some(it.cluster) == self.store.cluster()) {
+            if let Some(revoked) = withdrawal.missing_from(users) {
+                Arc::make_mut(users).insert(revoked);
+                missing.push(withdrawal.clone());
+            }
+        }
+        if !missing.is_empty() {
+            reports.send(Report::Withdrawn(missing));
+        }
+    }
+
+    /// See [`rotamax_wire::AskReply::contacts`].
+    pub fn contacts(&self) -> Arc<[Arc<str>]> {
+        self.state().contacts.clone()
     }
 
     /// Has the machine note those withdrawals in a new list of users that the last list did not show.

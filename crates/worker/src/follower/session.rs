@@ -106,6 +106,7 @@ impl Follower {
                 Command::PeersAreBack(peers) => {
                     peers.iter().for_each(|it| self.peers.note_back(it))
                 }
+                Command::Contacts(addresses) => self.state().contacts = addresses,
                 Command::MembersAreAway(nodes) => self.driver.set_away(nodes),
                 Command::Remove(numbers) => self.store.remove(&numbers),
                 Command::Defer(numbers) => self.store.defer(numbers),

@@ -57,7 +57,11 @@ fn start_leader(world: &World) {
                 Request::Ask(it) => {
                     assert_eq!(it.passed_on_for, Some(Caller::User(certificate("ada"))));
                     let response = Ok(ListJobs::wrap(Vec::new()));
-                    let reply = AskReply { response, timeouts: Timeouts::default() };
+                    let reply = AskReply {
+                        response,
+                        timeouts: Timeouts::default(),
+                        contacts: Arc::default(),
+                    };
                     Ok(Responder::new(connection, &it).reply(Ok(reply)).await?)
                 }
                 other => panic!("the leader did not expect {other:?}"),
@@ -135,7 +139,7 @@ fn answer_calls_to_a(world: &World, note: impl Fn() + Send + Sync + 'static) {
         let Request::Ask(it) = request else { panic!("{request:?} was not expected") };
         note();
         let response = Err(Error::unavailable("it has no leader"));
-        let reply = AskReply { response, timeouts: Timeouts::default() };
+        let reply = AskReply { response, timeouts: Timeouts::default(), contacts: Arc::default() };
         async move { Ok(Responder::new(connection, &it).reply(Ok(reply)).await?) }.boxed()
     });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_sources::has_expired_credentials;
 
-use crate::{cluster::Cluster, retries::RetryLimit, tasks::Fault};
+use crate::{cluster::Cluster, fault_streak::FaultStreak, retries::RetryLimit, tasks::Fault};
 
 /// A job that is not yet admitted fails after this many failures in a row with no peer to blame.
 const MAX_OWN_FAULTS: u32 = 40;
@@ -54,7 +54,7 @@ pub(crate) struct Faults {
     retries: RetryLimit,
     /// No step is started before this time.
     backoff_until: Duration,
-    last_fault: Option<String>,
+    streak: FaultStreak,
 }
 
 impl Faults {
@@ -72,7 +72,7 @@ impl Faults {
             is_refused_disk: false,
             retries: RetryLimit::default(),
             backoff_until: Duration::ZERO,
-            last_fault: None,
+            streak: FaultStreak::default(),
         }
     }
 
@@ -98,7 +98,12 @@ impl Faults {
 
     /// What the job is waiting for, if the last step to end has failed.
     pub fn last_fault(&self) -> Option<String> {
-        self.last_fault.clone()
+        self.streak.last().map(|fault| format!("another try, after a fault on {fault}"))
+    }
+
+    /// See [`FaultStreak::stalls`].
+    pub fn keep_coming(&self, cluster: &Cluster) -> bool {
+        self.streak.stalls(cluster)
     }
 
     /// Returns a node's error if full disks have made many steps fail since the last call. They fail
@@ -136,7 +141,8 @@ impl Faults {
 
     /// Ends a series of failures.
     pub fn note_success(&mut self) {
-        (self.own_faults, self.last_fault, self.is_refused_disk) = (0, None, false);
+        (self.own_faults, self.is_refused_disk) = (0, false);
+        self.streak.end();
         self.retries.reset();
     }
 
@@ -191,7 +197,7 @@ impl Faults {
                 return Err(error.clone().at(&fault.node));
             }
         }
-        self.last_fault = Some(format!("another try, after a fault on {}: {error}", fault.node));
+        self.streak.add(cluster, format!("{}: {error}", fault.node));
         if cluster.members.is_up(&fault.node) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 2;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rotamax_algorithm::Layout;
-use rotamax_wire::{Combine, Durability, LapResult};
+use rotamax_wire::{Combine, Durability, LapResult, Object};
 
 use super::{
     crew::{Member, ReplicaId},
@@ -64,6 +64,7 @@ impl Combines {
             }
             let mut running: BTreeMap<ReplicaId, u64> = BTreeMap::new();
             self.0.values().for_each(|(replica, _)| *running.entry(*replica).or_default() += 1);
+            let start = inputs.blocks.get(class_block);
             // The least of these is the best. A replica that has a part need not fetch that one.
             let rank = |(&id, member): (&ReplicaId, &Member)| {
                 let (node, tasks) = (&member.peer.name, running.get(&id).map_or(1, |it| it + 1));
@@ -73,7 +74,14 @@ impl Combines {
                     && tasks <= u64::from(member.budget.threads) + 1
                     && !cluster.members[node].is_suspected();
                 let is_slow = placement.throughput_of(node).speed < 1.0;
-                is_free.then(|| (placement.is_straggler(node), tasks, is_slow, lacks_part, id))
+                let is_cut_off = |object: &Object| {
+                    let mut holders = cluster.replicas.storage_nodes(object);
+                    holders.all(|it| cluster.members.has_failed_link(node, it))
+                };
+                let may_fail = parts.values().chain(&start).any(is_cut_off);
+                is_free.then(|| {
+                    (may_fail, placement.is_straggler(node), tasks, is_slow, lacks_part, id)
+                })
             };
             let Some((.., replica)) = members.iter().filter_map(rank).min() else { continue };
             let Member { peer, task, .. } = &members[&replica];
@@ -82,8 +90,8 @@ impl Combines {
             let combine = Combine {
                 accumulator: task.token,
                 class_block,
-                start: inputs.blocks.get(class_block).map(|object| cluster.locate(object)),
-                parts: parts.values().map(|&part| cluster.locate(part)).collect(),
+                start: start.map(|object| cluster.locate_for(&peer.name, object)),
+                parts: parts.values().map(|&part| cluster.locate_for(&peer.name, part)).collect(),
                 to: cluster.destination(&peer.name, bytes, copies, Durability::Fsynced),
             };
             self.0.insert(class_block, (replica, cluster.start(&peer.name, combine, 0)));

@@ -382,13 +382,21 @@ impl EpochDriver {
         member
     }
 
-    /// Forgets the results that have no copy on any node that is up. Running their laps again is
-    /// quicker than waiting for a node that may not return.
+    /// Forgets the results that have no copy on any node that is up, and the parts that no replica can reach.
+    /// Running their laps again is quicker than waiting for a node or a link that may not return.
     fn forget_lost_results(&mut self, cluster: &Cluster) {
         self.copies_lost = cluster.replicas.losses();
         self.next_check = cluster.now + cluster.timeouts.repair_delay();
         let has_lost_blocks = self.results.forget_lost(cluster.now, |it| cluster.replicas.has(it));
-        if self.merges.forget_lost(cluster) || has_lost_blocks {
+        let is_in_reach = |part: &Object| {
+            let reaches = |member: &Member| {
+                let mut holders = cluster.replicas.storage_nodes(part);
+                holders.any(|it| !cluster.members.has_broken_link(&member.peer.name, it))
+            };
+            self.members.is_empty() || self.members.values().any(reaches)
+        };
+        let has_lost_parts = self.results.forget_parts_out_of_reach(is_in_reach);
+        if self.merges.forget_lost(cluster) || has_lost_blocks || has_lost_parts {
             self.break_plan();
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use rotamax_algorithm::Layout;
 use rotamax_base::Failpoint;
 use rotamax_wire::{
-    Durability, FencingToken, LapPosition, Leg, LegInput, Orders, Peer, Spent, Successor,
+    Durability, FencingToken, LapPosition, Leg, LegInput, NodeName, Orders, Peer, Spent, Successor,
 };
 
 use super::{
@@ -120,7 +120,7 @@ impl Plan {
             let has_more = member.slices(&self.cut).any(|slice| self.dealer.has_queued_in(slice));
             member.wants_legs = !has_more || (member.wants_legs && hand.is_empty());
             let mut batches = resumed_batches(resumed, member.budget.threads, capacity.batch_bytes);
-            batches.extend(hand.into_iter().map(|legs| with_inputs(cluster, legs, inputs)));
+            batches.extend(hand.into_iter().map(|legs| with_inputs(cluster, node, legs, inputs)));
             let orders = Orders {
                 successors: member.successors.clone(),
                 to: cluster.destinations(node, &sizes, copies, Durability::Fsynced),
@@ -157,7 +157,12 @@ impl Plan {
                 overlap,
                 is_local: host(&peers[index]) == host(&member.peer),
             };
-            let found = Vec::from_iter(found.into_iter().map(successor));
+            let mut found = Vec::from_iter(found.into_iter().map(successor));
+            let is_in_reach =
+                |it: &Successor| !cluster.members.has_broken_link(&member.peer.name, &it.peer.name);
+            if found.iter().any(is_in_reach) {
+                found.retain(is_in_reach);
+            }
             member.needs_orders |= member.successors != found;
             member.successors = found;
         }
@@ -192,9 +197,15 @@ impl Plan {
 }
 
 /// Says where each leg's class block comes from.
-fn with_inputs(cluster: &mut Cluster, legs: Vec<Leg>, inputs: Inputs) -> Vec<(Leg, LegInput)> {
+fn with_inputs(
+    cluster: &mut Cluster,
+    node: &NodeName,
+    legs: Vec<Leg>,
+    inputs: Inputs,
+) -> Vec<(Leg, LegInput)> {
     let objects = legs.iter().filter_map(|leg| inputs.blocks.get(leg.at.class_block));
-    let mut stored = cluster.locate_together(objects).into_iter().map(LegInput::Stored);
+    let located = cluster.locate_together(objects).into_iter();
+    let mut stored = located.map(|it| LegInput::Stored(cluster.route_to(node, it)));
     legs.into_iter().map(|leg| (leg, stored.next().unwrap_or(LegInput::Initial))).collect()
 }
 

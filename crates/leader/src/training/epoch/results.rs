@@ -99,6 +99,21 @@ impl Results {
         has_lost
     }
 
+    /// Forgets the parts of split laps that no replica can fetch. Returns whether there was any.
+    pub fn forget_parts_out_of_reach(&mut self, is_in_reach: impl Fn(&Object) -> bool) -> bool {
+        let mut has_lost = false;
+        for (&class_block, parts) in &mut self.parts {
+            let is_out = |_: &u32, it: &mut Object| {
+                !self.accepted_at.contains_key(&it.digest) && !is_in_reach(it)
+            };
+            for (part, _) in parts.extract_if(.., is_out) {
+                self.log.dropped(ResultOf::Part { class_block, part });
+                has_lost = true;
+            }
+        }
+        has_lost
+    }
+
     /// Stops waiting for reports of copies. Call it when every replica has reported all that it has.
     pub fn stop_waiting(&mut self) {
         self.accepted_at.clear();

@@ -27,8 +27,8 @@ impl SlicePlacement {
             let blocks = slice.blocks().map(|block| slice_data.example_blocks[block as usize]);
             let hold = Hold {
                 job: self.job,
-                schedule: cluster.locate(slice_data.schedule),
-                example_blocks: blocks.map(|block| cluster.locate(block)).collect(),
+                schedule: cluster.locate_for(node, slice_data.schedule),
+                example_blocks: blocks.map(|block| cluster.locate_for(node, block)).collect(),
                 in_memory_of: memory_sources(cluster, slice_data.schedule, slice, node),
                 working_bytes: replica.slice_budget.working_bytes,
                 slice,
