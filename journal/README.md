@@ -47,6 +47,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [stages.md](stages.md) | The leader gives out one stage of a lap at a time, and each slice has several replicas, so that a fault costs only the failed node's work. |
 | [overlapping-slices.md](overlapping-slices.md) | Neighbouring nodes keep some of the same slices, so that laps can avoid a slow or lost node without any data being moved. |
 | [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how the leader chooses stages and slices to keep that small. |
+| [failed-links.md](failed-links.md) | Work is steered round links that have failed, a job that keeps failing is stalled, and clients learn new addresses. |
 | [full.md](full.md) | Measurements of the full-size job, of 1,008 processes, and of a run with many faults on separate machines. |
 | [thousand-nodes.md](thousand-nodes.md) | Three things held back 1,000 small nodes: too many stages for the leader, slow TLS handshakes, and broken links. |
 | [whole.md](whole.md) | Two billion whole listings train in 257 to 320 s, at first to a poor model. It also has `listings` on 64 machines. |
@@ -114,6 +115,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [tune.md](tune.md) | The trials of `tune` are ordinary jobs that share one reading of the data. |
 | [table-scaling.md](table-scaling.md) | Each column is weighted by what it says about the label, so that useless columns do no harm. It also explains how many bins a number gets. |
 | [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted and not hashed. |
+| [default-terms.md](default-terms.md) | Punctuation, digits and a text's ends make terms, and a term counts once. What each part gains. |
 | [explanations.md](explanations.md) | `--explain` measures a feature against the average class, and a table's column against its average value. |
 | [fingerprint.md](fingerprint.md) | The fingerprint covers the labels and the vocabulary as well as the weights. |
 | [cells.md](cells.md) | A value has one standard spelling, whatever format it comes in. |

@@ -49,3 +49,13 @@ Taking any absent column for nulls would hide a misspelt name. A list of all the
 record. The log's statistics name only a file's first 32 columns, and reading every footer would take minutes in S3. So the listing reads one
 footer, the oldest file's, and a piece carries only the columns that the table has gained since. A newer file that leaves out an old column is
 still an error. `delta_kernel` would delete none of this, since our own reader must still be told the columns.
+
+## Versions, and partitions that contradict their files
+
+A file's own column used to come before its partition's value. deltalake, Polars, DuckDB and Arrow do the opposite, and a commit may move a
+file to another partition without rewriting it. The log now comes first. So does a Hive folder, but only one inside the folder that the user
+has named, as in Spark and Arrow. If any folder on the path counted, an export kept under `category=all/` would lose its labels.
+
+An audit first lists the table at the version in the model's manifest, and keeps that listing if its number of files and its bytes are the
+recorded ones. That also finds a table that has been moved. Pinning the version outright would refuse a new table with the same rows, which
+passed before. A suffix such as `table@v3` was the other way to name a version, but every guard on paths would have had to know it.

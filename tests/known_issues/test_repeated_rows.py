@@ -1,6 +1,7 @@
 """Cases in which repeating the rows spoilt a model."""
 
 import json
+import re
 from pathlib import Path
 
 import numpy as np
@@ -93,7 +94,7 @@ def serial_numbers_that_are_kept(copies: int | np.ndarray, rows: int = 1000) -> 
     table = texts(rows, 5, 0.9)
     table["text"] = np.array([f"{it} serial{row}" for row, it in enumerate(table["text"])])
     train(repeated(table, copies), "--min-count", 2)
-    return Path("model/words.json").read_text().count("serial")
+    return len(re.findall(r"serial \d", Path("model/words.json").read_text()))
 
 
 def test_copies_of_a_few_rows_keep_their_terms() -> None:
@@ -121,4 +122,4 @@ def test_terms_with_one_key_stay_apart() -> None:
 
     assert fingerprint(lines) == fingerprint(lines[::-1]) == fingerprint(lines[40:], lines[:40])
     terms = Path("model/words.json").read_text()
-    assert all(f"red {twin}" in terms and f"{twin} w0" in terms for twin in twins)
+    assert all(f"red {twin}" in terms and f"{twin} w\"" in terms for twin in twins)

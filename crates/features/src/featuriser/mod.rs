@@ -306,7 +306,8 @@ impl Featuriser {
         match kind {
             Kind::Words(longest) => {
                 let has_ends = self.tokeniser.rule() == WordRule::Fine;
-                let (starts, longest) = (self.tokeniser.words(text, out), longest as usize);
+                let longest = longest as usize;
+                let starts = self.tokeniser.words(text, longest, out);
                 word_runs::add_places(starts, longest, group, places);
                 match self.merger {
                     Some(_) => word_runs::add_catalogue_keys(out, &places[first..], seed, keys),

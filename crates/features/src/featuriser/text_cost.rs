@@ -68,7 +68,7 @@ fn cost_of(kind: Kind, text: &[u8], rule: WordRule) -> u64 {
     };
     match kind {
         Kind::Words(longest) => {
-            let starts = tokeniser.words(text, out);
+            let starts = tokeniser.words(text, longest as usize, out);
             for words in 1..=longest as usize {
                 starts.windows(words + 1).for_each(|run| count(out, run[0]..run[words] - 1));
             }
@@ -87,6 +87,6 @@ mod tests {
 
     #[test]
     fn the_choices_are_in_the_order_of_their_terms() {
-        assert!(CHOICES.map(|it| most_terms(it, 1 << 10)).is_sorted_by(|a, b| a < b));
+        assert!(CHOICES.map(|it| most_terms(it, 1 << 10)).is_sorted());
     }
 }

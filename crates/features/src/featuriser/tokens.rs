@@ -28,6 +28,9 @@ pub(super) enum WordRule {
     /// A word has only letters, only digits, or only punctuation and symbols, with the marks that
     /// follow them.
     Fine,
+    /// What [`Self::Fine`] becomes without runs of words. It leaves digits with their letters, as no pair could
+    /// join them again: `a5 b7` would be the same text as `a7 b5`.
+    FineSingly,
     /// A word has letters and digits, with the marks that follow them.
     Plain,
     /// The rule of a model that has [`rotamax_sources::ReadOptions::uncomposed_text`]. It knows only
@@ -78,7 +81,15 @@ impl WordRule {
     #[inline]
     fn role_of(self, letter: char) -> Role {
         let role = self.fine_role_of(letter);
-        if self == Self::Fine { role } else { role.plain() }
+        match (self, role) {
+            (Self::Fine, _) | (Self::FineSingly, Role::Symbol) => role,
+            _ => role.plain(),
+        }
+    }
+
+    /// The rule for a text whose terms have up to `longest` words.
+    fn for_runs_of(self, longest: usize) -> Self {
+        if self == Self::Fine && longest < 2 { Self::FineSingly } else { self }
     }
 
     #[inline]
@@ -129,10 +140,12 @@ impl WordRule {
             })
         }
         static FINE: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Fine));
+        static SINGLY: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::FineSingly));
         static PLAIN: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Plain));
         static OLD: LazyLock<[[u8; 2]; 0x800]> = LazyLock::new(|| table(WordRule::Old));
         match self {
             Self::Fine => &FINE,
+            Self::FineSingly => &SINGLY,
             Self::Plain => &PLAIN,
             Self::Old => &OLD,
         }
@@ -151,7 +164,7 @@ pub(super) struct CuttingSize {
 impl CuttingSize {
     /// The size for [`Tokeniser::words`].
     pub fn of_words(text: &[u8], longest: usize, rule: WordRule) -> Self {
-        let mut words = 0;
+        let (rule, mut words) = (rule.for_runs_of(longest), 0);
         for stretch in text.utf8_chunks() {
             let mut before = Role::Separator;
             for role in stretch.valid().chars().map(|letter| rule.role_of(letter)) {
@@ -222,9 +235,10 @@ impl Tokeniser {
     }
 
     /// Appends each word to `out` with a space after it. Returns where each starts, and then where a
-    /// further one would. The words are in lower case.
+    /// further one would. The words are in lower case, and are for terms of up to `longest` of them.
     #[inline]
-    pub fn words(&mut self, mut text: &[u8], out: &mut Vec<u8>) -> &[usize] {
+    pub fn words(&mut self, mut text: &[u8], longest: usize, out: &mut Vec<u8>) -> &[usize] {
+        let rule = self.rule.for_runs_of(longest);
         self.starts.clear();
         self.starts.push(out.len());
         self.size = TextSize::default();
@@ -233,9 +247,10 @@ impl Tokeniser {
             let end = further.iter().position(u8::is_ascii_whitespace);
             let stretch;
             (stretch, text) = text.split_at(end.map_or(text.len(), |end| STRETCH_BYTES + end));
-            match (stretch.len() <= 2 * STRETCH_BYTES).then(|| self.lower(stretch)).flatten() {
-                Some(()) => self.copy_lowered_words(out),
-                None => self.size.add(clean_words(self.rule, stretch, out, &mut self.starts)),
+            match (stretch.len() <= 2 * STRETCH_BYTES).then(|| self.lower(rule, stretch)).flatten()
+            {
+                Some(()) => self.copy_lowered_words(rule, out),
+                None => self.size.add(clean_words(rule, stretch, out, &mut self.starts)),
             }
         }
         &self.starts
@@ -243,7 +258,7 @@ impl Tokeniser {
 
     /// Fills `self.lowered`, unless some character [needs more](WordRule::lower_in_place).
     #[inline]
-    fn lower(&mut self, text: &[u8]) -> Option<()> {
+    fn lower(&mut self, rule: WordRule, text: &[u8]) -> Option<()> {
         let (lowered, blocks) = (&mut self.lowered, text.len() / BLOCK_BYTES + 1);
         lowered.clear();
         lowered.extend_from_slice(text);
@@ -256,7 +271,7 @@ impl Tokeniser {
         if all_bits.is_ascii() {
             return Some(());
         }
-        let table = self.rule.two_byte_table();
+        let table = rule.two_byte_table();
         // If every lead byte starts a whole character, these are equal unless a byte has strayed.
         let (mut high_bytes, mut lowered_bytes) = (0, 0);
         for start in (0..blocks).map(|block| block * BLOCK_BYTES) {
@@ -274,7 +289,7 @@ impl Tokeniser {
                     lowered_bytes += 2;
                 } else {
                     let bytes = text[at].leading_ones() as usize;
-                    self.rule.lower_in_place(&mut lowered[at..at + bytes])?;
+                    rule.lower_in_place(&mut lowered[at..at + bytes])?;
                     lowered_bytes += bytes;
                 }
             }
@@ -284,8 +299,8 @@ impl Tokeniser {
 
     /// Does for `self.lowered` what [`clean_words`] does, with no branch for each byte.
     #[inline]
-    fn copy_lowered_words(&mut self, out: &mut Vec<u8>) {
-        let Self { rule, lowered, edges: [firsts, stops], starts, size } = self;
+    fn copy_lowered_words(&mut self, rule: WordRule, out: &mut Vec<u8>) {
+        let Self { lowered, edges: [firsts, stops], starts, size, .. } = self;
         firsts.clear();
         stops.clear();
         let mut earlier = [0; 3];
@@ -293,6 +308,7 @@ impl Tokeniser {
             let ByteKinds { letters, digits, symbols, continuing } = ByteKinds::of(block);
             let kinds = match rule {
                 WordRule::Fine => [letters, digits, symbols],
+                WordRule::FineSingly => [letters | digits, 0, symbols],
                 WordRule::Plain | WordRule::Old => [letters | digits, 0, 0],
             };
             // Each kind of the byte before.
@@ -520,8 +536,8 @@ mod tests {
 
     fn words(rule: WordRule, text: &str) -> Vec<String> {
         let mut out = Vec::new();
-        let count = Tokeniser::new(rule).words(text.as_bytes(), &mut out).len() - 1;
-        assert_eq!(count, CuttingSize::of_words(text.as_bytes(), 1, rule).terms);
+        let count = Tokeniser::new(rule).words(text.as_bytes(), 2, &mut out).len() - 1;
+        assert_eq!(2 * count + 2, CuttingSize::of_words(text.as_bytes(), 2, rule).terms);
         str::from_utf8(&out).unwrap().split_terminator(' ').map(str::to_owned).collect()
     }
 
@@ -543,7 +559,7 @@ mod tests {
     fn the_fine_rule_parts_letters_digits_and_punctuation() {
         let expected = "mug , 350 ml ( no . 7 b )-- 5 % off";
         assert_eq!(words(WordRule::Fine, "Mug, 350ml (No.7B)-- 5% off").join(" "), expected);
-        let expected = "« чай » № ٣ м ² 茶 。 ❤ café a b";
+        let expected = "« чай » № ٣ м ² 茶 。❤ café a b";
         assert_eq!(
             words(WordRule::Fine, "«Чай» №٣ м² 茶。❤\u{fe0f}Café a\u{fffd}b").join(" "),
             expected
@@ -567,10 +583,10 @@ mod tests {
             let place = place.index(text.len() + 1);
             text.splice(place..place, odd);
             let mut sizes = Vec::new();
-            for rule in [WordRule::Fine, WordRule::Plain, WordRule::Old] {
+            for rule in [WordRule::Fine, WordRule::Plain, WordRule::FineSingly, WordRule::Old] {
                 let (mut quick, mut general, mut starts) = (vec![7], vec![7], vec![1]);
                 let (size, mut tokeniser) = (clean_words(rule, &text, &mut general, &mut starts), Tokeniser::new(rule));
-                prop_assert_eq!(tokeniser.words(&text, &mut quick).to_vec(), starts);
+                prop_assert_eq!(tokeniser.words(&text, 2, &mut quick).to_vec(), starts);
                 prop_assert_eq!((quick, tokeniser.size), (general, size));
                 sizes.push(size);
             }

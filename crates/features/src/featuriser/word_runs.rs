@@ -141,7 +141,7 @@ mod tests {
         for seed in [0, rotamax_kernel::mix(1)] {
             let (mut tokeniser, mut out, mut places) =
                 (Tokeniser::new(WordRule::Fine), Vec::new(), Vec::new());
-            let starts = tokeniser.words(text.as_bytes(), &mut out);
+            let starts = tokeniser.words(text.as_bytes(), 3, &mut out);
             add_places(starts, 3, 0, &mut places);
             add_counting_keys(&mut out, starts, 3, seed, (&mut counting, &mut places));
             add_catalogue_keys(&out, &places, seed, &mut catalogue);

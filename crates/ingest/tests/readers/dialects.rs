@@ -138,7 +138,12 @@ fn between_tabs_backslashes_are_kept_unless_they_are_known_to_be_escapes() {
         needs_format("a.tsv", &text, keys.clone(), line, "spark-tsv", &unescaped);
         same("a.tsv", format!("{text}b\t9\" cup\n"), keys, &with_plain);
     }
-    same("a.tsv", &lines, json!({"char_ngrams": null, "ngrams": 2}), &texts(&rows));
+    same(
+        "a.tsv",
+        &lines,
+        json!({"char_ngrams": null, "ngrams": 2, "terms": "plain"}),
+        &texts(&rows),
+    );
     assert_eq!(
         rotamax_sources::split_line(&format!("a\t{code}"), false).unwrap().1,
         code.as_bytes()
@@ -269,7 +274,8 @@ fn quotes_around_every_text_need_the_format_only_if_they_change_a_feature() {
     let kept = [["1", "\"red cup\""], ["2", "9\" lid"], ["1", "\"red\""]];
     needs_format("a.tsv", lines, json!({}), 1, "quoted-tsv", &bare);
     needs_format("a.tsv", lines, json!({}), 1, "tsv", &texts(&kept));
-    same("a.tsv", lines, json!({"char_ngrams": null, "ngrams": 2}), &bare);
+    same("a.tsv", lines, json!({"char_ngrams": null, "ngrams": 2, "terms": "plain"}), &bare);
+    needs_format("a.tsv", lines, json!({"char_ngrams": null, "ngrams": 2}), 1, "quoted-tsv", &bare);
     same("a.tsv", format!("\"label\"\t\"text\"\n{lines}"), json!({"format": "quoted-tsv"}), &bare);
     let with_plain = texts(&[&kept[..], &[["2", "lid"]]].concat());
     same("a.tsv", format!("{lines}2\tlid\n"), json!({}), &with_plain);

@@ -217,7 +217,9 @@ fn text_columns_are_kept_apart_and_each_has_unit_length() {
 
 #[test]
 fn other_spellings_of_a_table_are_the_same_data() {
-    let (folder, options) = (Folder::new(), listing_options());
+    // Some spellings have other punctuation.
+    let terms = Some(rotamax_sources::TermRule::Plain);
+    let (folder, options) = (Folder::new(), ReadOptions { terms, ..listing_options() });
     let expected = load_with(folder.write("a.csv", LISTINGS), &options).unwrap().hash();
     let tabs = LISTINGS.replace(',', "\t").replace("cup\t red", "cup, red");
     for (name, bytes) in [

@@ -2,16 +2,19 @@ use std::collections::BTreeMap;
 
 use rotamax_features::RowReader;
 use rotamax_kernel::mix;
-use rotamax_sources::{RawRow, ReadOptions};
+use rotamax_sources::{RawRow, ReadOptions, TermRule};
 
 use crate::{Folder, SKIP_ADVICE, load, load_bytes, load_with, load_words, upload};
 
 const TITLES: &str =
     "Home > Cups\tRed cup, red lid\nHome > Cups\tblue CUP\ntoys\tred ball 12:30\ntoys\t\n";
 
-fn names(text: &str, ngrams: u32) -> Vec<String> {
-    let options =
-        ReadOptions { ngrams: Some(ngrams), min_count: Some(1), ..ReadOptions::default() };
+fn with_words(ngrams: u32, rule: TermRule) -> ReadOptions {
+    ReadOptions { ngrams: Some(ngrams), terms: Some(rule), ..ReadOptions::default() }
+}
+
+fn names(text: &str, ngrams: u32, rule: TermRule) -> Vec<String> {
+    let options = ReadOptions { min_count: Some(1), ..with_words(ngrams, rule) };
     let data =
         load_with(Folder::new().write("a.tsv", format!("b\t\na\t{text}\n")), &options).unwrap();
     let catalogue = data.catalogue();
@@ -23,6 +26,11 @@ fn names(text: &str, ngrams: u32) -> Vec<String> {
 
 #[test]
 fn text_is_cut_into_lower_case_words_and_ngrams() {
+    let fine = |text, ngrams| names(text, ngrams, TermRule::Fine).join("|");
+    assert_eq!(fine("USB-C, 20W—ÉTÉ", 1), ",|-|20w|c|usb|été|—");
+    assert_eq!(fine("a, 7b", 2), ",|, 7|7|7 b|<start> a|a|a ,|b|b <end>");
+    assert_eq!(fine("a", 3), "<start> a|a|a <end>");
+    let names = |text, ngrams| names(text, ngrams, TermRule::Plain);
     assert_eq!(names("USB-C Ladegerät, 20W—ÉTÉ", 1), ["20w", "c", "ladegerät", "usb", "été"]);
     assert_eq!(names("a  b, c", 2), ["a", "a b", "b", "b c", "c"]);
     assert_eq!(names("手机x", 2), ["x", "手", "手 机", "机", "机 x"]);
@@ -30,14 +38,21 @@ fn text_is_cut_into_lower_case_words_and_ngrams() {
 
 #[test]
 fn values_are_tf_idf_at_unit_length_without_the_rarest_words() {
-    let data = load_words(Folder::new().write("a", format!("{TITLES}toys\tred\n")));
+    check_values(TermRule::Plain, 2.0);
+    check_values(TermRule::Fine, 1.0);
+}
+
+/// A word that a row has twice gets `twice` times its idf.
+fn check_values(rule: TermRule, twice: f32) {
+    let text = format!("{TITLES}toys\tred\n");
+    let data = load_with(Folder::new().write("a", text), &with_words(1, rule)).unwrap();
     let catalogue = data.catalogue();
     assert_eq!(catalogue.labels(), ["Home > Cups", "toys"]);
     assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
     assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (2, 5));
 
     let row = catalogue.encode_line("cup of RED red").unwrap();
-    let expected = [2.0 * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
+    let expected = [twice * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
     assert_eq!(row.features.len(), 2);
     for (feature, value) in row.features.iter().zip(row.values) {
         assert!(
@@ -54,7 +69,7 @@ fn both_text_formats_give_the_same_data_however_they_are_cut() {
     let fasttext =
         folder.write("b", "__label__x red cup\nthe red cup __label__y\n__label__y\tthe ball");
     let expected = load_with(&tsv, &options).unwrap();
-    assert_eq!(expected.catalogue().shape().features, 4);
+    assert_eq!(expected.catalogue().shape().features, 6);
     for piece_bytes in 1..60 {
         assert_eq!(upload(&tsv, piece_bytes, 1, &options).unwrap(), expected.hash());
         assert_eq!(upload(&fasttext, piece_bytes, 1, &options).unwrap(), expected.hash());
@@ -79,6 +94,10 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
 
 #[test]
 fn training_and_queries_agree_on_repeats_and_on_the_names_of_runs_in_rows_of_any_length() {
+    [TermRule::Fine, TermRule::Plain].into_iter().for_each(check_training_against_queries);
+}
+
+fn check_training_against_queries(rule: TermRule) {
     let word = |seed: u64| format!("Слово{}, ", mix(seed) % (1 << (mix(!seed) % 17)));
     let line = |row: u64| {
         let words = String::from_iter((0..row * row).map(|place| word(row << 32 | place)));
@@ -86,8 +105,7 @@ fn training_and_queries_agree_on_repeats_and_on_the_names_of_runs_in_rows_of_any
     };
     let folder = Folder::new();
     let path = folder.write("a", String::from_iter((1..45).map(line)));
-    let data =
-        load_with(&path, &ReadOptions { ngrams: Some(3), ..ReadOptions::default() }).unwrap();
+    let data = load_with(&path, &with_words(3, rule)).unwrap();
     let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
     let queries = Vec::from_iter(std::iter::from_fn(|| reader.next_row().unwrap()));
     for block in 0..data.catalogue().shape().example_blocks {
@@ -126,7 +144,7 @@ fn a_line_by_itself_is_read_as_it_is_in_a_file() {
 fn a_catalogue_of_version_1_makes_the_same_features() {
     // Commit 655cc66 wrote it, from these titles with --ngrams 2 and --min-count 1.
     let old = rotamax_features::Catalogue::from_bytes(include_bytes!("catalogue-1.bin")).unwrap();
-    let options = ReadOptions { ngrams: Some(2), min_count: Some(1), ..ReadOptions::default() };
+    let options = ReadOptions { min_count: Some(1), ..with_words(2, TermRule::Plain) };
     let new = load_with(Folder::new().write("a", TITLES), &options).unwrap();
     let row = old.encode_line("toys\tred cup, blue lid").unwrap();
     assert_eq!((row.features.len(), row.class), (5, Some(1)));

@@ -3,7 +3,10 @@
 use rotamax_base::Digest;
 use rotamax_local::Options;
 use rotamax_model::Folder;
-use rotamax_sources::{Format, ReadOptions};
+use rotamax_sources::{
+    Format, ReadOptions,
+    TermRule::{Fine, Plain},
+};
 
 use crate::rows::{Fixture, exact};
 
@@ -37,19 +40,24 @@ fn it_covers_the_labels_and_the_features() {
 
 #[test]
 fn it_covers_how_a_row_is_read() {
-    let table = |label: &str, text: &str, ngrams| {
+    let table = |label: &str, text: &str, ngrams, rule| {
         let read = ReadOptions {
             format: Format::Csv,
             label_column: Some(label.into()),
             text_columns: vec![text.into()],
             ngrams: Some(ngrams),
+            terms: Some(rule),
             ..ReadOptions::default()
         };
         trained(&(format!("{label},{text}\n") + &"a,cup\nb,pot\n".repeat(40)), read)
     };
-    let first = table("label", "title", 1);
-    assert_eq!(first, table("category", "title", 1));
-    for other in [table("label", "notes", 1), table("label", "title", 2)] {
+    let first = table("label", "title", 1, Plain);
+    assert_eq!(first, table("category", "title", 1, Plain));
+    for other in [
+        table("label", "notes", 1, Plain),
+        table("label", "title", 2, Plain),
+        table("label", "title", 1, Fine),
+    ] {
         assert_eq!(first.1, other.1, "the weights must be the same, or this tests nothing");
         assert_ne!(first.0, other.0);
     }

@@ -572,7 +572,7 @@ impl ReadOptions {
 
     /// The rule for the terms of every text column.
     pub fn term_rule(&self) -> TermRule {
-        self.terms.unwrap_or_default()
+        if self.uncomposed_text { TermRule::Plain } else { self.terms.unwrap_or_default() }
     }
 
     /// Whether a text's quotes and backslashes are known to change its features.

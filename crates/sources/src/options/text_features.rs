@@ -13,8 +13,8 @@ const LONGEST_CHAR_NGRAM: u32 = 8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TermRule {
-    /// A word is a run of letters, of digits or of punctuation. With runs of words, a text's first and
-    /// last words are terms of their own too. A term counts once in a row.
+    /// Punctuation makes words too. With runs of words, digits are cut from letters, and a text's
+    /// first and last words are terms of their own. A term counts once in a row.
     #[default]
     Fine,
     /// A word is a run of letters and digits, and a term counts as often as it occurs. Every model
