@@ -38,7 +38,10 @@ def test_an_audit_reads_the_version_that_was_trained_on(table: Path, tmp_path: P
     write_deltalake(tmp_path / "same-rows", DeltaTable(table, version=1).to_pyarrow_table())
     assert command("audit", model, tmp_path / "same-rows")["passed"]
     status, said = failure("audit", model, table, "--table-version", 2)
-    assert status == 4 and "it read version 1 of the table" in said
+    assert status == 4 and "the model has version 1 of the table" in said
+    DeltaTable(table).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    status, said = failure("audit", model, table)
+    assert status == 2 and "cannot be checked" in said
 
 
 def test_every_command_reads_a_named_version(table: Path, tmp_path: Path, cluster: Path) -> None:

@@ -95,7 +95,7 @@ def test_the_estimator_takes_tables_and_strings():
     classifier = pickle.loads(pickle.dumps(classifier.fit(frame, frame["category"])))
     best = classifier.classes_[classifier.predict_proba(frame).argmax(axis=1)]
     assert list(best) == list(classifier.predict(frame))
-    word = list(classifier.model_.feature_names).index("w 100")
+    word = list(classifier.model_.feature_names).index("100 k")
     assert classifier.classes_[classifier.coef_[:, word].argmax()] in ("c1", "c4", "c7", "c10")
     assert SoftmaxClassifier().fit(["red cup", "red ball"] * 2, [0, 1] * 2).predict(["ball"]) == [1]
 

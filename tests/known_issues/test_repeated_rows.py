@@ -122,4 +122,4 @@ def test_terms_with_one_key_stay_apart() -> None:
 
     assert fingerprint(lines) == fingerprint(lines[::-1]) == fingerprint(lines[40:], lines[:40])
     terms = Path("model/words.json").read_text()
-    assert all(f"red {twin}" in terms and f"{twin} w\"" in terms for twin in twins)
+    assert all(f"red {twin}" in terms and f'{twin} w"' in terms for twin in twins)

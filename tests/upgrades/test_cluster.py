@@ -180,7 +180,7 @@ def test_audit_says_that_a_new_model_has_the_releases_data(cluster: OldCluster) 
     outcome = attempt("audit", "new", "data/train.txt")
     if outcome.status == 0:
         # The audit may pass only if this build stores the rows just as the release did.
-        fresh = run("train", "data/train.txt", "--epochs", 2, "--no-save")
+        fresh = run("train", "data/train.txt", "--terms", "plain", "--epochs", 2, "--no-save")
         assert fresh["fingerprint"] == cluster.ask("status", job)["fingerprint"]
     else:
         assert outcome.status == 2 and "an earlier release" in outcome.error, outcome.error

@@ -97,6 +97,8 @@ struct ClosedModel {
     parent: Option<Digest>,
     /// The options to read the rows with.
     read: ReadOptions,
+    /// Why the version of a table that the model was trained on can no longer be read, if it cannot.
+    lost_version: Option<Error>,
     checked_blocks: Vec<u32>,
     has_earlier_data: bool,
 }
@@ -120,13 +122,15 @@ impl ClosedModel {
             table_version: options.table_version,
             ..folder.catalogue().header().options_for_training()
         };
+        let (read, lost_version) = match source {
+            Source::Files(paths) => DataSource::pinning(&provenance.sources, paths, read),
+            _ => (read, None),
+        };
         Ok(Self {
             fingerprint: provenance.fingerprint,
             parent: provenance.config.parent,
-            read: match source {
-                Source::Files(paths) => DataSource::pinning(&provenance.sources, paths, read),
-                _ => read,
-            },
+            read,
+            lost_version,
             checked_blocks,
             has_earlier_data: folder.catalogue().header().has_earlier_blocks,
         })
@@ -172,7 +176,9 @@ fn check_against_data(
     (options, budget): (&AuditOptions, Budget),
     progress: Progress,
 ) -> Result<AuditReport> {
-    let ClosedModel { fingerprint, parent: named_parent, read, checked_blocks, .. } = closed;
+    let ClosedModel {
+        fingerprint, parent: named_parent, read, lost_version, checked_blocks, ..
+    } = closed;
     let scratch = std::env::temp_dir();
     let parent = ClosedParent::check(options.warm_start.as_deref(), named_parent, &budget)?;
     let parent = parent.filter(|_| named_parent.is_some());
@@ -188,7 +194,11 @@ fn check_against_data(
     let stored_schedule = folder.schedule()?;
     let budget =
         budget.holding((folder.catalogue().memory_bytes() + stored_schedule.memory_bytes()) as u64);
-    check_data(&folder, &data)?;
+    check_data(&folder, &data).map_err(|error| {
+        lost_version.map_or(error, |cause| {
+            cause.at("the model cannot be checked, as the table has changed, and the version that it was trained on cannot be read")
+        })
+    })?;
     // Rows that were read for training, and so are shared, have their names already.
     if let Some(data) = Arc::get_mut(&mut data).filter(|_| parent.is_some()) {
         data.name_as(folder.catalogue());
@@ -272,7 +282,7 @@ fn check_data(folder: &Folder, data: &Dataset) -> Result<()> {
     if data.hash() != provenance.data_hash {
         let of_table = |source: &DataSource| {
             Some(format!(
-                "; it read version {} of the table {}",
+                "; the model has version {} of the table {}",
                 source.table_version?, source.address
             ))
         };

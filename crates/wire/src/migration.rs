@@ -67,6 +67,12 @@ fn from_version_8(key: &[&str], record: &mut Value) {
     if let ["jobs", ..] = key
         && let Some(Value::Object(options)) = record.get_mut("options")
     {
-        options.insert("terms".into(), "plain".into());
+        let names =
+            |key: &str| options.get(key).and_then(Value::as_array).is_some_and(|it| !it.is_empty());
+        if names("text_column")
+            || !["category_column", "number_column", "vector_column"].into_iter().any(names)
+        {
+            options.insert("terms".into(), "plain".into());
+        }
     }
 }

@@ -29,6 +29,11 @@ fn shop_model(rows: &str, read: &ReadOptions) -> Catalogue {
     model_of("label,title,city", rows, read)
 }
 
+/// What a warm start from an old model reads with.
+fn plain_shops() -> ReadOptions {
+    ReadOptions { terms: Some(rotamax_sources::TermRule::Plain), ..shops() }
+}
+
 fn of_release_0_3(read: ReadOptions) -> ReadOptions {
     ReadOptions { uncomposed_text: true, ..read }
 }
@@ -67,7 +72,7 @@ fn an_old_model_keeps_its_spellings_and_passes_its_labels_and_words_on() {
     let known = |title| parent.encode_json(&json!({"title": title})).unwrap().features.len();
     assert_eq!(["cre\u{300}me", "crème", "น้ำ"].map(known), [1, 0, 3]);
 
-    let child = shop_model(&format!("{DECOMPOSED}{thai}"), &shops());
+    let child = shop_model(&format!("{DECOMPOSED}{thai}"), &plain_shops());
     assert_eq!(child.header().match_classes(parent.header()), [0, 1, 2].map(Some));
     let shared = shared_features(&child, &parent).unwrap();
     assert_eq!(shared.len(), child.shape().features as usize);
@@ -80,7 +85,7 @@ fn an_old_model_keeps_its_spellings_and_passes_its_labels_and_words_on() {
 fn of_a_parents_two_spellings_the_commoner_is_passed_on() {
     let rows = format!("{COMPOSED}{DECOMPOSED}{DECOMPOSED}");
     let (parent, child) =
-        (shop_model(&rows, &of_release_0_3(shops())), shop_model(&rows, &shops()));
+        (shop_model(&rows, &of_release_0_3(shops())), shop_model(&rows, &plain_shops()));
     assert_eq!(child.header().match_classes(parent.header()), [Some(0), None, Some(1), None]);
     assert_eq!(parent.header().match_classes(parent.header()), [0, 1, 2, 3].map(Some));
     let shared = shared_features(&child, &parent).unwrap();
@@ -90,7 +95,7 @@ fn of_a_parents_two_spellings_the_commoner_is_passed_on() {
 
 #[test]
 fn the_fingerprint_covers_how_text_is_cut_but_not_the_types() {
-    let [new, old] = [shops(), of_release_0_3(shops())].map(|it| shop_model(COMPOSED, &it));
+    let [new, old] = [plain_shops(), of_release_0_3(shops())].map(|it| shop_model(COMPOSED, &it));
     assert_eq!(new.digest(), old.digest());
     assert_ne!(new.prediction_digest(), old.prediction_digest());
     assert_eq!(without_types(&new, false).prediction_digest(), new.prediction_digest());

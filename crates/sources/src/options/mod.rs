@@ -334,7 +334,7 @@ impl ReadOptions {
         }
         options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
-        options.terms = options.terms.or(parent.terms);
+        options.terms = options.terms.or(parent.terms.filter(|_| parent.reads_text()));
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         if options.reads_text() {
             if self.ngrams.is_none() && self.char_ngrams.is_none() {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
+use rotamax_base::Error;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -55,12 +56,13 @@ impl DataSource {
 
     /// Returns `options` with the versions that a model's `recorded` sources name, if the tables at
     /// `paths` still have those. They may have been moved, but a table that only has the same rows is
-    /// read at its newest version.
+    /// read at its newest version. If a table has moved on, and its recorded version cannot be read, this also
+    /// returns why. Other rows then show nothing about the model.
     pub fn pinning(
         recorded: &[Self],
         paths: &[impl AsRef<Path>],
         options: ReadOptions,
-    ) -> ReadOptions {
+    ) -> (ReadOptions, Option<Error>) {
         let tables = |sources: &[Self]| {
             BTreeMap::from_iter(sources.iter().filter_map(|it| {
                 Some((it.address.clone(), (it.table_version?, it.files, it.bytes)))
@@ -69,13 +71,21 @@ impl DataSource {
         let wanted = tables(recorded);
         let mut pinned = options.clone();
         match Vec::from_iter(wanted.values())[..] {
-            _ if options.table_version.is_some() => return options,
-            [] => return options,
+            _ if options.table_version.is_some() => return (options, None),
+            [] => return (options, None),
             [&(version, ..)] => pinned.table_version = Some(version),
             _ => pinned.table_versions = wanted.iter().map(|(at, it)| (at.clone(), it.0)).collect(),
         }
-        let found = list_training_parts(paths, &pinned).map(|parts| tables(&Self::of(&parts)));
-        if found.is_ok_and(|it| it.values().eq(wanted.values())) { pinned } else { options }
+        let list = |options| list_training_parts(paths, options).map(|it| tables(&Self::of(&it)));
+        let has_moved_on = || {
+            let newest = list(&options).unwrap_or_default();
+            newest.values().zip(wanted.values()).any(|(now, then)| now.0 > then.0)
+        };
+        match list(&pinned) {
+            Ok(found) if found.values().eq(wanted.values()) => (pinned, None),
+            Err(error) if has_moved_on() => (options, Some(error)),
+            _ => (options, None),
+        }
     }
 
     fn new(address: String, table_version: Option<u64>, parts: &[&Part]) -> Self {
