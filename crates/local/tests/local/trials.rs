@@ -22,6 +22,7 @@ fn rows_with_light_half(shift: u32) -> Vec<String> {
 
 fn assert_passes_audit(fixture: &Fixture, model: &str) {
     let options = AuditOptions {
+        table_version: None,
         sample: Sample::All,
         format: Format::default(),
         machine: Machine::default(),

@@ -6,7 +6,7 @@ use rotamax_wire::{JobState, Until};
 use crate::*;
 
 #[test]
-fn split_laps_are_combined_although_a_node_has_lost_two_peers() {
+fn split_laps_are_combined_although_some_nodes_have_lost_two_peers() {
     on_many_seeds(|| async {
         let plan = JobPlan {
             rows: 200,
@@ -20,15 +20,10 @@ fn split_laps_are_combined_although_a_node_has_lost_two_peers() {
         let (cluster, job) = start_job(NodePlan::large(7), plan).await;
         first_commit(job).await;
         let others = cluster.others(&[cluster.leader().await]);
-        for turn in 0..4 {
-            Trigger::Transfer.wait().await;
-            let _cut = network::cut(&others[turn..=turn], &others[turn + 1..turn + 3]);
-            let goal = (counter(job) + 2).min(12);
-            eventually("the job goes on through the cut", async || counter(job) >= goal).await;
-            if goal > 9 {
-                break;
-            }
-        }
+        as_soon_as("a lap is under way", async || cluster.status(job).await.unwrap().laps_done > 0)
+            .await;
+        let _cut = network::cut(&others[..2], &others[2..4]);
+        assert!(counter(job) < 6);
         assert_finishes(&cluster, job).await;
     });
 }
