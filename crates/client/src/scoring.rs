@@ -260,6 +260,7 @@ impl Blocking {
             }
         };
         let mut waiting = NewScoring { by: Vec::new(), ..job.clone() };
+        waiting.reading.table_version = None;
         let (Source::Shared(paths) | Source::Local { paths, .. }) = &mut waiting.source else {
             return Err(Error::bad_input("the nodes must read the rows themselves"));
         };
