@@ -81,7 +81,7 @@ pub fn compare(
     });
     let unlabelled = (!options.unlabelled.is_empty()).then(|| {
         // A table's version is that of the test rows.
-        let reading = QueryOptions { table_version: None, ..reading };
+        let reading = rotamax_features::QueryOptions { table_version: None, ..reading };
         Pairing::unlabelled().count_files(models, [&[], &options.unlabelled], (reading, map, &[]))
     });
     of_counts(old, new, test.transpose()?, unlabelled.transpose()?.map(|it| it.0), &options)

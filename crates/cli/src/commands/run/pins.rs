@@ -14,7 +14,7 @@ use rotamax_base::{Digest, Error, Hasher, RELEASE, Result};
 use rotamax_client::NewJob;
 use rotamax_model::Folder;
 use rotamax_server::State;
-use rotamax_sources::list_parts;
+use rotamax_sources::list_training_parts;
 use rotamax_wire::JobId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -86,7 +86,8 @@ impl Order {
     }
 
     fn inputs(&self) -> Result<Inputs> {
-        let (parts, mut versions) = (list_parts(&self.data)?, Hasher::default());
+        let (parts, mut versions) =
+            (list_training_parts(&self.data, &self.job.options)?, Hasher::default());
         for part in &parts {
             // The rest of a stamp is the inode and its time, which differ between machines' copies.
             let stamp = part.version.map(|it| it.stamp()[..2].concat());
