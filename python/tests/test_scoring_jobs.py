@@ -17,6 +17,7 @@ from conftest import COMMAND, command, eventually, files
 from object_store import ObjectStore
 
 from rotamax import Client, Model
+from rotamax.errors import BadInputError
 
 COLUMNS = ["--label-column", "category", "--text-column", "title", "--category-column", "brand"]
 COLUMNS += ["--number-column", "price", "--ngrams", "2"]
@@ -133,6 +134,14 @@ def test_integer_ids_have_one_type_in_every_part(shop: Shop) -> None:
     pq.write_table(numbered.slice(0, 0), rows / "empty.parquet")
     Client(shop.folder / "cluster").predict(1, rows, shop.out / "typed", id_columns="id")
     assert answers_in(shop.out / "typed")["id"].to_pylist() == [None, None, 1, 2, 2**63, 3]
+
+
+def test_local_answers_need_local_parts_and_a_folder_on_a_disk(shop: Shop) -> None:
+    client = Client(shop.folder / "cluster")
+    for out, parts in [(shop.out / "own", None), ("s3://shop/answers/own", 1)]:
+        with pytest.raises(BadInputError, match="--local-answers needs"):
+            client.predict(1, shop.rows, str(out), local_parts=parts, local_answers=True)
+    assert not (shop.out / "own").exists()
 
 
 def test_the_nodes_measure_what_one_machine_measures(shop: Shop) -> None:
