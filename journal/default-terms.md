@@ -3,7 +3,7 @@
 **The problem.** Up to recipe 10, a word was a run of letters and digits, and a term's value was its count times its idf. That is
 scikit-learn's tf-idf. It drops punctuation, which marks sizes, lists and code, and `350ml` shares nothing with `500ml`.
 
-**The options** were built with a switch for each part (commit 0ed48459, `TERM_PARTS`), and compared with 0.9.0 by
+**The options** were built with a switch for each part (commit bd88d00d, `TERM_PARTS`), and compared with 0.9.0 by
 `benches/learner/no_worse.py`. Cells are changes of top-1, in points. Single parts had one seed, and the last two columns three.
 The 95% margins are 0.3 to 0.7, but about 1.2 on `thai` and 3 on `chinese-documents`.
 
