@@ -19,7 +19,7 @@ use rotamax_worker::{LOG_FOLDER, LogEntry, LogSpacing, RecordLog, RecordStore};
 
 use super::{
     etcd::{self, Session},
-    executor::sleep,
+    executor::{Process, sleep},
 };
 use crate::trace::{self, require};
 
@@ -74,6 +74,11 @@ pub fn stall_next_append(delay: Duration) {
 /// Returns how many objects the store has.
 pub fn object_count() -> usize {
     with_bucket(|bucket| bucket.objects.len())
+}
+
+/// Returns a checked client of the log, for a test that has no nodes.
+pub fn lone_client(node: usize) -> Arc<dyn Etcd> {
+    client(Session { node, process: Process::WORLD })
 }
 
 /// Returns what a node is given as its etcd.

@@ -1,6 +1,9 @@
 //! The records are in a store of objects. Every verdict of the log is checked too.
 
-use rotamax_sim::{count_of, etcd, record_store};
+use futures::future::join_all;
+use rotamax_runtime::{Compare, Operation, Transaction};
+use rotamax_sim::{FaultRates, count_of, etcd, record_store};
+use rotamax_worker::LEADER_KEY;
 
 use crate::*;
 
@@ -10,7 +13,7 @@ async fn start_on_a_store(nodes: usize) -> Cluster {
 }
 
 #[test]
-fn a_paused_leader_that_wakes_to_find_its_next_number_free_again_confirms_nothing() {
+fn a_leader_wakes_after_the_entries_that_follow_its_last_have_been_removed() {
     on_many_seeds(|| async {
         let cluster = start_on_a_store(4).await;
         let job = cluster.submit(&JobPlan::default().prepare()).await.unwrap();
@@ -22,12 +25,50 @@ fn a_paused_leader_that_wakes_to_find_its_next_number_free_again_confirms_nothin
                 let _ = cluster.status(job).await;
             }
         };
-        // The requests that reached it meanwhile make it write at once.
         cluster.pause(leader, move_on).await;
         assert_ne!(cluster.leader().await, leader);
         assert_finishes(&cluster, job).await;
         cluster.settle().await;
         assert!(record_store::object_count() < 40, "the log is not kept short");
+    });
+}
+
+/// Takes the lead from whoever has it, writes for a while, falls silent, and writes again without a look at
+/// the log. A real leader does that only if it wakes in the middle of a transaction.
+async fn lead_carelessly(node: usize) {
+    const PREFIX: &str = "rotamax/unreached/";
+    let (log, leader) = (record_store::lone_client(node), || LEADER_KEY.to_owned());
+    for round in 0..10 {
+        let lease = log.grant(3).await.ok();
+        let then = vec![
+            Operation::Delete { key: leader() },
+            Operation::Put { key: leader(), value: vec![node as u8], lease },
+        ];
+        let Ok(won) = log.transact(Transaction { when: Vec::new(), then }).await else { continue };
+        for step in 0..20 {
+            let key = format!("{PREFIX}{}", (7 * step + round) % 23);
+            let change = match step % 4 {
+                0 => Operation::Delete { key },
+                _ => Operation::Put { key, value: vec![node as u8; 50 * step], lease: None },
+            };
+            let read = Operation::Read { prefix: format!("{PREFIX}{}", ["", "1", "2"][step % 3]) };
+            let when = vec![Compare::CreatedAt { key: leader(), revision: won.revision }];
+            let _ = log.transact(Transaction { when, then: vec![change, read] }).await;
+            if step == 17 {
+                sleep(seconds(10 + 7 * node as u64)).await;
+            }
+        }
+    }
+}
+
+#[test]
+fn no_entry_is_confirmed_whose_number_has_been_used_before() {
+    on_many_seeds(|| async {
+        record_store::choose(3, Duration::from_millis(10));
+        FaultRates { unknown_outcome: 0.01, ..FaultRates::default() }.begin();
+        join_all((0..3).map(lead_carelessly)).await;
+        assert!(count_of("record log: numbers used again") > 0);
+        assert!(count_of("record log: verdicts checked") > 300);
     });
 }
 

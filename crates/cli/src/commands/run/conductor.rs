@@ -234,6 +234,7 @@ impl<'a> Conductor<'a> {
             shape: view.shape,
             dialect: view.dialect.clone(),
             chosen_features: view.chosen_features.clone(),
+            findings: view.findings,
             bad_rows: view.bad_rows,
             warnings: warnings(view).collect(),
         })

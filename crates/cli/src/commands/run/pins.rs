@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, fmt, path::Path};
 
-use rotamax_algorithm::Shape;
+use rotamax_algorithm::{Findings, Shape};
 use rotamax_base::{Digest, Error, Hasher, RELEASE, Result};
 use rotamax_client::NewJob;
 use rotamax_model::Folder;
@@ -41,6 +41,7 @@ pub struct Trained {
     pub shape: Option<Shape>,
     pub dialect: Option<String>,
     pub chosen_features: Option<String>,
+    pub findings: Findings,
     pub bad_rows: u64,
     pub warnings: Vec<String>,
 }
@@ -261,6 +262,7 @@ impl fmt::Display for Trained {
         if let Some(flags) = &self.chosen_features {
             writeln!(f, "features     {flags} (chosen from the data)")?;
         }
+        write!(f, "{}", self.findings)?;
         writeln!(f, "fingerprint  {}", self.fingerprint)
     }
 }
