@@ -26,7 +26,14 @@ In the simulator, with 1,000 nodes and 50 ms a request, an idle cluster made 29 
 another was elected after 5.2 s. All had joined it within 13.7 s, after 15,210 requests and 11 conflicts.
 
 The simulator applies each entry to its etcd, where the promises are checked as before. It also checks each verdict against the
-entries' history: that it is not out of date, that its conditions held, and what it read.
+entries' history: that it is not out of date, that its conditions held, and what it read. Seeds 0 to 5,999 had no violation, in 379,062
+verdicts, with 549 numbers used again.
+
+But with the listing after a create switched off, seeds 0 to 399 passed too. A woken leader nearly always looks at the log before it
+writes, or has timed out. So a test of its own has writers that do neither.
+
+On one busy machine, 100 processes with a mock bucket of 50 ms a request trained 30 small epochs in 17.7 and 18.8 s, from start to
+exit, with about 6,400 requests. With 34 of them killed and replaced at epoch 5, the leader among them, they took 20.5 and 22.4 s.
 
 ## Admission
 

@@ -261,6 +261,21 @@ def test_a_warm_start_outlives_its_machines_and_replaces_its_parent(
     fleet.assert_trains(expected, fleet.start(1))
 
 
+def test_a_store_of_models_is_resolved_once(fleet: Fleet, catalogue: Catalogue) -> None:
+    models, other = fleet.folder / "models", fleet.folder / "other"
+    command("train", catalogue.train, "--epochs", 1, "-C", 0.01, "--out", other)
+    command("promote", other, models, "--first", "--test", catalogue.test)
+    options = "--warm-start", models, "--epochs", 2
+    expected = command("train", catalogue.train, *options, "--no-save")["fingerprint"]
+    fleet.order(catalogue.train, *options, nodes=2)
+    fleet.assert_trains(expected, fleet.start(2))
+    command("promote", catalogue.model, models, "--test", catalogue.test)
+    fleet.assert_trains(expected, fleet.start(1))
+    fleet.state = models / "log"
+    fleet.order(catalogue.train)
+    assert "store of models" in fleet.refusal()
+
+
 def test_data_that_changes_while_no_machine_has_it_fails_the_run(
     fleet: Fleet, catalogue: Catalogue
 ) -> None:

@@ -1,9 +1,13 @@
 //! The options of the commands that run a node.
 
-use std::{num::NonZeroU32, path::PathBuf, time::Duration};
+use std::{
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_server::{Address, RecordsHome, Security, Settings, process};
+use rotamax_server::{Address, RecordsHome, Security, Settings, State, process};
 use rotamax_transport::BitRate;
 use rotamax_wire::Timeouts;
 
@@ -66,6 +70,12 @@ fn positive_time(text: &str) -> Result<Duration> {
         }
         time => Ok(time),
     }
+}
+
+/// Does what [`State::open`] does, unless the place is inside a model or anything else that rotamax keeps.
+pub fn open_state(path: &Path, apart: &[(&str, &Path)]) -> Result<State> {
+    rotamax_model::check_output_place(&path.join("records"))?;
+    State::open(path, apart)
 }
 
 /// Fails if no node can run in this much memory.

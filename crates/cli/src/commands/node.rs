@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{ByteSize, Result};
-use rotamax_server::{Address, EtcdTls, RecordsHome, Security, Settings, State};
+use rotamax_server::{Address, EtcdTls, RecordsHome, Security, Settings};
 use rotamax_transport::{Credentials, Identity, Role};
 
 use crate::{
     Global,
-    node_args::{NodeOptions, check_memory},
+    node_args::{NodeOptions, check_memory, open_state},
     security_args::SecurityArgs,
 };
 
@@ -83,7 +83,7 @@ impl Args {
         let records = match &self.state {
             Some(state) => {
                 let outputs = self.output_root.iter().map(|it| ("--output-root", Path::new(it)));
-                let state = State::open(state, &Vec::from_iter(outputs))?;
+                let state = open_state(state, &Vec::from_iter(outputs))?;
                 RecordsHome::Store { state, nodes: ASSUMED_NODES }
             }
             None => RecordsHome::Etcd {

@@ -10,14 +10,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, ModelName, NewJob, outcome};
 use rotamax_model::{Folder, ModelWriter, Parts};
 use rotamax_server::RunningNode;
 use rotamax_sources::has_expired_credentials;
 use rotamax_wire::{JobId, JobState, JobView, Source};
 
-use super::pins::{PinnedRun, Trained};
+use super::pins::{Parent, PinnedRun, Trained};
 use crate::job_view::{headline, warnings};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -152,16 +152,16 @@ impl<'a> Conductor<'a> {
         &self,
         cluster: &Blocking,
         earlier_jobs: u64,
-        parent: Option<Digest>,
+        parent: Option<Parent>,
     ) -> Result<JobId> {
         let order = self.run.order();
-        let folder = order.warm_start.as_ref().map(|it| Folder::open(Path::new(it))).transpose()?;
+        let folder = parent.as_ref().map(|it| Folder::open(&it.folder)).transpose()?;
         let mut job = NewJob {
             key: Some(earlier_jobs),
             parent_folder: folder.map(Arc::new),
             ..order.job.clone()
         };
-        job.config.parent = job.config.parent.or(parent);
+        job.config.parent = job.config.parent.or(parent.map(|it| it.fingerprint));
         cluster.run(cluster.inherit_options(&mut job))?;
         let data = Data::InPlace(Source::Shared(order.data.clone()));
         Ok(cluster.run(cluster.submit(&job, &data, &|_| {}))?.job)

@@ -17,7 +17,7 @@ use std::{
 use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address, guard};
 use rotamax_client::NewJob;
 use rotamax_model::{ModelWriter, default_memory};
-use rotamax_server::{Address, FolderLock, RecordsHome, RunningNode, Security, State, process};
+use rotamax_server::{Address, FolderLock, RecordsHome, RunningNode, Security, process};
 use serde::Serialize;
 
 use self::{
@@ -28,7 +28,7 @@ use crate::{
     Global,
     bounds_args::BoundsArgs,
     job_args::JobArgs,
-    node_args::{NodeOptions, check_memory},
+    node_args::{NodeOptions, check_memory, open_state},
     on_nodes::for_nodes,
     read_args::ReadArgs,
 };
@@ -114,7 +114,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let mut apart = vec![("--out", args.out.as_path())];
     apart.extend(args.data.iter().map(|path| ("the data in", path.as_path())));
     apart.extend(args.warm_start.as_deref().map(|path| ("--warm-start", path)));
-    let run = PinnedRun::open(State::open(&args.state, &apart)?, order, || args.check_paths())?;
+    let run = PinnedRun::open(open_state(&args.state, &apart)?, order, || args.check_paths())?;
     let result = match run.result()? {
         Some(result) => run.check_still_holds(&result).map(|()| result)?,
         None => {

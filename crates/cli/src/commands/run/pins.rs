@@ -7,7 +7,11 @@
 //! | `read-by-job-N` | The inputs still had that version after job N had read them. |
 //! | `result.json` | The model is at `--out`, or the job has failed. |
 
-use std::{collections::BTreeMap, fmt, path::Path};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::{Path, PathBuf},
+};
 
 use rotamax_algorithm::{Findings, Shape};
 use rotamax_base::{Digest, Error, Hasher, RELEASE, Result};
@@ -59,7 +63,25 @@ struct Inputs {
     bytes: u64,
     /// A hash of each file's name, size and version.
     versions: Digest,
-    parent: Option<Digest>,
+    parent: Option<Parent>,
+}
+
+/// The model of `--warm-start`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Parent {
+    /// For a store of models, it is the folder of the one that was live when the run began.
+    pub folder: PathBuf,
+    pub fingerprint: Digest,
+}
+
+impl Parent {
+    fn at(path: &Path) -> Result<Self> {
+        let folder = Folder::open(path)?;
+        Ok(Self {
+            folder: folder.path().to_owned(),
+            fingerprint: folder.manifest().provenance.fingerprint,
+        })
+    }
 }
 
 /// A state whose job is the one that this command asks for.
@@ -86,7 +108,7 @@ impl Order {
         options.into_iter().map(|(key, value)| (key, value.to_string().into())).collect()
     }
 
-    fn inputs(&self) -> Result<Inputs> {
+    fn inputs(&self, parent: Option<Parent>) -> Result<Inputs> {
         let (parts, mut versions) =
             (list_training_parts(&self.data, &self.job.options)?, Hasher::default());
         for part in &parts {
@@ -99,7 +121,7 @@ impl Order {
             files: parts.len(),
             bytes: parts.iter().map(|part| part.bytes).sum(),
             versions: versions.finish(),
-            parent: self.warm_start.as_deref().map(fingerprint_at).transpose()?,
+            parent,
         })
     }
 }
@@ -150,9 +172,11 @@ impl PinnedRun {
         self.id
     }
 
-    /// Pins the inputs' present version, and fails if another is pinned. Returns the parent's fingerprint.
-    pub fn pin_inputs(&self) -> Result<Option<Digest>> {
-        let present = self.order.inputs()?;
+    /// Pins the inputs' present version, and fails if another is pinned. Returns the parent.
+    pub fn pin_inputs(&self) -> Result<Option<Parent>> {
+        let resolved = self.read::<Inputs>(INPUTS)?.and_then(|it| it.parent).map(|it| it.folder);
+        let folder = resolved.or(self.order.warm_start.as_ref().map(PathBuf::from));
+        let present = self.order.inputs(folder.as_deref().map(Parent::at).transpose()?)?;
         let pinned = self.pin(INPUTS, json!(present))?;
         self.compare(&serde_json::from_value(pinned).map_err(Error::damaged)?, &present)?;
         Ok(present.parent)
@@ -200,12 +224,14 @@ impl PinnedRun {
     /// For a command that comes after the end. Fails if the inputs have changed, or the model has.
     pub fn check_still_holds(&self, result: &Result<Trained>) -> Result<()> {
         let Ok(Trained { fingerprint, .. }) = *result else { return Ok(()) };
-        let (mut present, pinned) = (self.order.inputs()?, self.expect::<Inputs>(INPUTS)?);
-        // The model may have replaced its own parent.
-        if present.parent == Some(fingerprint) {
-            present.parent = pinned.parent;
+        let (pinned, mut parent) = (self.expect::<Inputs>(INPUTS)?, None);
+        if let Some((then, named)) = pinned.parent.as_ref().zip(self.order.warm_start.as_ref()) {
+            // A store has moved on by now, and a plain parent may have been replaced by this run's model.
+            let now =
+                (then.folder == Path::new(named)).then(|| Parent::at(&then.folder)).transpose()?;
+            parent = Some(now.filter(|it| it.fingerprint != fingerprint).unwrap_or(then.clone()));
         }
-        self.compare(&pinned, &present)?;
+        self.compare(&pinned, &self.order.inputs(parent)?)?;
         let found = match fingerprint_at(&self.order.out) {
             Ok(found) if found == fingerprint => return Ok(()),
             Ok(other) => format!("{} is now model {}", self.order.out, other.short()),
