@@ -126,6 +126,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, and rows that cannot give a verdict. |
 | [moved-labels.md](moved-labels.md) | How the gate measures that labels were numbered afresh. |
 | [segments.md](segments.md) | How the gate stops a lost segment, and passes a new seed among thousands. |
+| [steady-answers.md](steady-answers.md) | Keeping last week's label, and its default odds. |
 | [model-store.md](model-store.md) | The store that knows the live model, and its log. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |

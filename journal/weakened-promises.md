@@ -103,6 +103,7 @@ CV8, CV9, CV16, CV25 and the limit on US8 are back in the table of docs/known-is
 | A warm start fits no calibration | Open | Its new rows could be held out. |
 | `audit` checks 4 blocks | Inherent in a sample | It says what it has not proved. `--blocks all` proves the rest, for the cost of training. |
 | A compact file's rounding moved a probability by 0.14 | Open | Only [vectors' weights](bugs/compact-file-spoils-correlated-vectors.md) have gained bits. Nothing bounds the error, and `compact` does not measure it. |
+| The weekly script served a model only once it had labelled the rows | Changed with the [store](model-store.md) | `promote` judges and serves in one step, so labelling now follows it. A week whose labelling fails ends with an error although its model, which has passed the gate, is live. |
 | The gate passes an `unclear` change | Inherent on few rows | An equal model is `unclear` too, so to fail one is to fail both. It could still refuse rows whose interval allows a large loss, and that is open. |
 | Answers that are written through a link can be seen half written | The manual mended | The link is followed, and its file is replaced in one step. Only a file onto which the user cannot rename is written in place. |
 | Two lost disks destroy uploaded data | Inherent in two copies | `--replicas 3` survives them. |

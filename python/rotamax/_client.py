@@ -17,6 +17,7 @@ from . import _data, _display, _inputs, _native, _table, errors
 from ._addresses import local_path
 from ._data import StrPath
 from ._model import Comparison, Model, _warn
+from ._native import DEFAULT_SWITCH_ODDS
 from ._progress import progress_bar
 from ._store import Store
 
@@ -188,11 +189,12 @@ class Client:
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
         if is_given == (data_of is not None):
             raise errors.BadInputError("give either the data or data_of")
+        is_store = isinstance(warm_start, Store)
         if isinstance(warm_start, Store):
-            warm_start = warm_start.live
+            warm_start = os.fspath(warm_start)
         parent_job = None if isinstance(warm_start, Model) else _reference(warm_start)
         holder, start, data_of = self._native.find_inputs(
-            user, key, parent_job, _reference(data_of)
+            user, key, parent_job, _reference(data_of), is_store
         )
         parent, parent_folder, reading = None, None, None
         if isinstance(start, str):
@@ -321,6 +323,8 @@ class Client:
         id_columns: str | Sequence[str] = (),
         top: int = 1,
         given_label: bool = False,
+        previous_column: str | None = None,
+        switch_odds: float = DEFAULT_SWITCH_ODDS,
         min_probability: float | None = None,
         label_separator: str | None = None,
         local_parts: int | None = None,
@@ -336,8 +340,9 @@ class Client:
         With `local_answers`, each machine keeps its answers in `out` on its own disk.
         """
         ids = _data.column_names(id_columns)
+        previous = previous_column and {"name": previous_column, "switch_odds": switch_odds}
         work = {
-            "columns": {"ids": ids, "top": top, "given_label": given_label},
+            "columns": {"ids": ids, "top": top, "given_label": given_label, "previous": previous},
             "min_probability": min_probability,
             "label_separator": label_separator,
         }
@@ -457,7 +462,9 @@ class Client:
         except KeyboardInterrupt:
             # The job may exist already, although its number has not been returned.
             with suppress(errors.RotamaxError):
-                if (number := self._native.find_inputs(None, key, None, None)[0]) is not None:
+                if (
+                    number := self._native.find_inputs(None, key, None, None, False)[0]
+                ) is not None:
                     self.delete(number, force=True)
             raise
         try:

@@ -17,9 +17,12 @@ from numpy.typing import ArrayLike, NDArray
 from . import _data, _display, _inputs, _native
 from ._addresses import model_place
 from ._data import StrPath
+from ._missing import is_missing
+from ._native import DEFAULT_SWITCH_ODDS
 from ._numbers import Features
 from ._progress import progress_bar
 from ._records import index_of
+from ._table import label_of
 from .errors import BadInputError
 
 _MOST_BAD_ROWS_LISTED = 100
@@ -39,6 +42,7 @@ class _Best(NamedTuple):
     probabilities: NDArray[np.float64]
     labels: NDArray[Any]
     unseen: list[dict[str, Any]]
+    changed: list[bool | None]
 
 
 class Comparison(dict[str, Any]):
@@ -192,6 +196,8 @@ class Model:
         X: Any,
         top: int = 1,
         *,
+        previous: Iterable[Any] | None = None,
+        switch_odds: float = DEFAULT_SWITCH_ODDS,
         min_probability: float | None = None,
         label_separator: str | None = None,
         max_bad_rows: int | None = None,
@@ -202,16 +208,29 @@ class Model:
         Its columns are `label` and `probability`, then `label_2`, `probability_2` and so on.
         `attrs["unseen"]` says how much of each column of `X` the model has never seen, and
         `attrs["mean_probability"]` how likely the labels that were given are on average.
+
+        `previous` has each row's last answer, which stays unless the best label is `switch_odds`
+        times as likely. The frame then ends with a column `changed`.
         """
         import pandas as pd
 
-        best = self._best(X, top, threads, min_probability, label_separator, max_bad_rows)
+        steady = None
+        if isinstance(previous, str):
+            raise BadInputError("previous must be a column of labels, and not its name")
+        if previous is not None:
+            steady = (
+                ["" if is_missing(it) else label_of(it) for it in previous],
+                switch_odds,
+            )
+        best = self._best(X, top, threads, min_probability, label_separator, max_bad_rows, steady)
         labels, probabilities = best.labels[best.places], best.probabilities
         columns = {}
         for rank in range(labels.shape[1]):
             suffix = f"_{rank + 1}" if rank else ""
             columns[f"label{suffix}"] = labels[:, rank]
             columns[f"probability{suffix}"] = probabilities[:, rank]
+        if steady is not None:
+            columns["changed"] = pd.array(best.changed, dtype="boolean")
         is_pandas = isinstance(X, pd.DataFrame | pd.Series)
         index = index_of(X, self._reading.columns) if is_pandas else None
         frame = pd.DataFrame(columns, index=index)
@@ -326,6 +345,7 @@ class Model:
         min_probability: float | None = None,
         label_separator: str | None = None,
         max_bad_rows: int | None = 0,
+        previous: tuple[list[str], float] | None = None,
     ) -> _Best:
         if top < 1:
             raise BadInputError(f"top is {top}; it must be at least 1")
@@ -334,8 +354,8 @@ class Model:
         if max_bad_rows < 0:
             raise BadInputError(f"max_bad_rows is {max_bad_rows}; it must be at least 0")
         top, rows = min(top, len(self.labels)), _inputs.queries(X, self._reading)
-        places, probabilities, others, unseen, bad_rows = self._native.predict(
-            rows, top, threads or 0, min_probability, label_separator, max_bad_rows
+        places, probabilities, others, unseen, bad_rows, changed = self._native.predict(
+            rows, top, threads or 0, min_probability, label_separator, max_bad_rows, previous
         )
         places, probabilities = places.reshape(-1, top), probabilities.reshape(-1, top)
         labels, columns = self.labels, json.loads(unseen)
@@ -348,7 +368,9 @@ class Model:
             total = f"bad rows that got an empty answer: {len(bad_rows)}"
             messages.append("\n".join([total, *reasons[:_MOST_BAD_ROWS_LISTED]]))
         _warn(messages, stacklevel=3)
-        return _Best(places, probabilities, labels, columns)
+        unread = {row for row, _ in bad_rows}
+        changes = [None if row in unread else it for row, it in enumerate(changed)]
+        return _Best(places, probabilities, labels, columns, changes)
 
     def __repr__(self) -> str:
         return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"

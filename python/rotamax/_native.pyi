@@ -8,6 +8,7 @@ from ._data import Matrix
 from ._progress import OnProgress
 
 __all__ = [
+    "DEFAULT_SWITCH_ODDS",
     "Cluster",
     "Model",
     "Store",
@@ -26,6 +27,7 @@ __all__ = [
     "write_matrix",
 ]
 __version__: str
+DEFAULT_SWITCH_ODDS: float
 
 def read_job_file(path: Path) -> str: ...
 def read_label_map(path: str) -> str: ...
@@ -65,8 +67,14 @@ class Model:
         min_probability: float | None,
         label_separator: str | None,
         max_bad_rows: int,
+        previous: tuple[list[str], float] | None,
     ) -> tuple[
-        NDArray[np.uint32], NDArray[np.float64], list[str | None], str, list[tuple[int, str]]
+        NDArray[np.uint32],
+        NDArray[np.float64],
+        list[str | None],
+        str,
+        list[tuple[int, str]],
+        list[bool],
     ]: ...
     def scores(
         self, rows: Matrix | list[str], table: NDArray[np.float32], threads: int, as_logits: bool
@@ -122,7 +130,12 @@ class Cluster:
         on_progress: OnProgress | None,
     ) -> str: ...
     def find_inputs(
-        self, user: str | None, key: str | None, warm_start: str | None, data_of: str | None
+        self,
+        user: str | None,
+        key: str | None,
+        warm_start: str | None,
+        data_of: str | None,
+        is_store: bool,
     ) -> tuple[int | None, tuple[int, int | None] | str | None, int | None]: ...
     def score(self, call: str, on_progress: OnProgress | None) -> str: ...
     def wait(self, job: int, on_progress: OnProgress | None) -> str: ...

@@ -66,6 +66,8 @@ class Store:
         """
         new = model if isinstance(model, Model) else Model.load(model)
         if new._folder is None:
+            if new.epoch < new.config["epochs"]:
+                raise BadInputError(f"{new.name} is not its job's last epoch; wait, or export it")
             new = Model._temporary(new.save)
         live, columns = None if first else self.live, _data.column_names(by)
         reading = format, _data.label_lines(label_map), columns

@@ -118,3 +118,29 @@ def test_a_store_joins_a_split_only_until_its_live_model_has_the_parts(tmp_path:
     assert list(store.thresholds.values()) == [it["threshold"] for it in own]
     swapped = train(rows.assign(label=rows.label.replace(WINES, WINES[::-1])), **READING)
     assert store.promote(swapped, "split.csv", week="3")["event"] == "rejected"
+
+
+def test_a_previous_label_stays_unless_the_best_is_far_likelier(
+    tmp_path: Path, tidy_cluster: Path
+) -> None:
+    new, rows = Model.load("new"), pd.read_csv("hard.csv")
+    rows["label"] = Model.load("old").predict_frame(rows).label.mask(rows.index < 10)
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    labels, odds = new.predict(rows, top=6)
+    own = (odds * (labels == rows.label.to_numpy()[:, None])).sum(axis=1)
+    expected = rows.label.where(odds[:, 0] < 3 * own, labels[:, 0])
+    assert 10 < (expected != rows.label).sum() < (labels[:, 0] != rows.label).sum() / 2
+    words = "predict", "new", tmp_path / "rows.csv", "--previous-column", "label", "--top", 2
+    command(*words, "--out", tmp_path / "a.csv")
+    command(*words, "--out", tmp_path / "a.parquet")
+    command(*words, "--out", tmp_path / "parts", "--shared", "--cluster", tidy_cluster)
+    Client(tidy_cluster).predict(new, words[2], tmp_path / "more", top=2, previous_column="label")
+    tables = [pd.read_parquet(tmp_path / it) for it in ("a.parquet", "parts", "more")]
+    tables += pd.read_csv(tmp_path / "a.csv"), new.predict_frame(rows, 2, previous=rows.label)
+    for table in tables:
+        assert list(table.label) == list(expected) and (table.label != table.label_2).all()
+        assert list(table.changed) == list(expected != rows.label)
+        assert list(table.probability) == pytest.approx(list(tables[0].probability), rel=1e-6)
+    sure = new.predict_frame(rows, previous=rows.label, min_probability=0.4).dropna()
+    assert sure.probability.min() >= 0.4
+    assert status(*words, "--out", tmp_path / "b.csv", "--switch-odds", 0.5) == 2

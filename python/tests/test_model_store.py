@@ -208,13 +208,35 @@ def test_a_cluster_reads_a_store_and_its_jobs_are_promoted(
     monkeypatch.setenv("ROTAMAX_CLUSTER", str(tidy_cluster))
     command("promote", models.good[0], place, "--test", models.test, "--first", "--shared")
     listings(3000, 98).to_csv("rows.csv", index=False)
-    job = command("submit", "rows.csv", "--warm-start", place, "--wait")
+    submit = "submit", "rows.csv", "--warm-start", place, "--wait", "--key", place
+    job = command(*submit)
     here = command("train", "rows.csv", "--warm-start", place, "--out", "here")
     assert job["fingerprint"] == here["fingerprint"]
     command("promote", job["job"], place, "--test", models.test, "--shared")
+    assert command(*submit)["job"] == job["job"]
+    for more in [], ["--warm-start", place]:
+        assert command("audit", place, "rows.csv", *more)["passed"]
     scored = command("predict", place, models.test, "--shared", "--out", "answers")
     assert scored["fingerprint"] == job["fingerprint"] == live(place)
     assert Client().evaluate(Store(place), models.test) == command("evaluate", "here", models.test)
+
+
+def test_a_cluster_neither_promotes_an_unfinished_job_nor_archives_in_a_store(
+    models: Models, tmp_path: Path, tidy_cluster: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("ROTAMAX_CLUSTER", str(tidy_cluster))
+    client, store = Client(), Store(tmp_path)
+    job = client.submit(models.test, epochs=20_000)
+    eventually(lambda: client.status(job).committed_epoch)
+    client.cancel(job)
+    assert status("promote", job.id, tmp_path, "--test", models.test, "--first") == 2
+    with pytest.raises(BadInputError, match="last epoch"):
+        store.promote(client.model(job), models.test, first=True)
+    store.promote(models.good[0], models.test, first=True)
+    assert status("policy", "--archive", tmp_path / "log") == 2
+    child = client.wait(client.submit(models.test, warm_start=store, key="child"), progress=False)
+    store.promote(models.good[1], models.test)
+    assert client.submit(models.test, warm_start=store, key="child").id == child.id
 
 
 class Call(NamedTuple):

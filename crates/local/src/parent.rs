@@ -45,6 +45,9 @@ impl ClosedParent {
         named: Option<Digest>,
         budget: &Budget,
     ) -> Result<Option<Self>> {
+        let kept = path.zip(named).map(|(path, named)| rotamax_model::kept_in_store(path, named));
+        let kept = kept.transpose()?.flatten();
+        let path = kept.as_deref().or(path);
         let opening_bytes = path.map_or(Ok(0), Folder::opening_bytes)?;
         budget.spare_beside(None, opening_bytes).map_err(for_the_parent)?;
         Ok(open_parent(path, named)?.map(|folder| Self {

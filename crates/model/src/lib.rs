@@ -33,6 +33,7 @@ mod resident;
 mod scorer;
 mod scoring;
 mod segments;
+mod steady;
 mod taxonomy;
 mod threads;
 mod validation;
@@ -55,7 +56,9 @@ pub use folder::{
     NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
     UnloadedFolder, Unpacker, pack, set_remains_aside, version_in_bucket,
 };
-pub use history::{Entry, History, KeptModel, ModelStore, StoreEvent, label_maps_at};
+pub use history::{
+    Entry, History, KeptModel, ModelStore, StoreEvent, kept_in_store, label_maps_at,
+};
 pub use inherit::{EncoderCheck, Inheritance};
 pub use local::{LocalModel, default_memory};
 pub use output_guard::{ARCHIVE_CLUSTERS, ARCHIVE_MARK, check_output_place};
@@ -73,5 +76,6 @@ pub use scoring::{
     TableBuilder, TableSize, Weights, streamed_squared_norm,
 };
 pub use segments::SegmentMetrics;
+pub use steady::{DEFAULT_SWITCH_ODDS, PreviousColumn, Steadiness};
 pub use taxonomy::{LevelAccuracy, Taxonomy};
 pub use validation::{LabelledRows, ScoringPass};

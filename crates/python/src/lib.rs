@@ -23,6 +23,7 @@ use serde::{Serialize, de::DeserializeOwned};
 #[pymodule(name = "_native")]
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add("DEFAULT_SWITCH_ODDS", rotamax_model::DEFAULT_SWITCH_ODDS)?;
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;

@@ -10,7 +10,8 @@ use rotamax_client::ClusterModel;
 use rotamax_features::Catalogue;
 use rotamax_model::{
     Abstention, Batches, Blocks, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial,
-    Parts, Provenance, Query, Report, ReportOptions, Scorer, Taxonomy, Weights, compact,
+    Parts, Provenance, Query, Report, ReportOptions, Scorer, Steadiness, Taxonomy, Weights,
+    compact,
     compare::{CompareOptions, Limits, compare},
     explain, predict, row_bytes,
 };
@@ -58,7 +59,7 @@ type Array<'py, T> = Bound<'py, PyArray1<T>>;
 /// The number of each row that could not be read, and why.
 type BadRows = Vec<(usize, String)>;
 type Predictions<'py, 'a> =
-    (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows);
+    (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows, Vec<bool>);
 
 /// The lines of a label map, each with an old label and a new one.
 pub type LabelPairs = Vec<(String, String)>;
@@ -145,13 +146,14 @@ impl Model {
         (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()
     }
 
-    /// Returns five things:
+    /// Returns six things:
     /// - `top` labels for each row, row after row. Each is an index into the model's labels
     ///   followed by the third result.
     /// - Their probabilities.
     /// - The labels that are not classes: `None`, and then ancestors in the taxonomy.
     /// - How much of each column the model has never seen, as JSON.
     /// - The rows that could not be read, whose answers mean nothing.
+    /// - Whether each row's answer has changed, if there are `previous` labels with their switch odds.
     #[expect(clippy::too_many_arguments, reason = "they are those of the Python method")]
     fn predict<'py>(
         &self,
@@ -162,14 +164,41 @@ impl Model {
         min_probability: Option<f64>,
         label_separator: Option<&str>,
         max_bad_rows: u64,
+        previous: Option<(Vec<String>, f64)>,
     ) -> PyResult<Predictions<'py, '_>> {
         let rows = rows.view()?;
+        if previous.as_ref().is_some_and(|it| it.0.len() != rows.len()) {
+            return Err(exception(Error::bad_input("previous must have one label for each row")));
+        }
         let taxonomy = label_separator.map(|it| Taxonomy::new(it, self.labels()));
         let taxonomy = taxonomy.transpose().map_err(exception)?;
         let abstention = Abstention::new(min_probability, taxonomy.as_ref()).map_err(exception)?;
         let (mut places, mut probabilities, mut others) = (Vec::new(), Vec::new(), vec![None]);
+        let steady = previous.as_ref().map(|it| Steadiness::new(it.1, min_probability));
+        let (steady, mut changed) = (steady.transpose().map_err(exception)?, Vec::new());
         let mut answer = |queries: &[Query]| {
-            for row in predict(self, queries, top, abstention)? {
+            let best = match steady.zip(previous.as_ref()) {
+                None => predict(self, queries, top, abstention)?,
+                Some((steady, (previous, _))) => {
+                    let mut queries = queries.to_vec();
+                    let asked = queries.iter_mut().zip(&previous[changed.len()..]);
+                    let labels = Vec::from_iter(
+                        asked.map(|(query, it)| Steadiness::ask(query, it, self.catalogue())),
+                    );
+                    let mut answers =
+                        rotamax_model::Predictions::of(self, &queries, top, abstention)?;
+                    steady.apply(&mut answers, &queries, self.labels());
+                    changed.extend(
+                        answers
+                            .best
+                            .iter()
+                            .zip(&labels)
+                            .map(|(row, it)| Steadiness::has_changed(&row[0], it)),
+                    );
+                    answers.best
+                }
+            };
+            for row in best {
                 for best in (0..top as usize).map(|rank| row.get(rank)) {
                     let other = best.filter(|it| it.class.is_none()).and_then(|it| it.label);
                     others.extend(other.map(Some));
@@ -194,7 +223,14 @@ impl Model {
             })?,
         };
         let unseen = to_json(&self.catalogue().unseen_values(&log.counts));
-        Ok((places.into_pyarray(py), probabilities.into_pyarray(py), others, unseen, log.bad_rows))
+        Ok((
+            places.into_pyarray(py),
+            probabilities.into_pyarray(py),
+            others,
+            unseen,
+            log.bad_rows,
+            changed,
+        ))
     }
 
     /// Fills `table`, which has a row for each row and a column for each class.

@@ -99,12 +99,15 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     global.report(&passed, Passed::to_string)
 }
 
-/// Looks for a warm start's parent in the archive that the model is in, and then in its job's cluster.
+/// Looks for a warm start's parent in the store or the archive that the model is in, and then in its job's cluster.
 fn find_parent(model: &Path, is_of_job: bool, global: &Global) -> Result<Option<Place>> {
     // The audit itself says what is wrong with a model that cannot be opened.
     let Some(parent) = Folder::provenance_at(model).ok().and_then(|it| it.config.parent) else {
         return Ok(None);
     };
+    if let Some(kept) = rotamax_model::kept_in_store(model, parent)? {
+        return Ok(Some(Place::Path(kept)));
+    }
     let archived = Archive::around(model).map_or(Ok(None), |it| it.find(parent, None));
     if let Ok(Some(path)) = archived {
         return Ok(Some(Place::Path(path)));

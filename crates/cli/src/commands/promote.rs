@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use rotamax_base::{Result, guard::WorkFolder};
+use rotamax_base::{Error, Result, guard::WorkFolder};
 use rotamax_client::FoundModel;
 use rotamax_model::{
     Batches, Judgement, ModelStore, Parts, PromoteOptions, Report, ReportOptions,
     compare::{CompareOptions, compare},
 };
 use rotamax_sources::{LabelMap, read_label_map};
+use rotamax_wire::JobState;
 
 use crate::{
     Global,
@@ -69,7 +70,12 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     let scratch;
     let folder = match global.find_model(&args.model)? {
         Place::Path(path) => path,
-        Place::Cluster(_, job) => {
+        Place::Cluster(cluster, job) => {
+            if job.epoch.is_none() && cluster.run(cluster.job(job.job))?.state != JobState::Done {
+                return Err(Error::bad_input(format!(
+                    "job {job} has not finished its training; wait for it, or name one of its epochs as {job}@EPOCH"
+                )));
+            }
             scratch = WorkFolder::temporary()?;
             let folder = scratch.path().join("model");
             super::export::export(global, job, &folder, Parts::All)?;

@@ -181,7 +181,12 @@ pub fn find_parent(
                 FoundModel::Folder { path, .. } => (None, Some(Arc::new(Folder::open(&path)?))),
             }
         }
-        Some(name) => (None, Some(Arc::new(Folder::open(Path::new(name))?))),
+        Some(name) => {
+            let first_parent = holder.and_then(|it| it.submission.config.parent);
+            let kept = first_parent.map(|it| rotamax_model::kept_in_store(name.as_ref(), it));
+            let kept = kept.transpose()?.flatten();
+            (None, Some(Arc::new(Folder::open(kept.as_deref().unwrap_or(name.as_ref()))?)))
+        }
         None => (None, None),
     })
 }

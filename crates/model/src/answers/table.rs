@@ -7,7 +7,7 @@ use std::{fs::File, path::Path, sync::Arc};
 
 use parquet::{
     basic::{LogicalType, Repetition, Type as PhysicalType},
-    data_type::{ByteArray, ByteArrayType, DataType, FloatType, Int64Type},
+    data_type::{BoolType, ByteArray, ByteArrayType, DataType, FloatType, Int64Type},
     errors::Result as ParquetResult,
     file::{metadata::KeyValue, writer::SerializedRowGroupWriter},
     schema::types::Type,
@@ -21,7 +21,7 @@ use super::{
     parquet_file::{ParquetFile, parquet_failure},
     waiting_groups::WaitingGroups,
 };
-use crate::{Batch, Predictions};
+use crate::{Batch, Predictions, PreviousColumn, Steadiness};
 
 /// A row group is held in memory until it has this many labels and ids, or this much of their text.
 const CELLS_PER_GROUP: usize = 64 << 10;
@@ -38,9 +38,32 @@ pub struct AnswerColumns {
     pub top: u32,
     /// Whether it has each row's own label, and the probability that the model gives that.
     pub given_label: bool,
+    /// The data's column of previous answers, if they are to be kept steady. The table then ends with [`CHANGED`].
+    #[serde(default)]
+    pub previous: Option<PreviousColumn>,
 }
 
+/// The column that says whether a row's answer differs from its previous one.
+const CHANGED: &str = "changed";
+
 impl AnswerColumns {
+    /// Returns the columns that are read as each row's ids. That of the previous answers is the last.
+    pub fn read_as_ids(&self) -> Vec<String> {
+        self.ids.iter().chain(self.previous.iter().map(|it| &it.name)).cloned().collect()
+    }
+
+    /// If answers are kept steady, returns the place of the previous one among a row's ids, and when it stays.
+    pub fn steadiness(&self, min_probability: Option<f64>) -> Result<Option<(usize, Steadiness)>> {
+        let steady =
+            self.previous.as_ref().map(|it| Steadiness::new(it.switch_odds, min_probability));
+        Ok(steady.transpose()?.map(|it| (self.ids.len(), it)))
+    }
+
+    /// Returns the names of the columns that follow the ids.
+    fn own_names(&self) -> impl Iterator<Item = String> {
+        self.pairs().flatten().chain(self.previous.as_ref().map(|_| CHANGED.to_owned()))
+    }
+
     /// Returns the name of each column of labels, with that of its probabilities.
     fn pairs(&self) -> impl Iterator<Item = [String; 2]> {
         let ranks = (1..=self.top)
@@ -53,7 +76,15 @@ impl AnswerColumns {
 
     /// Fails if two columns would have one name.
     pub fn check(&self) -> Result<()> {
-        if let Some(id) = self.pairs().flatten().find(|name| self.ids.contains(name)) {
+        if let Some(previous) = &self.previous {
+            Steadiness::new(previous.switch_odds, None)?;
+            if self.given_label {
+                return Err(Error::bad_input(
+                    "give only one of --given-label and --previous-column",
+                ));
+            }
+        }
+        if let Some(id) = self.own_names().find(|name| self.ids.contains(name)) {
             return Err(Error::bad_input(format!(
                 "the answers have a column `{id}` of their own, so it cannot be the --id-column"
             )));
@@ -98,7 +129,7 @@ impl AnswerTable {
                     .has_headers(false)
                     .buffer_capacity(256 << 10)
                     .from_writer(file);
-                let names = columns.ids.iter().cloned().chain(columns.pairs().flatten());
+                let names = columns.ids.iter().cloned().chain(columns.own_names());
                 writer.write_record(names).map_err(csv_failure)?;
                 Writer::Csv(Box::new(writer))
             }
@@ -136,7 +167,7 @@ impl AnswerTable {
 
     /// Adds the rows of a batch.
     pub fn write(&mut self, batch: &Batch, answers: &Predictions) -> Result<()> {
-        let AnswerColumns { ids, top, given_label } = &self.columns;
+        let AnswerColumns { ids, top, given_label, previous } = &self.columns;
         let mut pairs = Vec::<Pair>::new();
         for (row, best) in answers.best.iter().enumerate() {
             pairs.clear();
@@ -146,16 +177,22 @@ impl AnswerTable {
                 let label = Some(&*batch.labels[row]).filter(|it| !it.is_empty());
                 pairs.push((label, answers.given_probability(row).map(|it| it as f32)));
             }
+            let changed = best.first().map(|it| Steadiness::has_changed(it, &batch.labels[row]));
+            let changed = previous.as_ref().map(|_| changed);
             // A bad row may end before its ids.
             let ids =
                 (0..ids.len()).map(|place| batch.ids[row].get(place).unwrap_or(&RowId::Missing));
             match &mut self.format {
-                Writer::Parquet(parquet) => parquet.push(&self.columns, ids, &pairs)?,
+                Writer::Parquet(parquet) => parquet.push(&self.columns, ids, &pairs, changed)?,
                 Writer::Csv(csv) => {
                     ids.into_iter()
                         .try_for_each(|id| csv.write_field(id.to_bytes()))
                         .map_err(csv_failure)?;
-                    csv.serialize(&pairs).map_err(csv_failure)?;
+                    match changed {
+                        Some(changed) => csv.serialize((&pairs, changed)),
+                        None => csv.serialize(&pairs),
+                    }
+                    .map_err(csv_failure)?;
                 }
             }
         }
@@ -207,6 +244,8 @@ struct Pairs {
     text: Vec<u8>,
     /// The length of each row's label, and its probability.
     rows: Vec<(Option<u32>, Option<f32>)>,
+    /// The column [`CHANGED`], which the last pair has if the table does. A bad row has a null.
+    changed: Vec<Option<bool>>,
 }
 
 impl Parquet {
@@ -215,6 +254,7 @@ impl Parquet {
         columns: &AnswerColumns,
         ids: impl Iterator<Item = &'a RowId>,
         pairs: &[Pair],
+        changed: Option<Option<bool>>,
     ) -> Result<()> {
         let cells = self.pairs[0].rows.len() * (self.ids.len() + pairs.len());
         if cells >= CELLS_PER_GROUP || self.text_bytes >= TEXT_BYTES_PER_GROUP {
@@ -229,6 +269,7 @@ impl Parquet {
             column.text.extend(label.unwrap_or_default().as_bytes());
             column.rows.push((label.map(|it| it.len() as u32), probability));
         }
+        self.pairs.last_mut().expect("a table has answers").changed.extend(changed);
         Ok(())
     }
 
@@ -248,7 +289,9 @@ impl Parquet {
         let answers = columns.pairs().flat_map(|[label, probability]| {
             [column(&label, text()), column(&probability, (PhysicalType::FLOAT, None))]
         });
-        let fields = ids.chain(answers).collect::<ParquetResult<_>>()?;
+        let changed =
+            columns.previous.as_ref().map(|_| column(CHANGED, (PhysicalType::BOOLEAN, None)));
+        let fields = ids.chain(answers).chain(changed).collect::<ParquetResult<_>>()?;
         Type::group_type_builder("answers").with_fields(fields).build()
     }
 
@@ -305,7 +348,7 @@ impl Parquet {
                 )?,
             }
         }
-        for Pairs { text, rows } in pairs {
+        for Pairs { text, rows, changed } in pairs {
             let (text, mut end) = (ByteArray::from(std::mem::take(text)), 0);
             let mut next_label = |length: u32| {
                 end += length as usize;
@@ -316,6 +359,9 @@ impl Parquet {
                 rows.iter().map(|row| Ok(row.0.map(&mut next_label))),
             )?;
             write_column::<FloatType>(group, rows.drain(..).map(|row| Ok(row.1)))?;
+            if !changed.is_empty() {
+                write_column::<BoolType>(group, changed.drain(..).map(Ok))?;
+            }
         }
         Ok(())
     }

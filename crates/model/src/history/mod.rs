@@ -11,7 +11,7 @@ mod log;
 
 use std::path::{Path, PathBuf};
 
-use rotamax_base::{Error, FormatVersion, Result};
+use rotamax_base::{Digest, Error, FormatVersion, Result};
 use rotamax_sources::{LabelMap, Location, bucket::Key, compare_names, read_label_map};
 
 pub use self::entry::{Entry, KeptModel, LabelPairs, StoreEvent};
@@ -139,6 +139,15 @@ impl ModelStore {
             error.at("the change may or may not be recorded, so repeat the command")
         })
     }
+}
+
+/// Returns the folder of the model with this fingerprint, if `path` is a store that has kept it. A repeated job
+/// and an audit find their parent so, whatever has been promoted since.
+pub fn kept_in_store(path: &Path, fingerprint: Digest) -> Result<Option<PathBuf>> {
+    let Some(store) = ModelStore::found_at(path)? else { return Ok(None) };
+    let history = store.history()?;
+    let mut models = history.entries.iter().rev().map(|it| &it.live);
+    Ok(models.find(|it| it.fingerprint == fingerprint).map(|it| store.folder_of(it)))
 }
 
 /// Reads the label map in a file, or those of a store of models, oldest first.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::summary::{PartSummary, PredictionReport, ScoredRows, Tally};
 use crate::{
     Abstention, AnswerColumns, AnswerTable, Batch, Batches, EVALUATED_TOP, Partial, ScoreTable,
-    ScoringPass, Taxonomy,
+    ScoringPass, Steadiness, Taxonomy,
     answering::{Answering, Round},
     compare::Pairing,
     evaluate::Measures,
@@ -82,7 +82,14 @@ struct Side {
 }
 
 enum Output {
-    Table { table: Box<AnswerTable>, top: u32, least: Option<f64>, taxonomy: Option<Taxonomy> },
+    Table {
+        table: Box<AnswerTable>,
+        top: u32,
+        least: Option<f64>,
+        taxonomy: Option<Taxonomy>,
+        /// The place of the previous answer among a row's ids, and when that stays.
+        steady: Option<(usize, Steadiness)>,
+    },
     Measures(Box<Measures>),
     Pairs(Box<Pairing>),
 }
@@ -150,6 +157,7 @@ impl PartScoring {
                 table: Box::new(table.expect("predictions have a table")),
                 top: columns.top,
                 least: *min_probability,
+                steady: columns.steadiness(*min_probability)?,
                 taxonomy: label_separator
                     .as_ref()
                     .map(|it| Taxonomy::new(it, newest.labels()))
@@ -300,7 +308,10 @@ impl PartScoring {
             pairing.note_old_features(&batch, &self.sides[0].catalogue);
         }
         let rounds = match &self.output {
-            Output::Table { least, taxonomy, .. } => {
+            Output::Table { least, taxonomy, steady, .. } => {
+                if let Some((place, _)) = *steady {
+                    Steadiness::ask_batch(&mut batch, place, &self.sides[model].catalogue);
+                }
                 let abstention = Abstention::new(*least, taxonomy.as_ref())?;
                 Rounds::Predicting(Predicting::new(self.top(model), abstention, self.batch_bytes))
             }
@@ -348,8 +359,11 @@ impl PartScoring {
         self.sides[model].scored_rows += batch.queries.len() as u64;
         let Side { catalogue, rows, .. } = &self.sides[model];
         match (rounds, &mut self.output) {
-            (Rounds::Predicting(it), Output::Table { table, .. }) => {
-                let answers = it.finish(catalogue.labels()).without(&batch.bad_rows);
+            (Rounds::Predicting(it), Output::Table { table, steady, .. }) => {
+                let mut answers = it.finish(catalogue.labels()).without(&batch.bad_rows);
+                if let Some((_, steady)) = steady {
+                    steady.apply(&mut answers, &batch.queries, catalogue.labels());
+                }
                 self.counts.count_kinds(&answers);
                 return table.write(&batch, &answers);
             }

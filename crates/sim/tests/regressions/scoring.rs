@@ -62,7 +62,7 @@ impl Bed {
 
     /// Submits predictions to the folder of this name, or without one an evaluation.
     async fn submit(&self, folder: Option<&str>) -> JobId {
-        let columns = AnswerColumns { ids: Vec::new(), top: 3, given_label: true };
+        let columns = AnswerColumns { ids: Vec::new(), top: 3, given_label: true, previous: None };
         let work = match folder {
             Some(_) => {
                 ScoringWork::Predict { columns, min_probability: None, label_separator: None }

@@ -51,6 +51,10 @@ impl ArchiveOption {
     pub fn parse_address(text: &str) -> Result<String> {
         address::check_supported(text)?;
         let archive = crate::on_nodes::for_nodes(Path::new(text))?;
+        let mut folders = Path::new(&archive).ancestors().filter(|it| it.is_dir());
+        if folders.any(|it| matches!(rotamax_model::ModelStore::found_at(it), Ok(Some(_)))) {
+            return Err(Error::bad_input("it is in a store of models; name another folder"));
+        }
         check_archive(&archive).map(|()| archive)
     }
 

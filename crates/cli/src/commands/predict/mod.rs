@@ -11,8 +11,9 @@ use std::{
 use rotamax_base::{Error, Result};
 use rotamax_features::RowReader;
 use rotamax_model::{
-    Abstention, AnswerColumns, AnswerTable, Batch, Batches, IdType, PredictionReport, Predictions,
-    ScoredRows, Scorer, ScoringWork, Taxonomy, WrittenIds, is_pipe,
+    Abstention, AnswerColumns, AnswerTable, Batch, Batches, DEFAULT_SWITCH_ODDS, IdType,
+    PredictionReport, Predictions, PreviousColumn, ScoredRows, Scorer, ScoringWork, Steadiness,
+    Taxonomy, WrittenIds, is_pipe,
 };
 
 use self::printer::{Printer, Style};
@@ -58,6 +59,13 @@ pub struct Args {
     // predicted have no label. Its gain was not measured, and no journal entry covers it.
     #[arg(long, requires = "out")]
     given_label: bool,
+    /// A column with each row's previous answer. That label stays, unless the best is --switch-odds
+    /// times as likely or it is under --min-probability. The table gets a column `changed`
+    #[arg(long, value_name = "NAME", requires = "out", conflicts_with = "given_label")]
+    previous_column: Option<String>,
+    /// How many times as likely as the previous label the best must be to replace it
+    #[arg(long, value_name = "ODDS", requires = "previous_column", default_value_t = DEFAULT_SWITCH_ODDS)]
+    switch_odds: f64,
     /// Give no label to a row whose best label is less likely than this. `evaluate` suggests values
     #[arg(long, value_name = "P")]
     min_probability: Option<f64>,
@@ -80,11 +88,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let columns = |classes| AnswerColumns {
-        ids: args.id_column.clone(),
-        top: args.top(classes),
-        given_label: args.given_label,
-    };
+    let columns = |classes| args.columns(classes);
     if let Some(mut on) = args.nodes.prepare(&args.data, args.scoring.reading(), None, global)? {
         on.job.local_answers = args.local_answers;
         let no_folder =
@@ -143,6 +147,16 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 impl Args {
+    fn columns(&self, classes: u32) -> AnswerColumns {
+        let previous = |name| PreviousColumn { name, switch_odds: self.switch_odds };
+        AnswerColumns {
+            ids: self.id_column.clone(),
+            top: self.top(classes),
+            given_label: self.given_label,
+            previous: self.previous_column.clone().map(previous),
+        }
+    }
+
     fn top(&self, classes: u32) -> u32 {
         let usual = if self.out.is_some() || self.min_probability.is_some() { 1 } else { 5 };
         self.top.unwrap_or(usual).min(classes)
@@ -167,8 +181,16 @@ impl Args {
         let taxonomy = separator.map(|it| Taxonomy::new(it, catalogue.labels())).transpose()?;
         let abstention = Abstention::new(self.min_probability, taxonomy.as_ref())?;
         let mut counts = ScoredRows { values: vec![Default::default()], ..Default::default() };
-        let answer = |batch: Batch| {
-            let answers = Predictions::of(model, &batch.queries, top, abstention)?;
+        let columns = self.columns(top);
+        let steady = columns.steadiness(self.min_probability)?;
+        let answer = |mut batch: Batch| {
+            if let Some((place, _)) = steady {
+                Steadiness::ask_batch(&mut batch, place, catalogue);
+            }
+            let mut answers = Predictions::of(model, &batch.queries, top, abstention)?;
+            if let Some((_, steady)) = steady {
+                steady.apply(&mut answers, &batch.queries, catalogue.labels());
+            }
             Result::<_>::Ok((answers.without(&batch.bad_rows), batch))
         };
         let mut give = |(answers, batch): (Predictions<'a>, Batch)| {
@@ -182,7 +204,7 @@ impl Args {
             // Rows may be a long time coming, and the file may be overwritten meanwhile.
             model.load_weights()?;
         }
-        let id_column = self.id_column.clone();
+        let id_column = columns.read_as_ids();
         // One batch is read and answered while another is written, so each gets half of the memory.
         let bytes = model.batch_bytes() / 2;
         if self.reads_pipe() && self.out.is_none() {

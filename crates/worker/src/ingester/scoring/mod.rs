@@ -189,7 +189,7 @@ async fn score_rows(
 
 fn id_columns(request: &rotamax_wire::ScoringRequest) -> Vec<String> {
     match &request.work {
-        ScoringWork::Predict { columns, .. } => columns.ids.clone(),
+        ScoringWork::Predict { columns, .. } => columns.read_as_ids(),
         _ => request.by.clone(),
     }
 }
