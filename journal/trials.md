@@ -17,7 +17,8 @@ A lower power must gain one standard error, row by row. A candidate is anything 
 - **The sample is not thinned by class.** That would keep the rows in a class as they are in all the data. But a row whose outdated label is kept
   and whose true one is not would look harmless. This was reasoned, and not measured.
 - **Equal rows with different labels are held out apart.** Otherwise weights that are counts, or that mark corrections, would seem to decide nothing.
-- **A small sample flatters light rows,** because it is starved of data. So the gain of the power 0 is multiplied by the root of the sample's share of the rows.
+- **A small sample flatters light rows,** because it is starved of data. So the gain of the power 0 is multiplied by the fourth root of the sample's share of the rows.
+  With the square root, 200,000 rows with log-normal weights ended 1.4 points behind release 0.9.0 in two seeds of three.
 - **With over 65,536 classes there is no trial,** and the power is ½. Below, the power 1 loses up to 26 points when it is wrong.
 
 ## Measurements

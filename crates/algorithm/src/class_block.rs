@@ -168,6 +168,13 @@ impl ClassBlock {
         Self { bytes, columns_start }
     }
 
+    /// Copies a finished block that has no weights for vector columns, as it would be after another `epoch`.
+    pub(crate) fn at_epoch(bytes: &[u8], epoch: u32) -> Self {
+        let mut bytes = Buffer::copy_of(bytes);
+        bytemuck::from_bytes_mut::<Header>(&mut bytes[..HEADER_BYTES]).epoch = epoch;
+        Self { bytes, columns_start: HEADER_BYTES }
+    }
+
     /// Takes the bytes of a stored block, and checks its header. The rows of weights are checked
     /// whenever they are read.
     pub fn from_buffer(bytes: Buffer) -> Result<Self> {

@@ -115,7 +115,7 @@ impl ExampleBlock {
     }
 
     /// The rows, in order.
-    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
         let mut body = &self.buffer[HEADER_BYTES..];
         (0..self.rows()).map(move |_| Row::take(&mut body).expect("the block is sound"))
     }

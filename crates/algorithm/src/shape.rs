@@ -206,6 +206,8 @@ pub struct DataStats {
     /// The share of a typical dense column's variance that some other columns explain. It is zero if it is
     /// unknown, as in a stored catalogue.
     pub collinearity: f32,
+    /// The columns of a table of only numbers and categories. It is empty for any other data, and in a stored catalogue.
+    pub table: Vec<crate::TableColumn>,
 }
 
 impl DataStats {
@@ -217,7 +219,7 @@ impl DataStats {
     /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack some of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<(f64, Copies, f32)>()]].concat())
+        postcard::from_bytes(&[bytes, &[0; size_of::<(f64, Copies, f32, u8)>()]].concat())
             .map_err(Error::damaged)
     }
 

@@ -598,6 +598,9 @@ impl NumberedFeatures {
             vectors,
             copies,
             collinearity,
+            table: groups.as_ref().map_or_else(Vec::new, |it| {
+                it.table(chosen.runs.iter().map(|it| (it.group, it.features)))
+            }),
             frequency_steps: frequency_steps(&chosen.runs),
         };
 

@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use rotamax_algorithm::{Config, Findings, Kernel, Schedule, reference};
+use rotamax_algorithm::{ClassBlock, Config, DistanceCheck, Findings, Kernel, Schedule, reference};
 use rotamax_base::{Result, guard};
 use rotamax_features::Catalogue;
 use rotamax_ingest::{Bounds, Dataset, IngestOptions, ingest, ingest_rows};
@@ -101,7 +101,10 @@ pub fn train(
             make_schedule(&config, (&data, &budget), parent.as_ref())?;
         // Training reads only the indexed form of a block, so unless other jobs share the data, the
         // stored form can go.
-        Arc::get_mut(&mut data).into_iter().for_each(Dataset::give_each_block_once);
+        let measures_distance = config.exact && !schedule.is_solved();
+        if !measures_distance {
+            Arc::get_mut(&mut data).into_iter().for_each(Dataset::give_each_block_once);
+        }
         let config = Config { epochs: Some(schedule.learning_epochs()), ..config.clone() };
         let schedule = Arc::new(schedule);
         let kernel = options.machine.kernel.unwrap_or_else(Kernel::fastest);
@@ -120,16 +123,25 @@ pub fn train(
             schedule: &schedule,
             data: &data,
             parent: parent.as_ref(),
-            findings,
+            distance_check: measures_distance.then(|| DistanceCheck {
+                config: &config,
+                stats: data.catalogue().stats(),
+                schedule: &schedule,
+            }),
             kernel,
             budget,
             progress,
         };
-        match options.reference {
+        let distance = match options.reference {
             true => job.run_reference(&mut outputs)?,
             false => job.run(&mut outputs, &scratch)?,
-        }
-        Ok(job.report(outputs.finish(), resumed_epoch, ingest_seconds))
+        };
+        let findings = Findings {
+            distance_from_optimum: distance.or(findings.distance_from_optimum),
+            ..findings
+        };
+        findings.warning().inspect(|warning| tracing::warn!("{warning}"));
+        Ok(job.report((outputs.finish(), findings), resumed_epoch, ingest_seconds))
     })
 }
 
@@ -194,17 +206,24 @@ struct Job<'a> {
     schedule: &'a Arc<Schedule>,
     data: &'a Dataset,
     parent: Option<&'a Parent>,
-    findings: Findings,
+    distance_check: Option<DistanceCheck<'a>>,
     kernel: Kernel,
     budget: Budget,
     progress: Progress<'a>,
 }
 
 impl Job<'_> {
-    fn run(&self, outputs: &mut Outputs, scratch: &Path) -> Result<()> {
+    /// Returns the model's distance from the optimum, if that is to be measured.
+    fn run(&self, outputs: &mut Outputs, scratch: &Path) -> Result<Option<f64>> {
         let held_bytes = outputs.validation.as_ref().map_or(0, Validation::memory_bytes);
         let parent = self.parent.map(Parent::memory).unwrap_or_default();
-        let plan = self.budget.plan(self.data, self.schedule, parent, held_bytes)?;
+        let plan = |more| self.budget.plan(self.data, self.schedule, parent, held_bytes + more);
+        // The measurement changes no model, so a job that has no memory for it does without.
+        let check = self.distance_check.as_ref();
+        let with_check =
+            check.and_then(|it| plan(DistanceCheck::memory_bytes(it.stats.shape)).ok());
+        let measures = with_check.is_some();
+        let plan = with_check.map_or_else(|| plan(0), Ok)?;
         tracing::debug!(?plan);
         let workers = plan.workers;
         let mut engine = Engine::new(self.schedule, self.data, (plan, self.kernel), scratch)?;
@@ -236,10 +255,17 @@ impl Job<'_> {
             })?;
             (self.progress)(Event::Epoch(report))?;
         }
-        Ok(())
+        if measures { self.distance(|index| engine.block(index)) } else { Ok(None) }
     }
 
-    fn run_reference(&self, outputs: &mut Outputs) -> Result<()> {
+    fn distance(&self, block: impl Fn(u32) -> Result<Arc<ClassBlock>>) -> Result<Option<f64>> {
+        self.distance_check
+            .as_ref()
+            .map(|it| it.run(|index| self.data.block(index), block))
+            .transpose()
+    }
+
+    fn run_reference(&self, outputs: &mut Outputs) -> Result<Option<f64>> {
         let layout = self.schedule.layout();
         self.budget.check_reference(self.data, layout)?;
         let index = |index| self.schedule.index(index, &*self.data.block(index)?);
@@ -248,7 +274,7 @@ impl Job<'_> {
         let blocks = (0..layout.class_blocks()).map(initial).collect::<Result<_>>()?;
 
         outputs.start_clock();
-        reference(self.schedule, self.kernel, &examples, blocks, |end| {
+        let last = reference(self.schedule, self.kernel, &examples, blocks, |end| {
             let report = outputs.end_epoch(&EpochState {
                 loss: end.loss,
                 block: &|index| Ok(Arc::new(end.blocks[index as usize].clone())),
@@ -258,10 +284,15 @@ impl Job<'_> {
             })?;
             (self.progress)(Event::Epoch(report))
         })?;
-        Ok(())
+        self.distance(|index| Ok(Arc::new(last.blocks[index as usize].clone())))
     }
 
-    fn report(&self, epochs: Vec<EpochReport>, resumed_epoch: u32, ingest_seconds: f64) -> Report {
+    fn report(
+        &self,
+        (epochs, findings): (Vec<EpochReport>, Findings),
+        resumed_epoch: u32,
+        ingest_seconds: f64,
+    ) -> Report {
         let layout = self.schedule.layout();
         let fingerprint = epochs.last().and_then(|last| last.fingerprint);
         Report {
@@ -275,10 +306,17 @@ impl Job<'_> {
             c: self.schedule.c(),
             resumed_epoch,
             ingest_seconds,
-            warnings: self.data.report().warnings.clone(),
+            warnings: self
+                .data
+                .report()
+                .warnings
+                .iter()
+                .cloned()
+                .chain(findings.warning())
+                .collect(),
             dialect: self.data.report().dialect.clone(),
             chosen_features: self.data.report().chosen_features.clone(),
-            findings: self.findings,
+            findings,
             bad_rows: self.data.report().bad_rows.clone(),
             epochs,
         }

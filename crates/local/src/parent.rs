@@ -157,6 +157,9 @@ pub(crate) fn make_schedule(
     budget.spare_beside(Some(data), parent_bytes + plan.memory_bytes())?;
     let sample = (0..plan.example_blocks()).map(|it| data.block(it)).collect::<Result<Vec<_>>>();
     let trials = Trials::run(config, (stats, data.class_order()), &sample?)?;
+    if let Some(schedule) = trials.solved {
+        return Ok((schedule, InheritedColumns::default(), trials.findings));
+    }
     let config = &trials.config;
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();

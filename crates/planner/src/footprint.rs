@@ -115,6 +115,8 @@ pub struct Footprint {
     runner_bytes: u64,
     /// How much larger than it seems any slice may turn out to be.
     margin_bytes: u64,
+    /// The most that a solved model adds to the schedule.
+    solution_bytes: u64,
 }
 
 impl Footprint {
@@ -180,6 +182,7 @@ impl Footprint {
             // A stage learns that its output has no room only when it has made it.
             runner_bytes: layout.runner_bytes() + if layout.exact { 0 } else { largest },
             margin_bytes: 0,
+            solution_bytes: 0,
             before,
             layout,
         }
@@ -238,9 +241,17 @@ impl Footprint {
         self.usual_block_bytes
     }
 
-    /// The schedule's tables of classes.
+    /// The footprint of a job whose schedule may hold a solved model of this size.
+    #[must_use]
+    pub fn with_solution(self, solution_bytes: u64) -> Self {
+        Self { solution_bytes, ..self }
+    }
+
+    /// The schedule's tables of classes, and its solved model.
     pub(crate) fn schedule_bytes(&self) -> u64 {
-        512 + u64::from(self.layout.shape.classes) * 64 + self.layout.vector_recipe_bytes()
+        512 + u64::from(self.layout.shape.classes) * 64
+            + self.layout.vector_recipe_bytes()
+            + self.solution_bytes
     }
 
     /// How a node would hold this slice, or `None` if it is too small to.

@@ -68,7 +68,9 @@ impl Needs {
             steps: StepMemory::new(&layout, measured)
                 .with_numbering(shape, name_bytes)
                 .with_trials(config, shape, measured),
-            footprint: Footprint::estimated(Arc::new(layout)),
+            footprint: Footprint::estimated(Arc::new(layout)).with_solution(
+                rotamax_algorithm::TrialPlan::new(config, shape, measured.traits).solution_bytes(),
+            ),
             epochs: config.with_epochs_for(shape).last_epoch(),
             replicas: 2,
             keep_epochs: false,

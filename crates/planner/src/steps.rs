@@ -33,6 +33,9 @@ const SCHEDULING_CLASS_BYTES: u64 = 192;
 const SCHEDULING_BLOCK_BYTES: u64 = 256;
 const SCHEDULING_COLUMN_BYTES: u64 = 96;
 
+/// A schedule that holds a solved model is no larger than this, with class blocks of the usual width.
+const MOST_SOLUTION_BYTES: u64 = 2 << 20;
+
 /// The most memory that each of a job's single-node steps takes. It is 0 for a step that the job
 /// does not have.
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,7 +114,8 @@ impl StepMemory {
         // The catalogues have been dropped by the time that any of this is held.
         let block_bytes = parent.blocks.iter().map(|block| block.bytes).max().unwrap_or(0);
         let held_bytes = block_bytes + self.scheduling_bytes;
-        let describing_bytes = schedule_bytes(parent.shape, parent.blocks.len() as u64);
+        let describing_bytes = schedule_bytes(parent.shape, parent.blocks.len() as u64)
+            + 2 * parent.schedule.bytes.min(MOST_SOLUTION_BYTES);
         let inheritance_bytes = Inheritance::most_memory_bytes(parent.shape);
         let converting_bytes =
             inheritance_bytes + Inheritance::working_bytes(parent.most_block_rows);

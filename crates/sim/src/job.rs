@@ -215,6 +215,8 @@ pub struct TinyJob {
     pub(crate) model_header: Option<Digest>,
     /// The number of parts in each lap that is split.
     pub(crate) split_laps: Vec<u32>,
+    /// Whether the solver has found its model.
+    pub(crate) is_solved: bool,
     /// The size of the final model.
     pub model_bytes: u64,
     /// The reference's model after each epoch, beginning with epoch 1.
@@ -272,16 +274,18 @@ impl JobPlan {
         });
         let parent_blocks = Vec::from_iter(parent_blocks);
         let traits = DataTraits::of(&stats);
-        let sampled = TrialPlan::new(&config, stats.shape, traits).example_blocks() as usize;
+        let plan = TrialPlan::new(&config, stats.shape, traits);
+        let sampled = plan.example_blocks() as usize;
         let sample = Vec::from_iter(stored[..sampled].iter().cloned().map(Arc::new));
         let trials = Trials::run(&config, (&stats, &order), &sample)?;
         let novelty = parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| {
             let model = (&parent.schedule_bytes[..], parent.epochs());
             Schedule::novelty((&trials.config, &stats), inheritance.row_changes(), model)
         })?;
-        let mut schedule =
-            Schedule::with_novelty(&trials.config, &stats, &order, &parent_blocks, &novelty)?;
-        let limited_by = parent.as_ref().filter(|_| config.has_limits());
+        let make =
+            || Schedule::with_novelty(&trials.config, &stats, &order, &parent_blocks, &novelty);
+        let mut schedule = trials.solved.map_or_else(make, Ok)?;
+        let limited_by = parent.as_ref().filter(|_| config.has_limits() && !schedule.is_solved());
         let columns = limited_by.map(|(_, it)| it.columns(&schedule, &stats)).unwrap_or_default();
         schedule.inherit_columns(&columns, &stats);
         let catalogue = catalogue.for_job(&config, &columns).into_owned();
@@ -336,6 +340,7 @@ impl JobPlan {
             },
             schedule: Digest::of(&schedule.to_bytes()),
             schedule_bytes: schedule.to_bytes(),
+            is_solved: schedule.is_solved(),
             model_header: (!columns.is_empty()).then(|| Digest::of(&catalogue.header().to_bytes())),
             split_laps: layout.blocks().iter().map(|it| it.parts).filter(|&it| it > 1).collect(),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),
@@ -345,7 +350,8 @@ impl JobPlan {
                 max_model_bytes: self.max_model_bytes,
                 warm_start: parent.is_some(),
                 parent_header_bytes: parent.as_ref().map_or(0, |(parent, _)| parent.header_bytes),
-                footprint: Footprint::estimated(Arc::new(admitted)),
+                footprint: Footprint::estimated(Arc::new(admitted))
+                    .with_solution(plan.solution_bytes()),
                 epochs,
                 replicas,
                 keep_epochs,

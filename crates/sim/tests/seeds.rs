@@ -67,8 +67,14 @@ fn jobs_of_raw_text_keep_every_promise() {
 #[test]
 fn jobs_with_trials_keep_every_promise() {
     let total = clean_sweep(300, Scenario { data: Some(Data::Weighted), ..Scenario::default() });
-    let finished = "seeds that finished a job of: weighted rows, the default recipe";
-    assert!(total.counts.get(finished) >= Some(&100), "{total}");
+    for (kind, least) in [
+        ("weighted rows, the default recipe", 100),
+        ("the solver, the default recipe", 30),
+        ("the solver, --exact", 10),
+    ] {
+        let count = total.counts.get(&format!("seeds that finished a job of: {kind}"));
+        assert!(count >= Some(&least), "too few of {kind} in\n{total}");
+    }
 }
 
 #[test]

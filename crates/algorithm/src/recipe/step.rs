@@ -229,6 +229,7 @@ mod tests {
             vectors: Vec::new(),
             row_length: row_length as f64,
             has_bins: false,
+            table: Vec::new(),
             classes: Vec::new(),
             columns: Vec::new(),
             muted: None,

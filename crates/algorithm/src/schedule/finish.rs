@@ -100,11 +100,16 @@ impl Schedule {
         }
     }
 
-    /// The [`Calibration::intercept_shift`] of a class, and its shift for [balancing](super::balancing).
-    pub(crate) fn intercept_shift(&self, calibration: Calibration, class: u32) -> f64 {
+    /// The [`Calibration::intercept_shift`] of a class.
+    pub(super) fn shift_of_small_class(&self, calibration: Calibration, class: u32) -> f64 {
         let shape = self.layout.shape;
         let limit = (1.0 / f64::from(shape.classes)).min(SMALL_CLASS_ROWS / shape.rows as f64);
-        let shift = calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit);
+        calibration.intercept_shift(f64::from(self.priors[class as usize]) / limit)
+    }
+
+    /// That shift of a class, and its shift for [balancing](super::balancing).
+    pub(crate) fn intercept_shift(&self, calibration: Calibration, class: u32) -> f64 {
+        let shift = self.shift_of_small_class(calibration, class);
         let balancing = self.balancing.get(class as usize);
         balancing.map_or(shift, |it| shift + f64::from(it / calibration.temperature))
     }

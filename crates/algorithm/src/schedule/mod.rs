@@ -5,6 +5,7 @@ mod examples;
 mod finish;
 mod held_out;
 mod normalizers;
+mod solved;
 mod steps;
 mod stored;
 
@@ -15,6 +16,7 @@ use rotamax_kernel::{Blend, BlockClasses, LANES, ScreenState, UNUSED_LANE, ln};
 use serde::{Deserialize, Serialize};
 
 pub use self::normalizers::LossSum;
+pub(crate) use self::solved::Fit;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, DataStats, GapRule, InheritedColumns, Layout,
     Limit, Novelty, ParentBlock, RECIPE, Recurrence,
@@ -99,6 +101,9 @@ pub struct Schedule {
     /// See [`Config::weight_power`].
     #[serde(skip)]
     weight_power: f64,
+    /// The job's model, if the solver has found it already.
+    #[serde(skip)]
+    solution: Option<solved::Solution>,
     /// One for each vector column that is trained apart.
     #[serde(skip)]
     pub(crate) vector_facts: Vec<VectorFacts>,
@@ -208,6 +213,7 @@ impl Schedule {
             recurrence: stats.copies.recurrence,
             mean_weight: weights.mean / weights.unit,
             first_log_lift: 0.0,
+            solution: None,
             weight_power: config.weight_power.unwrap_or(1.0),
             balancing: balancing(config, stats),
             warm_steps: steps.of_inherited_classes(novelty),
@@ -247,9 +253,9 @@ impl Schedule {
         self.measuring_epochs > 0 && self.block_members[0].parent.is_none()
     }
 
-    /// The number of an epoch, if one that does nothing is not counted. That one has 0.
+    /// The number of an epoch, if one that does nothing is not counted. That one has 0, as all of a solved job's do.
     pub(crate) fn working_epoch(&self, epoch: u32) -> u32 {
-        epoch.saturating_sub(self.starts_afresh().into())
+        if self.is_solved() { 0 } else { epoch.saturating_sub(self.starts_afresh().into()) }
     }
 
     /// Checks that a job with these options can be trained on this data.
@@ -280,7 +286,8 @@ impl Schedule {
     pub fn memory_bytes(&self) -> usize {
         let columns = self.recipe.units.memory_bytes() + size_of_val(&*self.limits);
         let vectors: usize = self.vectors.iter().map(VectorRecipe::memory_bytes).sum();
-        32 * self.positions.len() + 64 * self.block_members.len() + columns + vectors
+        let solution: usize = self.solution.iter().flat_map(|it| &it.blocks).map(Vec::len).sum();
+        32 * self.positions.len() + 64 * self.block_members.len() + columns + vectors + solution
     }
 
     /// How the job is cut into class blocks and laps.

@@ -71,6 +71,10 @@ impl Schedule {
         total: &[PartialSum],
     ) -> (Vec<Normalizer>, LossSum) {
         assert!(examples.rows() == old.len() && examples.rows() == total.len());
+        if let Some(solution) = &self.solution {
+            let of_row = (solution.loss * LOSS_ONE + 0.5) as u64;
+            return (old.to_vec(), LossSum(of_row.saturating_mul(examples.targets().len() as u64)));
+        }
         if self.working_epoch(epoch) == 0 {
             let mut sum = LossSum::default();
             for target in examples.targets() {

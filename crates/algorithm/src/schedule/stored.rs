@@ -29,7 +29,8 @@ impl Schedule {
             });
         }
         if self.recipe_number >= 11 {
-            front = front.and_then(|bytes| postcard::to_extend(&self.weight_power, bytes));
+            front = front
+                .and_then(|bytes| postcard::to_extend(&(self.weight_power, &self.solution), bytes));
         }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
@@ -68,8 +69,8 @@ impl Schedule {
             ..10 => ((Recurrence::default(), Vec::new(), 0.0), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
-        let (weight_power, rest) = match recipe_number {
-            ..11 => (1.0, rest),
+        let ((weight_power, solution), rest) = match recipe_number {
+            ..11 => ((1.0, None), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
@@ -84,6 +85,7 @@ impl Schedule {
             first_gaps,
             first_log_lift,
             weight_power,
+            solution,
             mean_weight,
             vector_facts,
             ..schedule

@@ -45,7 +45,8 @@ impl<'a> Fold<'a> {
         folds.take(wanted.min(most).max(1) as usize).collect()
     }
 
-    fn holds_out(self, row: &SampledRow) -> bool {
+    /// Whether a row is one to judge on.
+    pub fn holds_out(self, row: &SampledRow) -> bool {
         scale_hash(mix(!row.draw), FOLDS) == self.number
     }
 

@@ -10,20 +10,28 @@
 //!
 //! `journal/trials.md` has the measurements.
 
+mod batch;
+mod distance;
 mod fold;
 mod losses;
 mod plan;
 mod power;
 mod sample;
+mod search;
+mod solving;
 
 use std::{fmt, sync::Arc};
 
 use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
-pub use self::plan::{DataTraits, TrialPlan};
+pub use self::distance::DistanceCheck;
+pub use self::plan::{DataTraits, TrialPlan, has_few_weights};
 use self::sample::Sample;
 use crate::{ClassOrder, Config, DataStats, ExampleBlock, Schedule};
+
+/// From this [`Findings::distance_from_optimum`] on, the user is warned.
+const FAR: f64 = 0.05;
 
 /// What a job's trials have found, for its user.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,20 +39,45 @@ use crate::{ClassOrder, Config, DataStats, ExampleBlock, Schedule};
 pub struct Findings {
     /// The [`Config::weight_power`] that was chosen, if the job had to choose one.
     pub weight_power: Option<f64>,
+    /// How many passes the solver's last fit has made, if the solver has found the job's model.
+    pub solver_passes: Option<u32>,
+    /// For the exact recipe, about what share of its objective the model could still lose. A cluster knows that
+    /// only of a solved job.
+    pub distance_from_optimum: Option<f64>,
 }
 
 impl Findings {
-    /// A heading and a text for each finding.
-    pub fn lines(&self) -> Vec<(&'static str, String)> {
-        let of_power = |power| format!("--weight-power {power} (chosen from the data)");
-        Vec::from_iter(self.weight_power.map(|power| ("weights", of_power(power))))
+    /// What to warn the user of.
+    pub fn warning(&self) -> Option<String> {
+        let percent = 100.0 * self.distance_from_optimum.filter(|&it| it >= FAR)?;
+        let advice = match self.solver_passes {
+            Some(_) => "a smaller C makes it easier to reach",
+            None => {
+                "a small job is solved outright if you give it a C and leave out --epochs and --step, and a large one needs more epochs or less correlated columns"
+            }
+        };
+        Some(format!(
+            "--exact has ended far from its optimum, and could lower its objective by about {percent:.0}% or more; {advice}"
+        ))
     }
 }
 
 impl fmt::Display for Findings {
     /// Writes the lines of a job's summary.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.lines().iter().try_for_each(|(heading, text)| writeln!(f, "{heading:13}{text}"))
+        if let Some(power) = self.weight_power {
+            writeln!(f, "weights      --weight-power {power} (chosen from the data)")?;
+        }
+        if let Some(passes) = self.solver_passes {
+            writeln!(
+                f,
+                "solved       by L-BFGS in {passes} passes, so every epoch has the final model"
+            )?;
+        }
+        if let Some(distance) = self.distance_from_optimum {
+            writeln!(f, "optimum      about {:.3}% under the model's objective", 100.0 * distance)?;
+        }
+        Ok(())
     }
 }
 
@@ -55,6 +88,8 @@ pub struct Trials {
     pub config: Config,
     /// What to tell the user.
     pub findings: Findings,
+    /// The job's schedule, if the solver has found its model. It then takes nothing from a parent.
+    pub solved: Option<Schedule>,
 }
 
 impl Trials {
@@ -64,7 +99,8 @@ impl Trials {
         let guess = plan.guesses_power.then_some(power::UNTRIED_POWER);
         Self {
             config: Config { weight_power: config.weight_power.or(guess), ..config.clone() },
-            findings: Findings { weight_power: guess },
+            findings: Findings { weight_power: guess, ..Findings::default() },
+            solved: None,
         }
     }
 
@@ -84,6 +120,19 @@ impl Trials {
         if let Some(size) = plan.for_power {
             trials.findings.weight_power = power::choose(&plan.config, &sample, size)?;
             trials.config.weight_power = trials.findings.weight_power;
+        }
+        if plan.solves {
+            let rival = Config { weight_power: trials.config.weight_power, ..plan.config };
+            let solved = match config.exact {
+                true => solving::solve_exactly(config, &sample)?,
+                false => solving::solve_table((&trials.config, &rival), &sample)?,
+            };
+            if let Some((schedule, ending)) = solved {
+                trials.solved = Some(schedule);
+                trials.findings.solver_passes = Some(ending.passes);
+                trials.findings.distance_from_optimum =
+                    config.exact.then(|| ending.distance.min(1.0));
+            }
         }
         Ok(trials)
     }

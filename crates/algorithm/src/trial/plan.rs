@@ -1,13 +1,20 @@
 //! Which trials a job has, and what they need. Admission knows all that this goes by.
 
+use rotamax_kernel::{LANES, SoftmaxPass, SoftmaxRows};
 use serde::{Deserialize, Serialize};
 
 use super::{
     losses,
     sample::{SampleSize, cells},
+    solving::SEARCH_SAMPLE,
 };
 use crate::{
     ClassOrder, ClassWeight, Config, DataStats, Layout, Normalizer, Normalizers, PartialSum, Shape,
+    TableColumn,
+    class_block::{HEADER_BYTES, ScaledColumn},
+    encoding::max_row_bytes,
+    layout::block_width,
+    solver::{Design, HISTORY},
 };
 
 /// Weights count as even if their variance is under this share of their mean's square.
@@ -19,18 +26,29 @@ const POWER_SAMPLE: SampleSize = SampleSize { rows: 1 << 16, cells: 1 << 20 };
 /// Fewer rows than this are too few to judge a candidate on.
 const FEWEST_ROWS: u64 = 100;
 
+/// The solver takes data with at most this many values. With several class blocks it takes at most twice that in all.
+const MOST_SOLVED_VALUES: u64 = 1 << 22;
+
+/// It finds at most this many weights.
+const MOST_SOLVED_WEIGHTS: u64 = 1 << 18;
+
 /// What decides, beside its shape, which trials a data set needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DataTraits {
     /// Whether the rows' sample weights differ by enough to matter.
     pub has_uneven_weights: bool,
+    /// Whether it is a [table of only numbers and categories](DataStats::table).
+    pub is_table: bool,
 }
 
 impl DataTraits {
     /// The traits of the data with these statistics.
     pub fn of(stats: &DataStats) -> Self {
-        Self { has_uneven_weights: stats.copies.weights.relative_variance() > LEAST_UNEVENNESS }
+        Self {
+            has_uneven_weights: stats.copies.weights.relative_variance() > LEAST_UNEVENNESS,
+            is_table: !stats.table.is_empty(),
+        }
     }
 }
 
@@ -44,6 +62,8 @@ pub struct TrialPlan {
     pub(super) for_power: Option<SampleSize>,
     /// Whether the power must be chosen without a trial.
     pub(super) guesses_power: bool,
+    /// Whether the solver is run, for which the trials read all the data.
+    pub(super) solves: bool,
 }
 
 impl TrialPlan {
@@ -57,6 +77,14 @@ impl TrialPlan {
             && config.weight_power.is_none()
             && shape.rows >= FEWEST_ROWS;
         let can_try_powers = u64::from(shape.classes) <= POWER_SAMPLE.rows;
+        // These options say how stochastic gradient descent is to run, so they ask for that. But more epochs of the
+        // exact recipe ask only for its optimum.
+        let epochs = config.epochs_for(shape);
+        let may_solve = (epochs == usual_epochs || (config.exact && epochs > usual_epochs))
+            && config.step.is_none()
+            && config.part_rows.is_none();
+        let is_table_to_solve = traits.is_table && config.c.is_none() && shape.rows >= FEWEST_ROWS;
+        let solves = may_solve && (config.exact || is_table_to_solve) && suits_the_solver(shape);
         let config = Config {
             epochs: Some(own_epochs.unwrap_or(usual_epochs).min(usual_epochs)),
             class_weight: ClassWeight::Uniform,
@@ -65,23 +93,62 @@ impl TrialPlan {
             ..config.clone()
         };
         let for_power = (chooses_power && can_try_powers).then(|| POWER_SAMPLE.within(shape));
-        Self { shape, config, for_power, guesses_power: chooses_power && !can_try_powers }
+        Self { shape, config, for_power, guesses_power: chooses_power && !can_try_powers, solves }
     }
 
     /// How many example blocks the trials read, from the first. It is zero if there are no trials.
     pub fn example_blocks(&self) -> u32 {
-        let (rows, blocks) = (self.for_power.map_or(0, |it| it.rows), self.shape.example_blocks);
+        let rows =
+            if self.solves { self.shape.rows } else { self.for_power.map_or(0, |it| it.rows) };
+        let blocks = self.shape.example_blocks;
         (rows * u64::from(blocks)).div_ceil(self.shape.rows.max(1)) as u32
     }
 
     /// The most memory that the trials take, with their example blocks.
     pub fn memory_bytes(&self) -> u64 {
-        let Some(size) = self.for_power else { return 0 };
         let (shape, read) = (self.shape, u64::from(self.example_blocks()));
         let of_all = |all: u64| all.div_ceil(shape.example_blocks.max(1).into()) * read;
         // The example blocks are not quite even, and each row has a draw and may be in a fold's list.
         let held_bytes = (of_all(shape.data_bytes()) + 32 * of_all(shape.rows)) / 4 * 5;
-        held_bytes + self.training_bytes(size)
+        let of_power = self.for_power.map_or(0, |size| self.training_bytes(size));
+        let of_rival = match self.solves && !self.config.exact {
+            true => self.training_bytes(SEARCH_SAMPLE.within(shape)),
+            false => 0,
+        };
+        held_bytes + of_power.max(of_rival).max(if self.solves { self.solving_bytes() } else { 0 })
+    }
+
+    /// The most that the solver's model adds to the job's schedule.
+    pub fn solution_bytes(&self) -> u64 {
+        if !self.solves {
+            return 0;
+        }
+        let (features, width) =
+            (u64::from(self.shape.features), block_width(&self.config, self.shape));
+        let of_a_feature = max_row_bytes(width as usize) + size_of::<ScaledColumn>() as u64;
+        u64::from(self.shape.classes.div_ceil(width))
+            * (HEADER_BYTES as u64 + 16 + features * of_a_feature)
+    }
+
+    /// The memory to run the solver, to judge its model and to put that into a schedule.
+    fn solving_bytes(&self) -> u64 {
+        let (shape, [row_bytes, term_bytes]) = (self.shape, SoftmaxRows::BYTES);
+        let (coordinates, classes) =
+            (Design::most_coordinates(shape.features), u64::from(shape.classes));
+        let padded_classes = classes.next_multiple_of(LANES as u64);
+        // A row has at most twice as many coordinates as values, and is listed with its weight.
+        let rows_bytes = 2 * values(shape) * term_bytes + shape.rows * (row_bytes + 8);
+        // Beside the solver's own lists, the search has two candidates for each of five folds.
+        let lists = 2 * HISTORY as u64 + if self.config.exact { 8 } else { 18 };
+        let weights_bytes =
+            4 * coordinates * (lists * classes + 3 * SoftmaxPass::width(classes as usize) as u64);
+        let searched = SEARCH_SAMPLE.within(shape);
+        rows_bytes
+            + weights_bytes
+            + Design::memory_bytes(shape.features, 2 * values(shape) / shape.rows.max(1))
+            + searched.rows * (192 + 4 * padded_classes)
+            + losses::memory_bytes(cells(searched.rows, shape))
+            + 3 * self.solution_bytes()
     }
 
     /// The memory to train a candidate on a sample of this size, and to judge it.
@@ -104,4 +171,22 @@ impl TrialPlan {
         let judging_bytes = losses::memory_bytes(cells(sample.rows, sample));
         settings_bytes + layout.max_model_bytes() + training_bytes.max(judging_bytes)
     }
+}
+
+/// How many values the rows have, if the intercept and each number of a vector count as one.
+fn values(shape: Shape) -> u64 {
+    shape.nonzeros.saturating_add(shape.rows.saturating_mul(1 + u64::from(shape.vector_features)))
+}
+
+/// Whether the model of data of this shape is small enough for the solver.
+pub fn has_few_weights(shape: Shape) -> bool {
+    shape.classes as usize <= SoftmaxPass::MOST_CLASSES
+        && shape.features <= TableColumn::MOST_FEATURES
+        && u64::from(shape.features) * u64::from(shape.classes) <= MOST_SOLVED_WEIGHTS
+}
+
+/// Whether data of this shape is small enough to be solved in one step.
+fn suits_the_solver(shape: Shape) -> bool {
+    let class_blocks = u64::from(shape.classes).div_ceil(LANES as u64);
+    has_few_weights(shape) && values(shape) <= 2 * MOST_SOLVED_VALUES / class_blocks.max(2)
 }

@@ -39,7 +39,7 @@ pub(super) fn choose(config: &Config, sample: &Sample, size: SampleSize) -> Resu
         let gain = losses.gain_over(&best.1);
         // What light rows add matters less in all the data than in the sample, and what they spoil does not. So
         // before the weights are ignored altogether, the gain is discounted.
-        let discount = if power == 0.0 { share.min(1.0).sqrt() } else { 1.0 };
+        let discount = if power == 0.0 { share.min(1.0).sqrt().sqrt() } else { 1.0 };
         if gain.mean * discount > gain.error {
             best = (power, losses);
         } else if gain.mean < -gain.error {

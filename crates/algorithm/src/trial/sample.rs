@@ -75,7 +75,7 @@ impl<'a> Sample<'a> {
     }
 
     /// All the rows that have any weight.
-    pub fn rows(&self) -> impl Iterator<Item = SampledRow<'a>> {
+    pub fn rows(&self) -> impl Iterator<Item = SampledRow<'a>> + Clone {
         let rows = self.blocks.iter().flat_map(|(block, draws)| block.iter().zip(draws));
         let sampled = |(row, &draw): (Row<'a>, _)| {
             let weight = f64::from(row.weight) * self.label_weights[row.class as usize];

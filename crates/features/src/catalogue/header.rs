@@ -115,6 +115,8 @@ struct StoredStats {
     copies: Copies,
     #[serde(skip)]
     collinearity: f32,
+    #[serde(skip)]
+    table: Vec<rotamax_algorithm::TableColumn>,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

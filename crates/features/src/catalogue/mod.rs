@@ -520,6 +520,7 @@ mod tests {
             summaries: Vec::new(),
             row_length: 0.0,
             has_bins: false,
+            table: Vec::new(),
             classes: vec![ClassStats::new("a", 10_000, 10_000.0)],
             columns: Vec::new(),
             frequency_steps: Vec::new(),

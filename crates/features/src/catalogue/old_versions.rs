@@ -184,6 +184,7 @@ fn convert(
         summaries: Vec::new(),
         row_length,
         has_bins: false,
+        table: Vec::new(),
         classes,
         columns,
         frequency_steps,

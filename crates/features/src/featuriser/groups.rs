@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use rotamax_algorithm::TableColumn;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -105,6 +106,35 @@ impl FeatureGroups {
     /// Whether any number column has two bins or more.
     pub fn has_bins(&self) -> bool {
         self.centres.iter().any(|centres| centres.len() > 1)
+    }
+
+    /// Whether no group is a text or a vector.
+    pub fn are_numbers_and_categories(&self) -> bool {
+        self.groups.iter().all(|it| matches!(it.kind, Kind::Number | Kind::Category))
+    }
+
+    /// See [`rotamax_algorithm::DataStats::table`]. `runs` has the group and the length of each run of features, in order.
+    pub fn table(&self, runs: impl Iterator<Item = (u16, u32)> + Clone) -> Vec<TableColumn> {
+        let is_small = runs.clone().map(|it| it.1).sum::<u32>() <= TableColumn::MOST_FEATURES;
+        if !is_small || !self.are_numbers_and_categories() {
+            return Vec::new();
+        }
+        let column = |group: u16| {
+            let (scale, centres) = (self.scale(group), (0..).zip(self.centres(group)));
+            let bins = centres.map(|(bin, &centre)| (centre, scale * self.bin_damping(group, bin)));
+            TableColumn { features: Vec::new(), bins: bins.collect(), scale }
+        };
+        let (mut columns, mut end) = (Vec::from_iter((0..self.len() as u16).map(column)), 0);
+        for (group, length) in runs {
+            let features = &mut columns[usize::from(group)].features;
+            match features.last_mut() {
+                Some(last) if last.end == end => last.end += length,
+                _ => features.push(end..end + length),
+            }
+            end += length;
+        }
+        columns.retain(|column| !column.features.is_empty());
+        columns
     }
 
     /// How many bins the group has. It is 0 unless the group is a number column.

@@ -135,6 +135,11 @@ pub(crate) trait Vector: Copy {
 
 /// A vector of [`LANES`] numbers.
 pub(crate) trait Simd: Vector + bytes::Bytes {
+    /// A vector of half as many numbers.
+    type Half: Vector;
+
+    fn half_from_array(values: &[f32; LANES / 2]) -> Self::Half;
+    fn half_to_array(half: Self::Half) -> [f32; LANES / 2];
     fn from_array(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
     /// The sum over the terms of `rows[slot] · value`. The sum must fit in an `i32`, in which it is
@@ -317,6 +322,16 @@ impl<V: Vector, const N: usize> Vector for [V; N] {
 pub(crate) type Portable = [f32; LANES];
 
 impl Simd for Portable {
+    type Half = [f32; LANES / 2];
+
+    fn half_from_array(values: &[f32; LANES / 2]) -> Self::Half {
+        *values
+    }
+
+    fn half_to_array(half: Self::Half) -> [f32; LANES / 2] {
+        half
+    }
+
     fn from_array(values: &[f32; LANES]) -> Self {
         *values
     }

@@ -133,7 +133,15 @@ impl Vector for Avx2 {
 }
 
 impl Simd for [Avx2; 4] {
+    type Half = [Avx2; 2];
+
     intrinsics! {
+        fn half_from_array(values: &[f32; LANES / 2]) -> Self::Half {
+            std::mem::transmute::<[f32; LANES / 2], Self::Half>(*values)
+        }
+        fn half_to_array(half: Self::Half) -> [f32; LANES / 2] {
+            std::mem::transmute::<Self::Half, [f32; LANES / 2]>(half)
+        }
         fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
             shuffles::find_runs(row, weights)
         }
@@ -269,7 +277,15 @@ impl Vector for Avx512 {
 }
 
 impl Simd for [Avx512; 2] {
+    type Half = Avx512;
+
     intrinsics! {
+        fn half_from_array(values: &[f32; LANES / 2]) -> Self::Half {
+            std::mem::transmute::<[f32; LANES / 2], Self::Half>(*values)
+        }
+        fn half_to_array(half: Self::Half) -> [f32; LANES / 2] {
+            std::mem::transmute::<Self::Half, [f32; LANES / 2]>(half)
+        }
         fn from_array(values: &[f32; LANES]) -> Self {
             std::mem::transmute::<[f32; LANES], Self>(*values)
         }

@@ -219,6 +219,7 @@ impl Job {
             }
             if findings != self.progress.findings {
                 self.progress.findings = findings;
+                self.progress.warnings.extend(findings.warning());
                 self.save_progress(cluster);
             }
             if self.progress.chosen_epochs.is_some_and(|most| epochs < most) {

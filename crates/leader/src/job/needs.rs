@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rotamax_algorithm::{Layout, Shape};
+use rotamax_algorithm::{Layout, Shape, TrialPlan};
 use rotamax_planner::{Footprint, Needs, StepMemory};
 use rotamax_wire::{Measured, Object, ShuffleSizes, Source, Submission};
 
@@ -126,7 +126,8 @@ impl Job {
             }
             None => Footprint::estimated(layout),
         };
-        (footprint, steps)
+        let trials = TrialPlan::new(config, shape, measured.traits);
+        (footprint.with_solution(trials.solution_bytes()), steps)
     }
 
     /// How many blocks [`Self::needs`] goes through, which is a measure of the time that it takes.

@@ -44,9 +44,10 @@ pub(super) fn check(
         let earlier = job_with_data(jobs, id, &submission)?;
         (data, files) = (earlier.data().cloned(), earlier.files().cloned());
         let (stored, found) = (&earlier.submission().options, earlier.progress().clone());
-        let Progress { bad_rows, warnings, chosen_features, lists, measured, .. } = found;
+        let Progress { bad_rows, mut warnings, chosen_features, lists, measured, .. } = found;
         let Progress { has_parquet, has_no_tables, dialect, sources, .. } = found;
         let Progress { files_digest, input, file_names, .. } = found;
+        warnings.retain(|it| Some(it) != found.findings.warning().as_ref());
         let model_columns = submission
             .options
             .columns_on((stored, chosen_features.as_deref()), (!has_no_tables, has_parquet));

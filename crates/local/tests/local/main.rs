@@ -12,6 +12,7 @@ mod quality;
 mod resume;
 mod rows;
 mod same_bits;
+mod solver;
 mod tables;
 mod trials;
 mod vectors;

@@ -8,8 +8,9 @@ use std::{
 
 use rotamax_algorithm::{ClassBlock, Config, FeatureWeights};
 use rotamax_base::{Digest, Result};
-use rotamax_local::{Options, Report, Source, train};
+use rotamax_local::{AuditOptions, Machine, Options, Report, Sample, Source, audit, train};
 use rotamax_model::{Folder, StoredBlock};
+use rotamax_sources::Format;
 use rotamax_synth::{Spec, Synth};
 use tempfile::TempDir;
 
@@ -30,14 +31,24 @@ pub fn epochs(epochs: u32) -> Config {
     Config { epochs: Some(epochs), ..Config::default() }
 }
 
+/// A long job is given its default step, so that it takes steps and is not solved.
 pub fn exact(epochs: u32) -> Config {
-    Config { epochs: Some(epochs), exact: true, ..Config::default() }
+    Config {
+        epochs: Some(epochs),
+        step: (epochs > 10).then_some(4.0),
+        exact: true,
+        ..Config::default()
+    }
 }
 
 impl Fixture {
     pub fn of(text: &str) -> Self {
+        Self::named("rows.svm", text)
+    }
+
+    pub fn named(name: &str, text: &str) -> Self {
         let folder = TempDir::new().unwrap();
-        let data = [folder.path().join("rows.svm")];
+        let data = [folder.path().join(name)];
         fs::write(&data[0], text).unwrap();
         Self { folder, data }
     }
@@ -57,6 +68,18 @@ impl Fixture {
 
     pub fn train(&self, config: &Config, options: &Options) -> Result<Report> {
         train(Source::Files(&self.data), config, options, &|_| Ok(()))
+    }
+
+    /// Audits every block of the `model` with this name, which is a warm start if it has a `parent`.
+    pub fn assert_passes_audit(&self, model: &str, parent: Option<PathBuf>) {
+        let options = AuditOptions {
+            table_version: None,
+            sample: Sample::All,
+            format: Format::default(),
+            machine: Machine::default(),
+            warm_start: parent,
+        };
+        audit(&self.path(model), Source::Files(&self.data), &options, &|_| Ok(())).unwrap();
     }
 
     /// The names at the top of the folder.

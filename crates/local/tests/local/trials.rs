@@ -2,8 +2,7 @@
 
 use rotamax_algorithm::Config;
 use rotamax_kernel::mix;
-use rotamax_local::{AuditOptions, Machine, Options, Sample, Source, audit};
-use rotamax_sources::Format;
+use rotamax_local::Options;
 
 use crate::rows::{Fixture, synth_text};
 
@@ -18,17 +17,6 @@ fn rows_with_light_half(shift: u32) -> Vec<String> {
         format!("{label} cost:{} {features}\n", if is_light { 0.01 } else { 1.0 })
     };
     synth_text(3000, 2000, CLASSES).lines().enumerate().map(line).collect()
-}
-
-fn assert_passes_audit(fixture: &Fixture, model: &str) {
-    let options = AuditOptions {
-        table_version: None,
-        sample: Sample::All,
-        format: Format::default(),
-        machine: Machine::default(),
-        warm_start: None,
-    };
-    audit(&fixture.path(model), Source::Files(&fixture.data), &options, &|_| Ok(())).unwrap();
 }
 
 #[test]
@@ -47,7 +35,7 @@ fn a_chosen_power_gives_the_bits_of_a_given_one_in_any_order_of_rows() {
     let mut rows = rows_with_light_half(0);
     let fixture = Fixture::of(&rows.concat());
     let chosen = fixture.train(&Config::default(), &fixture.saving("model")).unwrap();
-    assert_passes_audit(&fixture, "model");
+    fixture.assert_passes_audit("model", None);
 
     rows.reverse();
     let (reversed, reference) =

@@ -192,8 +192,13 @@ impl<'a> Lists<'a> {
         // A dense matrix is a vector in all but name.
         let is_matrix = !catalogue.is_text()
             && shape.nonzeros / shape.rows.max(1) >= u64::from(shape.features / 2);
-        let (features, sparse_features) =
-            (scales.len(), if is_matrix { 0 } else { shape.sparse_features() as usize });
+        // A table that may have been solved has large weights that must cancel, and few enough to keep them all.
+        let is_small_table = rotamax_algorithm::has_few_weights(shape)
+            && catalogue.contents.groups.as_ref().is_some_and(|it| it.are_numbers_and_categories());
+        let (features, sparse_features) = (
+            scales.len(),
+            if is_matrix || is_small_table { 0 } else { shape.sparse_features() as usize },
+        );
         let (mut source_weights, mut classes, mut intercepts, mut odds_compression) =
             (0, Vec::new(), Vec::new(), 0.0);
         let mut gaps = Vec::new();

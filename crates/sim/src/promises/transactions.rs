@@ -69,6 +69,9 @@ fn count_coverage(job: &TinyJob) {
     let data = job.plan.values.name();
     let recipe = if job.plan.exact { "--exact" } else { "the default recipe" };
     trace::count_once(format!("seeds that finished a job of: {data} rows, {recipe}"));
+    if job.is_solved {
+        trace::count_once(format!("seeds that finished a job of: the solver, {recipe}"));
+    }
     if !job.split_laps.is_empty() {
         trace::count_once(format!("seeds that finished a job of: {data} rows, split laps"));
     }

@@ -61,6 +61,10 @@ pub fn draw_jobs(
         if plan.values == Values::Weighted {
             // Fewer rows have no trials.
             plan.rows += 100;
+            // The solver is tried only with the usual options.
+            if chance(0.6) {
+                (plan.epochs, plan.part_rows) = (10, None);
+            }
         }
         if scenario.split_laps {
             (plan.rows, plan.exact) = (plan.rows.max(2 * plan.classes), false);

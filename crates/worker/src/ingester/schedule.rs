@@ -20,15 +20,16 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let read = move || DataStats::from_bytes(&stats);
     let stats = Arc::new(cx.compute(read).await?);
     let classes = stats.shape.classes;
-    let Trials { config, findings } = run_trials(cx, step, stats.clone()).await?;
-    let (parent, novelty, inheritance) = match &step.parent {
+    let Trials { config, findings, solved } = run_trials(cx, step, stats.clone()).await?;
+    let (parent, novelty, inheritance) = match step.parent.as_ref().filter(|_| solved.is_none()) {
         Some(parent) => read_parent(cx, (parent, &step.parent_blocks), (&config, &stats)).await?,
         None => (Vec::new(), Novelty::ALL, None),
     };
     let order = cx.fetch(&step.order).await?;
     let make = move || -> Result<_> {
         let order = ClassOrder::from_bytes(&order)?;
-        let mut schedule = Schedule::with_novelty(&config, &stats, &order, &parent, &novelty)?;
+        let make = || Schedule::with_novelty(&config, &stats, &order, &parent, &novelty);
+        let mut schedule = solved.map_or_else(make, Ok)?;
         let columns = inheritance.map(|it| it.columns(&schedule, &stats)).unwrap_or_default();
         schedule.inherit_columns(&columns, &stats);
         Ok((schedule.to_bytes(), schedule, columns))

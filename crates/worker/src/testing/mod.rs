@@ -250,6 +250,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         summaries: Vec::new(),
         row_length: 1.0,
         has_bins: false,
+        table: Vec::new(),
         classes: ["a", "b", "c", "d"].map(|label| ClassStats::new(label, 4, 4.0)).into(),
         columns: Vec::new(),
         frequency_steps: vec![4, 4, 4],

@@ -1,0 +1,50 @@
+# Solving small jobs outright
+
+## The problem
+
+Ten epochs of stochastic steps do not reach the weights that numbers need when they nearly decide among many classes. Twenty grades of a weighted sum
+got 42% (`many-grades-of-a-sum-are-learnt-less-well`), and more epochs hardly helped. On correlated columns `--exact` ended far from its optimum, and said nothing.
+Every earlier fix tuned the steps or the features. A solver needs neither a step nor a number of epochs.
+
+## The design
+
+The step that makes the schedule runs L-BFGS on all the rows, if they are few enough. It is one of the [trials](trials.md).
+
+- **The schedule holds the model, and each lap only ends with it.** So saving, keeping epochs, validating, auditing and recovering needed no new path.
+  One epoch would have been tidier, but a saved job's options have its epochs, from which an audit must decide alike. So the usual number means "solve", and any other "take steps".
+  More epochs of `--exact` are solved too, because 100 of them had ended 58% above the optimum of `segment`.
+- **A table's coordinates** are a trend, six coarse bins and the fine bins of each number column, and the categories. All are linear in today's features, so the model's form is unchanged.
+  The trends are turned to their principal axes. A search by factors of 9 and 3 chooses each group's penalty, the whitening and a margin, within a fixed amount of work.
+- **The default recipe runs on the same folds,** and the solver must beat it by one standard error of the log-loss.
+- **An exact job that is not solved** gets an estimate of its distance, from one Newton step on a sample. A cluster has no step in which to make it.
+  It finds the stall on correlated columns. But on the nearly separable `segment` it gave 2% where the truth was 37%, because it takes a class's curvature to be the same in all rows.
+
+## Measurements
+
+These are means over 28 real tables, from one run each on a busy machine, in a build with assertions. The losses are geometric means.
+
+| Variant | Top-1 | Log-loss |
+|---|---|---|
+| The default recipe | 80.49 | 0.377 |
+| The solver, always kept | 81.62 | 0.301 |
+| With the guard | 81.58 | 0.304 |
+| Columns not scaled by their relevance, or scaled in full, in place of by its root | 81.61, 81.50 | 0.303, 0.303 |
+| Rough fits that stop at 0.5% and not 0.1% | 81.89 | 0.310 |
+| Rough fits of at most 20 passes and not 40, with a quarter of the work | 81.63 | 0.313 |
+| **As it is now,** with a quarter of the work and a last fit of at most 300 passes | 81.52 | 0.311 |
+
+The median table takes 0.41 processor seconds against 0.06, and the slowest 2.6 against 0.75. Tables of 50 classes take up to 20 times as long. The bound on the work costs
+`gapminder` 2.5 points of the 27 that it gains. `ionosphere` and `movement_libras` lose five of about 107 test rows each, although the solver won on their held-out rows.
+
+## What failed
+
+- **A last fit to full convergence.** On `txhousing` 3,000 passes gave a loss of 0.945, and 400 with half the search gave 0.816. The search's fits are rough, and it picks penalties that suit them.
+- **Undoing the rounding of the stored bins,** by making each number's two shares add up to 1, gained nothing: 81.62 and 0.301 against 81.73 and 0.304. It was removed.
+- **Plain arrays of 4, 8 and 16 classes** in the kernel were twice as slow as 32 lanes. Half of the kernel's own vector is used instead.
+- **The exact optimum at the default `C`, if most columns are tiny noise.** They set `C` to three million, and top-1 fell from 80% to 69%. Steps never reached that optimum, so such data keeps them.
+  So does data with huge rows: fifteen with wrong labels took the optimum from 65% to 54%. With a `C` of the user's own, both are solved.
+- **The exact solver learnt from the features that mark missing values,** which an exact model's queries never have.
+- **A compact file pruned a solved `gapminder` from 81% to 50%,** because the trends' large weights set the threshold. Small tables now keep every weight in 16 bits.
+- **A cluster reported another loss than `train`,** because it does not ask the schedule for the mean. The simulator found that.
+
+No rule or constant went, since larger jobs and the guard still need the steps.
