@@ -21,4 +21,9 @@ tell only if the new model is worse under the moves.
 earlier cases about ids and splits stay right. On WordNet, Debian's maintainers and the place names, with 1,500 and with 29,000 to 60,000 test rows,
 none of 24 pairs of seeds and none of 6 better models was stopped.
 
+**Still open** (`gate-misses-renumbered-weak-classes`). On real tables, 5 of 60 renumberings let a model pass that is stopped with the same labels. Their classes
+are seldom the old model's answer, or it is unsure of them, so no move is seen, while its log-loss is still spoilt. Also crediting an accepted move with the rows
+to which both models give one wrong label mended none of the five, and was dropped. Untried: sum the old model's probability of each class over each label's rows,
+and not only where that class is its answer; or let a model pass after any move only if it is shown to be no worse.
+
 **Limit.** A few moved classes with one test row each can stay under the cost of naming them. They then handicap the old model by only those rows.
