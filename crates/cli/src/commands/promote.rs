@@ -73,7 +73,8 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         Place::Cluster(cluster, job) => {
             if job.epoch.is_none() && cluster.run(cluster.job(job.job))?.state != JobState::Done {
                 return Err(Error::bad_input(format!(
-                    "job {job} has not finished its training; wait for it, or name one of its epochs as {job}@EPOCH"
+                    "job {0} has not finished its training; wait for it, or name one of its epochs as {0}@EPOCH",
+                    job.job
                 )));
             }
             scratch = WorkFolder::temporary()?;
