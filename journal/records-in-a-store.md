@@ -30,7 +30,7 @@ entries' history: that it is not out of date, that its conditions held, and what
 verdicts, with 549 numbers used again.
 
 But with the listing after a create switched off, seeds 0 to 399 passed too. A woken leader nearly always looks at the log before it
-writes, or has timed out. So a test of its own has writers that do neither.
+writes, or has timed out. So a test of its own has writers that do neither, and it fails without that listing.
 
 On one busy machine, 100 processes with a mock bucket of 50 ms a request trained 30 small epochs in 17.7 and 18.8 s, from start to
 exit, with about 6,400 requests. With 34 of them killed and replaced at epoch 5, the leader among them, they took 20.5 and 22.4 s.
