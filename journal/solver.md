@@ -47,4 +47,10 @@ The median table takes 0.41 processor seconds against 0.06, and the slowest 2.6 
 - **A compact file pruned a solved `gapminder` from 81% to 50%,** because the trends' large weights set the threshold. Small tables now keep every weight in 16 bits.
 - **A cluster reported another loss than `train`,** because it does not ask the schedule for the mean. The simulator found that.
 
+## What stays open
+
+`solved-table-is-too-sure-without-a-number`. A missing number counts as the column's mean, and a solved model's weights are large. If each new row of `gapminder`
+lacks one column, the log-loss is 10.9, against 2.5 with steps. With a tenth of the training rows lacking a cell it is still 5.5, so blanking cells is no fix.
+Such a row needs a factor of its own, as one without a vector has. That was not tried.
+
 No rule or constant went, since larger jobs and the guard still need the steps.

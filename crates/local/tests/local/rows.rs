@@ -35,7 +35,7 @@ pub fn epochs(epochs: u32) -> Config {
 pub fn exact(epochs: u32) -> Config {
     Config {
         epochs: Some(epochs),
-        step: (epochs > 10).then_some(4.0),
+        step: (epochs >= 10).then_some(4.0),
         exact: true,
         ..Config::default()
     }
