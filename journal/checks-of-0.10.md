@@ -39,6 +39,9 @@ Each was fixed, the last only in part, and its trial was then repeated.
 6. With a store as the parent, neither `submit --key` nor `run` could be repeated after the promotion, and `audit` did not find the parent.
 7. A run's state, or an archive, could be put inside a store.
 
+On a build of about f2b43b79, five trials were repeated, four on new seeds, and held: `run` on a solved table with weights, the `--state` cluster, the weekly function,
+the archive's move, and the cut links with replaced machines. Later commits were not tried.
+
 ## Still open
 
 - `policy --archive` accepts a store of models that is in a bucket. The store still worked in the one trial.
