@@ -11,6 +11,11 @@ part of a lap. The copy counted as readable, because its node was up, and the sa
 | One failure | Prefers a combiner that has no failed link to all the holders of an input, and lists such holders last as sources. |
 | Two | Leaves the peer out of a replica's successors if it has others, and puts it last as a place for new copies. A part that no replica can reach is run again. |
 
+A replica that cannot reach any holder of one of its inputs leaves the job too. The first version lacked that, and the simulator's test
+hung on its twentieth seed: both copies of an input were behind the cut, the holders were blamed, and the same two readers failed for ever.
+Asking for a broken link to every holder did not mend that, because a failure names only the last holder that was tried.
+That test first cut four sets of links in turn, but waited for a hand-off that its job never makes, so it now cuts four links for good.
+
 A combination is still started if every replica may fail. Otherwise no further failure would come to remove the bad end from the job, and
 the epoch would wait until the link was forgotten.
 

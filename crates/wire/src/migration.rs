@@ -63,6 +63,9 @@ fn from_version_7(_key: &[&str], _record: &mut Value) {}
 
 /// Converts a record of release 0.8.0 or 0.9.0.
 fn from_version_8(key: &[&str], record: &mut Value) {
+    if let ["jobs", ..] = key {
+        shorten_keys_of_pieces(record);
+    }
     // There was only one rule for the terms of a text, which is no longer the default.
     if let ["jobs", ..] = key
         && let Some(Value::Object(options)) = record.get_mut("options")
@@ -74,5 +77,21 @@ fn from_version_8(key: &[&str], record: &mut Value) {
         {
             options.insert("terms".into(), "plain".into());
         }
+    }
+}
+
+/// A piece has gained a key in version 9. Two others became shorter, so that a submission holds as many pieces.
+fn shorten_keys_of_pieces(value: &mut Value) {
+    match value {
+        Value::Object(piece) if piece.get("as_table").is_some_and(Value::is_boolean) => {
+            for (old, new) in [("added_columns", "lacks"), ("partition_values", "partition")] {
+                if let Some(moved) = piece.remove(old) {
+                    piece.insert(new.into(), moved);
+                }
+            }
+        }
+        Value::Object(fields) => fields.values_mut().for_each(shorten_keys_of_pieces),
+        Value::Array(items) => items.iter_mut().for_each(shorten_keys_of_pieces),
+        _ => {}
     }
 }

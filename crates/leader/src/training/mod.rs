@@ -361,6 +361,12 @@ impl Training {
         {
             self.placement.remove(&suspect, &why);
         }
+        // It has tried every holder of the input. Whichever end is to blame, it can do nothing without that.
+        let is_cut_off = |peer| cluster.members.has_broken_link(node, peer);
+        if failure.input.is_some() && failure.peer.as_ref().is_some_and(is_cut_off) {
+            cluster.members.quarantine(node);
+            self.placement.remove(node, &why);
+        }
         failure.input.iter().for_each(|input| self.note_not_cached(cluster, node, **input));
         if cluster.members.is_up(node) && !std::mem::replace(&mut self.is_backing_off, true) {
             self.backoff_until = cluster.now + cluster.timeouts.heartbeat() / 8;

@@ -28,10 +28,10 @@ pub struct Piece {
     /// [`number_lines`].
     pub lines_before: Option<u64>,
     /// Columns of the file's Delta table that it may lack. Their values are then missing.
-    #[serde(default)]
+    #[serde(default, rename = "lacks")]
     pub added_columns: Vec<String>,
     /// The columns that the log of the file's table gives for all its rows.
-    #[serde(default)]
+    #[serde(default, rename = "partition")]
     pub partition_values: PartitionValues,
     /// How many of the folders on the file's path are inside the one that the user named, and so are
     /// partitions. It is 0 in a Delta table.
