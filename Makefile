@@ -20,7 +20,7 @@ LIBRARY_TESTS := $(filter-out $(COMMAND_TESTS),$(call tests_of,*))
 CARGO_TEST := cargo test --workspace $(FEATURES) --no-fail-fast
 
 .PHONY: build demo dist test test-quick lint build-tests install-package soak build-tools tools check-promises
-.PHONY: test-libraries test-commands test-python test-upgrades test-known-issues test-bugs test-promises test-faults
+.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults
 
 build: build-tools
 	cargo build --release
@@ -39,7 +39,7 @@ test: export CARGO_INCREMENTAL := 0
 test:
 	$(MAKE) --jobs=4 --output-sync build install-package lint
 	$(MAKE) build-tests
-	$(MAKE) $(SIDE_BY_SIDE) test-commands test-libraries test-python test-upgrades test-known-issues
+	$(MAKE) $(SIDE_BY_SIDE) test-commands test-libraries test-python test-upgrades test-known-issues test-ray
 	$(MAKE) $(SIDE_BY_SIDE) test-bugs
 	$(MAKE) $(SIDE_BY_SIDE) test-faults test-promises
 
@@ -79,7 +79,11 @@ test-commands: tools .venv/ready
 
 test-python: install-package
 	.venv/bin/python -m mypy.stubtest rotamax._native --mypy-config-file pyproject.toml
-	.venv/bin/pytest --numprocesses $(PYTHON_WORKERS) --dist loadfile
+	.venv/bin/pytest --numprocesses $(PYTHON_WORKERS) --dist loadfile --ignore-glob '*/test_ray*.py'
+
+# Ray looks for outside addresses, so it gets a network that has none.
+test-ray: install-package
+	unshare --net sh -c 'ip link set lo up && .venv/bin/pytest --numprocesses 2 --dist loadfile python/tests/test_ray*.py'
 
 # What earlier releases stored must open whole.
 test-upgrades: build install-package
