@@ -37,6 +37,8 @@ has been replaced, as it was at commit 655cc66 or before.
 | [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
 | [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. An outdated parent is dropped. |
 | [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |
+| [dense-columns.md](dense-columns.md) | Dense columns are whitened inside the sparse tiles, each by its own density. |
+| [missing-parts.md](missing-parts.md) | A row that lacks its text gets back the intercepts' excess, and a rare text is learnt from its own rows. |
 | [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |
 | [vector-learner.md](vector-learner.md) | Vectors are trained apart in 8-bit tiles, screened by class, and blended with the other columns. |
 | [vector-blend.md](vector-blend.md) | Each vector column gets a fitted weight, with any rows and epochs, and how whitening leaked the labels. |

@@ -1,7 +1,7 @@
 """Draws tables of known structure, trains on them, and measures the answers for new rows.
 
-A table maps the names of its columns to arrays. A name says how the column is read, and a vector
-of NaN is missing.
+A table maps the names of its columns to arrays. A name, without any final digits, says how the
+column is read, and a vector of NaN is missing.
 """
 
 from dataclasses import dataclass
@@ -68,7 +68,8 @@ def _write(path: str, table: Table) -> str:
 
 def train(table: Table, *options: object, out: str = "model") -> str:
     """Returns the model's folder."""
-    columns = [word for name in table if name != "label" for word in (OPTIONS[name], name)]
+    names = [name for name in table if name != "label"]
+    columns = [word for name in names for word in (OPTIONS[name.rstrip("0123456789")], name)]
     columns += ["--ngrams", "1"] if "text" in table else []
     run("train", _write("train.parquet", table), *columns, *options, "--threads", 2, "--out", out)
     return out

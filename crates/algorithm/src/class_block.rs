@@ -345,6 +345,12 @@ impl ClassBlock {
         &self.bytes[self.bytes.len() - self.header().loss_bytes()..]
     }
 
+    /// The factor by which the stored weights of a sparse feature are multiplied, beside the block's unit.
+    pub(crate) fn factor_of(&self, feature: u32) -> f32 {
+        let place = self.columns().binary_search_by_key(&feature, |column| column.feature);
+        place.map_or(1.0, |place| self.columns()[place].factor)
+    }
+
     fn columns(&self) -> &[ScaledColumn] {
         &self.columns_and_gaps()[..(self.header().columns - 2 * self.header().gaps) as usize]
     }

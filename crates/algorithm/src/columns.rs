@@ -34,6 +34,12 @@ impl Column {
             && self.factor.is_finite()
     }
 
+    /// The one of these `columns` that has this `feature`, or else one that changes nothing.
+    pub fn of(columns: &[Self], feature: u32) -> Self {
+        let place = columns.binary_search_by_key(&feature, |column| column.feature);
+        place.map_or(Self { feature, centre: 0.0, factor: 1.0 }, |place| columns[place])
+    }
+
     /// Adds `new` columns to `columns`, in the place of any that their features have.
     pub fn replace(columns: &mut Vec<Self>, new: impl IntoIterator<Item = Self>) {
         replace_by_feature(columns, new, |column| column.feature);
@@ -307,14 +313,10 @@ impl Units {
 
     /// Gives a warm start the units that it inherits. `stored` are the columns of the example blocks.
     pub fn inherit(&mut self, inherited: &InheritedColumns, stored: &[Column]) {
-        let find = |columns: &[Column], feature| {
-            let place = columns.binary_search_by_key(&feature, |column| column.feature);
-            place.map_or(Column { feature, centre: 0.0, factor: 1.0 }, |place| columns[place])
-        };
         let (mut columns, mut ratios) = (Vec::new(), Vec::new());
         for (column, pace) in inherited.columns.iter().zip(&inherited.paces) {
             let feature = column.feature;
-            let (stored, own) = (find(stored, feature), find(&self.columns, feature));
+            let (stored, own) = (Column::of(stored, feature), Column::of(&self.columns, feature));
             // A column that is muted, or that the user's `C` holds down, must not be raised again.
             let is_held_down = self.penalises_small_columns || own.factor < stored.factor;
             let factor = column.factor * pace.ratio;
@@ -358,14 +360,20 @@ impl Units {
         size_of_val(&*self.columns) + size_of_val(&*self.ratios) + size_of_val(&*self.adjustments)
     }
 
+    /// The ratio of a feature's factor in this job to that in the example blocks.
+    #[inline]
+    pub fn ratio(&self, feature: u32) -> f32 {
+        let place = self.ratios.binary_search_by_key(&feature, |&(feature, _)| feature);
+        place.map_or(1.0, |place| self.ratios[place].1)
+    }
+
     /// Turns the values of a row of an example block into those that tiles see.
     pub fn convert(&self, features: &[u32], values: &mut [f32]) {
         if self.ratios.is_empty() && self.scale == 1.0 {
             return;
         }
         for (feature, value) in features.iter().zip(values) {
-            let place = self.ratios.binary_search_by_key(feature, |&(feature, _)| feature);
-            let factor = place.map_or(1.0, |place| f64::from(self.ratios[place].1)) * self.scale;
+            let factor = f64::from(self.ratio(*feature)) * self.scale;
             let shift = self.adjustment(*feature).map_or(0.0, |it| f64::from(it.shift));
             *value = (((f64::from(*value) - shift) * factor) as f32).clamp(f32::MIN, f32::MAX);
         }

@@ -66,7 +66,10 @@ impl RowScale {
         let (mut present, mut start) = (0_u64, 0);
         for (part, rule) in rules.iter().enumerate() {
             let features = std::mem::replace(&mut start, rule.end)..rule.end;
-            present |= u64::from(nonzeros.iter().any(|it| features.contains(&it.0))) << part;
+            // Only the feature that says that a text is missing is ever negative and alone among the sparse ones.
+            let is_of_part =
+                |it: &(u32, f32)| features.contains(&it.0) && (part > 0 || it.1 >= 0.0);
+            present |= u64::from(nonzeros.iter().any(is_of_part)) << part;
         }
         let present = present.max(1);
         let (factor, odds_compression) = if present.is_power_of_two() {

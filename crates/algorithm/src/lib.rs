@@ -18,6 +18,7 @@
 
 #![warn(missing_docs)]
 
+mod blank_rows;
 mod blend;
 mod block_members;
 mod block_stream;
@@ -65,7 +66,9 @@ mod vector_state;
 mod warm_start;
 mod weight_histogram;
 mod weight_sketches;
+mod whitening;
 
+pub use blank_rows::BlankRows;
 pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
@@ -101,6 +104,7 @@ pub use trial::{DataTraits, DistanceCheck, Findings, TrialPlan, Trials, has_few_
 pub use vector_basis::VectorBasis;
 pub use weight_histogram::WeightHistogram;
 pub use weight_sketches::WeightSketches;
+pub use whitening::{DenseSample, Whitening};
 
 #[cfg(target_endian = "big")]
 compile_error!("blocks are stored as they lie in memory, which must be little-endian");

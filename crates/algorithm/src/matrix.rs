@@ -1,7 +1,7 @@
 //! Decides whether a matrix of numbered features is trained as one vector for each row.
 //!
 //! Its example blocks, its catalogue and its model's weights keep the user's units either way. Only
-//! the tiles see it centred, scaled and whitened.
+//! the tiles see it centred, scaled and whitened. That is faster than sparse tiles, which [whiten](crate::whitening) it too.
 
 use std::ops::RangeInclusive;
 
@@ -15,13 +15,8 @@ const COLUMNS: RangeInclusive<u32> = 8..=4096;
 /// Fewer columns than this cost little in a sparse tile.
 const FEWEST_COSTLY_COLUMNS: usize = 32;
 
-/// From this [`DataStats::collinearity`] on, sparse tiles hardly learn what the columns do not share. Whitening
-/// then matters more than a falling step.
-/// `journal/bugs/curves-in-a-plain-matrix-are-not-learnt.md` has the measurements.
-pub(crate) const HARMFUL_COLLINEARITY: f32 = 0.97;
-
-/// The spread of such a column counts as at most this many times its [`crate::SeenSpread`], which sentinels do not raise.
-const MOST_MEDIAN_DISTANCES: f32 = 3.0;
+/// From this [`DataStats::former_collinearity`] on, an earlier release has stored its data as a matrix, whatever its rows.
+const FORMER_COLLINEARITY: f32 = 0.97;
 
 /// Rows whose `‖x‖²` is over this many times the typical one need the sparse recipe's falling step.
 const LONGEST_ROWS: f64 = 4.0;
@@ -53,24 +48,19 @@ pub(crate) fn is_allowed(config: &Config) -> bool {
     !config.exact && config.c.is_none()
 }
 
-/// The basis in which the rows are trained as vectors, if they are dense, and either of similar lengths or nearly
-/// collinear. It applies to the values that the example blocks hold, in which some columns may be rescaled.
+/// The basis in which the rows are trained as vectors, if they are dense, and of similar lengths.
+/// It applies to the values that the example blocks hold, in which some columns may be rescaled.
 pub(crate) fn basis(stats: &DataStats) -> Option<VectorBasis> {
     let columns = stats.shape.features as usize;
-    let is_collinear = stats.collinearity >= HARMFUL_COLLINEARITY;
     let is_suited = has_matrix_shape(stats.shape)
         && stats.summaries.len() >= columns / 2
         && (1.0 / LARGEST_PLAIN_NORM..=LARGEST_PLAIN_NORM).contains(&stats.typical_norm)
-        && (is_collinear || columns >= FEWEST_COSTLY_COLUMNS)
-        && (is_collinear || stats.long_norm <= LONGEST_ROWS * stats.typical_norm);
+        && (stats.former_collinearity >= FORMER_COLLINEARITY
+            || (columns >= FEWEST_COSTLY_COLUMNS
+                && stats.long_norm <= LONGEST_ROWS * stats.typical_norm));
     let rescale = |summary: &ColumnSummary| {
-        let column = column_of(&stats.columns, summary.feature);
-        let seen = stats.seen_spreads.binary_search_by_key(&summary.feature, |it| it.feature).ok();
-        let most = seen.map(|place| MOST_MEDIAN_DISTANCES * stats.seen_spreads[place].spread);
-        let spread = most
-            .filter(|&it| is_collinear && it > 0.0)
-            .map_or(summary.spread, |it| it.min(summary.spread));
-        (summary.feature as usize, column.rescale(summary.centre), spread * column.factor)
+        let column = Column::of(&stats.columns, summary.feature);
+        (summary.feature as usize, column.rescale(summary.centre), summary.spread * column.factor)
     };
     let mut known = is_suited.then(|| Vec::from_iter(stats.summaries.iter().map(rescale)))?;
     known.sort_by(|a, b| a.2.total_cmp(&b.2));
@@ -86,14 +76,16 @@ pub(crate) fn basis(stats: &DataStats) -> Option<VectorBasis> {
 /// The basis that does to the user's values what rescaling these `columns` and then `basis` do.
 pub(crate) fn in_users_units(basis: &VectorBasis, columns: &[Column]) -> VectorBasis {
     let joined = (0..).zip(basis.dimensions()).map(|(feature, (centre, factor))| {
-        let column = column_of(columns, feature);
+        let column = Column::of(columns, feature);
         (column.centre + centre / column.factor, column.factor * factor)
     });
     let (centres, factors) = joined.unzip();
     VectorBasis::new(centres, factors)
 }
 
-fn column_of(columns: &[Column], feature: u32) -> Column {
-    let place = columns.binary_search_by_key(&feature, |column| column.feature);
-    place.map_or(Column { feature, centre: 0.0, factor: 1.0 }, |place| columns[place])
+impl DataStats {
+    /// Whether the default recipe trains the numbered features as one vector, which has its own whitening.
+    pub fn is_trained_as_a_vector(&self) -> bool {
+        basis(self).is_some()
+    }
 }

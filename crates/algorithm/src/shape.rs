@@ -5,8 +5,8 @@ use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Column, ColumnSummary, Copies, Limit, MutedColumns, RowVector, SeenSpread, VectorBasis,
-    WeightHistogram,
+    BlankRows, Column, ColumnSummary, Copies, Limit, MutedColumns, RowVector, SeenSpread,
+    VectorBasis, WeightHistogram, Whitening,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -203,9 +203,13 @@ pub struct DataStats {
     pub vectors: Vec<VectorBasis>,
     /// How often rows are repeated.
     pub copies: Copies,
-    /// The share of a typical dense column's variance that some other columns explain. It is zero if it is
-    /// unknown, as in a stored catalogue.
-    pub collinearity: f32,
+    /// In the data of releases before 0.10.0, which has no `whitening`, the share of a typical dense column's variance
+    /// that some other columns explain. It is zero otherwise.
+    pub former_collinearity: f32,
+    /// How sparse tiles whiten the dense columns. A stored catalogue has only its features.
+    pub whitening: Whitening,
+    /// The rows that have no text. Only training needs them, so a stored catalogue leaves them out.
+    pub blank_rows: BlankRows,
     /// The columns of a table of only numbers and categories. It is empty for any other data, and in a stored catalogue.
     pub table: Vec<crate::TableColumn>,
 }
@@ -219,8 +223,15 @@ impl DataStats {
     /// Reads what [`Self::to_bytes`] wrote. The bytes of earlier releases lack some of the last
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; size_of::<(f64, Copies, f32, u8)>()]].concat())
-            .map_err(Error::damaged)
+        postcard::from_bytes(
+            &[bytes, &[0; size_of::<(f64, Copies, f32, Whitening, BlankRows, u8)>()]].concat(),
+        )
+        .map_err(Error::damaged)
+    }
+
+    /// The most features for which a class block has a factor of their own.
+    pub fn scaled_columns(&self) -> usize {
+        self.columns.len() + self.whitening.features().len()
     }
 
     /// How many rows there are without their copies.
@@ -248,6 +259,11 @@ impl DataStats {
     /// About how many different vectors there are in this vector column, or in a matrix.
     pub(crate) fn distinct_vectors(&self, column: usize) -> u64 {
         self.copies.vectors.get(column).map_or(self.distinct_rows(), |&[_, distinct]| distinct)
+    }
+
+    /// The share of the rows that have more than vectors.
+    pub(crate) fn share_not_blank(&self) -> f64 {
+        self.shape.rows.saturating_sub(self.blank_rows.count).max(1) as f64 / self.shape.rows as f64
     }
 
     /// The share of the rows that have a vector in this column.

@@ -165,6 +165,7 @@ impl Schedule {
         let mut header = self.initial_header(class_block);
         let classes = header.class_count as usize;
         assert_eq!(intercepts.len(), classes);
+        rows.retain(|&(feature, _)| Some(feature) != self.text_presence());
         rows.sort_unstable_by_key(|&(feature, _)| feature);
 
         // Go from the model's units to training's.
@@ -180,6 +181,11 @@ impl Schedule {
                 }
             }
         }
+        self.whitening.inherit(
+            &mut rows,
+            &mut header.intercepts[..classes],
+            self.recipe.units.scale,
+        );
         for (intercept, &class) in header.intercepts.iter_mut().zip(self.classes_of(class_block)) {
             let shift = self.stored_shift(calibration, &self.first_gaps, class);
             *intercept = (*intercept - shift as f32) * calibration.temperature;

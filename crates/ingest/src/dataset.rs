@@ -112,9 +112,11 @@ impl Dataset {
         self.blocks[example_block as usize].rows
     }
 
-    /// The most non-zeros that one example block has.
+    /// The most non-zeros that tiles see in one example block. Whitening adds about as many to each.
     pub fn most_block_nonzeros(&self) -> u64 {
-        self.blocks.iter().map(|block| block.nonzeros).max().unwrap_or(0)
+        let stored = self.blocks.iter().map(|block| block.nonzeros);
+        let added = self.catalogue.stats().shape.nonzeros.saturating_sub(stored.clone().sum());
+        stored.max().unwrap_or(0) + added.div_ceil(self.blocks.len().max(1) as u64)
     }
 
     /// The stored size of the largest example block.

@@ -30,6 +30,7 @@ mod chunk;
 mod columns;
 mod copies;
 mod dataset;
+mod dense;
 mod estimate;
 mod kept_ranks;
 mod label_checks;

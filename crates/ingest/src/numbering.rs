@@ -7,7 +7,9 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_algorithm::{ClassStats, Copies, DataStats, Limit, RowSetSketch, Shape, VectorBasis};
+use rotamax_algorithm::{
+    BlankRows, ClassStats, Copies, DataStats, Limit, RowSetSketch, Shape, VectorBasis,
+};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,7 @@ use super::{
 use crate::{
     Bounds, ReadReport, Summary,
     columns::{ColumnFacts, ColumnSearch, KeptIndex, Rescaling},
+    dense::{self, TrendFeature},
     kept_ranks::{Feature, KeptRanks, RankFinder},
     vectors::VectorSummary,
 };
@@ -39,7 +42,8 @@ pub struct Numbering {
     pub(crate) stats: DataStats,
     pub(crate) groups: Option<FeatureGroups>,
     pub(crate) term_rule: TermRule,
-    /// Each [`Limit::absence`], with the index of its column, which is its name.
+    /// Each [`Limit::absence`], with the index of its column, which is its name. The feature `text is present`
+    /// has 0, whose name is empty.
     pub(crate) absences: Vec<(u32, u64)>,
     /// For each shard, its ranks that are kept, in ascending order.
     #[serde(with = "crate::packed_ranks")]
@@ -164,6 +168,7 @@ struct Chosen {
     /// Features with consecutive numbers, and the most that their names take together.
     names: Vec<(Range<u32>, u64)>,
     runs: Vec<FeatureRun>,
+    trends: Vec<TrendFeature>,
     shards: Vec<Vec<KeptRanks>>,
     /// How many terms `--max-features` has dropped, and how many rows the commonest of them has.
     over_the_limit: Option<(u64, u64)>,
@@ -300,6 +305,13 @@ impl Counts {
         let mut chosen =
             Chosen { shards: vec![Vec::new(); self.shards.len()], ..Chosen::default() };
         let mut terms_left = self.options.most_terms(self.is_text());
+        // A row that has only vectors is no document.
+        let of_vectors = if self.summary.vectors.is_empty() {
+            0
+        } else {
+            self.summary.blank_rows.values().sum()
+        };
+        let documents = self.summary.rows().saturating_sub(of_vectors);
         for candidate in self.candidates(groups)? {
             let Candidate { shard, first_rank, terms, bins } = candidate;
             let (group, rows) = (candidate.group(), candidate.feature_rows());
@@ -311,7 +323,7 @@ impl Counts {
             if count == 0 {
                 continue;
             }
-            let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, self.summary.rows()));
+            let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, documents));
             let first = Feature { number: chosen.features, group, factor };
             chosen.shards[shard].push(KeptRanks { first_rank, count, first });
             let trends = u32::from(groups.is_some_and(|it| it.has_trend(group)));
@@ -323,6 +335,11 @@ impl Counts {
                     "the data has over 4 billion features; keep fewer with --min-count",
                 )
             })?;
+            chosen.trends.extend((trends > 0).then_some(TrendFeature {
+                group,
+                feature: chosen.features - 1,
+                rows: terms.rows,
+            }));
             push_run(&mut chosen.runs, FeatureRun { features, group, rows, factor });
             let nonzeros = candidate.nonzeros().saturating_mul(count.into());
             let nonzeros = nonzeros.saturating_add(terms.rows * u64::from(trends));
@@ -530,7 +547,7 @@ impl NumberedFeatures {
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
         let sketches = labels.iter().map(|(_, total)| total.sketch).collect();
-        let (rescaling, ColumnFacts { summaries, seen_spreads, collinearity }) = search.finish();
+        let (rescaling, ColumnFacts { summaries, seen_spreads, dense }) = search.finish();
         let Rescaling {
             columns,
             norms,
@@ -562,10 +579,17 @@ impl NumberedFeatures {
         let vectors = vectors
             .filter(|bases| bases.iter().all(VectorBasis::is_sound))
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
+        let first_text = groups.as_ref().and_then(FeatureGroups::first_text);
+        let blank = (0..).zip(classes.iter().map(|it| summary.blank_rows.get(&it.label_key)));
+        let blank_rows = BlankRows {
+            feature: first_text.map(|_| chosen.features),
+            count: summary.blank_rows.values().sum(),
+            by_class: blank.filter_map(|(class, rows)| Some((class, *rows?))).collect(),
+        };
         let shape = Shape::new(
             summary.rows(),
             nonzeros,
-            chosen.features + absences.len() as u32,
+            chosen.features + absences.len() as u32 + u32::from(first_text.is_some()),
             classes.len() as u32,
         )
         .with_vectors(vectors.iter().map(VectorBasis::features).sum(), vectors.len() as u32);
@@ -580,7 +604,7 @@ impl NumberedFeatures {
             former_weights: [0.0; 2],
             weights: summary.weights.histogram(summary.rows()),
         };
-        let stats = DataStats {
+        let mut stats = DataStats {
             shape,
             typical_norm: norms.typical,
             long_norm: norms.long,
@@ -597,17 +621,27 @@ impl NumberedFeatures {
             seen_spreads,
             vectors,
             copies,
-            collinearity,
+            former_collinearity: 0.0,
+            whitening: Default::default(),
+            blank_rows,
             table: groups.as_ref().map_or_else(Vec::new, |it| {
                 it.table(chosen.runs.iter().map(|it| (it.group, it.features)))
             }),
             frequency_steps: frequency_steps(&chosen.runs),
         };
+        match &groups {
+            Some(groups) => dense::whiten_trends(&mut stats, summary, groups, &chosen.trends),
+            None => dense::whiten_numbered(&mut stats, summary, &dense),
+        }
 
-        // The name of each of a vector's features is empty, and takes a byte. An absence's takes up to nine.
-        let added_bytes = u64::from(stats.shape.vector_features) + 9 * absences.len() as u64;
+        // The names of a vector's features and of the text's presence are empty, and take a byte. An absence's takes up to nine.
+        let added_bytes = u64::from(stats.shape.vector_features)
+            + 9 * absences.len() as u64
+            + u64::from(first_text.is_some());
         chosen.runs.extend(absences.iter().map(|absence| FeatureRun::of_absence(absence.rows)));
-        let absences = (chosen.features..).zip(absences.iter().map(|it| it.index)).collect();
+        chosen.runs.extend(first_text.map(FeatureRun::of_text_presence));
+        let indices = absences.iter().map(|it| it.index).chain(first_text.map(|_| 0));
+        let absences = (chosen.features..).zip(indices).collect();
         chosen.runs.extend(counts.vector_runs(&stats.vectors));
         (chosen.features, chosen.page_bytes) =
             (stats.shape.features, chosen.page_bytes + added_bytes);

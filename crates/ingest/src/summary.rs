@@ -55,6 +55,8 @@ pub struct Summary {
     /// The columns that all the Parquet files of numbered features have.
     pub(crate) lists: Option<Lists>,
     pub(crate) labels: Labels,
+    /// How many rows are [blank](rotamax_algorithm::BlankRows), by the key of their label.
+    pub(crate) blank_rows: BTreeMap<u64, u64>,
     pub(crate) row_sample: RowSample,
     pub(crate) recurrence: RecurrenceSample,
     pub(crate) weights: WeightCounts,
@@ -124,6 +126,10 @@ impl Summary {
         self.has_tables |= other.has_tables;
         self.lists = Lists::common(self.lists, other.lists);
         self.labels.merge(&other.labels);
+        for (label, rows) in other.blank_rows {
+            let total = self.blank_rows.entry(label).or_default();
+            *total = total.saturating_add(rows);
+        }
         self.row_sample.merge(&other.row_sample);
         self.recurrence.merge(other.recurrence);
         self.weights.merge(other.weights);
@@ -249,6 +255,7 @@ impl Summary {
             + self.recurrence.memory_bytes()
             + self.weights.memory_bytes()
             + self.norms.len() * 24
+            + self.blank_rows.len() * 32
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()
             + self.evidence.memory_bytes()

@@ -128,6 +128,9 @@ impl SummaryBuilder {
         self.summary.weights.add(row.weight);
         if let Some(terms) = &row.text {
             self.summary.text_rows += 1;
+            if terms.lengths.iter().all(|&length| length == 0) {
+                *self.summary.blank_rows.entry(key).or_default() += 1;
+            }
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
             self.summary.numbers.offer(terms);
             self.summary.text_sizes.add_row(terms);

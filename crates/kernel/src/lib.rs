@@ -34,7 +34,7 @@ pub use blend::{Blend, BlendTile};
 pub use calibration::{Calibration, CandidateLosses, lowering_of_best_score};
 pub use dense::{
     ByteMatrix, ByteRows, ClassFactors, Lanes, VectorRule, VectorScratch, VectorScreen, VectorTile,
-    VectorWeights, Whitener,
+    VectorWeights, Whitener, cholesky_factor, inverse,
 };
 pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};

@@ -311,7 +311,7 @@ impl JobPlan {
         })?;
 
         let stats_bytes = postcard::to_stdvec(&stats).expect("stats are plain data").len() as u64;
-        let scaled_columns = stats.columns.len() as u32;
+        let scaled_columns = stats.scaled_columns() as u32;
         let measured = Measured {
             scaled_columns,
             traits,

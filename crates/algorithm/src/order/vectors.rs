@@ -30,9 +30,6 @@ const RESIDUAL_NUMBERS: u64 = 1 << 23;
 /// The most that whitening may add to a row's score for its own class, in spreads of the other scores.
 const MOST_LEAK: f64 = 0.2;
 
-/// See [`without_outliers`]. This is a multiple of the mean squared length.
-const OUTLYING_SQUARE: f32 = 8.0;
-
 /// The means of all classes have about this many numbers. If they would have more, each keeps only
 /// its first, down to the second of these.
 const MEAN_NUMBERS: u64 = 1 << 23;
@@ -196,15 +193,6 @@ impl ClassMeans {
         let residuals = &present(residuals, &column.places);
         let mut whitener = Whitener::fit(whole, residuals, least_shrinkage(stats.shape, &column));
         let squared_norm = |values: &[f32]| values.iter().map(|it| it * it).sum::<f32>();
-        let mut residuals = &residuals[..];
-        let ordinary;
-        if stats.collinearity >= matrix::HARMFUL_COLLINEARITY {
-            ordinary = without_outliers(&whitener, residuals);
-            if ordinary.len() < residuals.len() {
-                residuals = &ordinary;
-                whitener = Whitener::fit(whole, residuals, least_shrinkage(stats.shape, &column));
-            }
-        }
         let (mut within, mut between) = (Vec::new(), Vec::new());
         whitener.whiten(whole, residuals.iter().map(|&row| ((), 1.0, row)), |(), values| {
             within.push(squared_norm(values));
@@ -336,21 +324,6 @@ struct MeansOfABlock {
     matrix: ByteMatrix,
     units: [f32; LANES],
     bonuses: [f32; LANES],
-}
-
-/// Leaves out the `residuals` that are far longer than most once they are whitened. In nearly collinear columns, a few
-/// sentinels would outweigh all that the columns do not share.
-fn without_outliers<'a>(whitener: &Whitener, residuals: &[&'a [i8]]) -> Vec<&'a [i8]> {
-    let mut squares = Vec::with_capacity(residuals.len());
-    whitener.whiten(
-        whitener.length(),
-        residuals.iter().map(|&row| ((), 1.0, row)),
-        |(), values| {
-            squares.push(values.iter().map(|it| it * it).sum::<f32>());
-        },
-    );
-    let most = OUTLYING_SQUARE * mean_of_nonzero(&squares);
-    residuals.iter().zip(squares).filter(|it| it.1 <= most).map(|it| *it.0).collect()
 }
 
 /// Whitening draws the very rows that it was fitted to towards their classes' means, so that even noise

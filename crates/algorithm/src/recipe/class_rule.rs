@@ -69,10 +69,11 @@ pub(super) fn rows_per_class(shape: Shape) -> f64 {
 ///
 /// Those rules were tuned on short rows. A long sparse row spreads its evidence over many features,
 /// and most of those have not been met in its class before. So its class needs more rows before
-/// they can be told from chance. Dense rows all have the same features.
+/// they can be told from chance. Dense rows all have the same features, and blank rows teach nothing.
 pub(super) fn worth_of_a_row(stats: &DataStats) -> f64 {
-    let length = if is_dense(stats.shape) { SHORT_ROW } else { stats.row_length.max(SHORT_ROW) };
-    SHORT_ROW / length / copies(stats)
+    let share = stats.share_not_blank();
+    let length = (stats.row_length / share).max(SHORT_ROW);
+    share * if is_dense(stats.shape) { 1.0 } else { SHORT_ROW / length } / copies(stats)
 }
 
 /// How many rows count as one in the default recipe. Repeating the rows adds no evidence, so it should
@@ -86,7 +87,7 @@ pub(super) fn copies(stats: &DataStats) -> f64 {
 /// tiny data sets.
 pub(super) fn abundance(stats: &DataStats) -> f64 {
     let worth = rows_per_class(stats.shape) * worth_of_a_row(stats);
-    if (stats.shape.rows as f64) < 4096.0 * copies(stats) {
+    if stats.shape.rows as f64 * stats.share_not_blank() < 4096.0 * copies(stats) {
         0.0
     } else {
         (ln(worth / 32.0) / ln(8.0)).clamp(0.0, 1.0)

@@ -130,7 +130,8 @@ impl Recipe {
             Some(it) if config.c.is_none() => (&it.ratios[..], (it.typical_norm, it.long_norm)),
             _ => (&[][..], (stats.typical_norm, stats.long_norm)),
         };
-        let norm = typical_norm(config, stats);
+        let (norm, added) = (typical_norm(config, stats), added_norm(config, stats));
+        let norms = (norms.0 + added, norms.1 * (1.0 + added / (norm - added)));
         let (c, step) = (c_of(config, norm, weights), first_steps.first);
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.unit);
         let first_step = steps.0.min(steps.1);
@@ -146,7 +147,8 @@ impl Recipe {
         let long_row_fall = long_row_fall(stats, norms, config.epochs_for(shape), first_step, step);
         // The intercepts count the same in a long row and in a short one, so they keep their first step.
         let intercept_share = if config.exact { 0.05 } else { 0.1 } * exp(long_row_fall[0]);
-        let nonzeros = (shape.nonzeros as f64 / shape.rows as f64).max(1.0);
+        let nonzeros =
+            (shape.nonzeros as f64 / shape.rows as f64 / stats.share_not_blank()).max(1.0);
         // The most that one row can change the weight of one of its typical features.
         let largest_change = first_step * (norm / nonzeros).sqrt();
 
@@ -345,10 +347,15 @@ impl Recipe {
     }
 }
 
+/// How much the job's whitening raises a typical row's `‖x‖²`.
+fn added_norm(config: &Config, stats: &DataStats) -> f64 {
+    if crate::matrix::is_allowed(config) { stats.whitening.added_norm } else { 0.0 }
+}
+
 /// The `‖x‖²` of a typical row, as the job sees it.
 pub(crate) fn typical_norm(config: &Config, stats: &DataStats) -> f64 {
     let muted = stats.muted.as_ref().filter(|_| config.c.is_none());
-    let norm = muted.map_or(stats.typical_norm, |it| it.typical_norm);
+    let norm = muted.map_or(stats.typical_norm, |it| it.typical_norm) + added_norm(config, stats);
     if norm > 0.0 { norm.max(LEAST_TYPICAL_VALUE * LEAST_TYPICAL_VALUE) } else { 1.0 }
 }
 

@@ -15,7 +15,14 @@ impl Schedule {
             return Err(foreign());
         }
         let unpacked_features = shape.vector_features - self.layout.vector_features();
-        let nonzeros = block.nonzeros() + block.rows() as u64 * u64::from(unpacked_features);
+        let (mut features, mut values) = (Vec::new(), Vec::new());
+        let mut nonzeros = block.nonzeros() + block.rows() as u64 * u64::from(unpacked_features);
+        if !self.whitening.features().is_empty() {
+            for row in block.iter() {
+                row.copy_to(&mut features, &mut values);
+                nonzeros += self.whitening.lacking(&features) as u64;
+            }
+        }
         if block.rows() > MAX_ROWS || nonzeros >= 1 << 30 {
             return Err(Error::bad_input(format!(
                 "example block {index} has {} rows and {} non-zeros, but the limits are {MAX_ROWS} \
@@ -27,7 +34,6 @@ impl Schedule {
         let format = self.layout.nonzero_format();
         let mut builder = ExamplesBuilder::new(format, block.rows(), nonzeros as usize);
         let is_matrix = self.vectors.iter().any(|it| it.matrix.is_some());
-        let (mut features, mut values) = (Vec::new(), Vec::new());
         let read = |row: Row, features: &mut Vec<u32>, values: &mut Vec<f32>| {
             row.copy_to(features, values);
             Limit::clamp(&self.limits, features, values);
@@ -40,6 +46,7 @@ impl Schedule {
                 * self.class_weights.get(class).ok_or_else(foreign)?;
             if !is_matrix {
                 read(row, &mut features, &mut values);
+                self.whitening.apply(&mut features, &mut values);
             }
             if let Some(vector) = row.vector {
                 if !vector_rows::fits(vector, &self.vector_lengths) {

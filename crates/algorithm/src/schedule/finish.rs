@@ -12,6 +12,7 @@ use crate::{
     encoding::RowWriter,
     lap_losses::LapLosses,
     shrinkage::Shrinkage,
+    whitening::Fold,
 };
 
 /// A class is small if it has fewer rows than this, and fewer than the mean class.
@@ -35,7 +36,7 @@ impl Schedule {
         (header.part, header.tiles_done) = (FINISHED, 0);
         let (fit, has_sparse) = (self.fit_in(header.epoch)?, self.has_sparse_part());
         let parts = fit.parts.len();
-        let mut presence = vec![1.0; parts - self.vector_facts.len()];
+        let mut presence = vec![self.sparse_share; parts - self.vector_facts.len()];
         presence.extend(self.vector_facts.iter().map(|it| it.share));
         let Fitted { mut weights, odds_compression, gaps } =
             fit.fit(&losses.sets(parts), &presence);
@@ -63,7 +64,8 @@ impl Schedule {
         let overhead = HEADER_BYTES
             + vectors.section.len()
             + size_of_val(&*vectors.gaps)
-            + (columns.len() + vectors.columns.len()) * size_of::<ScaledColumn>();
+            + (columns.len() + self.whitening.features().len() + vectors.columns.len())
+                * size_of::<ScaledColumn>();
         let mut kept_features = self.common_features(header.index);
         loop {
             bytes.clear();
@@ -76,10 +78,15 @@ impl Schedule {
                 max_bytes: bounds.max_stored_bytes as usize - overhead,
                 max_rows: bounds.max_features,
                 columns,
+                fold: (header.part == FINISHED).then(|| Fold::new(&self.whitening)),
                 used_columns: Vec::new(),
                 centre_sums: [0.0; LANES],
             };
             write_rows(&mut rows)?;
+            rows.fold_before(u32::MAX);
+            if let Some((feature, row)) = self.weights_of_text_presence(&header) {
+                rows.write(feature, &row, None);
+            }
             if rows.is_over_bounds() && least < i16::MAX {
                 (least, kept_features) = (least.saturating_add(least / 4 + 1), 0);
                 continue;
@@ -170,6 +177,8 @@ pub(crate) struct FinalRows<'a> {
     max_rows: u32,
     /// The rescaled columns that have not been passed yet.
     columns: &'a [Column],
+    /// The parts of a split lap keep training's weights, and have none.
+    fold: Option<Fold<'a>>,
     used_columns: Vec<ScaledColumn>,
     /// For each lane, `Σ w · centre` over the rescaled columns, in multiples of the block's unit.
     centre_sums: [f64; LANES],
@@ -187,21 +196,51 @@ impl FinalRows<'_> {
         let shrink = |it: &mut Shrinkage| it.apply(feature, row, self.units.penalty_share(feature));
         let row = self.shrinkage.as_mut().map_or(*row, shrink);
         let row = if feature < self.kept_features { row } else { row.without_small(self.least) };
+        match self.fold_before(feature) == Some(feature) {
+            true => self.write_folded(feature, &row),
+            false => self.write(feature, &row, None),
+        }
+    }
+
+    /// Writes the whitened features before this one, for which training has no weights. Returns the next.
+    #[inline]
+    fn fold_before(&mut self, feature: u32) -> Option<u32> {
+        loop {
+            match self.fold.as_ref()?.next_feature()? {
+                earlier if earlier < feature => self.write_folded(earlier, &WeightRow::default()),
+                next => return Some(next),
+            }
+        }
+    }
+
+    fn write_folded(&mut self, feature: u32, row: &WeightRow) {
+        let folded = self.fold.as_mut().expect("it has given the feature").push(row);
+        let centre = f64::from(folded.centre) / self.units.scale;
+        self.write(feature, &folded.row, Some((folded.unit, centre)));
+    }
+
+    /// Writes a row unless it is empty. That of a whitened feature has a unit of its own, and a further centre.
+    #[inline]
+    fn write(&mut self, feature: u32, row: &WeightRow, whitened: Option<(f32, f64)>) {
         if nonzero_lanes(&row.0) == 0 || self.is_over_bounds() {
             return;
         }
-        self.writer.push(feature, &row);
+        self.writer.push(feature, row);
+        let mut own = None;
         while let Some((column, rest)) = self.columns.split_first()
             && column.feature <= feature
         {
-            self.columns = rest;
-            if column.feature == feature {
-                self.used_columns.push(ScaledColumn { feature, factor: column.factor });
-                let centre = f64::from(column.factor) * f64::from(column.centre);
-                for (sum, weight) in self.centre_sums.iter_mut().zip(row.0) {
-                    *sum += f64::from(weight) * centre;
-                }
-            }
+            (self.columns, own) = (rest, Some(column).filter(|it| it.feature == feature));
+        }
+        if own.is_none() && whitened.is_none() {
+            return;
+        }
+        let (factor, centre) = own.map_or((1.0, 0.0), |it| (it.factor, it.centre));
+        let (unit, further) = whitened.unwrap_or((1.0, 0.0));
+        self.used_columns.push(ScaledColumn { feature, factor: factor * unit });
+        let centre = (f64::from(factor) * f64::from(centre) + further) * f64::from(unit);
+        for (sum, weight) in self.centre_sums.iter_mut().zip(row.0) {
+            *sum += f64::from(weight) * centre;
         }
     }
 

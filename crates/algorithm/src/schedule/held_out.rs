@@ -93,14 +93,15 @@ impl<'a> HeldOutRows<'a> {
         }
     }
 
-    /// The share that is held out of the rows which have this one's vectors.
+    /// The share that is held out of the rows which have this one's parts.
     fn share_for(&self, row: Row) -> f64 {
-        let Schedule { recipe, layout, vector_facts, .. } = self.schedule;
+        let Schedule { recipe, layout, vector_facts, sparse_share, .. } = self.schedule;
         let present = row.vector.map_or(0, |vector| vector.present);
         let columns = vector_facts.iter().enumerate();
-        let rare = columns.filter(|(column, it)| present >> column & 1 == 1 && it.share < 0.5);
+        let shares = columns.filter(|(column, _)| present >> column & 1 == 1).map(|it| it.1.share);
+        let rare = shares.chain((row.count() > 0).then_some(*sparse_share)).filter(|&it| it < 0.5);
         let of_column = |share: f64| recipe.hold_out.share_of_few(share * layout.shape.rows as f64);
-        rare.map(|(_, it)| of_column(it.share)).fold(recipe.hold_out.share, f64::max)
+        rare.map(of_column).fold(recipe.hold_out.share, f64::max)
     }
 
     /// The rows on which the calibration and the blend are fitted.

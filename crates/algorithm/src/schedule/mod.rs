@@ -8,6 +8,8 @@ mod normalizers;
 mod solved;
 mod steps;
 mod stored;
+mod text_presence;
+mod training_rows;
 
 use std::borrow::Cow;
 
@@ -17,9 +19,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::normalizers::LossSum;
 pub(crate) use self::solved::Fit;
+use self::text_presence::TextPresence;
+pub(crate) use self::training_rows::TrainingRows;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, DataStats, GapRule, InheritedColumns, Layout,
-    Limit, Novelty, ParentBlock, RECIPE, Recurrence,
+    Limit, Novelty, ParentBlock, RECIPE, Recurrence, Whitening,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
@@ -28,6 +32,7 @@ use crate::{
     columns::LEAST_TYPICAL_VALUE,
     hold_out::HoldOut,
     layout::{BlockContents, block_width},
+    matrix,
     recipe::{ClassRule, Recipe, RowWeights, Steps, WarmSteps, class_totals},
     shape::label_key,
     vector_facts::VectorFacts,
@@ -113,6 +118,14 @@ pub struct Schedule {
     /// Each class's [`balancing`] shift, if the job has any.
     #[serde(skip)]
     pub(crate) balancing: Vec<f32>,
+    /// How the sparse tiles see the dense columns, in the job's units.
+    #[serde(skip)]
+    pub(crate) whitening: Whitening,
+    #[serde(skip)]
+    text_presence: Option<TextPresence>,
+    /// The share of the rows that the sparse tiles can learn from.
+    #[serde(skip)]
+    sparse_share: f64,
     /// It is under [`RECIPE`] if an earlier release made the schedule, which then only describes a
     /// finished model. It is stored first.
     #[serde(skip)]
@@ -162,7 +175,7 @@ impl Schedule {
             inherited_bytes: members.parent.map_or(0, |block| parent[block as usize].bytes),
         };
         let contents = Vec::from_iter(block_members.iter().map(contents));
-        let layout = Layout::new(config, shape, stats.columns.len(), &contents);
+        let layout = Layout::new(config, shape, stats.scaled_columns(), &contents);
         let mut positions = vec![0; shape.classes as usize];
         for (block, members) in block_members.iter().enumerate() {
             for (lane, &class) in members.classes.iter().enumerate() {
@@ -203,7 +216,15 @@ impl Schedule {
             )));
         }
         let limits = stats.limits.iter().filter(|_| config.has_limits());
+        let whitens = matrix::is_allowed(config) && vectors.iter().all(|it| it.matrix.is_none());
         Ok(Self {
+            text_presence: TextPresence::new(config, stats),
+            sparse_share: stats.share_not_blank(),
+            whitening: if whitens {
+                stats.whitening.in_units(&recipe.units)
+            } else {
+                Whitening::default()
+            },
             limits: limits.map(|limit| limit.rescaled(&stats.columns)).collect(),
             recipe_number: RECIPE,
             repeats: 0,
@@ -284,10 +305,12 @@ impl Schedule {
 
     /// The approximate memory that the schedule takes.
     pub fn memory_bytes(&self) -> usize {
-        let columns = self.recipe.units.memory_bytes() + size_of_val(&*self.limits);
+        let columns = self.recipe.units.memory_bytes()
+            + size_of_val(&*self.limits)
+            + self.whitening.memory_bytes();
         let vectors: usize = self.vectors.iter().map(VectorRecipe::memory_bytes).sum();
         let solution: usize = self.solution.iter().flat_map(|it| &it.blocks).map(Vec::len).sum();
-        32 * self.positions.len() + 64 * self.block_members.len() + columns + vectors + solution
+        36 * self.positions.len() + 64 * self.block_members.len() + columns + vectors + solution
     }
 
     /// How the job is cut into class blocks and laps.
@@ -315,6 +338,9 @@ impl Schedule {
         let limits = inherited.limits.iter().map(|limit| limit.rescaled(&stats.columns));
         Limit::replace(&mut self.limits, limits);
         self.recipe.units.inherit(inherited, &stats.columns);
+        if !self.whitening.features().is_empty() {
+            self.whitening = stats.whitening.in_units(&self.recipe.units);
+        }
         self.layout.add_columns(self.recipe.units.columns.len() - stats.columns.len());
     }
 

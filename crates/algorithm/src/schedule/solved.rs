@@ -42,6 +42,8 @@ impl Schedule {
         let mut schedule =
             Self::new(&Config { part_rows, parent: None, ..config.clone() }, stats, order, &[])?;
         (schedule.vectors, schedule.blend_fit) = (Vec::new(), None);
+        // The solver gives its weights for the values as they are stored.
+        schedule.whitening = Default::default();
         schedule.recipe.hold_out = HoldOut::NONE;
         schedule.recipe.units.columns.clone_from(&stats.columns);
         // Stochastic steps would not keep such a model as it is, so a child that takes them must be trained in full.

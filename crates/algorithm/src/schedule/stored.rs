@@ -3,7 +3,7 @@
 use rotamax_base::{Error, Result};
 
 use super::Schedule;
-use crate::{Recurrence, config::check_stored_recipe, recipe::WarmSteps};
+use crate::{Recurrence, Whitening, config::check_stored_recipe, recipe::WarmSteps};
 
 /// [`Schedule::stand_in_bytes`] start with this, which is no recipe's number.
 const STAND_IN: u32 = 0;
@@ -29,8 +29,18 @@ impl Schedule {
             });
         }
         if self.recipe_number >= 11 {
-            front = front
-                .and_then(|bytes| postcard::to_extend(&(self.weight_power, &self.solution), bytes));
+            front = front.and_then(|bytes| {
+                postcard::to_extend(
+                    &(
+                        self.weight_power,
+                        &self.solution,
+                        &self.whitening,
+                        &self.text_presence,
+                        self.sparse_share,
+                    ),
+                    bytes,
+                )
+            });
         }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
@@ -69,10 +79,11 @@ impl Schedule {
             ..10 => ((Recurrence::default(), Vec::new(), 0.0), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
-        let ((weight_power, solution), rest) = match recipe_number {
-            ..11 => ((1.0, None), rest),
-            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
-        };
+        let ((weight_power, solution, whitening, text_presence, sparse_share), rest) =
+            match recipe_number {
+                ..11 => ((1.0, None, Whitening::default(), None, 1.0), rest),
+                _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+            };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         let mut schedule = Self {
             limits,
@@ -86,6 +97,9 @@ impl Schedule {
             first_log_lift,
             weight_power,
             solution,
+            whitening,
+            text_presence,
+            sparse_share,
             mean_weight,
             vector_facts,
             ..schedule

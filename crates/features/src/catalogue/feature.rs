@@ -30,6 +30,7 @@ impl Feature<'_> {
         let CatalogueHeader { contents, index_names, .. } = self.header;
         let group = contents.runs[self.run].group;
         match &contents.groups {
+            _ if contents.runs[self.run].is_text_presence() => "text is present".into(),
             Some(groups) if groups.bins(group) > 0 => groups.bin_name(group, self.offset),
             Some(groups) if groups.is_vector(group) => {
                 let basis = self.header.basis_of_run(self.run).expect("the header is sound");

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use rotamax_algorithm::{
-    ClassStats, Column, ColumnSummary, Copies, DataStats, InheritedColumns, Limit,
+    BlankRows, ClassStats, Column, ColumnSummary, Copies, DataStats, InheritedColumns, Limit,
     MAX_EXAMPLE_BLOCKS, MutedColumns, RowCoding, RowSample, RowSetSketch, RowSketch, SeenSpread,
-    Shape, VectorBasis,
+    Shape, VectorBasis, Whitening,
 };
 use rotamax_base::{Digest, Error, Hasher};
 use rotamax_sources::{CellTypes, Names, ReadOptions, TermRule};
@@ -114,7 +114,11 @@ struct StoredStats {
     #[serde(skip)]
     copies: Copies,
     #[serde(skip)]
-    collinearity: f32,
+    former_collinearity: f32,
+    #[serde(skip)]
+    whitening: Whitening,
+    #[serde(skip)]
+    blank_rows: BlankRows,
     #[serde(skip)]
     table: Vec<rotamax_algorithm::TableColumn>,
 }
@@ -256,6 +260,8 @@ impl CatalogueHeader {
             + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.seen_spreads[..])
             + size_of_val(&stats.limits[..])
+            + stats.whitening.memory_bytes()
+            + size_of_val(&stats.blank_rows.by_class[..])
             + 2 * size_of::<f32>() * stats.shape.vector_features as usize;
         labels + tables + FEATURE_BYTES * stats.shape.features as usize
     }
@@ -310,6 +316,7 @@ impl CatalogueHeader {
         };
         [labels.len(), stats.classes.len()] == [shape.classes as usize; 2]
             && stats.columns.iter().all(|column| column.is_sound(shape.features))
+            && stats.whitening.features().iter().all(|&feature| feature < shape.features)
             && Limit::are_sound(&stats.limits, shape.features)
             && (1..=MAX_EXAMPLE_BLOCKS).contains(&shape.example_blocks.into())
             && groups.as_ref().is_none_or(FeatureGroups::is_sound)

@@ -15,6 +15,7 @@ mod query;
 pub(crate) mod row_reader;
 mod stored;
 mod stream;
+mod text_presence;
 mod unseen;
 mod vectors;
 
@@ -424,7 +425,12 @@ impl Catalogue {
                 numbered.push(feature, group, value * factor * damping);
             }
         }
-        self.groups().inspect(|groups| groups.weigh(&mut numbered));
+        if let Some(groups) = self.groups() {
+            groups.weigh(&mut numbered);
+            if let Some(feature) = self.header.text_presence() {
+                groups.allow_for_missing_text(&mut numbered, feature);
+            }
+        }
         self.clamp(&mut numbered.features, &mut numbered.values);
         numbered
     }
@@ -457,18 +463,20 @@ impl Catalogue {
         Limit::clamp(limits, features, values);
     }
 
-    /// The most non-zeros that [`clamp`](Self::clamp) adds to a row.
+    /// The most non-zeros that a row gets for what it lacks.
     pub fn most_filled_nonzeros(&self) -> usize {
         2 * self.stats().limits.iter().filter(|limit| limit.excludes_zero()).count()
+            + usize::from(self.header.text_presence().is_some())
     }
 
-    /// Whether an encoded row has only what [`clamp`](Self::clamp) gives a row with no known feature.
+    /// Whether an encoded row has only what a row with no known feature gets.
     pub fn is_blank(&self, nonzeros: &[(u32, f32)]) -> bool {
         let limits = &self.stats().limits;
         nonzeros.iter().all(|&(feature, value)| {
             let mut zero = [0.0];
             Limit::clamp(limits, &[feature], &mut zero);
             (zero[0] != 0.0 && zero[0] == value)
+                || Some(feature) == self.header.text_presence()
                 || limits.iter().any(|it| it.absence == Some(feature))
         })
     }
@@ -511,7 +519,9 @@ mod tests {
             long_norm: 1.0,
             mean_norm_ratio: 1.0,
             copies: Default::default(),
-            collinearity: 0.0,
+            former_collinearity: 0.0,
+            whitening: Default::default(),
+            blank_rows: Default::default(),
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             muted: None,

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use rotamax_algorithm::{Limit, RowSample, RowSetSketch, RowSketch, SeenSpread, VectorBasis};
+use rotamax_algorithm::{
+    Limit, RowSample, RowSetSketch, RowSketch, SeenSpread, VectorBasis, Whitening,
+};
 use rotamax_base::{FormatVersion, Result};
 use rotamax_sources::{CellTypes, Names, ReadOptions, TermRule};
 use serde::{Deserialize, Serialize};
@@ -32,7 +34,7 @@ struct Stored<'a> {
 }
 
 /// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches and the
-/// sample of the rows follow it, and from version 8 the sketch of all rows.
+/// sample of the rows follow it, from version 8 the sketch of all rows, and from version 9 the whitened features.
 #[derive(Serialize, Deserialize)]
 struct StoredEnd<'a> {
     bases: Cow<'a, [VectorBasis]>,
@@ -81,8 +83,11 @@ impl CatalogueHeader {
             has_earlier_blocks: self.has_earlier_blocks,
         };
         let start = [MARK, &[VERSION.number() as u8]].concat();
-        postcard::to_extend(&(stored, end, sketches, row_set), start)
-            .expect("a header is plain data")
+        postcard::to_extend(
+            &(stored, end, sketches, row_set, self.stats().whitening.features()),
+            start,
+        )
+        .expect("a header is plain data")
     }
 
     /// Reads a header that was stored without its pages, by this release or by 0.3.0.
@@ -170,7 +175,12 @@ impl CatalogueHeader {
                 ..8 => (RowSetSketch::default(), rest),
                 _ => postcard::take_from_bytes(rest).ok()?,
             };
+            let (whitened, rest) = match version {
+                ..9 => (Vec::new(), rest),
+                _ => postcard::take_from_bytes(rest).ok()?,
+            };
             let mut header = stored.into_header(end, sketches, row_set)?;
+            header.contents.stats.whitening = Whitening::of_features(whitened);
             if version < 9 {
                 header.options.terms = Some(TermRule::Plain);
             }

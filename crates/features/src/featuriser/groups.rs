@@ -7,10 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClassSample, FeatureGroup, Featuriser, Kind, NumberSamples, bins,
-    scaling::{Scaling, explained_share},
+    class_sample::SampledRow,
+    scaling::{OF_A_MISSING_TEXT, Scaling, explained_share},
     smoothness::suffice,
 };
 use rotamax_sources::ReadOptions;
+
+/// A text or a number that a row has keeps a part of the intercepts, which offsets what it adds to every score. This is
+/// its claim beside that of a missing text.
+const CLAIM_OF_A_PRESENT_COLUMN: f32 = 0.25;
+
+/// The temperature suits rows that a text decides, so the other columns count for this much less in a row without any.
+/// `journal/missing-parts.md` has the measurements.
+const DOUBT_WITHOUT_TEXT: f32 = 0.25;
 
 /// What a model that reads text or tables knows about each of its groups of features. Its size
 /// does not grow with the number of terms.
@@ -296,6 +305,43 @@ impl FeatureGroups {
         }
     }
 
+    /// The first group of text, if there is one.
+    pub fn first_text(&self) -> Option<u16> {
+        (0..self.len() as u16).find(|&group| self.is_text(group))
+    }
+
+    /// If some text column has given a weighed `row` no feature, adds the `feature` that takes back a share of the
+    /// intercepts. That is less if many training rows lacked the column too, because the intercepts then suit such rows.
+    #[inline]
+    pub fn allow_for_missing_text(&self, row: &mut NumberedRow, feature: u32) {
+        let (mut missing, mut whole, mut end) = (0.0, 0.0, 0);
+        for column in self
+            .groups
+            .chunk_by(|a, b| a.column == b.column && a.kind.is_text() == b.kind.is_text())
+        {
+            let (own, kind) = (end..end + column.len() as u16, column[0].kind);
+            end = own.end;
+            if kind.is_text() && !row.groups.iter().any(|group| own.contains(group)) {
+                missing += self.look_up_damping(own.start, OF_A_MISSING_TEXT);
+                whole += 1.0;
+            } else if kind.is_text() {
+                whole += CLAIM_OF_A_PRESENT_COLUMN;
+            }
+        }
+        if missing == 0.0 {
+            return;
+        }
+        let numbers = row.groups.iter().filter(|&&group| self.bins(group) > 0).count();
+        let share = missing / (whole + CLAIM_OF_A_PRESENT_COLUMN * numbers as f32);
+        if !row.groups.iter().any(|&group| self.is_text(group)) {
+            row.values
+                .iter_mut()
+                .for_each(|value| *value *= 1.0 - DOUBT_WITHOUT_TEXT * missing / whole);
+        }
+        row.features.push(feature);
+        row.values.push(if row.groups.is_empty() { -1.0 } else { -share });
+    }
+
     /// The factor on all of a group's values.
     #[inline]
     pub fn scale(&self, group: u16) -> f32 {
@@ -335,6 +381,16 @@ impl FeatureGroups {
         ]
         .into_iter()
         .flatten()
+    }
+
+    /// The values of some number columns' trends in each row of a `sample`, class by class.
+    pub fn sampled_trends(&self, sample: &ClassSample, groups: &[u16]) -> Vec<Vec<Vec<f32>>> {
+        let trend = |row: &SampledRow, group: u16| {
+            let term = row.terms.iter().find(|it| it.group == group)?;
+            Some(self.nonzeros_of_number(group, f32::from_bits(term.value_bits)).last()?.1)
+        };
+        let of_row = |row| groups.iter().map(|&group| trend(row, group).unwrap_or(0.0)).collect();
+        sample.classes().map(|rows| rows.map(of_row).collect()).collect()
     }
 
     /// A term's name for people: `red cup`, `title: [ re]` or `brand = Acme`.

@@ -50,6 +50,11 @@ const LEAST_RARITY: f64 = 0.01;
 /// this many. One or two words of full length would let the model memorise short names.
 const FULL_WORDS: usize = 8;
 
+/// The key among a text's [`Scaling::damping`] of the factor with which it counts if it is missing. That is a half if the
+/// second of these is the share of the rows that lack it.
+pub(super) const OF_A_MISSING_TEXT: u64 = u64::MAX;
+const OFTEN_MISSING: f64 = 0.05;
+
 /// A row's features in one group, by key or by the number of the bin.
 type Vector = BTreeMap<u64, f64>;
 
@@ -191,7 +196,10 @@ impl GroupScaling {
         rows.apply_tf_idf();
         let share = if is_only_column { 1.0 } else { rows.evidence().share(FULL_TEXT_RELEVANCE) };
         let squared_length = full * share * rows.mean(|row| dot(row, row));
-        Self { scale: (full * share).sqrt(), damping: Vector::new(), squared_length, of_trend: 0.0 }
+        let lacking = rows.mean(|row| f64::from(row.is_empty()));
+        let factor = (OF_A_MISSING_TEXT, 1.0 / (1.0 + lacking / OFTEN_MISSING));
+        let damping = Vector::from_iter((lacking > 0.0).then_some(factor));
+        Self { scale: (full * share).sqrt(), damping, squared_length, of_trend: 0.0 }
     }
 
     /// Divides a number column between its bins and a `trend`.

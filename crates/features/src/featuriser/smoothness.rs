@@ -2,7 +2,9 @@
 //!
 //! Only exactly rounded arithmetic is used, in a fixed order.
 
-use super::{bins, class_sample::ClassSample, together::inverse};
+use rotamax_kernel::inverse;
+
+use super::{bins, class_sample::ClassSample};
 
 /// With more classes than this, the sample has too few rows of each to show that it has no fine detail.
 const MOST_CLASSES: usize = 32;

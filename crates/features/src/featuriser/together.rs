@@ -15,6 +15,8 @@
 
 use std::ops::Range;
 
+use rotamax_kernel::inverse;
+
 /// The columns have at most this many dimensions together, and the sample this many rows for each.
 const MOST_DIMENSIONS: usize = 192;
 const ROWS_PER_DIMENSION: usize = 16;
@@ -119,21 +121,6 @@ fn trace_of_ratio(a: &Matrix, b: &Matrix, own: &Range<usize>) -> f64 {
         Vec::from_iter(matrix[own.clone()].iter().map(|it| it[own.clone()].to_vec()))
     };
     part(a).iter().flatten().zip(inverse(part(b)).iter().flatten()).map(|(a, b)| a * b).sum()
-}
-
-/// Inverts a positive definite matrix by Gauss-Jordan elimination, which needs no pivoting for one.
-pub(super) fn inverse(mut matrix: Matrix) -> Matrix {
-    for place in 0..matrix.len() {
-        let mut line = std::mem::take(&mut matrix[place]);
-        let pivot = std::mem::replace(&mut line[place], 1.0);
-        line.iter_mut().for_each(|entry| *entry /= pivot);
-        for other in matrix.iter_mut().filter(|other| !other.is_empty()) {
-            let factor = std::mem::take(&mut other[place]);
-            other.iter_mut().zip(&line).for_each(|(entry, it)| *entry -= factor * it);
-        }
-        matrix[place] = line;
-    }
-    matrix
 }
 
 #[cfg(test)]

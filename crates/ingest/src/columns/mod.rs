@@ -9,7 +9,6 @@
 //! journal/columns.md.
 
 mod cells;
-mod collinearity;
 mod gaps;
 mod guesser;
 mod limits;

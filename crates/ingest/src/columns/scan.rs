@@ -1,10 +1,9 @@
 //! Measures every column of one sample of rows.
 
-use rotamax_algorithm::{Column, ColumnSummary, Limit, SeenSpread};
+use rotamax_algorithm::{Column, ColumnSummary, DenseSample, Limit, SeenSpread};
 
 use super::{
     cells::SampleColumns,
-    collinearity::collinearity,
     gaps::{leave_out_far_zeros, most_without_zero},
     noise::{SampledLabels, Verdict},
     profile::{
@@ -56,7 +55,8 @@ impl RowKind {
 pub(crate) struct ColumnFacts {
     pub summaries: Vec<ColumnSummary>,
     pub seen_spreads: Vec<SeenSpread>,
-    pub collinearity: f32,
+    /// The dense columns that the sample has, in order.
+    pub dense: Vec<KeptIndex>,
 }
 
 /// The sample of one kind of row, column by column.
@@ -211,12 +211,14 @@ impl<'a> ColumnScan<'a> {
         };
         let dense = known.iter().filter(|profile| profile.density >= DENSE_SHARE);
         ColumnFacts {
+            dense: self
+                .sampled
+                .iter()
+                .copied()
+                .filter(|it| DenseSample::is_dense(it.rows, rows))
+                .collect(),
             summaries: known.iter().enumerate().map(sum_up).collect(),
-            seen_spreads: dense.clone().map(seen_spread).collect(),
-            collinearity: collinearity(
-                &self.cells,
-                &Vec::from_iter(dense.copied().filter(|it| it.is_varied())),
-            ),
+            seen_spreads: dense.map(seen_spread).collect(),
         }
     }
 

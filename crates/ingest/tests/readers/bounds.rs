@@ -39,7 +39,8 @@ fn only_the_words_that_are_kept_count_towards_the_bound() {
         let bounds = Bounds { features: Some(bound), ..Bounds::default() };
         ingest(&[&path], &IngestOptions { read, bounds, ..IngestOptions::default() })
     };
-    assert_eq!(load(2).unwrap().catalogue().shape().features, 2);
+    // The third says whether the text is present.
+    assert_eq!(load(2).unwrap().catalogue().shape().features, 3);
     let refusal = folder.refusal(load(1));
     assert!(refusal.starts_with("a.tsv:4: this row makes 2 features"), "{refusal}");
 }

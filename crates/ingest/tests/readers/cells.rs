@@ -69,7 +69,8 @@ fn an_old_model_keeps_its_spellings_and_passes_its_labels_and_words_on() {
     let parent = shop_model(&format!("{DECOMPOSED}{thai}"), &of_release_0_3(shops()));
     assert_eq!(parent.labels()[0], "Cafe\u{301}");
     assert_eq!(parent.class_of("Café"), Some(0));
-    let known = |title| parent.encode_json(&json!({"title": title})).unwrap().features.len();
+    let values = |title| parent.encode_json(&json!({"title": title})).unwrap().values;
+    let known = |title| values(title).iter().filter(|&&value| value > 0.0).count();
     assert_eq!(["cre\u{300}me", "crème", "น้ำ"].map(known), [1, 0, 3]);
 
     let child = shop_model(&format!("{DECOMPOSED}{thai}"), &plain_shops());
@@ -90,7 +91,8 @@ fn of_a_parents_two_spellings_the_commoner_is_passed_on() {
     assert_eq!(parent.header().match_classes(parent.header()), [0, 1, 2, 3].map(Some));
     let shared = shared_features(&child, &parent).unwrap();
     assert_eq!(shared.len(), child.shape().features as usize);
-    assert!(shared.iter().all(|&(feature, _)| parent.rows_with(feature) == Some(2)));
+    let mut terms = shared.iter().filter(|it| Some(it.0) != parent.header().text_presence());
+    assert!(terms.all(|&(feature, _)| parent.rows_with(feature) == Some(2)));
 }
 
 #[test]

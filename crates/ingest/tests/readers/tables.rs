@@ -102,8 +102,14 @@ fn each_kind_of_column_gives_its_features() {
         row(json!({"title": "RED cup", "brand": "Acme", "price": 5.5, "sku": 9})),
         ["brand = Acme:0.35", "cup:0.71", "price near 10:0.31", "price near 4:0.92", "red:0.71"]
     );
-    assert_eq!(row(json!({"brand": "Zed", "price": "-7e9"})), ["price near 2:1.22"]);
-    assert_eq!(row(json!({"title": null, "price": 1e30})), ["price near 10:1.22"]);
+    assert_eq!(
+        row(json!({"brand": "Zed", "price": "-7e9"})),
+        ["price near 2:1.17", "text is present:-0.13"]
+    );
+    assert_eq!(
+        row(json!({"title": null, "price": 1e30})),
+        ["price near 10:1.17", "text is present:-0.13"]
+    );
     for (bad, complaint) in [
         (json!({"name": "cup"}), "the row has none of the model's columns, which are title, brand"),
         (json!({"price": "cheap"}), "column `price`: `cheap` is not a number"),
@@ -134,6 +140,9 @@ fn a_query_gets_the_values_that_training_did_whatever_the_order_of_its_columns()
     let mut asked = queries(catalogue, "stdin", table).unwrap();
     asked.sort();
     trained.sort();
+    // Only a query is changed for lacking its text.
+    assert_eq!(asked.pop().unwrap(), ["price near 10:1.17", "text is present:-0.13"]);
+    assert_eq!(trained.pop().unwrap(), ["price near 10:1.22"]);
     assert_eq!(asked, trained);
     assert_eq!(
         queries(catalogue, "q.csv", "title,price\ncup,1\n").unwrap_err(),
@@ -199,6 +208,7 @@ fn character_ngrams_are_those_of_scikit_learn() {
     let catalogue = catalogue_of("label,text\na,Él x-1\nb,i\n", &options(keys));
     let mut names =
         Vec::from_iter((0..catalogue.shape().features).map(|f| catalogue.feature_name(f)));
+    assert_eq!(names.pop().unwrap(), "text is present");
     names.sort();
     let expected =
         ["[ i ]", "[ x-1]", "[ x-]", "[ él ]", "[ él]", "[-1 ]", "[x-1 ]", "[x-1]", "[él ]"];

@@ -20,6 +20,7 @@ fn names(text: &str, ngrams: u32, rule: TermRule) -> Vec<String> {
     let catalogue = data.catalogue();
     let mut names: Vec<_> =
         (0..catalogue.shape().features).map(|f| catalogue.feature_name(f)).collect();
+    assert_eq!(names.pop().unwrap(), "text is present");
     names.sort();
     names
 }
@@ -49,7 +50,7 @@ fn check_values(rule: TermRule, twice: f32) {
     let catalogue = data.catalogue();
     assert_eq!(catalogue.labels(), ["Home > Cups", "toys"]);
     assert_eq!([0, 1].map(|f| catalogue.feature_name(f)), ["red", "cup"]);
-    assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (2, 5));
+    assert_eq!((catalogue.shape().features, catalogue.shape().nonzeros), (3, 5));
 
     let row = catalogue.encode_line("cup of RED red").unwrap();
     let expected = [twice * (1.0 + (6.0_f32 / 4.0).ln()), 1.0 + (6.0_f32 / 3.0).ln()];
@@ -69,7 +70,7 @@ fn both_text_formats_give_the_same_data_however_they_are_cut() {
     let fasttext =
         folder.write("b", "__label__x red cup\nthe red cup __label__y\n__label__y\tthe ball");
     let expected = load_with(&tsv, &options).unwrap();
-    assert_eq!(expected.catalogue().shape().features, 6);
+    assert_eq!(expected.catalogue().shape().features, 7);
     for piece_bytes in 1..60 {
         assert_eq!(upload(&tsv, piece_bytes, 1, &options).unwrap(), expected.hash());
         assert_eq!(upload(&fasttext, piece_bytes, 1, &options).unwrap(), expected.hash());
@@ -82,7 +83,8 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
     let path = folder.write("titles", "Red cup, red lid\n\nunheard of\n");
     let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
     let rows: Vec<_> = std::iter::from_fn(|| reader.next_row().unwrap()).collect();
-    assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 0, 0]);
+    assert_eq!(rows.iter().map(|row| row.features.len()).collect::<Vec<_>>(), [2, 1, 1]);
+    assert!(rows[1..].iter().all(|row| row.values == [-1.0]));
     let mut rounded = rows[0].values.clone();
     rotamax_algorithm::RowCoding::round(&mut rounded);
     let asked: Vec<_> = rows[0].features.iter().copied().zip(rounded).collect();

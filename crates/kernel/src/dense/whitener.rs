@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    factors::cholesky_factor,
     matrix::{ByteMatrix, ByteRows},
     weights::Lanes,
 };
@@ -245,20 +246,16 @@ fn covariance(residuals: &[&[i8]], places: Range<usize>) -> Vec<Vec<f64>> {
 }
 
 /// Returns `L⁻¹`, given the lower triangle of a positive definite `L·Lᵀ`.
-fn inverse_cholesky_factor(mut factor: Vec<Vec<f64>>) -> Vec<Vec<f64>> {
+fn inverse_cholesky_factor(matrix: Vec<Vec<f64>>) -> Vec<Vec<f64>> {
+    let factor = cholesky_factor(matrix);
     let mut inverse: Vec<Vec<f64>> = Vec::new();
-    for i in 0..factor.len() {
-        for j in 0..=i {
-            let known: f64 = factor[i][..j].iter().zip(&factor[j]).map(|(a, b)| a * b).sum();
-            let rest = factor[i][j] - known;
-            factor[i][j] = if j < i { rest / factor[j][j] } else { rest.sqrt() };
-        }
+    for (i, line) in factor.iter().enumerate() {
         let mut row = vec![0.0; i + 1];
         row[i] = 1.0;
-        for (earlier, entry) in inverse.iter().zip(&factor[i]) {
+        for (earlier, entry) in inverse.iter().zip(line) {
             row.iter_mut().zip(earlier).for_each(|(sum, it)| *sum -= entry * it);
         }
-        row.iter_mut().for_each(|entry| *entry /= factor[i][i]);
+        row.iter_mut().for_each(|entry| *entry /= line[i]);
         inverse.push(row);
     }
     inverse

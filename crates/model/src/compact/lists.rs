@@ -195,10 +195,15 @@ impl<'a> Lists<'a> {
         // A table that may have been solved has large weights that must cancel, and few enough to keep them all.
         let is_small_table = rotamax_algorithm::has_few_weights(shape)
             && catalogue.contents.groups.as_ref().is_some_and(|it| it.are_numbers_and_categories());
-        let (features, sparse_features) = (
-            scales.len(),
-            if is_matrix || is_small_table { 0 } else { shape.sparse_features() as usize },
-        );
+        let mut are_wide = vec![true; scales.len()];
+        are_wide[..shape.sparse_features() as usize].fill(is_matrix || is_small_table);
+        catalogue
+            .stats()
+            .whitening
+            .features()
+            .iter()
+            .for_each(|&feature| are_wide[feature as usize] = true);
+        let features = scales.len();
         let (mut source_weights, mut classes, mut intercepts, mut odds_compression) =
             (0, Vec::new(), Vec::new(), 0.0);
         let mut gaps = Vec::new();
@@ -221,8 +226,8 @@ impl<'a> Lists<'a> {
             note_block,
             |(squares, (own_squares, largest)), it| {
                 largest[it.place] = largest[it.place].max(it.weight.abs());
-                // The lists of a vector column are always wide, so pruning has no say in them.
-                if it.feature < sparse_features {
+                // Pruning has no say in a wide list.
+                if !are_wide[it.feature] {
                     squares.add(scales[it.feature].size(it.weight));
                 }
                 if let Some((sum, count)) = own_squares.get_mut(it.place) {
@@ -236,7 +241,7 @@ impl<'a> Lists<'a> {
         let pruning =
             Pruning { scales, own_squares, threshold: Squares::threshold(&squares, prune) };
         let (units, lengths) =
-            size_lists(&blocks, &pruning, largest, classes.len() as u32, sparse_features)?;
+            size_lists(&blocks, &pruning, largest, classes.len() as u32, &are_wide)?;
         Ok(Self {
             blocks,
             pruning,
@@ -311,10 +316,10 @@ fn size_lists(
     pruning: &Pruning,
     mut largest: Vec<f32>,
     classes: u32,
-    sparse_features: usize,
+    are_wide: &[bool],
 ) -> Result<(Vec<f32>, Vec<u32>)> {
     let features = pruning.scales.len();
-    for (feature, largest) in largest[..sparse_features].iter_mut().enumerate() {
+    for (feature, largest) in largest.iter_mut().enumerate().filter(|it| !are_wide[it.0]) {
         if !pruning.keeps(Placed { feature, place: 0, position: 0, weight: *largest }) {
             *largest = 0.0;
         }
@@ -337,8 +342,8 @@ fn size_lists(
     )?;
     let length = |feature: usize| {
         let entries = u64::from(lists[feature].bytes) / ENTRY_BYTES as u64;
-        // A vector's numbers may rise and fall together, and their weights must then cancel closely.
-        if feature >= sparse_features {
+        // A vector's numbers, or whitened columns, may rise and fall together, and their weights must then cancel closely.
+        if are_wide[feature] {
             units[feature] = largest[feature] / f32::from(i16::MAX);
             return 2 * classes;
         }

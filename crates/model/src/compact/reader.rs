@@ -137,7 +137,9 @@ impl CompactModel {
         {
             return Err(damaged("it contradicts itself"));
         }
-        let is_matrix = numbers.features() > 0 && numbers.length(0) == 2 * classes.len();
+        let is_wide = |feature: usize| numbers.length(feature) == 2 * classes.len();
+        let is_matrix = header.version >= 6 && (0..shape.sparse_features() as usize).all(is_wide);
+        let whitened = catalogue.stats().whitening.features().to_vec();
         let first_vector_feature = if is_matrix { 0 } else { shape.sparse_features() };
         let layout = Layout {
             classes,
@@ -152,7 +154,9 @@ impl CompactModel {
             // column is in its product of matrices, which estimating would not save.
             estimates: header.version >= 5
                 && shape.classes >= ESTIMATED_FROM_CLASSES
-                && first_vector_feature == shape.features,
+                && first_vector_feature == shape.features
+                && whitened.is_empty(),
+            whitened,
         };
         let (path, checksum) = (path.to_owned(), Digest(header.checksum));
         Ok(Self {

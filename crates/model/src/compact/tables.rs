@@ -29,6 +29,8 @@ pub(super) struct Layout {
     pub gaps: Vec<GapRule>,
     pub numbers: FeatureNumbers,
     pub first_vector_feature: u32,
+    /// The earlier features that have wide lists too, in order.
+    pub whitened: Vec<u32>,
     /// Where the first list starts in the file.
     pub start: usize,
     /// In version 1, an entry of a sparse list is a 16-bit step and then an 8-bit weight.
@@ -122,17 +124,23 @@ impl Layout {
     }
 
     fn is_wide(&self, feature: usize, list: &[u8]) -> bool {
-        feature >= self.first_vector_feature as usize && list.len() == 2 * self.classes.len()
+        let feature = feature as u32;
+        (feature >= self.first_vector_feature || self.whitened.binary_search(&feature).is_ok())
+            && list.len() == 2 * self.classes.len()
     }
 
-    /// Gives each table's builder its part of a vector's feature.
+    /// Gives each table's builder its part of a wide list.
     fn add_wide_list(&self, feature: usize, list: &[u8], builders: &mut [SortedBuilder]) {
         let (unit, feature, width) =
             (self.numbers.unit(feature), feature as u32, self.table_classes());
         for (first, block) in (0..).step_by(LANES).zip(list.as_chunks().0.chunks(LANES)) {
             let weight = |lane| block.get(lane).map_or(0, |&it| i16::from_le_bytes(it));
             let row = FeatureWeights { feature, multiples: &std::array::from_fn(weight), unit };
-            builders[first / width].add_row(first % width, row, true);
+            builders[first / width].add_row(
+                first % width,
+                row,
+                feature >= self.first_vector_feature,
+            );
         }
     }
 

@@ -96,7 +96,7 @@ async fn save_numbered(
     let Numbered {
         header, page_bytes, most_page_bytes, row_spread, terms_per_kib, numbering, ..
     } = numbered;
-    let (shape, scaled_columns) = (header.stats().shape, header.stats().columns.len() as u32);
+    let (shape, scaled_columns) = (header.stats().shape, header.stats().scaled_columns() as u32);
     let traits = rotamax_algorithm::DataTraits::of(header.stats());
     let has_short_values = header.has_short_values();
     let encode = move || {

@@ -1,0 +1,58 @@
+//! Works out the weights of the feature [`text is present`](crate::blank_rows).
+
+use rotamax_kernel::WeightRow;
+use serde::{Deserialize, Serialize};
+
+use super::Schedule;
+use crate::{Config, DataStats, class_block::Header};
+
+/// What a schedule keeps of the data's [`crate::BlankRows`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct TextPresence {
+    feature: u32,
+    /// For each class, how much higher its log prior is among blank rows. It is empty if no row is blank.
+    log_ratios: Vec<f32>,
+}
+
+impl TextPresence {
+    /// The exact recipe has only the weights that its objective gives, so it leaves these at zero.
+    pub fn new(config: &Config, stats: &DataStats) -> Option<Self> {
+        let blank = &stats.blank_rows;
+        let log_ratios = match blank.count {
+            0 => Vec::new(),
+            _ => blank.log_ratios(
+                &Vec::from_iter(stats.classes.iter().map(|it| it.rows)),
+                stats.copies.repeats,
+            ),
+        };
+        Some(Self { feature: blank.feature.filter(|_| !config.exact)?, log_ratios })
+    }
+}
+
+impl Schedule {
+    /// The feature `text is present`, if finished blocks have weights for it. Training never has.
+    #[inline]
+    pub(crate) fn text_presence(&self) -> Option<u32> {
+        self.text_presence.as_ref().map(|it| it.feature)
+    }
+
+    /// That feature and its weights, if the block with this `header` has finished a lap.
+    pub(super) fn weights_of_text_presence(&self, header: &Header) -> Option<(u32, WeightRow)> {
+        let presence =
+            self.text_presence.as_ref().filter(|_| header.is_finished() && header.epoch > 0)?;
+        let (temperature, mut row) = (f64::from(header.temperature), WeightRow::default());
+        // In a blend, a row that has only a vector gets the other half of the prior from that.
+        let share = if self.vectors.is_empty() { 1.0 } else { 0.5 };
+        for (lane, &class) in self.classes_of(header.index).iter().enumerate() {
+            let of_class = |list: &[f32]| f64::from(*list.get(class as usize).unwrap_or(&0.0));
+            let prior =
+                f64::from(self.log_prior(class) + self.log_classes()) + of_class(&self.balancing);
+            let wanted = share * prior + of_class(&presence.log_ratios)
+                - self.intercept_shift(header.calibration(), class);
+            let excess =
+                f64::from(header.intercepts[lane] + self.log_classes()) - temperature * wanted;
+            row.0[lane] = (excess / header.unit).round() as i16;
+        }
+        Some((presence.feature, row))
+    }
+}

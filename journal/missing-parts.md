@@ -1,0 +1,41 @@
+# A row may lack its text
+
+**The problem.** A broad class, whose texts are rare words, has a huge intercept. A row without a known term got that class at 76%, and 7% were right.
+
+**The choice.** A model of text has one more feature, `text is present`. It is 0 in a whole row, so those keep their answers. Its weights are the intercepts'
+excess over the log priors, and are worked out when a block is finished. A row with nothing gets exactly the priors, or the classes' shares among
+the blank training rows if those evidently differ. As an ordinary feature, it needs nothing new of compact files, servers or clusters.
+
+Cells have top-1, the mean stated probability and the log-loss, for rows that lack a text. One run each, before the last step below.
+
+| The row still has | Release 0.9.0 | The excess taken back | The best bias for each class |
+|---|---|---|---|
+| Nothing | 7, 76, 6.30 | 7, 7, 5.18 | |
+| A brand | 7, 74, 5.19 | 12, 9, 4.15 | 11, 8, 4.15 |
+| WordNet's words, without the definition | 40, 34, 2.32 | 43, 35, 2.19 | 45, 35, 2.16 |
+| The definition, without the words | 72, 69, 1.04 | 71, 69, 1.08 | 73, 68, 1.01 |
+| Four numbers | 44, 55, 1.82 | 48, 58, 1.75 | 50, 53, 1.58 |
+| A weak vector | 13, 68, 4.43 | 17, 17, 3.43 | 17, 17, 3.43 |
+| One number, beside a very broad class | 16, 76, 5.45 | 14, 44, 4.24 | 16, 18, 3.56 |
+| A copy of the missing text | 76, 51, 1.22 | 74, 54, 1.22 | 76, 53, 1.19 |
+
+**Still open: `rest-of-a-row-has-no-fitted-factor`.** The best factor on the remaining values ranged from about 0.8 to 2. In a row with no text at all it is
+0.75, which took one brand's calibration error from 26 to 19 points, and errs towards doubt. The cure is to blank a text in some held-out rows and fit
+the factor, as for vectors. That needs a map from features to columns in the schedule, and was not built.
+
+| What failed | Result |
+|---|---|
+| Taking back the missing text's share of the row's length | A text of rare words is scaled down, so too little was taken back |
+| Also taking back the other columns' mean contribution | No better for categories, and worse for numbers: 2.32 against 1.82 |
+| Leaving the priors divided by the temperature in a blend | A row with only a vector had them over twice, and was 47 points too sure |
+
+## A rare text beside vectors
+
+The sparse recipe took its step, its margin and its idf from all the rows, though one in 150 had a text. They now follow the rows that are not blank,
+and more of those are held out. Top-1 on such rows rose from 23 to 38.2, against 42.8 in a model of them alone.
+
+## An encoder that has learnt the training rows
+
+On real text with such a vector, the model stated 88% and was right for 63%, where the text alone had 71.5%. Every training row, held out or not, flatters
+the encoder, and a truly good encoder gives the same rows. Only rows that the encoder has not seen can tell the two apart, so
+`encoder-of-the-training-rows-takes-the-blend` stays open.
