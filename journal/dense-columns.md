@@ -42,7 +42,7 @@ against 76.3 without the category.
 | A fifth of the ridge | Within half a point either way |
 
 **What went.** The measurement of collinearity and its four constants, the bound on a collinear column's spread, and the second fit of a matrix's
-whitener without outliers: four rules and six constants. The fit brings 14 constants of its own. A wide matrix of even rows is still trained as a vector,
+whitener without outliers: four rules and six constants. The fit brings 15 constants of its own. A wide matrix of even rows is still trained as a vector,
 because that is faster. The data that earlier releases stored keeps its figure for collinearity, since it has no whitening.
 
 **Not done.** Large dense columns that are not correlated are still scaled down beside a one-hot category, whatever they say. In 500 classes of 20 rows that costs 17 points.

@@ -66,7 +66,7 @@ def test_the_documented_code_agrees(case: Case) -> None:
     keys = load_file(case.model / "features.safetensors")["keys"].tolist()
     key_of = dict(zip(json.loads((case.model / "words.json").read_text()), keys, strict=True))
     for row, (_, expected) in zip(case.rows, probabilities(case.answers).iterrows(), strict=True):
-        words = {key_of[row["text"]]: 1} if row["text"] else {}
+        words = {key_of[row["text"]]: 1} if row["text"] else {key_of["text is present"]: -1}
         found = code["predict"](model, words | code["vector_features"](case.model, row))
         assert found == pytest.approx(expected.to_dict(), abs=1e-5)
 

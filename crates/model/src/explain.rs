@@ -89,7 +89,8 @@ pub fn explain(
 fn markers_of_parts(catalogue: &Catalogue, query: &Query) -> Vec<u32> {
     let mut parts = Vec::from_iter(catalogue.vector_columns().map(|(_, features)| features));
     parts.extend(parts.first().map(|vector| 0..vector.start));
-    let features = || query.nonzeros.iter().map(|&(feature, _)| feature);
+    // The feature that says that a text is missing is negative, and marks no part.
+    let features = || query.nonzeros.iter().filter(|it| it.1 >= 0.0).map(|it| it.0);
     parts.iter().filter_map(|part| features().find(|it| part.contains(it))).collect()
 }
 

@@ -131,7 +131,10 @@ impl Recipe {
             _ => (&[][..], (stats.typical_norm, stats.long_norm)),
         };
         let (norm, added) = (typical_norm(config, stats), added_norm(config, stats));
-        let norms = (norms.0 + added, norms.1 * (1.0 + added / (norm - added)));
+        let of_outliers =
+            if crate::matrix::is_allowed(config) { stats.whitening.share_of_outliers } else { 0.0 };
+        let long_norm = (norms.1 * (1.0 - of_outliers)).max(norms.0.min(norms.1));
+        let norms = (norms.0 + added, long_norm * (1.0 + added / (norm - added)));
         let (c, step) = (c_of(config, norm, weights), first_steps.first);
         let steps = ((step / norm).max(f64::MIN_POSITIVE), MAX_LAP_DECAY * c * weights.unit);
         let first_step = steps.0.min(steps.1);

@@ -34,6 +34,9 @@ const MOST_RAISED_LENGTH: f64 = 16.0;
 /// Ingest has allowed for this many times what the columns say one by one. It has also seen if they only repeat a text.
 const SEEN_ALONE: f64 = 3.0;
 
+/// A row is a gross outlier, such as one with a sentinel, if its whitened squared length is this for each column.
+const GROSS_SQUARE: f64 = 400.0;
+
 type Matrix = Vec<Vec<f64>>;
 
 /// The values that some distinct rows have in the dense columns, in the units of the example blocks.
@@ -95,6 +98,8 @@ impl DenseSample {
                 whitening.features.extend(kept.iter().map(|&place| self.features[place]));
                 whitening.centres.extend(moments.means.iter().map(|&it| it as f32));
                 whitening.rows.extend(rows);
+                let share = self.share_of_outliers(&kept, &moments);
+                whitening.share_of_outliers = whitening.share_of_outliers.max(share);
                 length += moments.squared_length();
                 explained += moments.explained(kept.len() as f64 / self.freedom(kept.len()));
             }
@@ -106,6 +111,20 @@ impl DenseSample {
             whitening.added_norm = length * (f64::from(factor * factor) - 1.0);
         }
         whitening
+    }
+
+    /// How much shorter the longest rows are without the gross outliers, in the columns at these `places`.
+    fn share_of_outliers(&self, places: &[usize], moments: &Moments) -> f64 {
+        let long = |most: f64| {
+            let length = |row: &Vec<f32>| {
+                places.iter().map(|&it| f64::from(row[it]) * f64::from(row[it])).sum()
+            };
+            let rows = self.rows().filter(|row| moments.square(places, row) <= most);
+            let mut lengths: Vec<f64> = rows.map(length).collect();
+            lengths.sort_unstable_by(|a, b| b.total_cmp(a));
+            lengths.get(lengths.len() / 200).copied().unwrap_or(0.0)
+        };
+        (1.0 - long(GROSS_SQUARE * places.len() as f64) / long(f64::INFINITY)).max(0.0)
     }
 
     fn rows(&self) -> impl Iterator<Item = &Vec<f32>> + Clone {

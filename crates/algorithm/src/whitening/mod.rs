@@ -33,6 +33,8 @@ pub struct Whitening {
     rows: Vec<Vec<f32>>,
     /// How much it raises a typical row's `‖x‖²`.
     pub(crate) added_norm: f64,
+    /// The share of the long rows' `‖x‖²` that is due to gross outliers, which need no falling step.
+    pub(crate) share_of_outliers: f64,
 }
 
 impl Whitening {
