@@ -23,7 +23,7 @@ One run each, on drawn data. Cells have top-1.
 | 600 readings with a log-normal level | 42.2 | 90.5 | |
 | 128 such readings | 95.0 | 93.2 | |
 | 64 readings, with 300 sentinels in 10,000 rows | 7.8 | 86.7 | |
-| 16 readings, with 170 sentinels | 89.8 | 87.0 | |
+| 16 readings, with 170 sentinels | 89.8 | 89.3 | |
 
 Rows with log-normal factors of spread 2 gain 21 points, but their log-loss rises from 1.88 to 2.41.
 
@@ -39,6 +39,7 @@ against 76.3 without the category.
 | Raising them by all that they say | An embedding of a table's text outweighed the text, and cost 4 points. What the columns say one by one is now taken off |
 | Keeping the columns' variance, and not their length | The step was too small for uncentred columns: 7.6 against 52.2, with 600 sentinels |
 | Weighting an outlier by the inverse of its square, for four rounds | 52.2 there. Squaring that weight, for six rounds, gave 90.0 |
+| Letting the step fall for rows that are long only by a sentinel | 87.0 in place of 89.3, with 170 sentinels |
 | A fifth of the ridge | Within half a point either way |
 
 **What went.** The measurement of collinearity and its four constants, the bound on a collinear column's spread, and the second fit of a matrix's
