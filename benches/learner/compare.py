@@ -69,7 +69,9 @@ def files_of(data: Path) -> tuple[list[object], Path]:
     if (folder / "train").is_dir():
         return [folder / "train"], folder / "test.tsv"
     suffix = data.suffix or ".svm"
-    return [folder / f"train{suffix}"], folder / f"test{suffix}"
+    # `translations` has a class that is called `None`.
+    labels = ["--missing-label", ""] if suffix == ".tsv" else []
+    return [folder / f"train{suffix}", *labels], folder / f"test{suffix}"
 
 
 def processor_seconds() -> float:
