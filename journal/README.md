@@ -24,6 +24,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [tile-speed.md](tile-speed.md) | To make training faster with many classes, rows are scored in batches, and early epochs score fewer of them. |
 | [trials.md](trials.md) | Light rows are no longer lifted. Candidates are fitted on a bounded sample and judged on held-out rows, which chooses the power of the weights. |
 | [solver.md](solver.md) | Small tables and small exact jobs are solved by L-BFGS in the step that makes the schedule, and a table's solution is kept only if it wins on held-out rows. |
+| [recipe-11.md](recipe-11.md) | Recipe 11 against release 0.9.0 on over a hundred data sets, with every miss and what an independent check found. |
 | [row-weights.md](row-weights.md) | A heavy row is learnt as its copies would be, uneven class weights get a smaller step, and the default `C` does not depend on the weights' unit. |
 | [repeated-rows.md](repeated-rows.md) | How repeated rows are told from rows that are equal by chance, and why their copies count as one row. |
 | [update-rule.md](update-rule.md) | Which gradient update loses least when the normalizers are an epoch old, and the step size of a warm start's new classes. |
