@@ -120,3 +120,12 @@ Cells have top-1 and the mean probability. The last column is the best rising fu
 
 The file is the same, so no rule in training can tell the two uses apart. Nor do the answers' probabilities tell a known product from a new one. Release 0.7.0's worse error is
 larger than the present one on both files. Only a model that looked each query up among its training rows could serve both.
+
+## Asking
+
+So `--copies` asks, and the guess is printed and no longer tuned. Artefacts are held out together whatever their labels and counts, and recurring rows one by one.
+
+The answer also settles `--min-count`. Copies lie in any chunks, and are only numbered in the exchange that counts the terms, so leaving them out would take a second
+exchange. Instead each chunk lists, for each term, the hashes of up to `--min-count` of its distinct rows. That is exact, and costs nothing without the option.
+
+`--group-column` gives each stored row 24 bits of its group's hash, above its class. Groups that collide are only held out together.

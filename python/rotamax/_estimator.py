@@ -31,6 +31,8 @@ _READING_KEYS = (
     "min_count",
     "max_features",
     "max_bad_rows",
+    "group_column",
+    "copies",
 )
 
 
@@ -80,11 +82,18 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     max_bad_rows : int, default=None
         `fit` skips up to this many rows of text or a table that cannot be read or have no label,
         and warns. Predicting still raises an error for one, because every row must get a class.
+    group_column : str, default=None
+        A column of a table, such as a seller. Rows with one value in it are held out together.
+    copies : "artefacts" or "recurring", default=None
+        Whether equal rows were only repeated, or will recur in new rows. By default it is guessed.
     random_state : int or RandomState, default=0
         The seed of training. With `None`, one is drawn at random.
     warm_start : bool, default=False
         Start each `fit` from the last one's model, matched by label and feature. A matrix whose
         columns have been renumbered, as by fitting a vectoriser again, needs `feature_names`.
+    new_rows : "replace" or "add", default=None
+        Whether a warm start's rows replace those of the earlier fits, or add to them. With "add"
+        the model keeps its classes and features. It must be given for under half as many rows.
     cluster : path or Client, default=None
         The cluster to train on. The model is brought back, and the job is then deleted. If the
         model cannot be brought back, the job is kept, and the error gives its number.
@@ -131,12 +140,15 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         min_count: int | None = None,
         max_features: int | None = None,
         max_bad_rows: int | None = None,
+        group_column: str | None = None,
+        copies: Literal["artefacts", "recurring"] | None = None,
         random_state: int | np.random.RandomState | None = 0,
         # It gains accuracy in a short job: 53.2% against 49.2% after one epoch on WordNet, but
         # 54.0% against 54.6% after ten (journal/screening.md, of an earlier recipe). It is off
         # because the model then depends on the earlier fit. Turn it on to update a model in few
         # epochs.
         warm_start: bool = False,
+        new_rows: Literal["replace", "add"] | None = None,
         cluster: _data.StrPath | Client | None = None,
         n_jobs: int | None = -1,
         # It shows how far the job is. It is off because a library should be silent. Turn it on in a
@@ -160,8 +172,11 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.min_count = min_count
         self.max_features = max_features
         self.max_bad_rows = max_bad_rows
+        self.group_column = group_column
+        self.copies = copies
         self.random_state = random_state
         self.warm_start = warm_start
+        self.new_rows = new_rows
         self.cluster = cluster
         self.n_jobs = n_jobs
         self.verbose = verbose
@@ -208,6 +223,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         if not _are_python_integers(labels):
             check_classification_targets(labels)
         classes = np.unique(labels)
+        if self.new_rows == "add" and self._parent():
+            classes = np.union1d(vars(self)["classes_"], classes)
         if len(classes) < 2:
             raise BadInputError("y has only one class; a classifier needs two or more")
         class_weight, names = _weights_of_present(self.class_weight, classes), list(classes)
@@ -265,6 +282,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             **naming,
         }
         options |= {key: getattr(self, key) for key in _READING_KEYS}
+        if self._parent() or not self.warm_start:
+            options["new_rows"] = self.new_rows
         if self.cluster is None:
             return train(X, y, warm_start=self._parent(), threads=self._threads(), **options)
         if self.warm_start:

@@ -210,23 +210,24 @@ def _add_labels_and_weights(
     label = options.get("label_column") or inherited.get("label_column") or "label"
     features = [name for key in FEATURE_KEYS for name in _listed(options.get(key, []))]
     weight = options.get("weight_column") or inherited.get("weight_column")
+    groups = _listed(options.get("group_column") or inherited.get("group_column") or [])
     needed = [*(features or ["text"]), *([label] if y is None or not features else [])]
-    table.match_names([*needed, *([weight] if weight and sample_weight is None else [])])
+    table.match_names([*needed, *groups, *([weight] if weight and sample_weight is None else [])])
     if y is None and label not in table.columns and "label_column" not in options:
         raise BadInputError(
             f"say which column holds the labels with label_column, or give them as y; the table "
             f"has {table.names()}"
         )
-    if not features and set(table.columns) - {label} != {"text"}:
+    if not features and set(table.columns) - {label, *groups} != {"text"}:
         raise BadInputError(
             "say which columns to learn from with text_column, category_column and number_column. "
             f"For this table, perhaps: {table.suggestion(label) or table.names()}"
         )
     features = features or ["text"]
     table.vector_names = _listed(options.get("vector_column", []))
-    table.require(features)
+    table.require([*features, *groups])
     if y is not None:
-        while label in features:
+        while label in (*features, *groups):
             label += "_"
         table.columns[label] = y if options.get("max_bad_rows") else _data.checked_labels(y)
     options["label_column"] = label
@@ -248,7 +249,7 @@ def _add_labels_and_weights(
             ):
                 weight += "_"
         options["weight_column"], table.columns[weight] = weight, weights
-    return list(dict.fromkeys([*features, label, *([weight] if weight else [])]))
+    return list(dict.fromkeys([*features, label, *groups, *([weight] if weight else [])]))
 
 
 def _holds(column: Any, numbers: ArrayLike) -> bool:

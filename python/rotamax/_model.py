@@ -1,6 +1,7 @@
 """A trained model, and training one on this machine."""
 
 import json
+import logging
 import os
 import shutil
 import tempfile
@@ -454,7 +455,11 @@ def train(
         with given as prepared, progress_bar(progress) as show:
             keys = _data.options_json(prepared.options)
             report = _native.train(prepared.rows, keys, _data.to_json(place), show)
-            prepared.warn(json.loads(report))
+            prepared.warn(summary := json.loads(report))
+            if reason := summary["findings"]["dropped_parent"]:
+                logging.getLogger("rotamax").warning(
+                    "the parent was dropped, so the job started cold: %s", reason
+                )
 
     if out is None:
         return Model._temporary(write)

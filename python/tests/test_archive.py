@@ -216,7 +216,7 @@ def check_answers(job: int | str, catalogue: Catalogue) -> None:
     client.export(job, "from-python")
     assert files(Path("exported")) == files(Path("from-python")) == files(catalogue.model)
     assert client.evaluate(job, rows) == Model.load(catalogue.model).evaluate(rows)
-    child = client.submit(rows, warm_start=job, epochs=1, wait=True)
+    child = client.submit(rows, warm_start=job, new_rows="add", epochs=1, wait=True)
     assert client.model(child).config["parent"] == catalogue.fingerprint
 
 
@@ -344,14 +344,17 @@ def test_every_kind_of_parent_lasts_as_long_as_its_child(
     status_once(cancelled, lambda it: it["committed_epoch"])
     command("cancel", cancelled)
     parents = done, f"{done}@1", cancelled, catalogue.model
-    children = [command("submit", rows, "--warm-start", it, "--wait")["job"] for it in parents]
+    children = [
+        command("submit", rows, "--new-rows", "add", "--warm-start", it, "--wait")["job"]
+        for it in parents
+    ]
     for job in done, cancelled:
         command("delete", job)
     assert all(command("audit", job, rows)["passed"] for job in children)
 
     command("policy", "--archive", "archive")
     models = [command("delete", job)["archive_address"] for job in children]
-    command("submit", rows, "--warm-start", models[0], "--wait")
+    command("submit", rows, "--new-rows", "add", "--warm-start", models[0], "--wait")
     command("cluster", "down")
     assert all(command("audit", model, rows)["passed"] for model in models)
     assert len(list(Path("archive/@parents").iterdir())) <= len(parents)

@@ -65,8 +65,10 @@ def test_a_model_in_a_bucket_does_all_that_a_folder_does(
     command("compare", model, "s3://shop/all/small", test, "--html", "s3://shop/all/page.html")
     assert b"</html>" in store.get("all/page.html")
 
-    child = command("train", test, "--warm-start", local, "--no-save")["fingerprint"]
-    command("train", test, "--warm-start", model, "--out", model)
+    child = command("train", test, "--new-rows", "add", "--warm-start", local, "--no-save")[
+        "fingerprint"
+    ]
+    command("train", test, "--new-rows", "add", "--warm-start", model, "--out", model)
     assert Model.load(model).fingerprint == child
     tuned = command("tune", catalogue.train, "--validation", test, "--epochs", 1, "--out", model)
     assert Model.load(model).fingerprint == tuned["fingerprint"] != child
@@ -92,8 +94,19 @@ def test_a_cluster_exports_to_a_bucket_and_starts_from_one(
     job = command("submit", catalogue.train, *JOB, "--wait", *on)["job"]
     command("export", job, "--out", "s3://shop/exported", *on)
     assert command("audit", "s3://shop/exported", catalogue.train, *on)["passed"]
-    child = command("train", catalogue.test, "--warm-start", catalogue.model, "--no-save")
-    warm = command("submit", catalogue.test, "--warm-start", "s3://shop/exported", "--wait", *on)
+    child = command(
+        "train", catalogue.test, "--new-rows", "add", "--warm-start", catalogue.model, "--no-save"
+    )
+    warm = command(
+        "submit",
+        catalogue.test,
+        "--new-rows",
+        "add",
+        "--warm-start",
+        "s3://shop/exported",
+        "--wait",
+        *on,
+    )
     assert warm["fingerprint"] == child["fingerprint"]
     Client(cluster).model(warm["job"]).save("s3://shop/exported")
     assert Model.load("s3://shop/exported").fingerprint == child["fingerprint"]
@@ -108,7 +121,9 @@ def test_python_reads_and_writes_models_in_a_bucket(
     assert files(Path("saved")) == files(catalogue.model)
     small = model.compact("s3://shop/python/small")
     assert pickle.loads(pickle.dumps(small)).compaction == small.compaction
-    child = rotamax.train(catalogue.test, warm_start=model, out="s3://shop/python/model")
+    child = rotamax.train(
+        catalogue.test, warm_start=model, new_rows="add", out="s3://shop/python/model"
+    )
     assert child.fingerprint != model.fingerprint
     assert model.evaluate(catalogue.test) == Model.load("saved").evaluate(catalogue.test)
 

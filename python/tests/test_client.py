@@ -72,8 +72,10 @@ def test_a_shared_path_that_climbs_out_of_a_link_means_what_it_does_to_train(cli
 
 def test_a_warm_start_has_the_same_bits_there(client, catalogue):
     parent = client.wait(client.submit(catalogue.train, **catalogue.OPTIONS))
-    there = client.wait(client.submit(catalogue.test, warm_start=parent, epochs=2))
-    here = rotamax.train(catalogue.test, warm_start=Model.load(catalogue.model), epochs=2)
+    there = client.wait(client.submit(catalogue.test, warm_start=parent, new_rows="add", epochs=2))
+    here = rotamax.train(
+        catalogue.test, warm_start=Model.load(catalogue.model), new_rows="add", epochs=2
+    )
     assert (
         there.fingerprint == here.fingerprint != rotamax.train(catalogue.test, epochs=2).fingerprint
     )
@@ -81,8 +83,10 @@ def test_a_warm_start_has_the_same_bits_there(client, catalogue):
 
 def test_a_warm_start_from_a_folder_has_the_same_bits_there(client, catalogue, tmp_path):
     parent = Model.load(catalogue.model)
-    here = rotamax.train(catalogue.test, warm_start=parent, epochs=2)
-    there = client.submit(catalogue.test, warm_start=parent, validation=catalogue.test, epochs=2)
+    here = rotamax.train(catalogue.test, warm_start=parent, new_rows="add", epochs=2)
+    there = client.submit(
+        catalogue.test, warm_start=parent, new_rows="add", validation=catalogue.test, epochs=2
+    )
     there = client.wait(there, progress=False)
     assert there.fingerprint == here.fingerprint and "top1" in there.validation
     assert there.validation.items() <= here.evaluate(catalogue.test).items()

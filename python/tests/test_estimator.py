@@ -90,6 +90,14 @@ def test_a_pickle_outlives_its_files(catalogue, tmp_path, monkeypatch):
     np.testing.assert_array_equal(pickle.loads(pickled).predict_proba(catalogue.X_test), expected)
 
 
+def test_added_rows_keep_the_classes_that_they_lack(catalogue):
+    fitted = SoftmaxClassifier(warm_start=True, new_rows="add").fit(catalogue.X, catalogue.y)
+    classes, before = fitted.classes_, fitted.score(catalogue.X_test, catalogue.y_test)
+    fitted.fit(catalogue.X_test[:10], catalogue.y_test[:10])
+    np.testing.assert_array_equal(fitted.classes_, classes)
+    assert fitted.score(catalogue.X_test, catalogue.y_test) > before - 0.01
+
+
 def test_a_warm_start_carries_on_with_new_classes(catalogue):
     known = catalogue.y != catalogue.y.max()
     warm = SoftmaxClassifier(epochs=5, warm_start=True).fit(catalogue.X[known], catalogue.y[known])

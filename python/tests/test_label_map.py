@@ -239,7 +239,9 @@ def test_a_map_that_matches_no_label_is_noticed(old: rotamax.Model) -> None:
         rotamax.train(TRAIN, label_map={"K3": "k4"})
     # A map may outlive its old names, and an inherited one its new names too.
     mapped = rotamax.train(renamed(TRAIN), label_map=MAP)
-    rotamax.train(TRAIN[~TRAIN.label.isin([*MAP, *MAP.values()])], warm_start=mapped)
+    rotamax.train(
+        TRAIN[~TRAIN.label.isin([*MAP, *MAP.values()])], warm_start=mapped, new_rows="replace"
+    )
     with pytest.raises(BadInputError, match="matches no label"):
         rotamax.train(TRAIN, label_map={"cups": "mugs"}, warm_start=mapped)
     with pytest.raises(BadInputError, match="matches no label"):

@@ -128,7 +128,7 @@ def test_a_store_is_a_model_and_no_output_may_change_it(models: Models, place: s
     for words in ["predict", place, models.test], ["evaluate", place, models.test]:
         assert command(*words)["fingerprint"] == expected
     assert command("compact", place, "--out", "small.rmx")["fingerprint"] == expected
-    command("train", models.test, "--warm-start", place, "--out", "child")
+    command("train", models.test, "--new-rows", "add", "--warm-start", place, "--out", "child")
     assert Model.load("child").config["parent"] == expected
     assert status(*models.promote(Path("small.rmx"), place)) == 2
     own = command("history", place)["live"]["folder"]

@@ -366,7 +366,7 @@ def test_a_file_of_other_rows_keeps_its_parents_names(columns, tmp_path):
     frame = WIDE[list(columns)]
     parent = rotamax.train(frame[:350], Y[:350])
     dump_svmlight_file(frame[401:500].to_numpy(), Y[401:500], str(tmp_path / "rows.svm"))
-    child = rotamax.train(tmp_path / "rows.svm", warm_start=parent)
+    child = rotamax.train(tmp_path / "rows.svm", warm_start=parent, new_rows="replace")
     check_same(child, backwards(frame), frame.to_numpy())
 
 

@@ -22,6 +22,7 @@ OPTIONS = {
     "price": "--number-column",
     "values": "--values-column",
     "weight": "--weight-column",
+    "seller": "--group-column",
 }
 
 

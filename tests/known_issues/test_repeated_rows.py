@@ -7,9 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from known_issues import known_issue, symptom
-
-from .clusters import run, synth
+from .clusters import attempt, run, synth
 from .drawn import quality, repeated, split, take, texts, train, vectors
 
 
@@ -38,7 +36,7 @@ def test_variants_of_a_row_are_held_out_together() -> None:
     assert abs(quality(train(known), new).excess) < 0.08
 
 
-def excess_on_orders(subject: str, other: str | None) -> float:
+def excess_on_orders(subject: str, other: str | None, *options: object) -> float:
     """Nothing predicts the label of a product that the model has not learnt."""
     draw = np.random.default_rng(0)
     labels = draw.integers(10, size=400)
@@ -46,7 +44,7 @@ def excess_on_orders(subject: str, other: str | None) -> float:
     orders = take({"label": labels, subject: columns[subject]}, draw.integers(400, size=8000))
     others = {"size": draw.integers(8, size=8000).astype(str), "weight": draw.uniform(1, 2, 8000)}
     known, new = split(orders | ({other: others[other]} if other else {}), 4000)
-    return quality(train(known), new).excess
+    return quality(train(known, *options), new).excess
 
 
 @pytest.mark.parametrize("other", [None, "size", "weight"])
@@ -54,14 +52,36 @@ def test_orders_of_known_products_get_sure_answers(other: str | None) -> None:
     assert abs(excess_on_orders("text", other)) < 0.15
 
 
-@known_issue("resampled-rows-look-like-recurring-ones")
-def test_resampled_rows_look_like_recurring_ones() -> None:
+def test_the_user_can_tell_resampled_rows_from_recurring_ones() -> None:
     draw = np.random.default_rng(0)
     table = {name: draw.integers(100, size=5000) for name in ("size", "town", "postcode")}
     known, new = split(table | {"label": draw.integers(20, size=5000)}, 1000)
-    resampled = quality(train(take(known, draw.integers(1000, size=10_000))), new).excess
-    orders = excess_on_orders("vector", None)
-    symptom(max(resampled, -orders) > 0.15, f"the answers are too sure by {resampled} and {orders}")
+    resampled = take(known, draw.integers(1000, size=10_000))
+    assert quality(train(resampled, "--copies", "artefacts"), new).excess < 0.15
+    assert -excess_on_orders("vector", None, "--copies", "recurring") < 0.15
+
+
+def test_the_guess_about_copies_is_printed_unless_the_user_has_said() -> None:
+    train(repeated(texts(1000, 5, 0.3), 4))
+    job = ["train", "train.parquet", "--text-column", "text", "--no-save"]
+    assert run(*job)["findings"]["copies"] == {"percent_of_rows": 75, "percent_recurring": 0}
+    assert "the guess is that they are artefacts" in attempt(*job).output
+    assert run(*job, "--copies", "recurring")["findings"]["copies"] is None
+
+
+def test_rows_of_a_group_are_held_out_together() -> None:
+    """Each seller has one class, and words of its own, which say nothing of new sellers."""
+    draw = np.random.default_rng(0)
+    sellers = np.repeat(np.arange(800), 12)
+    words = 6 * sellers[:, None] + draw.integers(6, size=(9600, 2))
+    common = texts(9600, 10, 0.0)["text"]
+    text = np.array([f"{it} s{a} s{b}" for it, (a, b) in zip(common, words, strict=True)])
+    table = {"label": draw.integers(10, size=800)[sellers], "text": text}
+    known, new = split(table, 6000)
+    alone = quality(train(known), new).excess
+    together = quality(train(known | {"seller": sellers[:6000]}), new).excess
+    assert together < 0.05 < alone - 0.05
+    assert run("audit", "model", "train.parquet", "--blocks", "all")
 
 
 def test_a_join_with_counts_like_those_of_chance_is_not_far_too_sure() -> None:
@@ -90,21 +110,24 @@ def test_copies_of_every_row_do_not_change_the_features() -> None:
     assert terms(3) == terms(1001)
 
 
-def serial_numbers_that_are_kept(copies: int | np.ndarray, rows: int = 1000) -> int:
+def serial_numbers_that_are_kept(
+    copies: int | np.ndarray, *options: object, rows: int = 1000
+) -> int:
     table = texts(rows, 5, 0.9)
     table["text"] = np.array([f"{it} serial{row}" for row, it in enumerate(table["text"])])
-    train(repeated(table, copies), "--min-count", 2)
-    return len(re.findall(r"serial \d", Path("model/words.json").read_text()))
+    train(repeated(table, copies), "--min-count", 2, *options)
+    return len(re.findall(r"serial\d", Path("model/words.json").read_text()))
 
 
 def test_copies_of_a_few_rows_keep_their_terms() -> None:
     assert serial_numbers_that_are_kept(50, rows=10) == 10
 
 
-@known_issue("uneven-copies-count-towards-min-count")
-def test_uneven_copies_count_towards_min_count() -> None:
-    kept = serial_numbers_that_are_kept(np.arange(1000) % 6 + 1)
-    symptom(kept > 0, f"{kept} words are kept that only one distinct row has")
+def test_only_copies_that_recur_count_towards_min_count() -> None:
+    uneven = np.arange(1000) % 6 + 1
+    assert serial_numbers_that_are_kept(uneven, "--copies", "artefacts") == 0
+    assert serial_numbers_that_are_kept(uneven, "--copies", "recurring") == np.sum(uneven > 1)
+    assert serial_numbers_that_are_kept(3, "--copies", "recurring") == 1000
 
 
 def test_terms_with_one_key_stay_apart() -> None:

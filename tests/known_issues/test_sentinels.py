@@ -9,6 +9,8 @@ from sklearn.datasets import dump_svmlight_file
 from .clusters import run
 from .weekly_rate import retrain_with_a_weekly_rate
 
+ADD = ["--new-rows", "add"]
+
 
 def _write_weeks(size: float, child_rows: int, growth: float = 1):
     """Only the parent's rows and the test's have sentinels, in a column of this size."""
@@ -35,8 +37,8 @@ def _log_loss(model: str) -> float:
 def test_a_child_keeps_its_parents_limits(growth, rows):
     """Its own rows are too few to give a limit, or the column is not quite tiny in them."""
     _write_weeks(0.03 if growth == 1 else 0.09, rows, growth)
-    run("train", "this.svm", "--warm-start", "parent", "--epochs", 1, "--out", "child")
-    run("train", "this.svm", "--warm-start", "child", "--epochs", 1, "--out", "grandchild")
+    run("train", "this.svm", "--warm-start", "parent", *ADD, "--epochs", 1, "--out", "child")
+    run("train", "this.svm", "--warm-start", "child", *ADD, "--epochs", 1, "--out", "grandchild")
     parent = _log_loss("parent")
     assert parent < 1
     assert max(_log_loss("child"), _log_loss("grandchild")) < 2 * parent
@@ -49,9 +51,9 @@ def test_a_cluster_inherits_limits_as_one_machine_does(local_cluster):
     cluster = local_cluster(nodes=2)
     cluster.run("submit", "last.svm", "--name", "parent-job", "--wait")
     for name, parent, recipe in [
-        ("child", "parent", []),
-        ("grandchild", "child", []),
-        ("exact", "child", ["--exact"]),
+        ("child", "parent", ADD),
+        ("grandchild", "child", ADD),
+        ("exact", "child", ["--exact", "--new-rows", "replace"]),
     ]:
         options = ["this.svm", *recipe, "--epochs", 1, "--validation", "test.svm", "--warm-start"]
         here = run("train", *options, parent, "--out", name)
@@ -60,7 +62,7 @@ def test_a_cluster_inherits_limits_as_one_machine_does(local_cluster):
         cluster.run("export", f"{name}-job", "--out", "copy")
         for file in ["catalogue.bin", "schedule.bin", "features.safetensors"]:
             assert Path(name, file).read_bytes() == Path("copy", file).read_bytes()
-        assert (b"limits" in Path(name, "features.safetensors").read_bytes()) == (not recipe)
+        assert (b"limits" in Path(name, "features.safetensors").read_bytes()) == (recipe == ADD)
         figures = [
             here["epochs"][-1]["validation"],
             there["validation"]["done"],
@@ -91,20 +93,22 @@ def test_a_few_sentinels_do_not_shift_their_column(rows, sentinels, spread):
     assert found[1]["log_loss"] < 1.2 * found[0]["log_loss"]
 
 
-def test_a_child_keeps_a_small_column_that_is_constant_in_its_week():
-    parent, child = retrain_with_a_weekly_rate(jitter=0)
+@pytest.mark.parametrize("adds_rows", [False, True])
+def test_a_child_keeps_a_small_column_that_is_constant_in_its_week(adds_rows):
+    parent, child = retrain_with_a_weekly_rate(0, adds_rows)
     assert child < 1.25 * parent
 
 
 @pytest.mark.parametrize("jitter", [0.1, 0.001])
-def test_a_child_keeps_a_small_column_that_varies_little_in_its_week(jitter):
-    parent, child = retrain_with_a_weekly_rate(jitter)
+@pytest.mark.parametrize("adds_rows", [False, True])
+def test_a_child_keeps_a_small_column_that_varies_little_in_its_week(jitter, adds_rows):
+    parent, child = retrain_with_a_weekly_rate(jitter, adds_rows)
     assert child < 1.25 * parent
 
 
 @pytest.mark.parametrize("jitter", [0, 0.01])
 def test_a_cluster_inherits_a_columns_units_as_one_machine_does(local_cluster, jitter):
-    retrain_with_a_weekly_rate(jitter)
+    retrain_with_a_weekly_rate(jitter, adds_rows=False)
     cluster = local_cluster(nodes=2)
     cluster.run("submit", "past.svm", "--name", "parent-job", "--wait")
     for name, parent, rows in [("one", "parent", "week.svm"), ("two", "one", "next.svm")]:

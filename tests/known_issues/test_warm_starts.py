@@ -1,15 +1,19 @@
 """Cases in which a warm start learns less than a cold start."""
 
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pytest
+from sklearn.datasets import load_digits
 
 from known_issues import known_issue, symptom
 
-from .clusters import run
+from .clusters import LocalCluster, attempt, run
 from .drawn import Table, quality, split, take, texts, train, vectors
+
+ADD = ["--warm-start", "parent", "--new-rows", "add"]
 
 
 def top1_on_corrected_rows(old_rows: int, corrected: range) -> tuple[float, float]:
@@ -49,8 +53,7 @@ def test_rare_corrections_do_not_hide_in_large_data() -> None:
     assert warm == cold > 0.9
 
 
-@known_issue("rare-corrections-hide-among-very-many-new-rows")
-def test_rare_corrections_hide_among_very_many_new_rows() -> None:
+def test_rare_corrections_do_not_hide_among_very_many_new_rows() -> None:
     """The other rows all differ, and none has a feature of the two that are corrected."""
     for name, rows in ("old", range(6_000_000)), ("new", range(6_000_000, 6_720_000)):
         with open(f"{name}.svm", "w") as file:
@@ -77,12 +80,14 @@ def test_rare_corrections_hide_among_very_many_new_rows() -> None:
 
     run("train", "old.svm", "wrong.svm", "--threads", 4, "--out", "parent")
     warm, cold = top1("--warm-start", "parent"), top1()
-    symptom(warm < cold - 0.1, f"top-1 on the corrected rows is {warm}, and {cold} if cold")
+    assert warm == cold > 0.9
 
 
-def assert_warm_is_as_good_as_cold(known: Table, new: Table, *options: object) -> None:
+def assert_warm_is_as_good_as_cold(
+    known: Table, new: Table, *options: object, adds_rows: bool = False
+) -> None:
     cold = quality(train(known, *options), new)
-    warm = quality(train(known, *options, "--warm-start", "parent"), new)
+    warm = quality(train(known, *options, *(ADD if adds_rows else ["--warm-start", "parent"])), new)
     assert warm.top1 >= cold.top1 - 0.01
     assert warm.log_loss <= 1.05 * cold.log_loss
 
@@ -134,13 +139,15 @@ def test_a_small_child_of_a_large_parent_is_not_too_sure() -> None:
     table["label"] = (scores + draw.gumbel(size=(25_000, 10))).argmax(axis=1)
     old, rest = split(table, 20_000)
     train(old, out="parent")
-    assert_warm_is_as_good_as_cold(*split(rest, 600))
+    assert_warm_is_as_good_as_cold(*split(rest, 600), adds_rows=True)
 
 
 def test_a_small_child_is_not_flattered_by_rows_that_its_parent_has_learnt() -> None:
     known, new = split(texts(14_000, 20, 0.2), 9000)
     train(known, out="parent")
-    assert quality(train(take(known, slice(3000)), "--warm-start", "parent"), new).excess < 0.08
+    for new_rows in "add", "replace":
+        child = train(take(known, slice(3000)), "--warm-start", "parent", "--new-rows", new_rows)
+        assert quality(child, new).excess < 0.08
 
 
 def test_a_child_with_six_times_the_rows_is_as_sure_as_a_cold_start() -> None:
@@ -169,3 +176,65 @@ def test_a_few_new_rows_do_not_spoil_a_noisy_table(classes: int) -> None:
     table["label"] = (scores + draw.gumbel(size=(40_000, classes))).argmax(axis=1)
     train(take(table, slice(20_000)), out="parent")
     assert_warm_is_as_good_as_cold(*split(table, 20_600))
+
+
+def test_rows_from_another_encoder_cannot_be_added() -> None:
+    labels = np.random.default_rng(0).integers(50, size=5000)
+    text = texts(5000, 50, 0.3)["text"]
+    table = {"label": labels, "text": text, "vector": vectors(labels, 64, 0.5)}
+    train(take(table, slice(4500)), out="parent")
+    train(take(table, slice(4500, None)), *ADD)
+    train(take(table | {"vector": vectors(labels, 64, 0.5, seed=1)}, slice(4500, None)))
+    refusal = attempt("train", "train.parquet", *ADD, "--no-save")
+    assert refusal.status == 2 and "another encoder" in refusal.error
+
+
+def test_a_cluster_adds_rows_and_says_why_it_drops_a_parent(
+    local_cluster: Callable[..., LocalCluster],
+) -> None:
+    """The added rows lack a class, a town, and every price and vector."""
+    table, draw = texts(3200, 30, 0.5), np.random.default_rng(0)
+    table |= {"town": draw.integers(9, size=3200), "price": table["label"] + draw.normal(size=3200)}
+    table["vector"] = vectors(table["label"], 16, 0.5)
+    old, new = split(table, 3000)
+    train(old, out="parent")
+    new = take(new, (new["label"] != 3) & (new["town"] != 0))
+    train(new | {name: np.nan * new[name] for name in ("price", "vector")}, *ADD)
+    assert quality("model", old).top1 > quality("parent", old).top1 - 0.01
+    assert run("audit", "model", "train.parquet", "--warm-start", "parent", "--blocks", "all")
+    expected = run("train", "train.parquet", *ADD, "--no-save")
+    cluster = local_cluster(nodes=2)
+    job = cluster.run("submit", "train.parquet", *ADD, "--wait")
+    assert job["fingerprint"] == expected["fingerprint"]
+    assert job["shape"]["classes"] == 30 and job["findings"]["dropped_parent"] is None
+
+    train(take(old, slice(1, None)))
+    job = cluster.run("submit", "train.parquet", "--warm-start", "parent", "--wait")
+    assert job["findings"]["dropped_parent"] == "lost_rows"
+    status = attempt("status", job["job"], "--cluster", cluster.folder).output
+    output = attempt("train", "train.parquet", "--warm-start", "parent", "--no-save").output
+    assert all("starts cold: some of its rows were removed" in it for it in (status, output))
+
+
+@pytest.mark.parametrize("terms", ["plain", "fine"])
+def test_rows_that_the_parent_has_learnt_add_no_feature(terms: str) -> None:
+    lines = [f"c{it % 7}\tthe <start> é{it % 11}, x-{it % 13} cup{it % 7}!\n" for it in range(500)]
+    Path("old.tsv").write_text("".join(lines))
+    Path("new.tsv").write_text("".join(lines[:100]))
+    features = ["--ngrams", 3, "--char-ngrams", "2-3", "--terms", terms]
+    parent = run("train", "old.tsv", *features, "--out", "parent")
+    assert run("train", "new.tsv", *ADD, "--no-save")["features"] == parent["features"]
+
+
+@known_issue("added-rows-of-few-classes-cost-the-others")
+def test_added_rows_of_few_classes_cost_the_others() -> None:
+    pixels, labels = load_digits(return_X_y=True)
+    table = take({"label": labels, "vector": pixels}, np.random.default_rng(0).permutation(1797))
+    known, unseen = split(table, 1400)
+    old, new = split(known, 700)
+    train(take(old, old["label"] != 8), out="parent")
+    added = (new["label"] == 8) & (np.arange(700) < 150) | np.isin(new["label"], [3, 9])
+    train(take(new, added), *ADD)
+    unseen = take(unseen, unseen["label"] != 8)
+    before, after = quality("parent", unseen).top1, quality("model", unseen).top1
+    symptom(after < before - 0.02, f"top-1 on the old classes fell from {before} to {after}")

@@ -1,4 +1,4 @@
-"""A parent with many rows is kept for the same encoder's vectors, and dropped for another's."""
+"""Rows from a parent's encoder can be added to it. Those from another cannot, and start cold."""
 
 import json
 import random
@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from known_issues.clusters import LocalCluster, run
+from known_issues.clusters import LocalCluster, attempt, run
 from known_issues.conftest import local_cluster  # noqa: F401
 
 from .release import unpack
@@ -22,12 +22,12 @@ def write(path: str, rows: int, encoder: int) -> None:
         centre = random.Random(kind + 100 * encoder)
         values = [centre.gauss(0, 0.5) + draw.gauss(0, 1) for _ in range(40)]
         row = {"label": f"kind-{kind}", "photo": values[:24], "sound": values[24:]}
-        lines.append(json.dumps(row))
+        lines.append(json.dumps(row | {"title": f"word{kind + len(lines) % 5}"}))
     Path(path).write_text("\n".join(lines))
 
 
 @pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True)
-def test_only_another_encoder_gives_a_cold_start(
+def test_only_another_encoder_loses_the_parent(
     local_cluster: Callable[..., LocalCluster],  # noqa: F811
 ) -> None:
     unpack("archive.tar.xz")
@@ -41,4 +41,11 @@ def test_only_another_encoder_gives_a_cold_start(
         assert cluster.run("submit", *job, "--wait")["fingerprint"] == fingerprint
         run("train", "rows.jsonl", *COLUMNS, "--out", "cold")
         warm, cold = (run("evaluate", it, "test.jsonl")["log_loss"] for it in ("warm", "cold"))
-        assert (warm == cold) == (encoder == 1)
+        # Release 0.5.0 kept no record of the rows, so only added ones keep its model.
+        has_record = json.loads(manifest.read_text())["config"]["recipe"] > 7
+        assert (warm == cold) == (encoder == 1 or not has_record)
+        added = attempt("train", "rows.jsonl", *job[-2:], "--new-rows", "add", "--out", "added")
+        if encoder == 1:
+            assert added.status == 2 and "another encoder" in added.error
+        else:
+            assert run("evaluate", "added", "test.jsonl")["log_loss"] < cold

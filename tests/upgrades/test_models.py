@@ -86,7 +86,8 @@ def test_a_parent_of_an_earlier_release_is_dropped_for_another_encoder() -> None
         run("train", "rows.jsonl", *columns, *options, "--out", "new")
         return float(run("evaluate", "new", "test.jsonl")["log_loss"])
 
-    assert log_loss("--warm-start", manifest.parent) == log_loss()
+    # A warm start cuts text as its parent did, even if it drops the parent's weights.
+    assert log_loss("--warm-start", manifest.parent) == log_loss("--terms", "plain")
 
 
 @pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True)
@@ -118,7 +119,16 @@ def test_a_model_of_vectors_that_the_release_before_had_stored_opens() -> None:
     expected = (RELEASE / "answers/upgraded-reused.predicted").read_text()
     check_predictions(predictions("upgraded/reused", "data/test-vectors.jsonl"), expected)
     run("compact", "upgraded/reused", "--out", "reused.rmx")
-    run("train", "data/test-vectors.jsonl", "--warm-start", "upgraded/reused", "--out", "child")
+    run(
+        "train",
+        "data/test-vectors.jsonl",
+        "--warm-start",
+        "upgraded/reused",
+        "--new-rows",
+        "add",
+        "--out",
+        "child",
+    )
     for model in ["reused.rmx", "child"]:
         assert run("evaluate", model, "data/test-vectors.jsonl")["top5"] > 0.9
 

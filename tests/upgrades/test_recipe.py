@@ -21,7 +21,7 @@ JOBS = {
     "split laps": ["data/later.svm", "--part-rows", 100, "-C", 0.1],
     "exact": ["data/train.svm", "--exact", "--class-weight", "balanced"],
     "warm table": ["data/later.csv", "--warm-start", "csv"],
-    "warm numbers": ["data/train.svm", "--warm-start", "split laps"],
+    "warm numbers": ["data/train.svm", "--warm-start", "split laps", "--new-rows", "add"],
 }
 
 

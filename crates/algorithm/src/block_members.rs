@@ -29,8 +29,8 @@ pub struct ParentBlock {
     pub has_other_parts: bool,
     /// Whether the parent had so few rows that most of the new data's must be new to it.
     pub had_few_rows: bool,
-    /// Whether it had so many that it knows much which the new data cannot teach.
-    pub had_many_rows: bool,
+    /// Whether the new data's rows are added to the parent's, so that it keeps every part of its blend.
+    pub keeps_blend: bool,
     /// Whether the parent had vectors, and the new data has far more of all other columns.
     pub has_new_sparse_part: bool,
 }

@@ -51,6 +51,9 @@ const EPOCHS_FROM_ROWS: [(u64, u32); 4] =
 /// For its epochs, data with `n` times this many classes counts as having an `n`th of its rows.
 const CLASSES_THAT_SHARE_ROWS: u32 = 1 << 17;
 
+/// Rows that are added to a parent's get at least this many epochs by default. No cold start has fewer.
+const EPOCHS_OF_ADDED_ROWS: u32 = 3;
+
 /// How much each class counts in the loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +64,16 @@ pub enum ClassWeight {
     /// Every class counts equally. The exact recipe weights the rows, as scikit-learn does, and the
     /// default recipe shifts the classes' scores.
     Balanced,
+}
+
+/// What a warm start's rows are to those of its parent. No data can show that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NewRows {
+    /// They are all the data, so the model must forget any row that they lack.
+    Replace,
+    /// They are further rows, so the model keeps the parent's classes and features, and what it has learnt.
+    Add,
 }
 
 /// The options of a job. Those that are not given are worked out from the data.
@@ -105,6 +118,8 @@ pub struct Config {
     pub part_rows: Option<u64>,
     /// The fingerprint of the model that a warm start begins from.
     pub parent: Option<Digest>,
+    /// What a warm start's rows are to its parent's. It must be given if they are under half as many.
+    pub new_rows: Option<NewRows>,
     /// The version of the arithmetic. See [`RECIPE`].
     pub recipe: u32,
 }
@@ -123,6 +138,7 @@ impl Default for Config {
             block_width: None,
             part_rows: None,
             parent: None,
+            new_rows: None,
             recipe: RECIPE,
         }
     }
@@ -158,7 +174,11 @@ impl Config {
     /// its measuring epoch, the shortest warm start still makes fewer passes than a cold start.
     pub(crate) fn with_share_of_epochs(&self, shape: Shape, share: f64) -> Self {
         let cold = self.epochs_for(shape);
-        let fewest = cold.saturating_sub(2).clamp(1, 2);
+        let fewest = if self.adds_rows() {
+            EPOCHS_OF_ADDED_ROWS
+        } else {
+            cold.saturating_sub(2).clamp(1, 2)
+        };
         let epochs = self.epochs.unwrap_or(((share * f64::from(cold)).ceil() as u32).max(fewest));
         Self { epochs: Some(epochs), ..self.clone() }.with_epochs_for(shape)
     }
@@ -172,6 +192,26 @@ impl Config {
     /// they say, because its first epoch only measures the normalizers.
     pub fn last_epoch_with(&self, epochs: Option<u32>) -> u32 {
         epochs.unwrap_or(MOST_DEFAULT_EPOCHS) + u32::from(self.parent.is_some())
+    }
+
+    /// Whether the job is a warm start whose rows are added to its parent's.
+    pub fn adds_rows(&self) -> bool {
+        self.parent.is_some() && self.new_rows == Some(NewRows::Add)
+    }
+
+    /// Refuses [`Self::new_rows`] where it has no meaning. Call it once `parent` is set.
+    pub fn check_new_rows(&self, has_declared_sizes: bool) -> Result<()> {
+        let problem = if self.new_rows.is_some() && self.parent.is_none() {
+            "--new-rows applies only with --warm-start"
+        } else if self.adds_rows() && self.exact {
+            "--new-rows add cannot apply with --exact, whose optimum depends only on the rows that it \
+             is given; train on all the rows"
+        } else if self.adds_rows() && has_declared_sizes {
+            "--rows, --features and --classes cannot apply with --new-rows add; leave them out"
+        } else {
+            return Ok(());
+        };
+        Err(Error::bad_input(problem))
     }
 
     /// Whether the job applies its data's [`crate::Limit`]s. The exact recipe's model is scikit-learn's,

@@ -7,6 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::WeightHistogram;
 
+/// What the user has said of equal rows. One file can serve both uses, so no data can show it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyKind {
+    /// They were repeated, as by a join or by oversampling. New rows will not be copies of these.
+    Artefacts,
+    /// They recur by themselves, as orders of known products do, and will in new rows too.
+    Recurring,
+}
+
 /// What ingest has found out about the copies. All is zero or empty in a stored catalogue, and all but
 /// the repeats in data that release 0.6.0 has stored.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 //! coding: u8 | class: varint | non-zeros: varint | weight: f32, unless it is 1 | features | values
 //! ```
 //!
-//! A row that has a [`RowVector`] ends with that.
+//! A row that has a [`RowVector`] ends with that. The bits of its class above the lowest 32 are its [`Row::group`].
 //!
 //! Rows cross the network several times before the first tile, so their size matters. Each is
 //! stored in the smallest form that loses nothing: see [`RowCoding`].
@@ -140,6 +140,8 @@ pub struct Row<'a> {
     pub class: u32,
     /// The row's sample weight.
     pub weight: f32,
+    /// A hash of the user's name for the rows that are held out together with it, or 0 if it has none.
+    pub group: u32,
     /// The row's vectors, unless all of them are missing.
     pub vector: Option<RowVector<'a>>,
     count: usize,
@@ -148,6 +150,21 @@ pub struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
+    /// A [`Self::group`] has this many bits, so that it fits in the bytes that are allowed for a row.
+    pub const GROUP_BITS: u32 = 24;
+
+    /// Gives a [`Self::group`] to the last row of `out`, which has none and begins at `start`.
+    #[inline]
+    pub fn set_group(out: &mut Vec<u8>, start: usize, group: u32) {
+        if group != 0 {
+            let stored = out.split_off(start + 1);
+            let mut rest = &stored[..];
+            let class = varint::take(&mut rest).expect("a row has a class");
+            varint::write(out, u64::from(group) << 32 | class);
+            out.extend_from_slice(rest);
+        }
+    }
+
     /// Appends a row to `out`, in the form that [`Self::take`] reads.
     #[inline]
     pub fn write(
@@ -210,7 +227,7 @@ impl<'a> Row<'a> {
     pub fn take(body: &mut &'a [u8]) -> Option<Self> {
         let flags = *body.split_off_first()?;
         let coding = RowCoding::from_byte(flags & !(HAS_WEIGHT | HAS_VECTOR))?;
-        let class = u32::try_from(varint::take(body)?).ok()?;
+        let (class, group) = varint::take(body).map(|it| (it as u32, (it >> 32) as u32))?;
         let count = u32::try_from(varint::take(body)?).ok()? as usize;
         let weight = match flags & HAS_WEIGHT {
             0 => 1.0,
@@ -218,7 +235,7 @@ impl<'a> Row<'a> {
         };
         let bytes = body.split_off(..coding.stored_bytes(count))?;
         let vector = if flags & HAS_VECTOR == 0 { None } else { Some(RowVector::take(body)?) };
-        Some(Self { class, weight, vector, count, coding, bytes })
+        Some(Self { class, weight, group, vector, count, coding, bytes })
     }
 
     /// Whether a row of data with `feature_count` features may have this weight and these
@@ -288,6 +305,13 @@ impl ExampleBlockBuilder {
         *nonzeros += values.len() as u64;
         Row::write(&mut self.body, class, weight, features, values, vector);
         self
+    }
+
+    /// Adds a `row` of another block, with other non-zeros.
+    pub fn push_changed(&mut self, row: Row, features: &[u32], values: &[f32]) {
+        let start = self.body.len();
+        self.push_with_vector(row.class, row.weight, features, values, row.vector);
+        Row::set_group(&mut self.body, start, row.group);
     }
 
     /// The block of the rows pushed so far. The builder is left empty, and can be used again.

@@ -91,6 +91,13 @@ pub(crate) struct BlockContents {
     pub inherited_bytes: u64,
 }
 
+impl BlockContents {
+    /// Lets the block keep all that it has inherited, beside what its own rows teach.
+    pub(crate) fn add_room_to_grow(&mut self) {
+        self.nonzeros += self.inherited_bytes.div_ceil(STORED_BYTES_PER_NONZERO);
+    }
+}
+
 impl Layout {
     /// Lays out a job whose class blocks have these contents. `columns` is the number of rescaled
     /// columns.

@@ -29,10 +29,13 @@ mod columns;
 mod combine;
 mod config;
 mod copies;
+mod copy_guess;
+mod drop_reason;
 mod encoding;
 mod example_block;
 mod gaps;
 mod hold_out;
+mod label_shift;
 mod lap;
 mod lap_losses;
 mod layout;
@@ -65,7 +68,6 @@ mod vector_section;
 mod vector_state;
 mod warm_start;
 mod weight_histogram;
-mod weight_sketches;
 mod whitening;
 
 pub use blank_rows::BlankRows;
@@ -77,8 +79,10 @@ pub use columns::{
     nearest_power_of_two,
 };
 pub use combine::Combiner;
-pub use config::{ClassWeight, Config, RECIPE, program_with_recipe};
-pub use copies::{Copies, Recurrence};
+pub use config::{ClassWeight, Config, NewRows, RECIPE, program_with_recipe};
+pub use copies::{Copies, CopyKind, Recurrence};
+pub use copy_guess::GuessedCopies;
+pub use drop_reason::DropReason;
 pub use example_block::{ExampleBlock, ExampleBlockBuilder, Row};
 pub use gaps::{GapRule, RowScale};
 pub use lap::{LapPart, LapRunner, MassList};
@@ -103,7 +107,6 @@ pub use table::TableColumn;
 pub use trial::{DataTraits, DistanceCheck, Findings, TrialPlan, Trials, has_few_weights};
 pub use vector_basis::VectorBasis;
 pub use weight_histogram::WeightHistogram;
-pub use weight_sketches::WeightSketches;
 pub use whitening::{DenseSample, Whitening};
 
 #[cfg(target_endian = "big")]

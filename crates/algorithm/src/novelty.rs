@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataStats, ParentBlock, WeightSketches, vector_facts::VectorFacts};
+use crate::{DataStats, DropReason};
 
 /// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
 /// and that for 100 classes of 6%.
@@ -73,12 +73,10 @@ pub struct Novelty {
     pub(crate) left_over: f64,
     /// The first share for each of the child's classes. It is empty if all is new.
     pub(crate) by_class: Vec<f32>,
-    /// Whether the parent has learnt something that no longer holds, and little that the data cannot
-    /// teach again. A job that has a cold start's epochs then does better without it. It is `None` if
-    /// the parent kept no record of its rows, or of its vectors.
-    pub(crate) is_parent_outdated: Option<bool>,
-    /// The facts of the parent's vector columns, and the share of the classes that both data sets have.
-    pub(crate) parent_vectors: (Vec<VectorFacts>, f64),
+    /// Why the job does better without its parent, if it does.
+    pub(crate) reason_to_drop: Option<DropReason>,
+    /// If the rows are added, the [`crate::Config::weight_power`] with which the parent learnt its own.
+    pub(crate) weight_power: Option<f64>,
 }
 
 impl Novelty {
@@ -87,8 +85,8 @@ impl Novelty {
         of_all_rows: 1.0,
         left_over: 0.0,
         by_class: Vec::new(),
-        is_parent_outdated: Some(false),
-        parent_vectors: (Vec::new(), 0.0),
+        reason_to_drop: None,
+        weight_power: None,
     };
 
     /// The share of a cold start's step and epochs that the job needs. For a few percent of new rows it is
@@ -98,29 +96,25 @@ impl Novelty {
         share * share.max(1.0 / 3.0)
     }
 
-    /// Whether the parent has recorded what its vectors were like, as it has since release 0.7.0.
-    pub fn knows_parents_vectors(&self) -> bool {
-        !self.parent_vectors.0.is_empty()
-    }
-
-    /// Lets the parent's weights stand for that record. They cover this `share` of the child's classes.
-    pub fn judge_vectors_by(&mut self, weights: WeightSketches, share: f64) {
-        self.parent_vectors = (weights.into_facts(), share.sqrt());
-    }
-
-    /// A `block` of the parent, without the weights of the columns that the data's `facts` contradict.
-    pub(crate) fn without_other_encoders(
-        &self,
-        block: &ParentBlock,
-        facts: &[VectorFacts],
-    ) -> ParentBlock {
-        let (mut block, (of_parent, shared)) = (block.clone(), &self.parent_vectors);
-        for (weight, facts) in block.vector_weights.iter_mut().zip(facts) {
-            if !of_parent.is_empty() && of_parent.iter().all(|it| facts.contradict(it, *shared)) {
-                *weight = None;
-            }
+    /// The novelty of rows that are added to a parent's.
+    pub(crate) fn of_added_rows(stats: &DataStats) -> Self {
+        let share = |own: u64, all: u64| own as f64 / (2 * all - own).max(1) as f64;
+        let of_class = |class: usize| share(stats.classes[class].rows, stats.all_rows_of(class));
+        Self {
+            of_all_rows: share(stats.shape.rows, stats.all_rows()),
+            by_class: (0..stats.classes.len()).map(|it| of_class(it) as f32).collect(),
+            ..Self::ALL
         }
-        block
+    }
+
+    /// Whether the job would keep a parent that may have seen none of its rows.
+    pub fn keeps_parent_of_other_rows(&self, stats: &DataStats) -> bool {
+        self.reason_to_drop.is_none() && (self.effort() == 1.0 || !stats.earlier_rows.is_empty())
+    }
+
+    /// Has the job start afresh.
+    pub fn drop_parent(&mut self, reason: DropReason) {
+        self.reason_to_drop = Some(reason);
     }
 }
 
@@ -133,8 +127,8 @@ pub struct RowChanges {
     pub relabelled: f64,
     /// The share that are [`crate::RowFate::Gone`].
     pub gone: f64,
-    /// Whether some of them have certainly been relabelled, edited or removed, however few.
-    pub has_lost_rows: bool,
+    /// Whether some of them have been lost, however few, or else whether that cannot be ruled out.
+    pub loss: Option<DropReason>,
     /// How new it is, from 0 to 1, that rows lack a column such as a year, or that they have it.
     pub of_absences: f64,
     /// Whether a number column is cut so differently that the parent's weights do not suit its bins.

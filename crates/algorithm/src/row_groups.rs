@@ -13,7 +13,7 @@
 //! one label would teach the model that they never have it. `journal/repeated-rows.md` has the measurements.
 //!
 //! Orders of known products agree on their labels too. One block cannot tell them from repeated rows, so
-//! ingest does that: see [`crate::Recurrence`].
+//! ingest does that: see [`crate::Recurrence`]. None of this is guessed for a row that has a [`crate::Row::group`].
 
 use rotamax_kernel::mix;
 
@@ -40,10 +40,11 @@ pub(crate) struct Groups {
 }
 
 /// Returns the rows' groups, or `None` if the block's rows are equal only by chance.
-/// `share_of` gives the share of the data's `all_rows` that a class has.
+/// `share_of` gives the share of the data's `all_rows` that a class has. With `has_artefacts`, the user has
+/// said that they are not.
 pub(crate) fn find(
     block: &ExampleBlock,
-    (recipe, all_rows): (&Recipe, u64),
+    (recipe, all_rows, has_artefacts): (&Recipe, u64, bool),
     share_of: impl Fn(u32) -> f64,
 ) -> Option<Groups> {
     let [mut whole, mut by_rare_features, mut by_vectors] = [const { Vec::new() }; 3];
@@ -83,7 +84,7 @@ pub(crate) fn find(
     let are_counted = has_weights && agreement.further_rows == 0;
     let are_short = !has_vectors && block.nonzeros() < (TELLING_FEATURES * block.rows()) as u64;
     let most_mixed = if are_short { MOST_MIXED_IF_SHORT } else { MOST_MIXED };
-    (agreement.shows_repeats(most_mixed) || are_counted)
+    (has_artefacts || agreement.shows_repeats(most_mixed) || are_counted)
         .then_some(Groups { keys, are_variants: false })
 }
 

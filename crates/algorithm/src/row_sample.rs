@@ -89,6 +89,12 @@ impl RowSample {
         self.rows.get(Self::MOST_ROWS - 1).copied().unwrap_or(u64::MAX)
     }
 
+    /// Whether [`Self::fates`] tells of every row that was offered.
+    pub fn can_show_any_loss_in(&self, later: &Self) -> bool {
+        let is_in_reach = |&row: &u64| with_label(row, u32::MAX) <= later.reach();
+        self.reach() == u64::MAX && self.rows.last().is_some_and(is_in_reach)
+    }
+
     /// Says what has become of each sampled row that the sample of `later` data can tell of, with its label.
     /// Labels are given by the lower halves of their keys, and `renamed` says what each is called later.
     pub fn fates(

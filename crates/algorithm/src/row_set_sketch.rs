@@ -67,6 +67,16 @@ impl RowSetSketch {
             })
     }
 
+    /// Whether [`Self::has_rows_missing_from`] would notice the loss of any one of these rows.
+    pub fn can_show_any_loss_in(&self, later: &Self) -> bool {
+        let mut later_groups = later.groups.iter();
+        !self.groups.is_empty()
+            && self.groups.iter().all(|&(number, rows)| {
+                let later = later_groups.find(|it| it.0 == number);
+                later.is_some_and(|it| (it.1.saturating_sub(rows) as usize) < COEFFICIENTS)
+            })
+    }
+
     /// The memory that the sketch takes.
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.groups[..]) + size_of_val(&self.coefficients[..])
@@ -184,7 +194,10 @@ mod tests {
     #[test]
     fn nothing_is_certain_of_far_more_rows_or_without_a_sketch() {
         let (small, none) = (sketch(0..40_000, 5000), RowSetSketch::default());
-        assert!(!small.has_rows_missing_from(&sketch(0..1_000_000, 5000)));
+        let large = sketch(0..1_000_000, 5000);
+        assert!(!small.has_rows_missing_from(&large) && !small.can_show_any_loss_in(&large));
+        assert!(small.can_show_any_loss_in(&sketch(0..200_000, 5000)));
+        assert!(!small.can_show_any_loss_in(&none) && !none.can_show_any_loss_in(&small));
         assert!(!small.has_rows_missing_from(&none) && !none.has_rows_missing_from(&small));
     }
 }

@@ -1,5 +1,7 @@
 //! What the schedule knows about a data set, and how its rows are dealt into example blocks.
 
+use std::borrow::Cow;
+
 use rotamax_base::{Digest, Error, Result};
 use rotamax_kernel::{mix, scale_hash};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -212,6 +214,11 @@ pub struct DataStats {
     pub blank_rows: BlankRows,
     /// The columns of a table of only numbers and categories. It is empty for any other data, and in a stored catalogue.
     pub table: Vec<crate::TableColumn>,
+    /// If the rows are [added](crate::NewRows::Add) to a parent's, how many rows of each class the parent has
+    /// learnt. The features' counts then include those rows, but `shape` and `classes` do not.
+    pub earlier_rows: Vec<u64>,
+    /// What the user has said of equal rows. A stored catalogue has it among its options.
+    pub copy_kind: Option<crate::CopyKind>,
 }
 
 impl DataStats {
@@ -232,6 +239,34 @@ impl DataStats {
     /// The most features for which a class block has a factor of their own.
     pub fn scaled_columns(&self) -> usize {
         self.columns.len() + self.whitening.features().len()
+    }
+
+    /// How many rows the model has learnt, with the [`Self::earlier_rows`].
+    pub fn all_rows(&self) -> u64 {
+        self.earlier_rows.iter().copied().fold(self.shape.rows, u64::saturating_add)
+    }
+
+    /// Likewise, for one class.
+    pub fn all_rows_of(&self, class: usize) -> u64 {
+        self.classes[class].rows.saturating_add(self.earlier_rows.get(class).copied().unwrap_or(0))
+    }
+
+    /// The statistics that the data would have if it still had its [`Self::earlier_rows`], and those were like its own.
+    pub(crate) fn with_earlier_rows(&self) -> Cow<'_, Self> {
+        if self.earlier_rows.is_empty() {
+            return Cow::Borrowed(self);
+        }
+        let (mut all, rows, weight) = (self.clone(), self.all_rows(), self.mean_sample_weight());
+        for (class, earlier) in all.classes.iter_mut().zip(std::mem::take(&mut all.earlier_rows)) {
+            class.rows = class.rows.saturating_add(earlier);
+            class.weight += earlier as f64 * weight;
+        }
+        let of_vectors = all.copies.vectors.iter_mut().flatten();
+        for count in of_vectors.chain([&mut all.shape.nonzeros, &mut all.copies.distinct_rows]) {
+            *count = (u128::from(*count) * u128::from(rows) / u128::from(self.shape.rows)) as u64;
+        }
+        all.shape.rows = rows;
+        Cow::Owned(all)
     }
 
     /// How many rows there are without their copies.

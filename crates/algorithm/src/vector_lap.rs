@@ -94,13 +94,15 @@ impl VectorRunner {
         let mut work = Work::default();
         for (column, weights) in self.state.columns.iter_mut().enumerate() {
             let (recipe, of_block) = (&schedule.vectors[column], &self.columns[column]);
+            let mut base = self.base;
+            schedule.shift_scores(header.index, &mut base.0, 1.0);
             let tile = VectorTile {
                 rows,
                 column,
                 normalizers,
                 classes: &of_block.classes,
                 weights,
-                base: &self.base,
+                base: &base,
                 screen: VectorScreen {
                     near_classes: &of_block.near_classes,
                     window_share: of_block.window_share,

@@ -129,7 +129,8 @@ impl VectorRecipe {
                 / copies_in_a_part(stats, layout);
             // No lap may shrink the weights by more than e to the 8th.
             let step = config.step.unwrap_or(usual_step).min(8.0 * c);
-            let decay = -step / c / f64::from(shape.example_blocks);
+            let share_at_hand = layout.shape.rows as f64 / shape.rows as f64;
+            let decay = -step / c / f64::from(shape.example_blocks) * share_at_hand;
             // The rows' weights are in the job's unit, and not in the column's.
             let step = step * (weights.unit / unit);
             let scored = (scored * (LARGE_CLASS_ROWS / rows_per_class).sqrt())
@@ -225,8 +226,8 @@ pub(crate) fn plan_blend(
         let weight = inherited.get(number).copied().flatten().or(of_matrix);
         // A column that the parent left out, or that has become useless, starts afresh.
         let trust = (summary.signal * summary.signal).max(0.01);
-        let weight =
-            weight.filter(|it| !layout.blends() || !blend::is_left_out(it * trust, largest));
+        let is_kept = !layout.blends() || parent.is_some_and(|it| it.keeps_blend);
+        let weight = weight.filter(|it| is_kept || !blend::is_left_out(it * trust, largest));
         let is_new = parent.is_some() && weight.is_none();
         let by_itself = if is_new { WEIGHT_OF_A_NEW_COLUMN } else { largest };
         let usual_weight = match parent.filter(|_| is_new) {

@@ -4,7 +4,8 @@ use rotamax_base::Result;
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
 use crate::{
-    ClassBlock, ClassWeight, Column, Config, DataStats, Novelty, RECIPE, RowChanges, Schedule,
+    ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, DropReason, NewRows, Novelty,
+    ParentBlock, RECIPE, RowChanges, Schedule,
     novelty::{ALLOWED_LEFT_OVER, FULL_EFFORT_NOVELTY},
     recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
@@ -37,45 +38,70 @@ impl Schedule {
         changes: Option<&RowChanges>,
         (parent_schedule, parent_epoch): (&[u8], u32),
     ) -> Result<Novelty> {
+        if config.adds_rows() {
+            crate::label_shift::check_new_classes(stats)?;
+            let is_recent = matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _)));
+            let parent = is_recent.then(|| Self::from_bytes(parent_schedule)).transpose()?;
+            let weight_power = parent.map(|it| it.weight_power);
+            return Ok(Novelty { weight_power, ..Novelty::of_added_rows(stats) });
+        }
         // The exact recipe reaches its optimum from any start.
         if config.exact {
             return Ok(Novelty::ALL);
         }
-        let Some(changes) = changes else {
-            return Ok(Novelty { is_parent_outdated: None, ..Novelty::ALL });
+        let is_replaced = config.new_rows == Some(NewRows::Replace);
+        let loss = changes.map_or(Some(DropReason::UnrecordedRows), |it| it.loss);
+        if is_replaced && loss.is_some() {
+            return Ok(Novelty { reason_to_drop: loss, ..Novelty::ALL });
+        }
+        let usual_epochs = Config { epochs: None, ..config.clone() }.epochs_for(stats.shape);
+        let dropping = |reason: Option<DropReason>, novelty: Novelty| {
+            let has_the_epochs = config.epochs_for(stats.shape) >= usual_epochs;
+            Ok(Novelty { reason_to_drop: reason.filter(|_| has_the_epochs), ..novelty })
         };
+        let Some(changes) = changes else { return dropping(loss, Novelty::ALL) };
         let old_rows: u64 = changes.classes.iter().map(|class| class.parent_rows).sum();
-        let is_outdated = |has_much_to_unlearn: bool| {
+        let reason = |to_unlearn: Option<DropReason>| {
             let has_far_more_rows = stats.shape.rows / FAR_MORE_ROWS >= old_rows;
-            Some(has_far_more_rows || (has_much_to_unlearn && !changes.parent_knows_more(stats)))
+            let to_unlearn = to_unlearn.filter(|_| !changes.parent_knows_more(stats));
+            has_far_more_rows.then_some(DropReason::FarMoreRows).or(to_unlearn)
         };
-        let shared = changes.classes.iter().filter(|class| class.child_class.is_some()).count();
-        let shared =
-            shared as f64 / (changes.classes.len() as f64 * f64::from(stats.shape.classes)).sqrt();
         if !matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _))) {
-            // Before recipe 9, nothing shows whether the same encoder made the parent's vectors.
-            let facts =
-                Self::from_bytes(parent_schedule).map(|it| it.vector_facts).unwrap_or_default();
-            let is_in_doubt = facts.is_empty() && !stats.vectors.is_empty();
-            return Ok(Novelty {
-                is_parent_outdated: is_outdated(true).filter(|&it| it || !is_in_doubt),
-                parent_vectors: (facts, shared),
-                ..Novelty::ALL
-            });
+            return dropping(reason(Some(DropReason::OtherRecipe)), Novelty::ALL);
         }
         let parent = Self::from_bytes(parent_schedule)?;
-        let (mut novelty, of_options) = parent.compare((config, stats), changes)?;
+        let (novelty, of_options) = parent.compare((config, stats), changes)?;
         let has_fallen_behind = novelty.left_over > 0.0
             && novelty.left_over + novelty.of_all_rows * (1.0 - novelty.effort())
                 > ALLOWED_LEFT_OVER;
-        let has_much_to_unlearn =
-            changes.has_lost_rows || of_options >= FULL_EFFORT_NOVELTY || has_fallen_behind;
+        let to_unlearn = loss
+            .or((of_options >= FULL_EFFORT_NOVELTY).then_some(DropReason::OtherOptions))
+            .or(has_fallen_behind.then_some(DropReason::FallenBehind));
         let is_parent_whole = parent.warm_steps.learns_all && parent_epoch >= parent.epochs();
-        if has_much_to_unlearn || !is_parent_whole || config.step.is_some() {
-            novelty = Novelty::ALL;
-        }
-        novelty.is_parent_outdated = is_outdated(has_much_to_unlearn);
-        Ok(Novelty { parent_vectors: (parent.vector_facts, shared), ..novelty })
+        let is_short = to_unlearn.is_none() && is_parent_whole && config.step.is_none();
+        dropping(reason(to_unlearn), if is_short { novelty } else { Novelty::ALL })
+    }
+
+    /// Says why a warm start [starts afresh](Self::starts_afresh), if it does. The arguments are those
+    /// of [`Self::with_novelty`].
+    ///
+    /// Only a job that starts from nothing can trust held-out rows to fit its calibration and its blend.
+    pub fn reason_to_drop(
+        (config, stats, order): (&Config, &DataStats, &ClassOrder),
+        parent: &[ParentBlock],
+        novelty: &Novelty,
+    ) -> Option<DropReason> {
+        let parent = parent.first().filter(|_| !config.exact && !config.adds_rows())?;
+        let has_sparse = stats.shape.nonzeros > 0;
+        let has_other_blend = || {
+            let summaries = order.vectors(stats).unwrap_or_default();
+            novelty.effort() == 1.0
+                && stats.vectors.len() + usize::from(has_sparse) > 1
+                && (parent.had_few_rows || !parent.has_blend_for(&summaries, has_sparse))
+        };
+        let has_new_part = parent.has_new_sparse_part || parent.vector_weights.contains(&None);
+        let of_columns = || (has_new_part || has_other_blend()).then_some(DropReason::OtherColumns);
+        novelty.reason_to_drop.or_else(of_columns)
     }
 
     /// Compares a child's rows with this job's. Returns their novelty, and that of the child's options

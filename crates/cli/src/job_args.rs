@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use rotamax_algorithm::{ClassWeight, Config};
+use rotamax_algorithm::{ClassWeight, Config, NewRows};
 use rotamax_base::Result;
 use rotamax_sources::{ReadOptions, standard_label};
 
@@ -45,6 +45,10 @@ pub struct JobArgs {
     /// does best on held-out rows]
     #[arg(long, value_name = "P", allow_negative_numbers = true)]
     weight_power: Option<f64>,
+    /// With --warm-start, whether the rows replace the parent's or add to them. Added rows keep the
+    /// parent's classes and features. It must be given with under half of the parent's rows
+    #[arg(long, value_name = "replace|add", value_parser = new_rows)]
+    new_rows: Option<NewRows>,
     /// The number of classes in a class block, which is a power of two up to 32 [default: chosen
     /// from the data]
     #[arg(long, value_name = "N")]
@@ -84,6 +88,7 @@ impl JobArgs {
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
             weight_power: self.weight_power.or(file.weight_power),
+            new_rows: self.new_rows.or(file.new_rows),
             block_width: self.block_width.or(file.block_width),
             part_rows: self.part_rows.or(file.part_rows),
             ..file
@@ -97,6 +102,14 @@ fn class_weight(name: &str) -> Result<ClassWeight, &'static str> {
         "uniform" | "none" => Ok(ClassWeight::Uniform),
         "balanced" => Ok(ClassWeight::Balanced),
         _ => Err("choose uniform or balanced; to weight one class, use --label-weight"),
+    }
+}
+
+fn new_rows(name: &str) -> Result<NewRows, &'static str> {
+    match name {
+        "replace" => Ok(NewRows::Replace),
+        "add" => Ok(NewRows::Add),
+        _ => Err("choose replace or add"),
     }
 }
 

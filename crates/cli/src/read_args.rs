@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use rotamax_algorithm::CopyKind;
 use rotamax_base::{Error, Result};
 use rotamax_model::label_maps_at;
 use rotamax_sources::{
@@ -40,6 +41,14 @@ pub struct ReadArgs {
     /// In a table, the column with each row's sample weight
     #[arg(long, value_name = "NAME")]
     weight_column: Option<String>,
+    /// In a table, a column such as a seller or a patient. Rows with one value in it are held out
+    /// together, so the probabilities suit values that the model has not seen
+    #[arg(long, value_name = "NAME")]
+    group_column: Option<String>,
+    /// Whether equal rows are artefacts, as of a join or of oversampling, or will recur in new rows.
+    /// Artefacts count once towards --min-count [default: guessed from the data]
+    #[arg(long, value_name = "artefacts|recurring", value_parser = copy_kind)]
+    copies: Option<CopyKind>,
     /// Use runs of up to this many words as features of a text, or no words if it is 0 [default:
     /// chosen from the data, or 1 if --char-ngrams is given]
     #[arg(long, value_name = "N")]
@@ -90,6 +99,14 @@ pub struct ReadArgs {
     same_indices: bool,
 }
 
+fn copy_kind(name: &str) -> Result<CopyKind, &'static str> {
+    match name {
+        "artefacts" => Ok(CopyKind::Artefacts),
+        "recurring" => Ok(CopyKind::Recurring),
+        _ => Err("choose artefacts or recurring"),
+    }
+}
+
 fn column_features(text: &str) -> Result<(String, TextFeatures)> {
     let malformed = || Error::bad_input("expected NAME=FEATURES, such as title=words:2,chars:2-4");
     let (name, features) = text.rsplit_once('=').ok_or_else(malformed)?;
@@ -117,6 +134,8 @@ impl ReadArgs {
             first_label: self.first_label || file.first_label,
             label_column: self.label_column.clone().or(file.label_column),
             weight_column: self.weight_column.clone().or(file.weight_column),
+            group_column: self.group_column.clone().or(file.group_column),
+            copies: self.copies.or(file.copies),
             missing_labels: columns(&self.missing_label, file.missing_labels),
             label_map: self.label_map.as_deref().map_or(Ok(file.label_map), read_label_map)?,
             text_columns: columns(&self.text_column, file.text_columns),

@@ -59,8 +59,8 @@ fn a_parent_with_many_words_is_opened_within_the_memory_or_refused() {
     for mebibytes in [32, 48, 64, 80, 96] {
         assert_eq!(status(mebibytes, "many.csv --warm-start parent --no-save"), 3);
     }
-    assert_eq!(status(40, "few.csv --warm-start parent --no-save"), 3);
-    assert_eq!(status(160, "few.csv --warm-start parent --no-save"), 0);
+    assert_eq!(status(40, "few.csv --warm-start parent --new-rows replace --no-save"), 3);
+    assert_eq!(status(160, "few.csv --warm-start parent --new-rows replace --no-save"), 0);
 }
 
 #[test]

@@ -22,8 +22,8 @@ mod needs;
 
 pub use catalogue::{
     Catalogue, CatalogueHeader, CataloguePages, Contents, Feature, FeatureMatcher, FeatureRun,
-    IndexShares, NO_MATCH, PagedEncoder, Pages, TermCounts, UnseenValues, catalogue_digest,
-    data_hash, frequency_steps, index_name, push_run,
+    IndexShares, KnownTerm, KnownTerms, NO_MATCH, PagedEncoder, Pages, TermCounts, UnseenValues,
+    catalogue_digest, data_hash, frequency_steps, index_name, push_run,
     row_reader::{Findings, OpenPiece, QueryOptions, RowReader},
     take_name, write_name,
 };

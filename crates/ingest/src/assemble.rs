@@ -94,7 +94,7 @@ fn rescaled_block<'a>(
             return Err(foreign_rows());
         }
         rescaler.apply(&mut features, &mut values);
-        block.push_with_vector(row.class, row.weight, &features, &values, row.vector);
+        block.push_changed(row, &features, &values);
     }
     Ok(block.finish())
 }

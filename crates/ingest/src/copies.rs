@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
-use rotamax_algorithm::shuffle_key;
+use rotamax_algorithm::{CopyKind, shuffle_key};
 use rotamax_kernel::scale_hash;
 use serde::{Deserialize, Serialize};
 
@@ -27,17 +27,58 @@ pub(crate) struct ListedRows {
     marked_check: u32,
     /// How many rows it stands for. A chunk that has more of them has several entries.
     pub copies: u8,
-    padding: u16,
+    /// It is zero unless the entry is a [note](Self::note).
+    term_check: u16,
+}
+
+/// What a term list says of a term beside its count.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum TermNote {
+    /// A parent model had this many rows with the term.
+    EarlierRows(u32),
+    /// The row that has these bits of a hash has the term.
+    Witness(u32),
 }
 
 impl ListedRows {
     /// The top two bits of the word in which a term's entry has its group. No group has these.
     const MARK: u32 = 0b10 << 30;
     const CHECK_BITS: u32 = u32::MAX >> 2;
+    /// A [note](Self::note) has its number in these bits, and the next is set if that names a witness.
+    pub const NOTE_BITS: u32 = u32::MAX >> 3;
+    const IS_WITNESS: u32 = Self::NOTE_BITS + 1;
 
     /// Whether an entry of a term list is one of these, and not a term's.
     pub fn is_marked(self) -> bool {
         self.marked_check & !Self::CHECK_BITS == Self::MARK
+    }
+
+    /// The entries that say that a parent model had this many `rows` with a term.
+    pub fn of_earlier_rows((hash, check): (u64, u16), rows: u64) -> impl Iterator<Item = Self> {
+        let most = u64::from(Self::NOTE_BITS);
+        (0..rows).step_by(most as usize).map(move |done| Self {
+            hash,
+            marked_check: Self::MARK | (rows - done).min(most) as u32,
+            copies: 0,
+            term_check: check,
+        })
+    }
+
+    /// The entry that says that the row with these bits of a hash has a term.
+    pub fn of_witness((hash, term_check): (u64, u16), row: u32) -> Self {
+        Self { hash, marked_check: Self::MARK | Self::IS_WITNESS | row, copies: 0, term_check }
+    }
+
+    /// An entry of no copies stands for no rows, but is a note on a term of the same list. This returns that
+    /// term's hash and check, and the note.
+    #[inline]
+    pub fn note(self) -> Option<((u64, u16), TermNote)> {
+        let number = self.marked_check & Self::NOTE_BITS;
+        let note = match self.marked_check & Self::IS_WITNESS {
+            0 => TermNote::EarlierRows(number),
+            _ => TermNote::Witness(number),
+        };
+        (self.copies == 0).then_some(((self.hash, self.term_check), note))
     }
 
     /// What all copies of the row have in common, and no other row has.
@@ -87,7 +128,7 @@ pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
     let equal_rows = rows.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
     let entry = |equal: &[(u64, u32, u32)]| {
         let (hash, marked_check, _) = equal[0];
-        ListedRows { hash, marked_check, copies: equal.len() as u8, padding: 0 }
+        ListedRows { hash, marked_check, copies: equal.len() as u8, term_check: 0 }
     };
     let mut entries = Vec::with_capacity(rows.len());
     entries.extend(equal_rows.flat_map(|equal| equal.chunks(u8::MAX.into())).map(entry));
@@ -205,6 +246,11 @@ impl CopyCounts {
     /// The rows count as repeated if nine in ten have copies, and their histogram [`is_beyond_chance`]. It must
     /// also have only one peak. With several, as at 2, 4 and 6, many rows were equal even before they were repeated.
     pub fn repeats(&self) -> [u32; 2] {
+        self.repeats_given(None)
+    }
+
+    /// Likewise, but what the user has said of the copies takes the place of those tests.
+    pub fn repeats_given(&self, kind: Option<CopyKind>) -> [u32; 2] {
         let exactly = self.histogram();
         let quarter = exactly.values().max().map_or(0, |most| most / 4);
         let common = Vec::from_iter(exactly.iter().filter(|it| *it.1 > quarter).map(|it| *it.0));
@@ -215,7 +261,12 @@ impl CopyCounts {
             (rows_so_far > tenth).then_some(copies)
         });
         match least.zip(exactly.keys().next()) {
-            Some((least @ 2.., &fewest)) if has_one_peak && is_beyond_chance(&exactly) => {
+            Some((least @ 2.., &fewest))
+                if kind.map_or_else(
+                    || has_one_peak && is_beyond_chance(&exactly),
+                    |it| it == CopyKind::Artefacts,
+                ) =>
+            {
                 [least, fewest]
             }
             _ => [0; 2],

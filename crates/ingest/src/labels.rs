@@ -54,6 +54,14 @@ pub(crate) struct Labels {
 }
 
 impl Labels {
+    /// A table of these labels, without any rows.
+    pub fn without_rows(labels: std::collections::BTreeSet<&str>) -> Self {
+        let mut table =
+            Self { totals: vec![LabelTotal::default(); labels.len()], ..Self::default() };
+        labels.into_iter().for_each(|label| table.names.push(label));
+        table
+    }
+
     pub fn len(&self) -> usize {
         self.totals.len()
     }
@@ -116,6 +124,8 @@ impl Labels {
         let groups = keys.chunk_by(|a, b| a.0 == b.0);
         let mut pairs =
             Vec::from_iter(groups.flat_map(|same| same[1..].iter().map(|it| (it.1, same[0].1))));
+        // Two labels that only a parent model has are no news.
+        pairs.retain(|&(_, usual)| rows(usual) > 0);
         // A rare spelling beside a common one is the likeliest to be a slip.
         pairs.sort_unstable_by_key(|&(rare, usual)| {
             (Reverse(rows(usual) / rows(rare).max(1)), rare)

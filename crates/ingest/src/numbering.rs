@@ -8,7 +8,7 @@
 use std::{cmp::Reverse, ops::Range};
 
 use rotamax_algorithm::{
-    BlankRows, ClassStats, Copies, DataStats, Limit, RowSetSketch, Shape, VectorBasis,
+    BlankRows, ClassStats, Copies, CopyKind, DataStats, Limit, RowSetSketch, Shape, VectorBasis,
 };
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -24,13 +24,14 @@ use crate::{
     columns::{ColumnFacts, ColumnSearch, KeptIndex, Rescaling},
     dense::{self, TrendFeature},
     kept_ranks::{Feature, KeptRanks, RankFinder},
+    parent::Parent,
     vectors::VectorSummary,
 };
 use rotamax_features::{
     CatalogueHeader, Contents, FeatureGroups, FeatureRun, Featuriser, Pages, TermCounts,
     frequency_steps, push_run,
 };
-use rotamax_sources::{Clue, ReadOptions, TermRule};
+use rotamax_sources::{CellTypes, Clue, ReadOptions, TermRule};
 
 /// The shards' indices are read for about this many features at a time.
 const INDICES_AT_ONCE: usize = 1 << 18;
@@ -98,6 +99,7 @@ pub struct Counts {
     summary: Summary,
     shards: Vec<ShardSummary>,
     options: ReadOptions,
+    parent: Option<Parent>,
 }
 
 /// The state of ingest once the features have their numbers. Features that may be out of scale must
@@ -111,6 +113,8 @@ pub struct NumberedFeatures {
     search: ColumnSearch,
     /// The first shard whose indices have not been added in this pass of the search.
     next_shard: usize,
+    /// Whether a pass must still find the parent's columns.
+    seeks_parents_columns: bool,
 }
 
 /// The result of the third step of ingest.
@@ -145,12 +149,18 @@ impl Candidate {
     /// The number of non-zeros that one of the terms gives. A number is shared between two bins, so
     /// it gives two for each row.
     fn nonzeros(&self) -> u64 {
-        self.terms.rows.saturating_mul(self.bins.clamp(1, 2).into())
+        self.own_rows().saturating_mul(self.bins.clamp(1, 2).into())
+    }
+
+    /// The number of rows that have one of the terms, without a parent's.
+    fn own_rows(&self) -> u64 {
+        self.terms.rows.saturating_sub(self.terms.earlier_rows)
     }
 
     /// The number of rows that have each of the features.
     fn feature_rows(&self) -> u64 {
-        (self.nonzeros() / u64::from(self.bins.max(1))).max(1)
+        let nonzeros = self.terms.rows.saturating_mul(self.bins.clamp(1, 2).into());
+        (nonzeros / u64::from(self.bins.max(1))).max(1)
     }
 
     /// The group under which the catalogue lists the terms, which is 0 for numbered features.
@@ -194,12 +204,18 @@ impl Counts {
     /// exactly once. `shard_summaries` has the second last section of each shard's result, in
     /// order.
     pub fn new<'a>(
-        summary: Summary,
+        mut summary: Summary,
         shard_summaries: impl IntoIterator<Item = &'a [u8]>,
         options: &ReadOptions,
     ) -> Result<Self> {
         let shards = shard_summaries.into_iter().map(ShardSummary::from_bytes);
-        Ok(Self { summary, shards: shards.collect::<Result<_>>()?, options: options.clone() })
+        let parent = Parent::take(&mut summary)?;
+        Ok(Self {
+            summary,
+            shards: shards.collect::<Result<_>>()?,
+            options: options.clone(),
+            parent,
+        })
     }
 
     /// The approximate memory that numbering the features takes, including these counts.
@@ -230,22 +246,31 @@ impl Counts {
         self.summary.text_rows > 0
     }
 
+    /// How many rows the terms were counted in, with a parent's.
+    fn all_rows(&self) -> u64 {
+        let earlier = self.parent.as_ref().map_or(0, |it| it.header.stats().all_rows());
+        self.summary.rows().saturating_add(earlier)
+    }
+
     fn copies(&self) -> CopyCounts {
         CopyCounts::sum(self.shards.iter().map(|shard| &shard.copies))
     }
 
     /// How many rows must have a term, with their copies. A `--min-count` that the user gives is of rows
     /// before they were all repeated. The default is not, because repeated rows would then give a worse model.
+    /// If the user has said what copies are, the shards have counted accordingly.
     fn least_rows(&self) -> u64 {
         match self.options.min_count {
-            Some(given @ 2..) => given.saturating_mul(self.copies().of_every_row()),
+            Some(given @ 2..) if self.options.copies.is_none() => {
+                given.saturating_mul(self.copies().of_every_row())
+            }
             _ => self.options.least_rows(self.is_text()),
         }
     }
 
     fn row_set(&self) -> RowSetSketch {
         let mut all = RowSetSketch::default();
-        if self.copies().distinct_rows() >= RowSetSketch::FEWEST_ROWS {
+        if self.parent.is_none() && self.copies().distinct_rows() >= RowSetSketch::FEWEST_ROWS {
             self.shards.iter().for_each(|shard| all.append(&shard.row_set));
         }
         all
@@ -257,19 +282,32 @@ impl Counts {
         self.summary.check_vector_lengths(&self.options)?;
         self.check_trainable()?;
         let disagreeing = self.summary.row_sample.share_with_further_label();
-        if !self.copies().are_evidence(disagreeing, self.summary.labels.chance_of_disagreeing()) {
+        let guess =
+            || self.copies().are_evidence(disagreeing, self.summary.labels.chance_of_disagreeing());
+        if !self.options.copies.map_or_else(guess, |kind| kind == CopyKind::Recurring) {
             self.summary.by_class.count_copies_once();
         }
         let Self { summary, options, .. } = &self;
         let rows_per_class = summary.rows() / summary.labels.len() as u64;
-        let groups = self.is_text().then(|| {
-            FeatureGroups::new(options, &summary.numbers, &summary.by_class, rows_per_class)
-        });
+        let groups = match &self.parent {
+            Some(parent) => parent.header.contents.groups.clone(),
+            None => self.is_text().then(|| {
+                FeatureGroups::new(options, &summary.numbers, &summary.by_class, rows_per_class)
+            }),
+        };
         let chosen = self.choose(groups.as_ref())?;
         self.check_chosen(&chosen)?;
 
         let search = ColumnSearch::new(summary);
-        Ok(NumberedFeatures { counts: self, groups, chosen, search, next_shard: 0 })
+        let seeks_parents_columns = self.parent.as_ref().is_some_and(Parent::has_columns);
+        Ok(NumberedFeatures {
+            counts: self,
+            groups,
+            chosen,
+            search,
+            next_shard: 0,
+            seeks_parents_columns,
+        })
     }
 
     /// The entries of all the histograms, in the order in which they get their numbers.
@@ -289,14 +327,15 @@ impl Counts {
                         ));
                     }
                 };
-                if bins > 0 || terms.rows >= least_rows {
+                if bins > 0 || terms.earlier_rows > 0 || terms.rows >= least_rows {
                     candidates.push(Candidate { shard, first_rank, terms, bins });
                 }
                 first_rank = first_rank.saturating_add(terms.terms);
             }
         }
         // The sort is stable, so the shards stay in order.
-        candidates.sort_by_key(|it| (Reverse(it.feature_rows()), it.terms.group));
+        candidates
+            .sort_by_key(|it| (Reverse(it.feature_rows()), it.terms.group, it.terms.earlier_rows));
         Ok(candidates)
     }
 
@@ -311,7 +350,7 @@ impl Counts {
         } else {
             self.summary.blank_rows.values().sum()
         };
-        let documents = self.summary.rows().saturating_sub(of_vectors);
+        let documents = self.all_rows().saturating_sub(of_vectors);
         for candidate in self.candidates(groups)? {
             let Candidate { shard, first_rank, terms, bins } = candidate;
             let (group, rows) = (candidate.group(), candidate.feature_rows());
@@ -338,11 +377,11 @@ impl Counts {
             chosen.trends.extend((trends > 0).then_some(TrendFeature {
                 group,
                 feature: chosen.features - 1,
-                rows: terms.rows,
+                rows: candidate.own_rows(),
             }));
             push_run(&mut chosen.runs, FeatureRun { features, group, rows, factor });
             let nonzeros = candidate.nonzeros().saturating_mul(count.into());
-            let nonzeros = nonzeros.saturating_add(terms.rows * u64::from(trends));
+            let nonzeros = nonzeros.saturating_add(candidate.own_rows() * u64::from(trends));
             chosen.nonzeros = chosen.nonzeros.saturating_add(nonzeros);
             chosen.page_bytes =
                 chosen.page_bytes.saturating_add(terms.page_bytes) + u64::from(bins);
@@ -358,10 +397,12 @@ impl Counts {
     fn vector_runs(&self, bases: &[VectorBasis]) -> Vec<FeatureRun> {
         let featuriser = Featuriser::new(&self.options);
         let columns = featuriser.vector_inputs().iter().zip(&self.summary.vectors).zip(bases);
+        let runs = self.parent.as_ref().map_or(&[][..], |it| &it.header.contents.runs);
+        let earlier = |group| runs.iter().rfind(|it| it.group == group).map_or(0, |it| it.rows);
         Vec::from_iter(columns.map(|((input, column), basis)| FeatureRun {
             features: basis.features(),
             group: input.groups.start as u16,
-            rows: column.rows(),
+            rows: column.rows() + earlier(input.groups.start as u16),
             factor: 1.0,
         }))
     }
@@ -378,6 +419,9 @@ impl Counts {
         groups: Option<&FeatureGroups>,
         stats: &DataStats,
     ) -> TermCounts {
+        if let Some(parent) = &self.parent {
+            return parent.term_counts(self.all_rows());
+        }
         let mut counts = TermCounts { distinct: self.distinct_terms(), ..TermCounts::default() };
         for (&group, &rows) in self.shards.iter().flat_map(|shard| &shard.occurrences) {
             let group = if group == NUMBERED { 0 } else { group };
@@ -439,6 +483,7 @@ impl Counts {
             Some(_) if !self.is_text() && options.max_features.is_some() => {
                 "--max-features applies to text and categories, not to numbered features".to_owned()
             }
+            Some(_) if self.parent.is_some() => return Ok(()),
             Some(_) => return self.check_no_column_is_empty(),
         };
         Err(Error::bad_input(problem))
@@ -495,7 +540,11 @@ impl NumberedFeatures {
             before < INDICES_AT_ONCE
         };
         let count = self.counts.shards[self.next_shard..].iter().take_while(has_room).count();
-        self.search.is_searching().then_some(self.next_shard..self.next_shard + count)
+        self.is_searching().then_some(self.next_shard..self.next_shard + count)
+    }
+
+    fn is_searching(&self) -> bool {
+        self.search.is_searching() || self.seeks_parents_columns
     }
 
     /// Takes the last section of the result of the first shard that is wanted.
@@ -510,12 +559,18 @@ impl NumberedFeatures {
         for (ranks, terms) in kept.iter().zip(&shard.histogram) {
             for (rank, feature) in (ranks.first_rank as usize..).zip(ranks.features()) {
                 let (index, largest) = (indices[rank], largest[rank]);
-                self.search.add(KeptIndex { index, feature, rows: terms.rows, largest });
+                let rows = terms.rows.saturating_sub(terms.earlier_rows);
+                let kept = KeptIndex { index, feature, rows, largest };
+                self.counts.parent.iter_mut().for_each(|parent| parent.find(kept));
+                if rows > 0 {
+                    self.search.add(kept);
+                }
             }
         }
         self.next_shard = (self.next_shard + 1) % self.counts.shards.len();
         if self.next_shard == 0 {
             self.search.end_pass(&self.counts.summary);
+            self.seeks_parents_columns = false;
         }
         Ok(())
     }
@@ -526,7 +581,7 @@ impl NumberedFeatures {
         mut self,
         indices_of: impl Fn(usize) -> Result<B>,
     ) -> Result<Numbered> {
-        while self.search.is_searching() {
+        while self.is_searching() {
             self.add_indices(indices_of(self.next_shard)?.as_ref())?;
         }
         self.finish()
@@ -535,7 +590,7 @@ impl NumberedFeatures {
     /// Makes the catalogue's header. Call it once no shard is wanted.
     pub fn finish(self) -> Result<Numbered> {
         let Self { counts, groups, mut chosen, search, .. } = self;
-        let Counts { summary, options, .. } = &counts;
+        let Counts { summary, options, parent, .. } = &counts;
         let map = options.own_label_map.as_ref().unwrap_or(&options.label_map);
         match summary.evidence.has(Clue::RenamedLabel) || map.is_empty() {
             true => map.check_matches(summary.labels.keys())?,
@@ -546,8 +601,18 @@ impl NumberedFeatures {
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
         let classes = Vec::from_iter(classes);
         check_label_keys(&classes)?;
-        let sketches = labels.iter().map(|(_, total)| total.sketch).collect();
-        let (rescaling, ColumnFacts { summaries, seen_spreads, dense }) = search.finish();
+        // A sketch of only some of a model's rows would mislead its children.
+        let sketches = labels.iter().map(|it| it.1.sketch).filter(|_| parent.is_none()).collect();
+        let (mut rescaling, ColumnFacts { summaries, mut seen_spreads, dense }) = search.finish();
+        let mut vectors: Option<Vec<_>> =
+            summary.vectors.iter().map(VectorSummary::basis).collect();
+        let mut earlier_rows = Vec::new();
+        if let Some(parent) = parent {
+            rescaling = groups.is_none().then(|| parent.rescaling(summary.rows()));
+            seen_spreads = parent.seen_spreads(seen_spreads);
+            vectors = Some(parent.header.stats().vectors.clone());
+            earlier_rows = parent.rows_of(labels.iter().map(|it| it.0), options);
+        }
         let Rescaling {
             columns,
             norms,
@@ -557,25 +622,17 @@ impl NumberedFeatures {
             unclamped_ratios,
             warning,
             absences,
-        } = rescaling.map(|it| it.number_absences(chosen.features)).unwrap_or_else(|| Rescaling {
-            columns: Vec::new(),
+        } = rescaling.map(|it| it.number_absences(chosen.features)).unwrap_or_else(|| {
             // Most rows of text and of tables are scaled to much the same length.
-            norms: groups.as_ref().map_or(summary.row_norms(), |groups| {
+            Rescaling::none(groups.as_ref().map_or(summary.row_norms(), |groups| {
                 let norm = groups.typical_norm().into();
                 RowNorms { typical: norm, long: groups.long_norm().into(), mean: norm }
-            }),
-            filled_nonzeros: 0,
-            muted: None,
-            limits: Vec::new(),
-            unclamped_ratios: Vec::new(),
-            warning: None,
-            absences: Vec::new(),
+            }))
         });
         let nonzeros = chosen.nonzeros.saturating_add(filled_nonzeros);
         let is_uncounted =
             |group| groups.as_ref().is_some_and(|it| it.is_characters(group) || it.bins(group) > 0);
         let counted = chosen.runs.iter().filter(|run| !is_uncounted(run.group));
-        let vectors: Option<Vec<_>> = summary.vectors.iter().map(VectorSummary::basis).collect();
         let vectors = vectors
             .filter(|bases| bases.iter().all(VectorBasis::is_sound))
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
@@ -594,11 +651,14 @@ impl NumberedFeatures {
         )
         .with_vectors(vectors.iter().map(VectorBasis::features).sum(), vectors.len() as u32);
         let copy_counts = counts.copies();
-        let [repeats, fewest_repeats] = copy_counts.repeats();
+        let [repeats, fewest_repeats] = copy_counts.repeats_given(options.copies);
         let copies = Copies {
             repeats,
             fewest_repeats,
-            recurrence: summary.recurrence.recurrence(&copy_counts, shape),
+            recurrence: match options.copies {
+                Some(_) => Default::default(),
+                None => summary.recurrence.recurrence(&copy_counts, shape),
+            },
             distinct_rows: copy_counts.distinct_rows(),
             vectors: summary.vectors.iter().map(|it| [it.rows(), it.distinct()]).collect(),
             former_weights: [0.0; 2],
@@ -610,7 +670,7 @@ impl NumberedFeatures {
             long_norm: norms.long,
             mean_norm_ratio: norms.mean / norms.typical,
             row_length: counted.map(|run| run.rows as f64 * f64::from(run.features)).sum::<f64>()
-                / summary.rows() as f64,
+                / counts.all_rows() as f64,
             has_bins: groups.as_ref().is_some_and(FeatureGroups::has_bins),
             classes,
             columns,
@@ -627,6 +687,8 @@ impl NumberedFeatures {
             table: groups.as_ref().map_or_else(Vec::new, |it| {
                 it.table(chosen.runs.iter().map(|it| (it.group, it.features)))
             }),
+            earlier_rows,
+            copy_kind: options.copies,
             frequency_steps: frequency_steps(&chosen.runs),
         };
         match &groups {
@@ -663,7 +725,7 @@ impl NumberedFeatures {
         let mut options = options.for_model(counts.is_text());
         // See `CatalogueHeader::start_from`.
         (options.same_indices, options.matrix_width) = (false, 0);
-        options.vector_lengths = summary.vectors.iter().map(VectorSummary::length).collect();
+        options.vector_lengths = stats.vectors.iter().map(|it| it.length() as u32).collect();
         options.nan_is_missing = has_number_labels;
         options.had_header =
             summary.has_tables && counts.is_text() && !options.has_feature_columns();
@@ -672,8 +734,13 @@ impl NumberedFeatures {
         options.indexed_width =
             if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
         let row_set = counts.row_set();
+        let row_sample =
+            if counts.parent.is_none() { counts.summary.row_sample } else { Default::default() };
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
-        let column_types = counts.summary.column_types;
+        let mut column_types = counts.summary.column_types;
+        if let Some(parent) = &counts.parent {
+            CellTypes::merge_columns(&mut column_types, &parent.header.column_types);
+        }
         let header = CatalogueHeader {
             options,
             index_names,
@@ -681,7 +748,7 @@ impl NumberedFeatures {
             contents,
             column_types,
             sketches,
-            row_sample: counts.summary.row_sample,
+            row_sample,
             row_set,
             has_earlier_blocks: false,
         };

@@ -111,7 +111,7 @@ impl<'a> Parser<'a> {
             bad_row_limit: options.bad_row_limit(),
             most_nonzeros: 0,
             rows_hash: RowsHash::default(),
-            chunk: ChunkBuilder::default(),
+            chunk: ChunkBuilder::new(options),
             summary: SummaryBuilder::default(),
             was_earlier_touched: false,
             later: Box::new(std::iter::empty()),

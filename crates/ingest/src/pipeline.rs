@@ -16,15 +16,15 @@ use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 
 use crate::{
-    Bounds, Counts, ExcessSearch, FeatureChoice, Numbered, Numbering, Parser, ReadReport, Run,
-    Scatterer, Summary, assemble, assemble_page, bucket_count, check_row_count, count_terms,
-    counting_memory_bytes,
+    Bounds, Chunk, Counts, ExcessSearch, FeatureChoice, Numbered, Numbering, ParentReader, Parser,
+    ReadReport, Run, Scatterer, Summary, assemble, assemble_page, bucket_count, check_row_count,
+    count_terms, counting_memory_bytes,
 };
 use crate::{
     dataset::{Block, Dataset, Location},
     spill_store::{Item, SpillStore},
 };
-use rotamax_features::{Catalogue, CatalogueHeader, Pages, data_hash};
+use rotamax_features::{Catalogue, CatalogueHeader, CataloguePages, Pages, data_hash};
 use rotamax_sources::{
     CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadOptions, cut_pieces,
     is_pipe, is_s3_address, list_training_parts,
@@ -63,6 +63,8 @@ pub struct IngestOptions<'a> {
     /// Limits the memory. Without it everything stays in memory, which briefly takes about twice
     /// the size of the example blocks.
     pub spill: Option<Spill>,
+    /// The catalogue of the model that the rows are added to, if they are.
+    pub parent: Option<&'a Catalogue>,
     /// Receives reports of progress.
     pub progress: Option<Progress<'a>>,
 }
@@ -266,7 +268,10 @@ impl<'a> Ingest<'a> {
     /// Runs all the steps. It starts again if the first step chooses other text features than it
     /// read with.
     fn run(&self, input: &Input, read: &ReadOptions) -> Result<Dataset> {
-        let (parsed, summary) = self.parse(input, read)?;
+        let (mut parsed, mut summary) = self.parse(input, read)?;
+        if let Some(parent) = self.options.parent {
+            summary.merge(self.read_parent(parent, read, &mut parsed)?);
+        }
         summary.check_bad_rows(read)?;
         let read = &match summary.choose_features(read) {
             FeatureChoice::AsRead(options) => options,
@@ -315,7 +320,9 @@ impl<'a> Ingest<'a> {
     /// parsed on half as many threads. Before the job is refused, a lone parser also gets the memory
     /// that the store has not used.
     fn parse(&self, input: &Input, read: &ReadOptions) -> Result<(Parsed, Summary)> {
-        let (store, buckets, merged) = (self.store(), bucket_count(input.bytes), Mutex::new(None));
+        let parent_bytes = self.options.parent.map_or(0, |it| it.memory_bytes() as u64);
+        let buckets = bucket_count(input.bytes + parent_bytes);
+        let (store, merged) = (self.store(), Mutex::new(None));
         let done = Vec::from_iter((0..input.pieces).map(|_| OnceLock::new()));
         let parse_piece = |piece, limit: &Arc<LocalLimit>| {
             let (mut parser, mut chunks) =
@@ -358,6 +365,28 @@ impl<'a> Ingest<'a> {
         let summary = merged.into_inner().expect("no thread panicked").unwrap_or_default();
         let pieces = done.into_iter().filter_map(OnceLock::into_inner).collect();
         Ok((Parsed { store, buckets, pieces }, summary))
+    }
+
+    /// Adds the chunks of a parent's catalogue as one more piece, and returns its summary.
+    fn read_parent(
+        &self,
+        parent: &Catalogue,
+        read: &ReadOptions,
+        to: &mut Parsed,
+    ) -> Result<Summary> {
+        let (mut reader, mut chunks) = (ParentReader::new(parent.header().clone(), read)?, vec![]);
+        let store = |chunk: Chunk| {
+            let (bytes, term_list) = (to.store.put(chunk.bytes)?, to.store.put(chunk.term_list)?);
+            Ok(StoredChunk { bytes, term_list })
+        };
+        parent.visit_pages(&mut |page| {
+            reader.read(page, (self.chunk_bytes, to.buckets), |chunk| chunks.push(store(chunk)))
+        })?;
+        to.pieces.push(ParsedPiece {
+            chunks: chunks.into_iter().collect::<Result<_>>()?,
+            summary: None,
+        });
+        Ok(reader.finish())
     }
 
     /// The memory for each parser, if `threads` of them run at once. A lone parser gets all that the

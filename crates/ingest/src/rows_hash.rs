@@ -42,7 +42,8 @@ impl RowHash {
         let places = row.text.iter().flat_map(|terms| &terms.places);
         let checks =
             places.fold(0_u32, |all, it| all.wrapping_mul(5).wrapping_add(it.check.into()));
-        Self { row: keys ^ values ^ u128::from(checks) << 64, label, unlabelled, features }
+        let group = u128::from(row.group).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+        Self { row: keys ^ values ^ group ^ u128::from(checks) << 64, label, unlabelled, features }
     }
 
     pub fn halves(self) -> (u64, u64) {

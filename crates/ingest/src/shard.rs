@@ -12,6 +12,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use foldhash::{HashMap, HashSet};
 use rotamax_algorithm::RowSetSketch;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::prefetch;
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chunk::{ListedTerm, Magnitude, NUMBERED},
-    copies::{CopyCounts, ListedRows},
+    copies::{CopyCounts, ListedRows, TermNote},
     radix,
     sections::SectionWriter,
     table::Table,
@@ -64,6 +65,8 @@ impl Rank {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EqualTerms {
     pub rows: u64,
+    /// How many of those rows are a parent model's.
+    pub earlier_rows: u64,
     pub group: u16,
     pub terms: u32,
     /// The most that their names take on the catalogue's pages.
@@ -122,6 +125,11 @@ struct BucketCounter {
     copies: Table<u64, 20>,
     /// The [`RowSetSketch::key`] of each distinct row.
     row_keys: Vec<u32>,
+    /// A parent model's rows with each of its terms, by their serial numbers. It lasts for all buckets.
+    earlier_rows: HashMap<u32, u64>,
+    /// Each term's serial number with each of its witnesses, and how many it has.
+    witnesses: HashSet<(u32, u32)>,
+    witness_counts: HashMap<u32, u64>,
 }
 
 impl BucketCounter {
@@ -165,6 +173,10 @@ impl BucketCounter {
             self.copies.reserve(self.row_keys.len() + listed.len());
             listed.iter().for_each(|entry| self.copies.prefetch(entry.identity().0));
             reply.extend(listed.iter().map(|entry| {
+                if let Some((term, note)) = entry.note() {
+                    self.add_note(term, note);
+                    return 0;
+                }
                 let (hash, check) = entry.identity();
                 let slot = self.copies.find_by(hash, |value| value >> 32 == u64::from(check));
                 let copies = slot.value as u32;
@@ -178,11 +190,30 @@ impl BucketCounter {
         }
     }
 
+    #[cold]
+    fn add_note(&mut self, (hash, check): (u64, u16), note: TermNote) {
+        self.places.reserve(self.terms + 1);
+        let slot = self.places.find_by(hash, |value| value >> 32 == u64::from(check));
+        let place = (slot.value as u32 as usize).wrapping_sub(1);
+        let Some(total) = self.totals.get_mut(place) else { return };
+        match note {
+            TermNote::EarlierRows(rows) => {
+                total.rows += u64::from(rows);
+                *self.earlier_rows.entry(total.serial).or_default() += u64::from(rows);
+            }
+            TermNote::Witness(row) => {
+                let is_new = self.witnesses.insert((total.serial, row));
+                *self.witness_counts.entry(total.serial).or_default() += u64::from(is_new);
+            }
+        }
+    }
+
     /// Returns the bucket's totals, and starts on the next bucket.
     fn finish(&mut self) -> &mut [Total] {
         self.places.clear();
         self.copies.clear();
         self.row_keys.clear();
+        self.witnesses.clear();
         &mut self.totals[..std::mem::take(&mut self.terms)]
     }
 }
@@ -222,7 +253,7 @@ pub fn count_terms(
         if number_groups.contains(&group) { 1 } else { options.least_rows(group != NUMBERED) }
     };
     let least_rows = Vec::from_iter((0..=NUMBERED).map(least_rows));
-    let is_kept = |total: &Total| total.rows >= least_rows[usize::from(total.term.group())];
+    let least_rows = |total: &Total| least_rows[usize::from(total.term.group())];
     let length = |list: &Vec<&[u8]>| list.iter().map(|section| section.len()).sum::<usize>();
     let reply_for = |list| Vec::with_capacity(length(list) / size_of::<ListedTerm>());
     // Until the ranks are known, a reply holds the term's serial number in place of its rank.
@@ -254,6 +285,12 @@ pub fn count_terms(
         if all_rows >= RowSetSketch::FEWEST_ROWS {
             summary.row_set.extend(&mut counter.row_keys);
         }
+        let mut distinct_rows = std::mem::take(&mut counter.witness_counts);
+        distinct_rows.retain(|serial, _| !counter.earlier_rows.contains_key(serial));
+        let is_kept = |total: &Total| match distinct_rows.is_empty() {
+            true => total.rows >= least_rows(total),
+            false => *distinct_rows.get(&total.serial).unwrap_or(&total.rows) >= least_rows(total),
+        };
         let totals = counter.finish();
         let mut count = 0;
         for place in 0..totals.len() {
@@ -264,18 +301,25 @@ pub fn count_terms(
         }
         kept.extend_from_slice(&totals[..count]);
     }
+    let earlier_rows = std::mem::take(&mut counter.earlier_rows);
     drop(counter);
     summary.occurrences = (0..).zip(occurrences).filter(|&(_, rows)| rows > 0).collect();
 
-    let order = ranked(&kept);
+    let mut order = ranked(&kept);
     let total = |&(_, place): &(u32, u32)| &kept[place as usize];
+    let earlier = |it: &(u32, u32)| earlier_rows.get(&total(it).serial).copied().unwrap_or(0);
+    let kind = |it: &(u32, u32)| (frequency(total(it)), earlier(it));
+    if !earlier_rows.is_empty() {
+        order.sort_by_cached_key(kind);
+    }
     let describe = |equal: &[(u32, u32)]| EqualTerms {
         rows: total(&equal[0]).rows,
+        earlier_rows: earlier(&equal[0]),
         group: total(&equal[0]).term.group(),
         terms: equal.len() as u32,
         page_bytes: equal.iter().map(|it| total(it).term.page_bytes()).sum(),
     };
-    let equal_terms = order.chunk_by(|a, b| frequency(total(a)) == frequency(total(b)));
+    let equal_terms = order.chunk_by(|a, b| kind(a) == kind(b));
     summary.histogram = equal_terms.map(describe).collect();
     let mut ranks = vec![Rank::DROPPED; summary.distinct_terms as usize];
     (0..).zip(&order).for_each(|(rank, it)| ranks[total(it).serial as usize] = rank);

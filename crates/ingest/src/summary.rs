@@ -92,6 +92,8 @@ pub struct Summary {
     /// The dialects of the files, and what the rows have shown of them.
     pub(crate) dialects: BTreeSet<String>,
     pub(crate) evidence: Evidence,
+    /// The model that the rows are added to, as [`crate::ParentReader`] has described it. It is empty if there is none.
+    pub(crate) parent: Vec<u8>,
 }
 
 impl Summary {
@@ -120,6 +122,7 @@ impl Summary {
             return *self = other;
         }
         self.highest_index = self.highest_index.max(other.highest_index);
+        self.parent.extend(other.parent);
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
         self.squared_lengths = self.squared_lengths.saturating_add(other.squared_lengths);
@@ -256,6 +259,7 @@ impl Summary {
             + self.weights.memory_bytes()
             + self.norms.len() * 24
             + self.blank_rows.len() * 32
+            + 4 * self.parent.len()
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()
             + self.evidence.memory_bytes()

@@ -83,7 +83,8 @@ impl Summary {
         if let more @ 1.. = self.suspects.len().saturating_sub(MOST_ROWS_NAMED) {
             warnings.push(format!("{more} more rows also have a label that occurs nowhere else"));
         }
-        let (rows, classes) = (self.rows(), self.labels.len() as u64);
+        let (rows, classes) =
+            (self.rows(), self.labels.iter().filter(|it| it.1.rows > 0).count() as u64);
         if rows >= FEWEST_ROWS_TO_JUDGE && classes > rows - rows / 5 {
             let example = self.labels.keys().next().unwrap_or_default();
             warnings.push(format!(

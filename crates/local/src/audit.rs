@@ -95,6 +95,7 @@ fn failed(reason: impl std::fmt::Display) -> Error {
 struct ClosedModel {
     fingerprint: Digest,
     parent: Option<Digest>,
+    adds_rows: bool,
     /// The options to read the rows with.
     read: ReadOptions,
     /// Why the version of a table that the model was trained on can no longer be read, if it cannot.
@@ -129,6 +130,7 @@ impl ClosedModel {
         Ok(Self {
             fingerprint: provenance.fingerprint,
             parent: provenance.config.parent,
+            adds_rows: provenance.config.adds_rows(),
             read,
             lost_version,
             checked_blocks,
@@ -177,13 +179,24 @@ fn check_against_data(
     progress: Progress,
 ) -> Result<AuditReport> {
     let ClosedModel {
-        fingerprint, parent: named_parent, read, lost_version, checked_blocks, ..
+        fingerprint,
+        parent: named_parent,
+        adds_rows,
+        read,
+        lost_version,
+        checked_blocks,
+        ..
     } = closed;
     let scratch = std::env::temp_dir();
     let parent = ClosedParent::check(options.warm_start.as_deref(), named_parent, &budget)?;
     let parent = parent.filter(|_| named_parent.is_some());
-    let (mut data, _) =
-        source.ingest((&read, None), Default::default(), &budget, &scratch, progress)?;
+    let (mut data, _) = source.ingest(
+        (&read, [None, parent.as_ref().filter(|_| adds_rows)]),
+        Default::default(),
+        &budget,
+        &scratch,
+        progress,
+    )?;
 
     let folder = open(model, &budget, Some(&data))?;
     let (manifest, provenance) = (folder.manifest(), &folder.manifest().provenance);
@@ -204,7 +217,7 @@ fn check_against_data(
         data.name_as(folder.catalogue());
     }
     let parent =
-        parent.map(|it| Parent::new(it.open(&budget, &data)?, &data, &budget)).transpose()?;
+        parent.map(|it| Parent::new(it.open(&budget, Some(&data))?, &data, &budget)).transpose()?;
     let parent = parent.as_ref();
     let (schedule, inherited, _) = make_schedule(&provenance.config, (&data, &budget), parent)?;
     let schedule = Arc::new(schedule);

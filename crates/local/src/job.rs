@@ -7,7 +7,9 @@ use std::{
     time::Instant,
 };
 
-use rotamax_algorithm::{ClassBlock, Config, DistanceCheck, Findings, Kernel, Schedule, reference};
+use rotamax_algorithm::{
+    ClassBlock, Config, DistanceCheck, Findings, Kernel, NewRows, Schedule, reference,
+};
 use rotamax_base::{Result, guard};
 use rotamax_features::Catalogue;
 use rotamax_ingest::{Bounds, Dataset, IngestOptions, ingest, ingest_rows};
@@ -36,20 +38,24 @@ pub enum Source<'a> {
 }
 
 impl Source<'_> {
-    /// Reads the rows, and then opens the parent.
+    /// Reads the rows, with the classes and features of any model that they are `added_to`, and then opens the parent.
     pub(crate) fn ingest(
         self,
-        (read, parent): (&ReadOptions, Option<&ClosedParent>),
+        (read, [parent, added_to]): (&ReadOptions, [Option<&ClosedParent>; 2]),
         bounds: Bounds,
         budget: &Budget,
         scratch: &Path,
         progress: Progress,
     ) -> Result<(Arc<Dataset>, Option<Folder>)> {
-        let open_parent = |data: &Dataset| parent.map(|it| it.open(budget, data)).transpose();
+        let open_parent = |data: &Dataset| parent.map(|it| it.open(budget, Some(data))).transpose();
+        let added_to = added_to.filter(|_| !matches!(self, Self::Read(_)));
+        let added_to = added_to.map(|it| it.open(budget, None)).transpose()?;
+        let held_bytes = added_to.as_ref().map_or(0, |it| it.catalogue().memory_bytes() as u64);
         let options = IngestOptions {
             read: read.clone(),
             bounds,
-            spill: Some(budget.spill(scratch)),
+            spill: Some(budget.holding(held_bytes).spill(scratch)),
+            parent: added_to.as_ref().map(Folder::catalogue),
             progress: Some(&|step, share| progress(Event::Ingest(step, share))),
         };
         let mut data = match self {
@@ -57,6 +63,7 @@ impl Source<'_> {
             Self::Rows(rows) => ingest_rows(rows, &options)?,
             Self::Read(data) => return Ok((data.clone(), open_parent(data)?)),
         };
+        drop(added_to);
         let parent = open_parent(&data)?;
         parent.as_ref().map_or(Ok(()), |parent| data.start_from(parent.catalogue(), read))?;
         data.report().lines().for_each(|line| tracing::warn!("{line}"));
@@ -87,6 +94,8 @@ pub fn train(
     let config = Config { parent: parent_fingerprint, ..config.clone() };
     let scratch = scratch_folder(options)?;
     options.read.check_warm_start(parent.is_some())?;
+    config.check_new_rows(!options.bounds.is_empty())?;
+    let parents = [parent.as_ref(), parent.as_ref().filter(|_| config.adds_rows())];
     let inherited = parent.as_ref().map(|it| options.read.inheriting(it.options()));
     let read = inherited.as_ref().unwrap_or(&options.read);
     read.label_map.check_one_meaning()?;
@@ -94,7 +103,7 @@ pub fn train(
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
         let (mut data, parent) =
-            source.ingest((read, parent.as_ref()), options.bounds, &budget, &scratch, progress)?;
+            source.ingest((read, parents), options.bounds, &budget, &scratch, progress)?;
         let ingest_seconds = started.elapsed().as_secs_f64();
         let parent = parent.map(|folder| Parent::new(folder, &data, &budget)).transpose()?;
         let (schedule, columns, findings) =
@@ -147,7 +156,12 @@ pub fn train(
 
 /// Reads the rows as [`train`] would with these options, so that several jobs can share them
 /// through [`Source::Read`].
-pub fn read_data(source: Source, options: &Options, progress: Progress) -> Result<Arc<Dataset>> {
+pub fn read_data(
+    source: Source,
+    new_rows: Option<NewRows>,
+    options: &Options,
+    progress: Progress,
+) -> Result<Arc<Dataset>> {
     let options = &options.checked()?;
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
     let parent = ClosedParent::check(options.warm_start.as_deref(), None, &budget)?;
@@ -156,8 +170,8 @@ pub fn read_data(source: Source, options: &Options, progress: Progress) -> Resul
         None => options.read.clone(),
     };
     read.label_map.check_one_meaning()?;
-    let ingest =
-        || source.ingest((&read, parent.as_ref()), options.bounds, &budget, &scratch, progress);
+    let parents = [parent.as_ref(), parent.as_ref().filter(|_| new_rows == Some(NewRows::Add))];
+    let ingest = || source.ingest((&read, parents), options.bounds, &budget, &scratch, progress);
     options.machine.thread_pool()?.install(ingest).map(|(data, _)| data)
 }
 
@@ -176,7 +190,10 @@ impl Rehearsal {
         let data = options.machine.thread_pool()?.install(|| {
             let show = |step, share| progress(Event::Ingest(step, share));
             let (read, bounds) = (options.read.clone(), options.bounds);
-            ingest(paths, &IngestOptions { read, bounds, spill, progress: Some(&show) })
+            ingest(
+                paths,
+                &IngestOptions { read, bounds, spill, parent: None, progress: Some(&show) },
+            )
         })?;
         Ok(Self { data, budget })
     }

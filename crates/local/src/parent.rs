@@ -1,10 +1,13 @@
 //! The model that a warm start begins from.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use rotamax_algorithm::{
-    ClassBlock, Config, DataStats, DataTraits, Findings, InheritedColumns, Novelty, Schedule,
-    TrialPlan, Trials,
+    ClassBlock, Config, DataStats, DataTraits, ExampleBlock, Findings, InheritedColumns, Novelty,
+    Schedule, TrialPlan, Trials,
 };
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::FeatureMatcher;
@@ -68,8 +71,8 @@ impl ClosedParent {
     }
 
     /// Opens it, if it fits beside the data.
-    pub fn open(&self, budget: &Budget, data: &Dataset) -> Result<Folder> {
-        budget.spare_beside(Some(data), self.opening_bytes).map_err(for_the_parent)?;
+    pub fn open(&self, budget: &Budget, data: Option<&Dataset>) -> Result<Folder> {
+        budget.spare_beside(data, self.opening_bytes).map_err(for_the_parent)?;
         Ok(open_parent(Some(&self.path), Some(self.fingerprint))?.expect("it has a path"))
     }
 }
@@ -113,21 +116,22 @@ impl Parent {
         Ok(Self { folder, inheritance, blocks_at_once, child_features: child.shape().features })
     }
 
-    fn novelty(&self, config: &Config, stats: &DataStats) -> Result<Novelty> {
+    fn novelty(
+        &self,
+        config: &Config,
+        (stats, sample): (&DataStats, &[Arc<ExampleBlock>]),
+    ) -> Result<Novelty> {
         let provenance = &self.folder.manifest().provenance;
         // No earlier schedule has anything that a child uses.
         let is_of_use = provenance.config.recipe >= 9;
         let schedule = if is_of_use { self.folder.schedule_for_child()? } else { Vec::new() };
-        let mut novelty = Schedule::novelty(
-            (config, stats),
-            self.inheritance.row_changes(),
-            (&schedule, provenance.epoch),
-        )?;
-        if let Some(mut check) = EncoderCheck::new((config, stats), &self.inheritance, &novelty) {
+        let mut novelty =
+            self.inheritance.novelty((config, stats), (&schedule, provenance.epoch))?;
+        if let Some(mut check) = EncoderCheck::new((stats, sample), &self.inheritance, &novelty) {
             for index in 0..self.folder.manifest().class_blocks.len() as u32 {
-                check.add(stats, &self.inheritance, &self.folder.block(index)?)?;
+                check.add(&self.inheritance, &self.folder.block(index)?)?;
             }
-            check.finish(stats, &mut novelty);
+            check.finish(config, &mut novelty)?;
         }
         Ok(novelty)
     }
@@ -155,15 +159,18 @@ pub(crate) fn make_schedule(
     let plan = TrialPlan::new(config, stats.shape, DataTraits::of(stats));
     let parent_bytes = parent.map_or(0, |it| it.memory().held_bytes);
     budget.spare_beside(Some(data), parent_bytes + plan.memory_bytes())?;
-    let sample = (0..plan.example_blocks()).map(|it| data.block(it)).collect::<Result<Vec<_>>>();
-    let trials = Trials::run(config, (stats, data.class_order()), &sample?)?;
+    parent.map_or(Ok(()), |it| it.inheritance.check_new_rows(config, stats))?;
+    let sample = (0..plan.example_blocks()).map(|it| data.block(it)).collect::<Result<Vec<_>>>()?;
+    let mut trials = Trials::run(config, (stats, data.class_order()), &sample)?;
     if let Some(schedule) = trials.solved {
         return Ok((schedule, InheritedColumns::default(), trials.findings));
     }
     let config = &trials.config;
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
-    let novelty = parent.map_or(Ok(Novelty::ALL), |it| it.novelty(config, stats))?;
+    let novelty = parent.map_or(Ok(Novelty::ALL), |it| it.novelty(config, (stats, &sample)))?;
+    trials.findings.dropped_parent =
+        Schedule::reason_to_drop((config, stats, data.class_order()), &blocks, &novelty);
     let mut schedule =
         Schedule::with_novelty(config, stats, data.class_order(), &blocks, &novelty)?;
     let parent = parent.filter(|_| config.has_limits());

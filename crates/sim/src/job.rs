@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{
-    ClassBlock, ClassOrder, Config, DataStats, DataTraits, EpochEnd, ExampleBlock, Kernel, Layout,
-    Novelty, Sampler, Schedule, TrialPlan, Trials, reference,
+    ClassBlock, ClassOrder, Config, CopyKind, DataStats, DataTraits, EpochEnd, ExampleBlock,
+    Kernel, Layout, NewRows, Novelty, Sampler, Schedule, TrialPlan, Trials, reference,
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_features::Catalogue;
 use rotamax_ingest::{
-    Chunk, Counts, FeatureChoice, Numbered, Parser, Run, Scatterer, Summary, assemble,
-    assemble_page, bucket_count, count_terms, sections::section,
+    Chunk, Counts, FeatureChoice, Numbered, ParentReader, Parser, Run, Scatterer, Summary,
+    assemble, assemble_page, bucket_count, count_terms, sections::section,
 };
 use rotamax_kernel::mix;
-use rotamax_model::{Inheritance, Partial, Query, ScoreTable};
+use rotamax_model::{EncoderCheck, Inheritance, Partial, Query, ScoreTable};
 use rotamax_planner::{Footprint, Needs, StepMemory};
 use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{Measured, Object, Parsed, Priority, StoredChunk, StoredSummary};
@@ -166,6 +166,12 @@ pub struct JobPlan {
     pub priority: Priority,
     /// The job's owner.
     pub user: &'static str,
+    /// What its rows are to its parent's, if it has one.
+    pub new_rows: Option<NewRows>,
+    /// What its options say of equal rows.
+    pub copies: Option<CopyKind>,
+    /// Whether the rows of a brand are held out together, if it has brands.
+    pub has_groups: bool,
 }
 
 impl Default for JobPlan {
@@ -188,6 +194,9 @@ impl Default for JobPlan {
             max_model_bytes: None,
             priority: Priority::default(),
             user: "ada",
+            new_rows: None,
+            copies: None,
+            has_groups: false,
         }
     }
 }
@@ -249,7 +258,14 @@ impl JobPlan {
         (config.exact, config.part_rows) = (self.exact, self.part_rows.filter(|_| !self.exact));
         config.parent = parent.and_then(|parent| Some(parent.oracles.last()?.fingerprint));
         let parts = self.write_parts();
-        let options = self.values.read_options();
+        config.new_rows = parent.and(self.new_rows);
+        let added_to = parent.filter(|_| config.adds_rows()).map(|it| &it.catalogue);
+        let mut options = ReadOptions { copies: self.copies, ..self.values.read_options() };
+        options.group_column =
+            options.category_columns.first().filter(|_| self.has_groups).cloned();
+        if let Some(parent) = added_to {
+            options = options.inheriting(&parent.header().options_for_training());
+        }
         let (_, header) = self.values.file_format();
         let rows = parts.iter().flat_map(|(_, text)| &text[header.len()..]);
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
@@ -261,7 +277,7 @@ impl JobPlan {
             order,
             header_bytes,
             page_bytes,
-        } = ingest(&parts[0].0, &text, &options)?;
+        } = ingest((&parts[0].0, &text), &options, added_to)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);
@@ -278,10 +294,17 @@ impl JobPlan {
         let sampled = plan.example_blocks() as usize;
         let sample = Vec::from_iter(stored[..sampled].iter().cloned().map(Arc::new));
         let trials = Trials::run(&config, (&stats, &order), &sample)?;
-        let novelty = parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| {
-            let model = (&parent.schedule_bytes[..], parent.epochs());
-            Schedule::novelty((&trials.config, &stats), inheritance.row_changes(), model)
-        })?;
+        let novelty =
+            parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| -> Result<_> {
+                let model = (&parent.schedule_bytes[..], parent.epochs());
+                let mut novelty = inheritance.novelty((&trials.config, &stats), model)?;
+                if let Some(mut check) = EncoderCheck::new((&stats, &sample), inheritance, &novelty)
+                {
+                    parent.blocks.iter().try_for_each(|block| check.add(inheritance, block))?;
+                    check.finish(&config, &mut novelty)?;
+                }
+                Ok(novelty)
+            })?;
         let make =
             || Schedule::with_novelty(&trials.config, &stats, &order, &parent_blocks, &novelty);
         let mut schedule = trials.solved.map_or_else(make, Ok)?;
@@ -316,7 +339,7 @@ impl JobPlan {
             scaled_columns,
             traits,
             has_short_values: catalogue.header().has_short_values(),
-            ..measure(&parts, catalogue.options())?
+            ..measure(&parts, catalogue.options(), added_to)?
         }
         .with_catalogue(header_bytes, page_bytes, stats_bytes);
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
@@ -438,6 +461,15 @@ fn parse(name: &str, text: &[u8], options: &ReadOptions) -> Result<(Vec<Chunk>, 
     Ok((chunks.collect::<Result<_>>()?, parser.finish()))
 }
 
+/// Does the same for the catalogue of the model that rows are added to.
+fn read_parent(parent: &Catalogue, options: &ReadOptions) -> Result<(Vec<Chunk>, Summary)> {
+    let (mut reader, mut chunks) = (ParentReader::new(parent.header().clone(), options)?, vec![]);
+    for page in &parent.to_parts()[1..] {
+        reader.read(page, (usize::MAX, bucket_count(0)), |chunk| chunks.push(chunk))?;
+    }
+    Ok((chunks, reader.finish()))
+}
+
 /// A data set, and the size of its catalogue's header.
 struct Ingested {
     catalogue: Catalogue,
@@ -454,10 +486,18 @@ struct Ingested {
 
 /// Runs the steps of ingest in their simplest form: the chunks are as large as can be, and all the terms
 /// are one shard.
-fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
-    let (chunks, summary) = parse(name, text, options)?;
+fn ingest(
+    (name, text): (&str, &[u8]),
+    options: &ReadOptions,
+    added_to: Option<&Catalogue>,
+) -> Result<Ingested> {
+    let (mut chunks, mut summary) = parse(name, text, options)?;
+    if let Some((of_parent, parents)) = added_to.map(|it| read_parent(it, options)).transpose()? {
+        chunks.extend(of_parent);
+        summary.merge(parents);
+    }
     if let FeatureChoice::ReadAgain(chosen) = summary.choose_features(options) {
-        return ingest(name, text, &chosen);
+        return ingest((name, text), &chosen, added_to);
     }
     let lists = chunks
         .iter()
@@ -507,9 +547,15 @@ fn ingest(name: &str, text: &[u8], options: &ReadOptions) -> Result<Ingested> {
 }
 
 /// Returns what admission will measure of the pieces, when each file is parsed as one chunk.
-fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measured> {
-    let parsed = |(name, text): &(String, Vec<u8>)| {
-        let (chunks, summary) = parse(name, text, options)?;
+fn measure(
+    parts: &[(String, Vec<u8>)],
+    options: &ReadOptions,
+    added_to: Option<&Catalogue>,
+) -> Result<Measured> {
+    let pieces = parts.iter().map(|(name, text)| parse(name, text, options));
+    let pieces = pieces.chain(added_to.map(|it| read_parent(it, options)));
+    let parsed = |piece: Result<(Vec<Chunk>, Summary)>| {
+        let (chunks, summary) = piece?;
         let stored = |chunk: &Chunk| StoredChunk {
             rows: Object::of(&chunk.bytes),
             term_list: Object::of(&chunk.term_list),
@@ -525,7 +571,7 @@ fn measure(parts: &[(String, Vec<u8>)], options: &ReadOptions) -> Result<Measure
         let rows_hash = Default::default();
         Ok(Parsed { chunks, rows, rows_hash, summary, was_touched: false, limits: None })
     };
-    Ok(Measured::of_pieces(parts.iter().map(parsed).collect::<Result<Vec<_>>>()?.iter()))
+    Ok(Measured::of_pieces(pieces.map(parsed).collect::<Result<Vec<_>>>()?.iter()))
 }
 
 impl Oracle {

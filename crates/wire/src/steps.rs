@@ -97,6 +97,9 @@ pub struct Parse {
     /// The small files that are read after the piece, as if they were part of it. Each comes with its
     /// bytes, if a client sent them.
     pub followers: Vec<(Piece, Option<Located>)>,
+    /// Whether the piece stands for a parent's catalogue, whose header and pages are the followers. See
+    /// [`rotamax_ingest::ParentReader`].
+    pub is_parent: bool,
     /// How to read its rows.
     pub options: ReadOptions,
     /// A chunk is ended when it takes this much memory.
@@ -475,6 +478,6 @@ impl IngestStep {
 impl Parse {
     /// See [`IngestStep::users_path`].
     pub fn users_path(&self) -> Option<&str> {
-        self.upload.is_none().then_some(&self.piece.name)
+        (self.upload.is_none() && !self.is_parent).then_some(&self.piece.name)
     }
 }

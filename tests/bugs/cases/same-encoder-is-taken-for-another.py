@@ -29,7 +29,7 @@ def top1(rows, out, *options):
 
 top1(table[:16_000], "parent")
 batches = (table[start : start + 600] for start in range(16_000, 20_800, 600))
-warm = [top1(rows, "child", "--warm-start", "parent") for rows in batches]
+warm = [top1(rows, "child", "--warm-start", "parent", "--new-rows", "add") for rows in batches]
 said = f"eight like batches from one encoder, warm-started from one parent, have top-1 {warm}"
 if max(warm) < 65:
     no_case(said)

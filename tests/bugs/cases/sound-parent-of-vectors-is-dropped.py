@@ -1,6 +1,6 @@
 """Twelve small batches of correlated vectors alone are warm-started from one large parent.
 
-Right: none gives a cold start's model, as it does if its parent is dropped."""
+Right: each is as good as the parent, which it is not if that is dropped."""
 
 import numpy as np
 import pandas as pd
@@ -23,7 +23,7 @@ def top1(rows, out, *options):
     return round(100 * ask("evaluate", out, "test.parquet")["top1"], 1)
 
 
-top1(table[:16_000], "parent")
+parent = top1(table[:16_000], "parent")
 batches = (table[start : start + 600] for start in range(16_000, 23_200, 600))
-found = [(top1(rows, "warm", "--warm-start", "parent"), top1(rows, "cold")) for rows in batches]
-(bug if any(warm == cold for warm, cold in found) else right)(f"warm and cold top-1 are {found}")
+found = [top1(rows, "warm", "--warm-start", "parent", "--new-rows", "add") for rows in batches]
+(bug if min(found) < parent - 1 else right)(f"top-1 is {found}, and the parent's is {parent}")

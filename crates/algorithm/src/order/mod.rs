@@ -24,8 +24,8 @@ use std::{
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::vectors::VectorSummary;
 use self::vectors::{ClassMeans, SampledColumn};
-pub(crate) use self::vectors::{VectorSummary, sketched_lengths};
 pub use self::{bisect::Branch, sample::Sampler};
 use crate::{DataStats, ExampleBlock, RECIPE, Shape, config::check_stored_recipe};
 

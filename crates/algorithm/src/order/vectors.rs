@@ -131,11 +131,6 @@ impl SampledColumn {
     }
 }
 
-/// How many of each column's first dimensions its [`MeansSketch`] covers.
-pub(crate) fn sketched_lengths(stats: &DataStats) -> impl Iterator<Item = usize> {
-    SampledColumn::all(stats).into_iter().map(|column| column.mean_places.len())
-}
-
 /// Summarises the sampled `rows` of one class. Returns their mean, and then at most the `wanted` number
 /// of *residuals*, which are the first rows less that mean. A missing vector is zeros, in rows and in
 /// residuals.
@@ -172,7 +167,6 @@ pub(super) struct ClassMeans {
     column: SampledColumn,
     whitener: Whitener,
     signal: f32,
-    sketch: MeansSketch,
     pub length: usize,
     /// Each class's numbers, end to end.
     steps: Vec<i8>,
@@ -208,8 +202,8 @@ impl ClassMeans {
         let typical =
             (mean_of_nonzero(&within) + mean_of_nonzero(&between)).max(0.1 * whole as f32);
         whitener.scale(column.steps_of_one() / typical.sqrt());
-        let (signal, sketch) = signal((stats, column.distinct), means, residuals);
-        Self { column, whitener, signal, sketch, length, steps, units }
+        let signal = signal((stats, column.distinct), means, residuals);
+        Self { column, whitener, signal, length, steps, units }
     }
 
     /// Whitens sampled vectors, as far as the means go. Each has a tag, which it keeps.
@@ -248,7 +242,7 @@ impl ClassMeans {
             return VectorSummary {
                 whitener: self.whitener,
                 signal: self.signal,
-                sketch: self.sketch,
+                sketch: MeansSketch::default(),
                 say_most,
                 neighbours: Vec::new(),
             };
@@ -280,7 +274,7 @@ impl ClassMeans {
         VectorSummary {
             whitener: self.whitener,
             signal: self.signal,
-            sketch: self.sketch,
+            sketch: MeansSketch::default(),
             say_most,
             neighbours,
         }
@@ -333,13 +327,8 @@ fn least_shrinkage(shape: Shape, column: &SampledColumn) -> f64 {
     leverage * (leverage * f64::from(shape.classes)).sqrt() / MOST_LEAK - 1.0
 }
 
-/// Estimates [`VectorSummary::signal`] by an analysis of variance, for a column of `distinct` vectors,
-/// and sketches the `means`.
-fn signal(
-    (stats, distinct): (&DataStats, u64),
-    means: &[&[i8]],
-    residuals: &[&[i8]],
-) -> (f32, MeansSketch) {
+/// Estimates [`VectorSummary::signal`] by an analysis of variance, for a column of `distinct` vectors.
+fn signal((stats, distinct): (&DataStats, u64), means: &[&[i8]], residuals: &[&[i8]]) -> f32 {
     // The mean of more rows than this would be mostly the error of its rounding.
     let most_rows = VectorSampling::new(stats.shape).rows_wanted.min(1024);
     let squares = |row: &[i8]| row.iter().map(|&it| i32::from(it).pow(2)).sum::<i32>() as f64;
@@ -355,13 +344,7 @@ fn signal(
     between -= sums.iter().map(|sum| sum * sum).sum::<f64>() / rows.max(1.0);
     let within: f64 = residuals.iter().map(|row| squares(&row[..sums.len()])).sum();
     let by_chance = within / residuals.len().max(1) as f64 * (means.len() - 1) as f64;
-    let mut sketch = MeansSketch::default();
-    for (mean, class) in means.iter().zip(&stats.classes) {
-        let weight = count_of(class.rows).sqrt();
-        let centred = mean.iter().zip(&sums).map(|(&it, sum)| f64::from(it) - sum / rows);
-        sketch.add(class.label_key, centred.map(|it| weight * it));
-    }
-    ((1.0 - (by_chance + 1.0) / (between + 1.0)).max(0.0) as f32, sketch)
+    (1.0 - (by_chance + 1.0) / (between + 1.0)).max(0.0) as f32
 }
 
 fn mean_of_nonzero(values: &[f32]) -> f32 {

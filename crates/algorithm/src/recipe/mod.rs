@@ -196,6 +196,12 @@ impl Recipe {
         if layout.screened {
             recipe.add_changes_for_speed(config, layout, norm, largest_change);
         }
+        if config.adds_rows() {
+            // Only the rows at hand can make up for what a penalty takes.
+            let share = layout.shape.rows as f64 / shape.rows as f64;
+            recipe.common_feature_penalty *= share;
+            recipe.update.intercept_share *= (share * share) as f32;
+        }
         // A long row has large values, so smaller weights matter to it.
         let fineness = exp(-0.5 * long_row_fall[1]);
         recipe.drop_below *= fineness;
@@ -284,9 +290,9 @@ impl Recipe {
         // A parent with a temperature of exactly 1 had the exact recipe or one epoch, and fitted none.
         let inherited = parent.map(|block| block.calibration).filter(|it| it.temperature != 1.0);
         self.calibration = inherited.unwrap_or(usual);
-        // The parent may have learnt any of the rows, so a warm start keeps its calibration. But one with far
-        // fewer rows overfits them, and measures how much less sure it must be.
-        if parent.is_none_or(|it| it.had_many_rows && !it.has_other_parts) {
+        // The parent may have learnt any of the rows, so a warm start keeps its calibration. But added rows
+        // are new to it, and if they are most of the data, that calibration no longer suits the model.
+        if parent.is_none_or(|it| it.keeps_blend && it.had_few_rows) {
             self.hold_out =
                 HoldOut::new((shape.rows, stats.distinct_rows()), config.epochs_for(shape));
             self.hold_out.epochs += u32::from(parent.is_some() && self.hold_out.epochs > 0);

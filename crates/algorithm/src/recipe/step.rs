@@ -26,6 +26,12 @@ const NEW_CLASS_SPEEDUP: f64 = 2.0;
 /// lacks of a cold start's. They get it only once, because the row then no longer looks new.
 const UNSEEN_ROW_SPEEDUP: f32 = 1.4;
 
+/// The square of the step for added rows, in usual steps, times their epochs. `journal/added-rows.md` has the measurements.
+const STEP_OF_ADDED_ROWS: f64 = 12.0;
+
+/// Most weights of terms have had only a few rows, so even a few added rows take this share of that step.
+const LEAST_SHARE_FOR_TERMS: f64 = 0.1;
+
 /// Long rows need no smaller step unless their `‖x‖²` is over this many times the typical one.
 const HARMLESS_RATIO: f64 = 4.0;
 
@@ -109,6 +115,19 @@ impl Steps {
         }
         if config.exact {
             return Self { first: EXACT_STEP, of_new_classes: EXACT_STEP, ..same };
+        }
+        if config.adds_rows() {
+            // No old row pushes back, so the step follows the rows' share of all that the model knows.
+            let cold = usual_step(stats, layout) * (STEP_OF_ADDED_ROWS / f64::from(epochs)).sqrt();
+            let own = layout.shape.rows as f64 / stats.shape.rows as f64;
+            let least =
+                if layout.screened && !stats.has_bins { LEAST_SHARE_FOR_TERMS } else { 0.0 };
+            return Self {
+                first: cold * (least + 0.5 * own * (1.0 + own)).min(1.0),
+                of_new_classes: (NEW_CLASS_SPEEDUP * cold).min(2.0 * LARGEST_STEP),
+                cold,
+                ..same
+            };
         }
         // Most of the answers that a warm start changes are changed by the noise of its step. So the
         // step follows the novelty, unless the job is long enough to train the model anew.
@@ -227,6 +246,8 @@ mod tests {
             former_collinearity: 0.0,
             whitening: Default::default(),
             blank_rows: Default::default(),
+            earlier_rows: Vec::new(),
+            copy_kind: None,
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             row_length: row_length as f64,

@@ -32,14 +32,15 @@ pub(super) struct HeldOutRows<'a> {
 impl<'a> HeldOutRows<'a> {
     /// Starts on the `block` that has this `index`.
     pub fn new(schedule: &'a Schedule, index: u32, block: &ExampleBlock) -> Self {
-        let Schedule { recipe, layout, seed, recurrence, .. } = schedule;
+        let Schedule { recipe, layout, seed, recurrence, has_artefacts, .. } = schedule;
         let rows = layout.shape.rows;
         let share_of = |class: u32| {
             let rule = schedule.class_rules.get(class as usize);
             rule.map_or(0.0, |rule| f64::from(rule.rows()) / rows as f64)
         };
         let copies = schedule.mean_copies.filter(|_| recipe.hold_out.share > 0.0);
-        let groups = copies.and_then(|_| row_groups::find(block, (recipe, rows), share_of));
+        let groups =
+            copies.and_then(|_| row_groups::find(block, (recipe, rows, *has_artefacts), share_of));
         let are_variants = groups.as_ref().is_some_and(|it| it.are_variants);
         let recurring_share =
             if are_variants { recurrence.of_subjects } else { recurrence.of_rows };
@@ -64,7 +65,7 @@ impl<'a> HeldOutRows<'a> {
         let Some(fit) = &self.schedule.blend_fit else { return false };
         let (draw, copies) = self.draw(number);
         let rule = &self.schedule.class_rules[row.class as usize];
-        let is_held_out = as_share(draw) < self.share_for(row)
+        let is_held_out = as_share(self.draw_of_group(row).unwrap_or(draw)) < self.share_for(row)
             && rule.may_hold_out
             && (rule.rows() / copies).round() >= FEWEST_ROWS_TO_SPARE_ONE as f32;
         if weight == 0.0 || (fit.on_held_out_rows && !is_held_out) {
@@ -82,6 +83,11 @@ impl<'a> HeldOutRows<'a> {
             });
         }
         is_held_out
+    }
+
+    /// The random number that a row shares with those that the user has put in its group, if it is in one.
+    fn draw_of_group(&self, row: Row) -> Option<u64> {
+        (row.group != 0).then(|| hash_words(&[self.schedule.seed, row.group.into(), 0]))
     }
 
     /// Returns the random number of the row with this `number`, and how many rows share one on average.
@@ -123,7 +129,8 @@ impl Schedule {
     /// A random number for each row of the `block` with this `index`. Rows that are held out together share theirs.
     pub(crate) fn draws(&self, index: u32, block: &ExampleBlock) -> Vec<u64> {
         let rows = HeldOutRows::new(self, index, block);
-        (0..block.rows()).map(|number| rows.draw(number).0).collect()
+        let draw = |(number, row)| rows.draw_of_group(row).unwrap_or_else(|| rows.draw(number).0);
+        block.iter().enumerate().map(draw).collect()
     }
 }
 

@@ -22,15 +22,15 @@ pub(crate) use self::solved::Fit;
 use self::text_presence::TextPresence;
 pub(crate) use self::training_rows::TrainingRows;
 use crate::{
-    ClassBlock, ClassOrder, ClassWeight, Config, DataStats, GapRule, InheritedColumns, Layout,
-    Limit, Novelty, ParentBlock, RECIPE, Recurrence, Whitening,
+    ClassBlock, ClassOrder, ClassWeight, Config, CopyKind, DataStats, GapRule, InheritedColumns,
+    Layout, Limit, Novelty, ParentBlock, RECIPE, Recurrence, Whitening,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
     changes,
     class_block::{FINISHED, Header, StoredVectors},
     columns::LEAST_TYPICAL_VALUE,
-    hold_out::HoldOut,
+    label_shift,
     layout::{BlockContents, block_width},
     matrix,
     recipe::{ClassRule, Recipe, RowWeights, Steps, WarmSteps, class_totals},
@@ -92,11 +92,17 @@ pub struct Schedule {
     /// Only recipe 8 used this. It is kept so that such a schedule can be written again as it was.
     #[serde(skip)]
     repeats: u8,
-    /// See [`mean_copies`].
+    /// See [`DataStats::mean_copies`].
     #[serde(skip)]
     mean_copies: Option<f32>,
     #[serde(skip)]
     recurrence: Recurrence,
+    /// Whether the user has said that equal rows are [`CopyKind::Artefacts`].
+    #[serde(skip)]
+    has_artefacts: bool,
+    /// See [`label_shift`].
+    #[serde(skip)]
+    label_shifts: Vec<f32>,
     /// How many copies a row is learnt as, on average, because of its weight.
     #[serde(skip)]
     mean_weight: f64,
@@ -105,7 +111,7 @@ pub struct Schedule {
     first_log_lift: f64,
     /// See [`Config::weight_power`].
     #[serde(skip)]
-    weight_power: f64,
+    pub(crate) weight_power: f64,
     /// The job's model, if the solver has found it already.
     #[serde(skip)]
     solution: Option<solved::Solution>,
@@ -153,19 +159,14 @@ impl Schedule {
         novelty: &Novelty,
     ) -> Result<Self> {
         Self::check(config, stats)?;
-        let vector_facts = vector_facts(config, stats, order);
-        let of_parent = parent.first().map(|it| novelty.without_other_encoders(it, &vector_facts));
-        let of_parent = of_parent.as_ref();
-        let has_other_encoder =
-            of_parent.map(|it| &it.vector_weights) != parent.first().map(|it| &it.vector_weights);
-        // The test can err on few rows, and a large parent's other features are then worth keeping.
-        if (has_other_encoder && stats.shape.nonzeros == 0)
-            || of_parent.is_some_and(|it| does_better_cold((config, stats, order), it, novelty))
-        {
+        if Self::reason_to_drop((config, stats, order), parent, novelty).is_some() {
             let cold = Self::new(&Config { parent: None, ..config.clone() }, stats, order, &[])?;
             return Ok(cold.after_an_idle_epoch());
         }
-        let config = &config.with_share_of_epochs(stats.shape, novelty.effort());
+        let (vector_facts, of_parent) = (vector_facts(config, stats, order), parent.first());
+        let weight_power = config.weight_power.or(novelty.weight_power);
+        let config = config.with_share_of_epochs(stats.shape, novelty.effort());
+        let config = &Config { weight_power, ..config };
         let shape = stats.shape_for_training();
         let block_members =
             group_classes(order, parent, shape.classes, block_width(config, shape))?;
@@ -174,8 +175,14 @@ impl Schedule {
             nonzeros: members.classes.iter().map(|&class| order.nonzeros_of(class)).sum(),
             inherited_bytes: members.parent.map_or(0, |block| parent[block as usize].bytes),
         };
-        let contents = Vec::from_iter(block_members.iter().map(contents));
+        let mut contents = Vec::from_iter(block_members.iter().map(contents));
+        contents
+            .iter_mut()
+            .filter(|_| config.adds_rows())
+            .for_each(BlockContents::add_room_to_grow);
         let layout = Layout::new(config, shape, stats.scaled_columns(), &contents);
+        // The settings must suit all that the model has learnt, and not only the rows at hand.
+        let (own_stats, stats) = (stats, &*stats.with_earlier_rows());
         let mut positions = vec![0; shape.classes as usize];
         for (block, members) in block_members.iter().enumerate() {
             for (lane, &class) in members.classes.iter().enumerate() {
@@ -193,7 +200,8 @@ impl Schedule {
             (&positions, &priors, weights),
         )?;
         let summaries = order.vectors(stats).unwrap_or_default();
-        let stats = &*sparse_stats(stats, &layout);
+        let sparse = sparse_stats(own_stats, &layout);
+        let stats = &*sparse.with_earlier_rows();
         let steps = Steps::new(config, stats, &layout, of_parent.map(|_| novelty));
         let mut recipe = Recipe::new(config, stats, &layout, (weights, steps), of_parent);
         let class_rules = Vec::from_iter(
@@ -230,7 +238,9 @@ impl Schedule {
             repeats: 0,
             vector_facts,
             first_gaps: of_parent.map(|it| it.gaps.clone()).unwrap_or_default(),
-            mean_copies: mean_copies(stats),
+            label_shifts: label_shift::of_classes(own_stats),
+            mean_copies: stats.mean_copies(),
+            has_artefacts: stats.copy_kind == Some(CopyKind::Artefacts),
             recurrence: stats.copies.recurrence,
             mean_weight: weights.mean / weights.unit,
             first_log_lift: 0.0,
@@ -299,7 +309,7 @@ impl Schedule {
                  the values by the same large number"
             )))
         } else {
-            class_weights(config, stats).map(drop)
+            class_weights(config, &stats.with_earlier_rows()).map(drop)
         }
     }
 
@@ -310,7 +320,12 @@ impl Schedule {
             + self.whitening.memory_bytes();
         let vectors: usize = self.vectors.iter().map(VectorRecipe::memory_bytes).sum();
         let solution: usize = self.solution.iter().flat_map(|it| &it.blocks).map(Vec::len).sum();
-        36 * self.positions.len() + 64 * self.block_members.len() + columns + vectors + solution
+        36 * self.positions.len()
+            + 64 * self.block_members.len()
+            + columns
+            + vectors
+            + solution
+            + size_of_val(&*self.label_shifts)
     }
 
     /// How the job is cut into class blocks and laps.
@@ -406,6 +421,15 @@ impl Schedule {
         ln(self.priors[class as usize].into()) as f32
     }
 
+    /// Adds this `share` of the [`label_shift`] of each of a block's classes to their `scores`.
+    pub(crate) fn shift_scores(&self, class_block: u32, scores: &mut [f32; LANES], share: f32) {
+        if !self.label_shifts.is_empty() {
+            for (score, &class) in scores.iter_mut().zip(self.classes_of(class_block)) {
+                *score += share * self.label_shifts[class as usize];
+            }
+        }
+    }
+
     /// How short the job is for a class block. One that is inherited has had its parent's epochs too, as
     /// far as the data is the same.
     pub(crate) fn brevity(&self, class_block: u32) -> Brevity {
@@ -461,46 +485,14 @@ impl Schedule {
     }
 }
 
-/// Whether a warm start should [start afresh](Schedule::starts_afresh). `parent` is any of its parent's blocks.
-///
-/// Only a job that starts from nothing can trust held-out rows to fit its calibration and its blend.
-fn does_better_cold(
-    (config, stats, order): (&Config, &DataStats, &ClassOrder),
-    parent: &ParentBlock,
-    novelty: &Novelty,
-) -> bool {
-    let usual_epochs = Config { epochs: None, ..config.clone() }.epochs_for(stats.shape);
-    let has_other_blend = || {
-        let summaries = order.vectors(stats).unwrap_or_default();
-        novelty.effort() == 1.0
-            && stats.vectors.len() + usize::from(stats.shape.nonzeros > 0) > 1
-            && (parent.had_few_rows || !parent.has_blend_for(&summaries, stats.shape.nonzeros > 0))
-    };
-    let is_outdated = novelty.is_parent_outdated.unwrap_or(!parent.had_many_rows);
-    let has_new_part = parent.has_new_sparse_part || parent.vector_weights.contains(&None);
-    (!config.exact && !parent.had_many_rows && (has_new_part || has_other_blend()))
-        || (is_outdated && config.epochs_for(stats.shape) >= usual_epochs)
-}
-
 fn vector_facts(config: &Config, stats: &DataStats, order: &ClassOrder) -> Vec<VectorFacts> {
     let summaries = order.vectors(stats).unwrap_or_default();
     let columns = summaries.iter().take(stats.vectors.len()).filter(|_| !config.exact);
     Vec::from_iter(columns.enumerate().map(|(column, summary)| VectorFacts {
         share: stats.share_with_vector(column),
         signal: summary.signal,
-        sketch: summary.sketch.clone(),
+        sketch: Default::default(),
     }))
-}
-
-/// How often a distinct row occurs on average, or `None` if new rows are bound to be copies too. They are
-/// if a row has only one feature, or if a few features make up too few distinct rows to hold any out.
-fn mean_copies(stats: &DataStats) -> Option<f32> {
-    let (shape, distinct) = (stats.shape, stats.distinct_rows());
-    let is_exhausted = HoldOut::most_rows(distinct) == 0
-        && u64::from(shape.features) <= distinct
-        && stats.copies.repeats == 0;
-    let are_by_chance = stats.vectors.is_empty() && (shape.nonzeros <= shape.rows || is_exhausted);
-    (!are_by_chance).then_some((shape.rows as f32 / distinct as f32).max(1.0))
 }
 
 /// The statistics of what the sparse tiles see of the data.

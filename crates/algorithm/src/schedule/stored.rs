@@ -41,6 +41,9 @@ impl Schedule {
                     bytes,
                 )
             });
+            front = front.and_then(|bytes| {
+                postcard::to_extend(&(self.has_artefacts, &self.label_shifts), bytes)
+            });
         }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
@@ -84,6 +87,10 @@ impl Schedule {
                 ..11 => ((1.0, None, Whitening::default(), None, 1.0), rest),
                 _ => postcard::take_from_bytes(rest).map_err(damaged)?,
             };
+        let ((has_artefacts, label_shifts), rest) = match recipe_number {
+            ..11 => ((false, Vec::new()), rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         let mut schedule = Self {
             limits,
@@ -93,6 +100,8 @@ impl Schedule {
             balancing,
             mean_copies,
             recurrence,
+            has_artefacts,
+            label_shifts,
             first_gaps,
             first_log_lift,
             weight_power,

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::distance::DistanceCheck;
 pub use self::plan::{DataTraits, TrialPlan, has_few_weights};
 use self::sample::Sample;
-use crate::{ClassOrder, Config, DataStats, ExampleBlock, Schedule};
+use crate::{ClassOrder, Config, DataStats, DropReason, ExampleBlock, GuessedCopies, Schedule};
 
 /// From this [`Findings::distance_from_optimum`] on, the user is warned.
 const FAR: f64 = 0.05;
@@ -39,6 +39,10 @@ const FAR: f64 = 0.05;
 pub struct Findings {
     /// The [`Config::weight_power`] that was chosen, if the job had to choose one.
     pub weight_power: Option<f64>,
+    /// What was guessed of equal rows, if there are many.
+    pub copies: Option<GuessedCopies>,
+    /// Why a warm start has taken nothing from its parent, if it has not.
+    pub dropped_parent: Option<DropReason>,
     /// How many passes the solver's last fit has made, if the solver has found the job's model.
     pub solver_passes: Option<u32>,
     /// For the exact recipe, about what share of its objective the model could still lose. A cluster knows that
@@ -77,6 +81,12 @@ impl fmt::Display for Findings {
         if let Some(distance) = self.distance_from_optimum {
             writeln!(f, "optimum      about {:.3}% under the model's objective", 100.0 * distance)?;
         }
+        if let Some(guess) = self.copies {
+            writeln!(f, "copies       {guess}")?;
+        }
+        if let Some(reason) = self.dropped_parent {
+            writeln!(f, "parent       dropped, so the job starts cold: {reason}")?;
+        }
         Ok(())
     }
 }
@@ -99,7 +109,11 @@ impl Trials {
         let guess = plan.guesses_power.then_some(power::UNTRIED_POWER);
         Self {
             config: Config { weight_power: config.weight_power.or(guess), ..config.clone() },
-            findings: Findings { weight_power: guess, ..Findings::default() },
+            findings: Findings {
+                weight_power: guess,
+                copies: GuessedCopies::of(stats).filter(|_| !config.exact),
+                ..Findings::default()
+            },
             solved: None,
         }
     }
@@ -111,11 +125,11 @@ impl Trials {
         blocks: &[Arc<ExampleBlock>],
     ) -> Result<Self> {
         let mut trials = Self::none(config, stats);
-        if blocks.is_empty() {
+        let plan = TrialPlan::new(config, stats.shape, DataTraits::of(stats));
+        if blocks.is_empty() || (plan.for_power.is_none() && !plan.solves) {
             return Ok(trials);
         }
         Schedule::check(config, stats)?;
-        let plan = TrialPlan::new(config, stats.shape, DataTraits::of(stats));
         let sample = Sample::new(&plan.config, (stats, order), blocks)?;
         if let Some(size) = plan.for_power {
             trials.findings.weight_power = power::choose(&plan.config, &sample, size)?;
@@ -129,6 +143,7 @@ impl Trials {
             };
             if let Some((schedule, ending)) = solved {
                 trials.solved = Some(schedule);
+                trials.findings.dropped_parent = config.parent.map(|_| DropReason::Solved);
                 trials.findings.solver_passes = Some(ending.passes);
                 trials.findings.distance_from_optimum =
                     config.exact.then(|| ending.distance.min(1.0));

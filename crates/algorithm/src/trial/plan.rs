@@ -64,9 +64,14 @@ pub struct TrialPlan {
     pub(super) guesses_power: bool,
     /// Whether the solver is run, for which the trials read all the data.
     pub(super) solves: bool,
+    /// On how many rows a parent's weights for vector columns are tried.
+    rows_for_parent: u64,
 }
 
 impl TrialPlan {
+    /// A parent's weights for vector columns are tried on at most this many rows.
+    pub const ROWS_FOR_A_PARENT: u64 = 512;
+
     /// Plans the trials of a job with these options, on data of this shape.
     pub fn new(config: &Config, shape: Shape, traits: DataTraits) -> Self {
         // A saved model's options have its epochs, and an audit must repeat the same trials from them.
@@ -74,13 +79,18 @@ impl TrialPlan {
         let own_epochs = config.parent.is_none().then(|| config.epochs_for(shape));
         let chooses_power = traits.has_uneven_weights
             && !config.exact
+            && !config.adds_rows()
             && config.weight_power.is_none()
             && shape.rows >= FEWEST_ROWS;
+        let tries_parent = config.parent.is_some() && !config.exact && shape.vector_features > 0;
+        let rows_for_parent =
+            if tries_parent { Self::ROWS_FOR_A_PARENT.min(shape.rows) } else { 0 };
         let can_try_powers = u64::from(shape.classes) <= POWER_SAMPLE.rows;
         // These options say how stochastic gradient descent is to run, so they ask for that. But more epochs of the
         // exact recipe ask only for its optimum.
         let epochs = config.epochs_for(shape);
         let may_solve = (epochs == usual_epochs || (config.exact && epochs > usual_epochs))
+            && !config.adds_rows()
             && config.step.is_none()
             && config.part_rows.is_none();
         let is_table_to_solve = traits.is_table && config.c.is_none() && shape.rows >= FEWEST_ROWS;
@@ -93,7 +103,14 @@ impl TrialPlan {
             ..config.clone()
         };
         let for_power = (chooses_power && can_try_powers).then(|| POWER_SAMPLE.within(shape));
-        Self { shape, config, for_power, guesses_power: chooses_power && !can_try_powers, solves }
+        Self {
+            shape,
+            config,
+            for_power,
+            rows_for_parent,
+            guesses_power: chooses_power && !can_try_powers,
+            solves,
+        }
     }
 
     /// How many example blocks the trials read, from the first. It is zero if there are no trials.
@@ -101,7 +118,7 @@ impl TrialPlan {
         let rows =
             if self.solves { self.shape.rows } else { self.for_power.map_or(0, |it| it.rows) };
         let blocks = self.shape.example_blocks;
-        (rows * u64::from(blocks)).div_ceil(self.shape.rows.max(1)) as u32
+        (rows.max(self.rows_for_parent) * u64::from(blocks)).div_ceil(self.shape.rows.max(1)) as u32
     }
 
     /// The most memory that the trials take, with their example blocks.
@@ -110,6 +127,8 @@ impl TrialPlan {
         let of_all = |all: u64| all.div_ceil(shape.example_blocks.max(1).into()) * read;
         // The example blocks are not quite even, and each row has a draw and may be in a fold's list.
         let held_bytes = (of_all(shape.data_bytes()) + 32 * of_all(shape.rows)) / 4 * 5;
+        // The check of a parent keeps half as many vectors, in floats.
+        let held_bytes = held_bytes + 2 * self.rows_for_parent * u64::from(shape.vector_features);
         let of_power = self.for_power.map_or(0, |size| self.training_bytes(size));
         let of_rival = match self.solves && !self.config.exact {
             true => self.training_bytes(SEARCH_SAMPLE.within(shape)),

@@ -69,7 +69,10 @@ impl Case {
                 synth("parent", 20_000 * scale, &[200_000]);
                 folder.text("train parent/train --epochs 1 --threads 2 --out parent.model");
                 synth("job", rows / 4, &[200_000]);
-                ("job/train --warm-start ./parent.model --same-indices", "job/test.svm")
+                (
+                    "job/train --warm-start ./parent.model --same-indices --new-rows add",
+                    "job/test.svm",
+                )
             }
             Kind::Table => {
                 folder

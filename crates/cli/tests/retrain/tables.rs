@@ -160,8 +160,10 @@ fn a_vector_beside_text_gives_the_same_model_everywhere_and_survives_compacting(
     let here = cluster.json(&format!("train whole/train {columns} --epochs 3 --out old"));
     let there = cluster.json(&format!("submit whole/train {columns} --epochs 3 --wait"));
     assert_eq!(there["fingerprint"], here["fingerprint"]);
-    let warm = cluster.json("train whole/test.parquet --warm-start old --epochs 1 --out new");
-    let there = cluster.json("submit whole/test.parquet --warm-start 1 --epochs 1 --wait");
+    let warm = cluster
+        .json("train whole/test.parquet --new-rows add --warm-start old --epochs 1 --out new");
+    let there =
+        cluster.json("submit whole/test.parquet --new-rows add --warm-start 1 --epochs 1 --wait");
     assert_eq!(there["fingerprint"], warm["fingerprint"]);
     cluster.exits(0, "export 1 --out exported");
     cluster.exits(0, "audit exported whole/train --blocks 2");

@@ -43,7 +43,7 @@ pub struct CatalogueHeader {
     /// for numbered features, and if the release that read the data did not record them.
     pub column_types: Vec<CellTypes>,
     /// A sketch of each class's rows, which shows a warm start what is new. It is empty in a compact
-    /// file, and if a release before 0.6.0 read the data.
+    /// file, if the rows were added to a parent's, and if a release before 0.6.0 read the data.
     pub sketches: Vec<RowSketch>,
     /// The hashes of some rows, which show a warm start what is gone. It is empty if the `sketches` are.
     pub row_sample: RowSample,
@@ -121,6 +121,10 @@ struct StoredStats {
     blank_rows: BlankRows,
     #[serde(skip)]
     table: Vec<rotamax_algorithm::TableColumn>,
+    #[serde(skip)]
+    earlier_rows: Vec<u64>,
+    #[serde(skip)]
+    copy_kind: Option<rotamax_algorithm::CopyKind>,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.
@@ -256,6 +260,7 @@ impl CatalogueHeader {
             + size_of_val(&self.sketches[..])
             + self.row_sample.memory_bytes()
             + self.row_set.memory_bytes()
+            + size_of_val(&stats.earlier_rows[..])
             + size_of_val(&stats.columns[..])
             + size_of_val(&stats.summaries[..])
             + size_of_val(&stats.seen_spreads[..])
@@ -315,6 +320,7 @@ impl CatalogueHeader {
             None => run.group == 0 || *run == FeatureRun::of_absence(run.rows),
         };
         [labels.len(), stats.classes.len()] == [shape.classes as usize; 2]
+            && [0, labels.len()].contains(&stats.earlier_rows.len())
             && stats.columns.iter().all(|column| column.is_sound(shape.features))
             && stats.whitening.features().iter().all(|&feature| feature < shape.features)
             && Limit::are_sound(&stats.limits, shape.features)

@@ -72,7 +72,7 @@ pub struct IndexShares {
 impl IndexShares {
     /// Starts to count for the catalogue that has `header`, which is `parent` or its child's.
     pub fn new(header: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
-        let (rows, columns) = (header.stats().shape.rows as f64, parent.stored_names().len());
+        let (rows, columns) = (header.stats().all_rows() as f64, parent.stored_names().len());
         Self { pages: PageReader::default(), rows, shares: vec![0.0; columns], is_wider: false }
     }
 

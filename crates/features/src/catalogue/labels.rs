@@ -89,7 +89,7 @@ impl CatalogueHeader {
 
     /// The class that has more rows, or else the first.
     fn larger_class(&self, a: u32, b: u32) -> u32 {
-        let rank = |&class: &u32| (self.stats().classes[class as usize].rows, Reverse(class));
+        let rank = |&class: &u32| (self.stats().all_rows_of(class as usize), Reverse(class));
         std::cmp::max_by_key(a, b, rank)
     }
 }

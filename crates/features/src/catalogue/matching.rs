@@ -248,10 +248,13 @@ impl<H: Borrow<CatalogueHeader>> FeatureMatcher<H> {
         let is_by_index = !child.is_text() && !parent.is_text() && child_indices.is_empty();
         if is_by_index && !child.options.same_indices {
             let order = check_order(&child.index_names, &parent.inherited);
-            order.and_then(|()| check_numbering(child, parent, &matches)).map_err(|error| {
-                let advice = "If the indices do mean the same, pass --same-indices";
-                Error::bad_input(format!("{error}. {advice}"))
-            })?;
+            let is_added = !child.stats().earlier_rows.is_empty();
+            order.and_then(|()| check_numbering(child, parent, (&matches, is_added))).map_err(
+                |error| {
+                    let advice = "If the indices do mean the same, pass --same-indices";
+                    Error::bad_input(format!("{error}. {advice}"))
+                },
+            )?;
         }
         if matches.iter().all(|&feature| feature == NO_MATCH) {
             return Err(Error::bad_input(
@@ -285,7 +288,8 @@ impl Catalogue {
             return Ok(Some(renumbering));
         }
         let matches = other.keys.iter().map(|&key| self.feature_of(key).unwrap_or(NO_MATCH));
-        check_numbering(&self.header, &other.header, &Vec::from_iter(matches)).map(|()| None)
+        check_numbering(&self.header, &other.header, (&Vec::from_iter(matches), false))
+            .map(|()| None)
     }
 
     pub(crate) fn renumbering_by_names(&self, other: &Self) -> Option<Renumbering> {
@@ -321,12 +325,21 @@ fn check_order(names: &Names, parents: &Inherited) -> Result<()> {
 
 /// Fails if two data sets of numbered features evidently give their indices different meanings.
 /// For each of `old`'s features, `matches` has the one of `new` with the same index.
-fn check_numbering(new: &CatalogueHeader, old: &CatalogueHeader, matches: &[u32]) -> Result<()> {
+/// `is_added` says that the counts of `new` include those of `old`.
+fn check_numbering(
+    new: &CatalogueHeader,
+    old: &CatalogueHeader,
+    (matches, is_added): (&[u32], bool),
+) -> Result<()> {
     let mut inverse = vec![NO_MATCH; new.stats().shape.features as usize];
     for (old_feature, &feature) in (0..).zip(matches).filter(|&(_, &it)| it != NO_MATCH) {
         inverse[feature as usize] = old_feature;
     }
-    let (new, old) = (Frequencies::of(new), Frequencies::of(old));
+    let (mut new, old) = (Frequencies::of(new), Frequencies::of(old));
+    if is_added {
+        (new.earlier, new.rows) =
+            (Some((&old, &inverse[..])), new.header.stats().shape.rows as f64);
+    }
     // New classes bring new features, which makes features move in one direction only. So the
     // smaller share counts.
     let moved = new.moved_share(&old, &inverse).min(old.moved_share(&new, matches));
@@ -348,6 +361,8 @@ struct Frequencies<'a> {
     /// For each of the header's runs, the number of the first feature after it.
     run_ends: Vec<u32>,
     rows: f64,
+    /// The data set whose counts are not to be counted here, with its feature for each one here.
+    earlier: Option<(&'a Self, &'a [u32])>,
 }
 
 impl<'a> Frequencies<'a> {
@@ -356,18 +371,28 @@ impl<'a> Frequencies<'a> {
             *end += run.features;
             Some(*end)
         });
-        Self { header, run_ends: run_ends.collect(), rows: header.stats().shape.rows as f64 }
+        Self {
+            header,
+            run_ends: run_ends.collect(),
+            rows: header.stats().all_rows() as f64,
+            earlier: None,
+        }
+    }
+
+    /// How many rows have the feature, if that is recorded.
+    fn rows_with(&self, feature: u32) -> Option<u64> {
+        let run = self.run_ends.partition_point(|&it| it <= feature);
+        let rows = self.header.contents.runs.get(run).map(|it| it.rows).filter(|&it| it > 0)?;
+        let earlier =
+            self.earlier.and_then(|(of, features)| of.rows_with(features[feature as usize]));
+        Some(rows.saturating_sub(earlier.unwrap_or(0)))
     }
 
     /// The share of the rows that have the feature. A catalogue of version 1 has its features in
     /// order of frequency, but no counts. It is assumed to have the shares of `or_else`, rank for
     /// rank.
     fn share(&self, feature: u32, or_else: &Self) -> f64 {
-        let counted = |of: &Self| {
-            let run =
-                of.header.contents.runs.get(of.run_ends.partition_point(|&it| it <= feature))?;
-            (run.rows > 0).then(|| run.rows as f64 / of.rows)
-        };
+        let counted = |of: &Self| Some(of.rows_with(feature)? as f64 / of.rows);
         counted(self).or_else(|| counted(or_else)).unwrap_or(0.0)
     }
 

@@ -6,6 +6,7 @@ mod feature;
 mod header;
 mod index;
 mod inherited_names;
+mod known_terms;
 mod labels;
 mod matching;
 mod old_versions;
@@ -35,6 +36,7 @@ pub use self::{
         push_run,
     },
     inherited_names::IndexShares,
+    known_terms::{KnownTerm, KnownTerms},
     matching::{FeatureMatcher, NO_MATCH},
     paged::PagedEncoder,
     pages::{Pages, index_name, take_name, write_name},
@@ -522,6 +524,8 @@ mod tests {
             former_collinearity: 0.0,
             whitening: Default::default(),
             blank_rows: Default::default(),
+            earlier_rows: Vec::new(),
+            copy_kind: None,
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             muted: None,

@@ -178,6 +178,8 @@ fn convert(
         former_collinearity: 0.0,
         whitening: Default::default(),
         blank_rows: Default::default(),
+        earlier_rows: Vec::new(),
+        copy_kind: None,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,

@@ -156,7 +156,12 @@ impl Catalogue {
         let Some(absent) = self.input_columns().find(|&name| !cells.contains_key(name)) else {
             return Ok(());
         };
-        let others = [Some(self.options().label_name()), self.options().weight_column.as_deref()];
+        let options = self.options();
+        let others = [
+            Some(options.label_name()),
+            options.weight_column.as_deref(),
+            options.group_column.as_deref(),
+        ];
         let is_known =
             |key: &str| others.contains(&Some(key)) || self.input_columns().any(|name| name == key);
         match cells.keys().find(|key| !is_known(key)) {

@@ -34,7 +34,7 @@ struct Stored<'a> {
 }
 
 /// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches and the
-/// sample of the rows follow it, from version 8 the sketch of all rows, and from version 9 the whitened features.
+/// sample of the rows follow it, from version 8 the sketch of all rows, and from version 9 the whitened features and the earlier rows.
 #[derive(Serialize, Deserialize)]
 struct StoredEnd<'a> {
     bases: Cow<'a, [VectorBasis]>,
@@ -84,7 +84,13 @@ impl CatalogueHeader {
         };
         let start = [MARK, &[VERSION.number() as u8]].concat();
         postcard::to_extend(
-            &(stored, end, sketches, row_set, self.stats().whitening.features()),
+            &(
+                stored,
+                end,
+                sketches,
+                row_set,
+                (self.stats().whitening.features(), &self.stats().earlier_rows),
+            ),
             start,
         )
         .expect("a header is plain data")
@@ -175,12 +181,13 @@ impl CatalogueHeader {
                 ..8 => (RowSetSketch::default(), rest),
                 _ => postcard::take_from_bytes(rest).ok()?,
             };
-            let (whitened, rest) = match version {
-                ..9 => (Vec::new(), rest),
+            let ((whitened, earlier_rows), rest) = match version {
+                ..9 => ((Vec::new(), Vec::new()), rest),
                 _ => postcard::take_from_bytes(rest).ok()?,
             };
             let mut header = stored.into_header(end, sketches, row_set)?;
             header.contents.stats.whitening = Whitening::of_features(whitened);
+            header.contents.stats.earlier_rows = earlier_rows;
             if version < 9 {
                 header.options.terms = Some(TermRule::Plain);
             }

@@ -92,13 +92,13 @@ impl Catalogue {
             let groups = groups.start as u16..groups.end as u16;
             let outside_bins = self
                 .groups()
-                .map_or(0.0, |it| it.share_outside_bins(groups.start, self.shape().rows));
+                .map_or(0.0, |it| it.share_outside_bins(groups.start, self.stats().all_rows()));
             let in_training = term_counts.occurrences.range(groups).map(|(_, counts)| counts);
             let (all, unknown) = in_training.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             // Catalogues before version 3 have no counts.
             let expected = (!term_counts.occurrences.is_empty())
                 .then(|| unknown as f64 / all.max(1) as f64 + outside_bins);
-            let per_row = all as f64 / self.shape().rows as f64;
+            let per_row = all as f64 / self.stats().all_rows() as f64;
             let mut found = UnseenValues {
                 column: name.into(),
                 values,

@@ -264,6 +264,15 @@ impl Featuriser {
         (0..).zip(&self.groups).filter(|(_, it)| it.kind == Kind::Number).map(|it| it.0).collect()
     }
 
+    /// The key and the check that a [training row](Self::training_sink) has for a term of this group.
+    pub fn counting_key(&self, group: u16, term: &[u8]) -> (u64, u16) {
+        let seed = self.seeds[usize::from(group)];
+        match self.groups[usize::from(group)].kind {
+            Kind::Words(_) if !word_runs::is_end(term) => word_runs::counting_key(term, seed),
+            _ => (xxh3_64_with_seed(term, seed), xxh3_64_with_seed(term, !seed) as u16),
+        }
+    }
+
     /// Cuts a cell into the terms of one group, and appends them to the row's.
     #[inline]
     fn add_to_group(

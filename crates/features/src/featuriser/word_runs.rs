@@ -38,6 +38,11 @@ pub(super) fn write_ends(starts: &[usize], text: &mut Vec<u8>) -> [Range<usize>;
     [first..second, second..text.len()]
 }
 
+/// Whether a term is one of those of [`write_ends`]. No word is spelt as their marks are.
+pub(super) fn is_end(term: &[u8]) -> bool {
+    term.starts_with(b"<start> ") || term.ends_with(b" <end>")
+}
+
 /// Appends the keys by which a catalogue knows the terms at these places.
 #[inline]
 pub(super) fn add_catalogue_keys(
@@ -88,6 +93,16 @@ pub(super) fn add_counting_keys(
         }
         shorter = start;
     }
+}
+
+/// The key and the check that [`add_counting_keys`] gives a term, whose words have spaces between them.
+pub(super) fn counting_key(term: &[u8], seed: u64) -> (u64, u16) {
+    let spaces = (1..).zip(term).filter(|&(_, &byte)| byte == b' ').map(|(next, _)| next);
+    let starts = Vec::from_iter([0].into_iter().chain(spaces).chain([term.len() + 1]));
+    let (mut keys, mut places, words) = (Vec::new(), Vec::new(), starts.len() - 1);
+    add_places(&starts, words, 0, &mut places);
+    add_counting_keys(&mut term.to_vec(), &starts, words, seed, (&mut keys, &mut places));
+    (keys[keys.len() - 1], places[keys.len() - 1].check)
 }
 
 /// Digits of pi.

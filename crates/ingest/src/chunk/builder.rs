@@ -4,7 +4,7 @@ use bytemuck::cast_slice;
 use rotamax_algorithm::varint;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::mix;
-use rotamax_sources::{RawRow, Terms, record};
+use rotamax_sources::{RawRow, ReadOptions, Terms, record};
 
 use super::{
     dictionary::{
@@ -12,6 +12,7 @@ use super::{
     },
     reader::{Chunk, Footer, pack},
     term_list::ListedTerm,
+    witnesses::Witnesses,
 };
 use crate::{
     copies::{self, HashedRow, ListedRows, RowHashes},
@@ -36,9 +37,14 @@ pub(crate) struct ChunkBuilder {
     records: Vec<u8>,
     occurrences: Vec<u32>,
     dictionary: Dictionary,
+    witnesses: Witnesses,
 }
 
 impl ChunkBuilder {
+    pub fn new(options: &ReadOptions) -> Self {
+        Self { witnesses: Witnesses::new(options), ..Self::default() }
+    }
+
     /// Prefetches the slots of the row's next terms from `start` on, so that other work can go on
     /// meanwhile.
     #[inline]
@@ -73,6 +79,10 @@ impl ChunkBuilder {
             self.records.reserve(record_bytes);
             self.occurrences.reserve(count);
         }
+        if self.witnesses.are_needed(row) {
+            ask(self.memory_bytes() + Witnesses::BYTES_OF_ONE * count)?;
+            self.witnesses.add(row, hash);
+        }
         copies::push(&mut self.rows, hash);
         self.label_keys.push(label_key);
         for start in (0..count).step_by(TERMS_AT_ONCE) {
@@ -89,14 +99,15 @@ impl ChunkBuilder {
         }
         match &row.text {
             Some(terms) => {
-                write_text_record(&mut self.records, row.weight, terms);
+                write_text_record(&mut self.records, row, terms);
                 // A number column has only one term, so its occurrences say nothing.
                 self.occurrences.truncate(first + count - terms.numbers.len());
             }
             None => {
                 let local_numbers = &mut self.occurrences[first..];
                 local_numbers.iter_mut().for_each(|occurrence| *occurrence /= 2);
-                record::write(&mut self.records, &[], row.weight, local_numbers, &row.values);
+                let tag = if row.group == 0 { &[][..] } else { &row.group.to_le_bytes() };
+                record::write(&mut self.records, tag, row.weight, local_numbers, &row.values);
                 self.occurrences.truncate(first);
             }
         }
@@ -140,14 +151,16 @@ impl ChunkBuilder {
             + UNPACKED_OCCURRENCE_BYTES * self.occurrences.len()
             + UNPACKED_TERM_BYTES * self.dictionary.terms
             + self.dictionary.name_bytes
+            + UNPACKED_TERM_BYTES * self.witnesses.len()
     }
 
     /// Whether the chunk has at least one row, and takes `max_bytes` of memory with its dictionary.
     /// One more row may still be added.
     #[inline]
     pub fn is_full(&self, max_bytes: usize) -> bool {
-        let bytes =
-            self.unpacked_bytes() + (TERM_BYTES - UNPACKED_TERM_BYTES) * self.dictionary.terms;
+        let bytes = self.unpacked_bytes()
+            + (TERM_BYTES - UNPACKED_TERM_BYTES) * self.dictionary.terms
+            + Witnesses::BYTES_OF_ONE * self.witnesses.len();
         self.rows.len() + 2 >= MOST_ROWS || (!self.rows.is_empty() && bytes >= max_bytes)
     }
 
@@ -157,6 +170,7 @@ impl ChunkBuilder {
             + 4 * self.occurrences.capacity()
             + 24 * self.rows.capacity()
             + self.dictionary.memory_bytes()
+            + Witnesses::BYTES_OF_ONE * self.witnesses.len()
     }
 
     /// The approximate memory that the builder and its chunk take together, if it is finished now.
@@ -176,7 +190,8 @@ impl ChunkBuilder {
     pub fn finish(&mut self, buckets: u32) -> Option<Chunk> {
         let rows = Some(self.rows.len() as u64).filter(|&rows| rows > 0)?;
         let unpacked_bytes = self.unpacked_bytes();
-        let (entries, hashed_rows) = copies::list(&mut self.rows);
+        let (mut entries, hashed_rows) = copies::list(&mut self.rows);
+        entries.extend(self.witnesses.take());
         let (term_list, local_numbers) = self.dictionary.list(&entries, buckets);
         let Dictionary { terms, names, .. } = &self.dictionary;
         let footer = Footer {
@@ -216,8 +231,11 @@ impl ChunkBuilder {
 }
 
 #[inline]
-fn write_text_record(out: &mut Vec<u8>, weight: f32, terms: &Terms) {
-    varint::write(out, (weight.to_bits() ^ 1_f32.to_bits()).into());
+fn write_text_record(out: &mut Vec<u8>, row: &RawRow, terms: &Terms) {
+    varint::write(
+        out,
+        u64::from(row.group) << 32 | u64::from(row.weight.to_bits() ^ 1_f32.to_bits()),
+    );
     let mut numbers = terms.numbers.iter().peekable();
     for (group, &length) in (0..).zip(&terms.lengths) {
         varint::write(out, length.into());

@@ -18,9 +18,12 @@
 
 mod builder;
 mod dictionary;
+mod known;
 mod reader;
 mod term_list;
+mod witnesses;
 
+pub(crate) use self::known::{KNOWN_TERM_BYTES, KnownTermsBuilder};
 pub(crate) use self::{
     builder::ChunkBuilder,
     dictionary::TERMS_AT_ONCE,

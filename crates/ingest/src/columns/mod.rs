@@ -21,13 +21,13 @@ mod scan;
 
 use foldhash::HashSet;
 
+pub(crate) use self::{gaps::Absence, profile::KeptIndex, rescaling::Rescaling, scan::ColumnFacts};
 use self::{
     guesser::Guesser,
     profile::{Profile, SPIKE_SHARE},
     rescaling::{choose, choose_tiny},
     scan::{ColumnScan, RowKind},
 };
-pub(crate) use self::{profile::KeptIndex, rescaling::Rescaling, scan::ColumnFacts};
 use crate::Summary;
 
 /// The memory for each feature that the sample has: its entry, its profile, and lists of numbers.

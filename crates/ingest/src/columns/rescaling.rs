@@ -34,6 +34,22 @@ pub(crate) struct Rescaling {
 }
 
 impl Rescaling {
+    /// Rescales nothing in rows that have these `norms`.
+    pub fn none(norms: RowNorms) -> Self {
+        let (columns, limits, unclamped_ratios, absences) = Default::default();
+        let (muted, warning) = (None, None);
+        Self {
+            columns,
+            norms,
+            filled_nonzeros: 0,
+            muted,
+            limits,
+            unclamped_ratios,
+            warning,
+            absences,
+        }
+    }
+
     /// Gives the absences their features, from the number `first` on, and adds them to the other lists.
     pub fn number_absences(mut self, first: u32) -> Self {
         for (feature, absence) in (first..).zip(&self.absences) {

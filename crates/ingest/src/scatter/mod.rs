@@ -145,13 +145,13 @@ impl Scatterer {
         let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
         for (&shuffle_key, (class, is_sampled)) in shuffle_keys.iter().zip(classes) {
             row.clear();
-            let weight = match &mut text_rows {
+            let (weight, group) = match &mut text_rows {
                 Some(text_rows) => text_rows.take(&mut records, replies, &mut row)?,
                 None => {
                     let record = Record::take(&mut records)?;
                     record.unpack(&mut features, &mut values);
                     replies.number_row(&features, &values, &mut row)?;
-                    record.weight
+                    (record.weight, record.tag.try_into().map_or(0, u32::from_le_bytes))
                 }
             };
             let stored = StoredVectors::take(&mut records, &stats.vectors)?;
@@ -170,6 +170,7 @@ impl Scatterer {
                 let (features, values) = row.nonzeros();
                 Row::write(&mut bytes, class, weight, features, values, rounded);
             }
+            Row::set_group(&mut bytes, start + size_of::<u32>(), group);
             places.push((example_block, (bytes.len() - start) as u32, start));
 
             self.sampler.offer_vector(shuffle_key, class, rounded, &mut samples);

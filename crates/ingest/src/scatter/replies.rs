@@ -40,7 +40,7 @@ pub(super) struct Replies<'a> {
 
 impl<'a> Replies<'a> {
     /// Numbers the chunk's terms and the copies of its rows, given its `ranks` from each shard. It
-    /// supplies all names but those of the terms of texts.
+    /// supplies all names but those of the terms of texts, which its rows supply if it has any.
     #[inline(always)]
     pub fn read(
         chunk: &ChunkReader<'a>,
@@ -62,6 +62,7 @@ impl<'a> Replies<'a> {
             paging,
             pages: vec![Vec::new(); paging.count() as usize],
         };
+        let has_no_rows = rows.is_empty();
         // The groups of texts come first.
         let texts = groups
             .iter()
@@ -92,7 +93,7 @@ impl<'a> Replies<'a> {
                     number: feature.number,
                     factor: f32::from_bits(feature.factor.to_bits() | sign) + 0.0,
                 };
-                if usize::from(feature.group) >= texts && feature.factor != 0.0 {
+                if (usize::from(feature.group) >= texts || has_no_rows) && feature.factor != 0.0 {
                     if let Some(groups) = groups {
                         replies.first_bins[usize::from(feature.group)] = feature.number;
                         let name = replies.names.get(term)?;

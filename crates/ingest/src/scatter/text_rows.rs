@@ -50,15 +50,15 @@ impl<'a> TextRows<'a> {
     }
 
     /// Takes the next row's record, up to its vectors. It appends the non-zeros to `row`, and returns
-    /// the sample weight.
+    /// the sample weight and the [group](rotamax_algorithm::Row::group).
     #[inline(always)]
     pub fn take(
         &mut self,
         records: &mut &[u8],
         replies: &mut Replies,
         row: &mut PaddedRow,
-    ) -> Result<f32> {
-        let weight = varint::take(records).ok_or_else(damaged)? as u32 ^ 1_f32.to_bits();
+    ) -> Result<(f32, u32)> {
+        let head = varint::take(records).ok_or_else(damaged)?;
         for group in 0..self.weighings.len() {
             let length = varint::take(records).ok_or_else(damaged)? as u32 as usize;
             match self.weighings[group] {
@@ -82,7 +82,7 @@ impl<'a> TextRows<'a> {
                 }
             }
         }
-        Ok(f32::from_bits(weight))
+        Ok((f32::from_bits(head as u32 ^ 1_f32.to_bits()), (head >> 32) as u32))
     }
 
     #[inline(always)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rotamax_base::{Error, Result};
 use rotamax_planner::fitting_chunk_bytes;
 use rotamax_sources::Piece;
-use rotamax_wire::{NodeName, Object, Parse};
+use rotamax_wire::{NodeName, Object, Parse, record::ParentRecord};
 
 use super::{
     Context,
@@ -57,11 +57,20 @@ pub(super) struct Input {
     pub origin: Origin,
     /// Each has its upload, or else is in the same place as `piece`.
     pub followers: Vec<(Piece, Option<Object>)>,
+    /// See [`Parse::is_parent`].
+    pub is_parent: bool,
 }
 
 impl Input {
     pub fn new(piece: Piece, origin: Origin) -> Self {
-        Self { piece, origin, followers: Vec::new() }
+        Self { piece, origin, followers: Vec::new(), is_parent: false }
+    }
+
+    /// The catalogue of the model that a job's rows are added to.
+    pub fn of_parent(parent: &ParentRecord) -> Self {
+        let piece = |bytes| Piece::whole("the parent model", bytes);
+        let followers = parent.catalogue.iter().map(|&it| (piece(it.bytes), Some(it))).collect();
+        Self { piece: piece(0), origin: Origin::Anywhere, followers, is_parent: true }
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
@@ -115,13 +124,16 @@ impl Input {
         slot: &Slot<Parse>,
         memory_bytes: u64,
     ) -> Result<Option<Picked>> {
-        let (cluster, Input { piece, origin, followers }) = (&*cx.cluster, self);
+        let (cluster, Input { piece, origin, followers, .. }) = (&*cx.cluster, self);
         let mut uploads = followers.iter().filter_map(|(piece, upload)| Some((piece, (*upload)?)));
         let missing = uploads.find(|(_, upload)| !cluster.replicas.has(upload));
         let missing = missing.map(|(piece, upload)| (piece, Origin::Upload(upload)));
         let (Piece { name, .. }, origin) =
             missing.as_ref().map_or((piece, origin), |it| (it.0, &it.1));
         let awaited = match origin {
+            Origin::Anywhere if self.is_parent => {
+                return Ok(cx.steps.pick_any(cluster, memory_bytes));
+            }
             Origin::Anywhere => {
                 if let Some(awaited) = cx.steps.awaited_reader(cluster, memory_bytes) {
                     cx.waiting_for = Some(awaited);

@@ -75,7 +75,7 @@ pub(super) use self::{
     validate::Validating,
 };
 use self::{
-    listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers,
+    input::Input, listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers,
     replacements::Replacements, shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
 };
 use super::{
@@ -337,7 +337,7 @@ impl Ingest {
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
-        submission: &Submission,
+        (submission, parent): (&Submission, Option<&ParentRecord>),
         progress: &Progress,
     ) -> Result<Option<DataRecord>> {
         if progress.shape.is_some() {
@@ -360,7 +360,7 @@ impl Ingest {
         }
         if let State::Listing(listing) = &mut self.state
             && let cutting = plan::cutting(cx.cluster)
-            && let Some(pieces) = listing.advance(&mut cx, cutting, is_admitted)?
+            && let Some(mut pieces) = listing.advance(&mut cx, cutting, is_admitted)?
         {
             self.readers = listing.readers.take();
             self.listed = listing.sources.take().map(|sources| {
@@ -372,6 +372,7 @@ impl Ingest {
                     names,
                 })
             });
+            pieces.extend(parent.filter(|_| submission.config.adds_rows()).map(Input::of_parent));
             let plan = plan::for_pieces(&cx, cutting, &pieces);
             let parsing = Parsing::new(pieces, plan);
             self.state = State::Reading(Box::new(Pipeline::new(parsing)));
@@ -413,7 +414,7 @@ impl Ingest {
         {
             // The job will be refused, once it is known how much would be enough.
             self.measure(cluster, is_admitted);
-            return self.advance(cluster, submission, progress);
+            return self.advance(cluster, (submission, parent), progress);
         }
         if data.is_some() {
             cluster.ingest_notes.note_end_of_ingest();

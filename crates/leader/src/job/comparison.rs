@@ -93,7 +93,11 @@ impl Job {
 
     fn compare(&self, cluster: &mut Cluster, ingest: &mut Ingest) -> Result<Comparison> {
         let different = |how: &str| Ok(Comparison::Different(printable(how)));
-        match ingest.advance(cluster, &self.submission, &Progress::default()) {
+        match ingest.advance(
+            cluster,
+            (&self.submission, self.parent.as_ref()),
+            &Progress::default(),
+        ) {
             Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NotFound) => {
                 return different(&format!(
                     "the nodes cannot read its files as they are now: {error}"

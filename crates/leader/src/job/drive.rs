@@ -132,7 +132,8 @@ impl Job {
 
     fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<()> {
         let Phase::Ingesting(ingest) = &mut self.work.phase else { return Ok(()) };
-        let data = ingest.advance(cluster, &self.submission, &self.progress)?;
+        let data =
+            ingest.advance(cluster, (&self.submission, self.parent.as_ref()), &self.progress)?;
         // A job reads its files again after waiting in the queue, after a pre-emption and under a new leader.
         match (ingest.rows_digest(), self.progress.shape.and(self.progress.rows_digest)) {
             (Some(read), Some(admitted)) if read != admitted => return Err(changed_files()),

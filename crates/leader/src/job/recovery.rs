@@ -411,7 +411,11 @@ impl Job {
     /// never recorded, and the other objects that it has made are collected as garbage.
     pub(super) fn advance_reading(&mut self, cluster: &mut Cluster) {
         let Some(reading) = &mut self.work.rebuilding.data else { return };
-        let read = reading.ingest.advance(cluster, &reading.submission, &self.progress);
+        let read = reading.ingest.advance(
+            cluster,
+            (&reading.submission, self.parent.as_ref()),
+            &self.progress,
+        );
         self.waiting_for = reading.ingest.waiting_for();
         let is_whole = |data: &DataRecord| data.objects().all(|it| cluster.replicas.has(it));
         // Files that have grown could fill the disks, where only the first reading's room is reserved.

@@ -36,6 +36,7 @@ pub(super) fn check(
             "a warm start needs the parent model; give --warm-start with its job or folder",
         ));
     }
+    submission.config.check_new_rows(!submission.bounds.is_empty())?;
     let (mut data, mut files, mut progress) = (None, None, Progress::default());
     progress.sources = std::mem::take(&mut submission.uploaded_from);
     let mut inputs = Vec::from_iter(submission.parent);
@@ -182,6 +183,13 @@ fn job_with_data<'a>(jobs: &'a JobQueue, id: JobId, submission: &Submission) -> 
         )));
     }
     let has_other_parent = submission.config.parent != job.submission().config.parent;
+    let adds_rows = [submission, job.submission()].map(|it| it.config.adds_rows());
+    if adds_rows[0] != adds_rows[1] || (adds_rows[0] && has_other_parent) {
+        return Err(Error::bad_input(format!(
+            "with --new-rows add, stored data has its parent's classes and features, so this job and \
+             job {id} must both add rows to one parent, or neither may. Submit the files again"
+        )));
+    }
     if stored.numbered_table == Some(NumberedTable::ReadForParent) && has_other_parent {
         return Err(Error::bad_input(format!(
             "the columns of job {id}'s table were called by numbers, and were read as its parent \

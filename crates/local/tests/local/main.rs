@@ -1,5 +1,6 @@
 //! Checks the one-machine trainer against the reference.
 
+mod added_rows;
 mod audit;
 mod columns;
 mod destination;

@@ -2,7 +2,7 @@
 
 use std::{fmt::Write, ops::Range};
 
-use rotamax_algorithm::Config;
+use rotamax_algorithm::{Config, NewRows};
 use rotamax_kernel::mix;
 use rotamax_local::{Options, Sample};
 use rotamax_model::{Folder, Metrics};
@@ -311,16 +311,19 @@ fn a_warm_start_whose_vector_was_filled_in_is_as_good_as_a_cold_start_with_any_e
 }
 
 #[test]
-fn a_parent_with_far_more_rows_is_kept_although_the_columns_change() {
+fn rows_can_be_added_to_a_parent_with_far_more_only_in_its_columns() {
     let (large, split) = (table(10_000..30_000, 200), Split::new(1200, 200));
-    for (before, after) in [("title", "title photo"), ("title photo", "title")] {
-        let options = Options { read: reading(before), ..large.saving("parent") };
-        large.train(&Config::default(), &options).unwrap();
-        let options = Options { warm_start: Some(large.path("parent")), ..split.options(after) };
-        let mut report = split.0.train(&Config::default(), &options).unwrap();
-        let warm = report.epochs.pop().unwrap().validation.unwrap().top1;
-        let cold = split.measure(after, &Config::default()).top1;
-        assert!(warm > cold + 0.01, "{before} to {after}: {warm} against {cold}");
+    let adding = Config { new_rows: Some(NewRows::Add), ..Config::default() };
+    for (columns, others) in [("title", "title photo"), ("title photo", "title")] {
+        let options = Options { out: Some(large.path("parent")), ..split.options(columns) };
+        let parent = large.train(&Config::default(), &options).unwrap().epochs.pop().unwrap();
+        let from_parent =
+            |it| Options { warm_start: Some(large.path("parent")), ..split.options(it) };
+        let warm = split.0.train(&adding, &from_parent(columns)).unwrap().epochs.pop().unwrap();
+        let [warm, parent] = [warm, parent].map(|it| it.validation.unwrap().top1);
+        assert!(warm > parent - 0.01, "{columns}: {warm} against {parent}");
+        let refusal = split.0.train(&adding, &from_parent(others)).unwrap_err();
+        assert!(refusal.message.contains("other columns"), "{refusal}");
     }
 }
 

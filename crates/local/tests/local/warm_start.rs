@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use rotamax_algorithm::{ClassWeight, Config};
+use rotamax_algorithm::{ClassWeight, Config, NewRows};
 use rotamax_base::ErrorKind;
 use rotamax_features::QueryOptions;
 use rotamax_local::{Options, Sample};
@@ -199,7 +199,7 @@ fn starts_afresh(old: &[String], new: &[String], config: &Config) -> bool {
     old.train(&Config::default(), &old.saving("model")).unwrap();
     let warm_start = Some(old.path("model"));
     new.train(config, &Options { warm_start, ..new.saving("warm") }).unwrap();
-    new.train(config, &new.saving("cold")).unwrap();
+    new.train(&Config { new_rows: None, ..config.clone() }, &new.saving("cold")).unwrap();
     audit::run(&new, "warm", Sample::All, Some(&old.path("model"))).unwrap();
     weights(&new.path("warm")) == weights(&new.path("cold"))
 }
@@ -226,7 +226,8 @@ fn a_parent_is_dropped_if_its_rows_were_edited_but_not_if_it_had_others_or_the_j
     assert!(starts_afresh(&old[..500], old, &Config::default()));
     assert!(!starts_afresh(old, &edited, &epochs(3)));
     assert!(!starts_afresh(old, others, &Config::default()));
-    assert!(!starts_afresh(old, &old[..2000], &Config::default()));
+    let replacing = Config { new_rows: Some(NewRows::Replace), ..Config::default() };
+    assert!(starts_afresh(old, others, &replacing));
 }
 
 #[test]

@@ -96,7 +96,7 @@ fn features_of_unknown_size(catalogue: &CatalogueHeader) -> u32 {
     if catalogue.is_text() {
         0
     } else if stats.columns.is_empty() && (stats.typical_norm - 1.0).abs() <= 0.02 {
-        catalogue.features_in(stats.shape.rows / COMMON_FROM_ONE_IN)
+        catalogue.features_in(stats.all_rows() / COMMON_FROM_ONE_IN)
     } else {
         stats.shape.features
     }

@@ -54,7 +54,7 @@ fn lost_by_index(old: &Catalogue, new: &Catalogue, seen: &SeenFeatures) -> Vec<u
     // One row is left out, as a feature is in the model only because some row had it. A model
     // that has no counts may have had it in every row.
     let share = |feature| {
-        old.rows_with(feature).map_or(1.0, |rows| (rows - 1) as f64 / old.shape().rows as f64)
+        old.rows_with(feature).map_or(1.0, |rows| (rows - 1) as f64 / old.stats().all_rows() as f64)
     };
     let is_dense = |feature| old.rows_with(feature).is_some() && share(feature) >= 0.5;
     let last_index = new.indices().iter().copied().max().max(seen.last_index);

@@ -13,7 +13,7 @@ pub(super) fn novelty(child: &CatalogueHeader, parent: &CatalogueHeader) -> f64 
         rows.sort_unstable_by(|a, b| b.cmp(a));
         rows
     });
-    let [rows, parent_rows] = [child, parent].map(|header| header.stats().shape.rows as f64);
+    let [rows, parent_rows] = [child, parent].map(|header| header.stats().all_rows() as f64);
     // A kind of row is as new as a class that had grown so much, but counts for less if few new rows are of it.
     let of_kind = |now: f64, before: f64| {
         let gained = (now - before).max(0.0);

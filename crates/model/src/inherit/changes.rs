@@ -58,6 +58,8 @@ pub(super) struct ColumnChanges {
     /// See [`DataStats::typical_norm`]. It is the child's.
     typical_norm: f64,
     child_rows: u64,
+    /// Whether ingest has given the child the parent's own columns and limits, because its rows are added.
+    has_parents_columns: bool,
     /// How many of the child's features, from the commonest, are in every row, in
     /// [`LEAST_LIMITED_ROWS`] and in [`LEAST_SUMMED_UP_ROWS`].
     full_features: u32,
@@ -71,7 +73,7 @@ pub(super) struct ColumnChanges {
 
 impl ColumnChanges {
     pub fn new(child: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
-        let parent_full_features = parent.features_in(parent.stats().shape.rows);
+        let parent_full_features = parent.features_in(parent.stats().all_rows());
         let least_rows = LEAST_LIMITED_ROWS * rows_per_sampled_row(parent.stats().shape);
         let parent_measured_features = parent.features_in(least_rows);
         let (stats, parent) = (child.stats(), parent.stats());
@@ -85,6 +87,7 @@ impl ColumnChanges {
             parent_usual_value: usual_value(parent),
             typical_norm: stats.typical_norm,
             child_rows: stats.shape.rows,
+            has_parents_columns: !stats.earlier_rows.is_empty(),
             full_features: child.features_in(stats.shape.rows),
             measured_features: child.features_in(LEAST_LIMITED_ROWS),
             summed_up_features: child.features_in(LEAST_SUMMED_UP_ROWS),
@@ -102,7 +105,7 @@ impl ColumnChanges {
 
     /// Whether [`Self::inherited`] may find any, for a child with these `stats`.
     pub fn may_give_columns(&self, stats: &DataStats) -> bool {
-        !self.parent_limits.is_empty() || !stats.summaries.is_empty()
+        !self.has_parents_columns && (!self.parent_limits.is_empty() || !stats.summaries.is_empty())
     }
 
     /// See [`super::Inheritance::columns`]. `child_features` has the child's feature for each of the parent's.
@@ -289,7 +292,7 @@ impl ColumnChanges {
     /// If a feature's weights would wreck the child, or it lacks a column that the parent has centred,
     /// this returns the value at which they go into the intercepts instead.
     pub fn stand_in(&self, schedule: &Schedule, parent_feature: u32, feature: u32) -> Option<f32> {
-        if schedule.has_inherited_column(feature) {
+        if self.has_parents_columns || schedule.has_inherited_column(feature) {
             return None;
         }
         let old = find(&self.parent_columns, parent_feature, |column| column.feature);

@@ -9,8 +9,8 @@ mod numbers;
 mod vectors;
 
 use rotamax_algorithm::{
-    Calibration, ClassBlock, ClassChange, DataStats, GapRule, InheritedColumns, LANES, ParentBlock,
-    RowChanges, RowFate, Schedule, Shape,
+    Calibration, ClassBlock, ClassChange, Config, DataStats, DropReason, GapRule, InheritedColumns,
+    LANES, Novelty, ParentBlock, RowChanges, RowFate, Schedule, Shape,
 };
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, NO_MATCH};
@@ -36,6 +36,8 @@ pub struct Inheritance {
     numbers: NumberChanges,
     vectors: VectorChanges,
     row_changes: Option<RowChanges>,
+    /// How many rows the parent has learnt.
+    parent_rows: u64,
 }
 
 impl Inheritance {
@@ -62,12 +64,33 @@ impl Inheritance {
             numbers,
             vectors,
             row_changes,
+            parent_rows: parent.stats().all_rows(),
         })
     }
 
-    /// How the rows have changed, if that is known, for [`Schedule::novelty`].
-    pub fn row_changes(&self) -> Option<&RowChanges> {
-        self.row_changes.as_ref()
+    /// Fails if the child's rows are so few that they may be either all the data or further rows, and the options
+    /// do not say which.
+    pub fn check_new_rows(&self, config: &Config, stats: &DataStats) -> Result<()> {
+        let (rows, parent_rows) = (stats.shape.rows, self.parent_rows);
+        if config.new_rows.is_none() && rows < parent_rows.div_ceil(2) {
+            return Err(Error::bad_input(format!(
+                "the data has {rows} rows, under half of the {parent_rows} that the parent has learnt. \
+                 If they are further rows, pass --new-rows add, and the model keeps all the parent's \
+                 classes and features. If they are all the data, pass --new-rows replace. In a job \
+                 file or in Python, that is new_rows = \"add\" or \"replace\""
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the [`Schedule::novelty`] of the child's rows, after [`Self::check_new_rows`].
+    pub fn novelty(
+        &self,
+        (config, stats): (&Config, &DataStats),
+        parent_schedule_and_epoch: (&[u8], u32),
+    ) -> Result<Novelty> {
+        self.check_new_rows(config, stats)?;
+        Schedule::novelty((config, stats), self.row_changes.as_ref(), parent_schedule_and_epoch)
     }
 
     /// Adds the result of a [`rotamax_features::FeatureMatcher`], which [`Self::inherit`] needs.
@@ -92,7 +115,7 @@ impl Inheritance {
             gaps: self.vectors.gaps_in_child(gaps, calibration.odds_compression),
             has_other_parts: self.vectors.has_other_parts,
             had_few_rows: self.vectors.had_few_rows,
-            had_many_rows: self.vectors.had_many_rows,
+            keeps_blend: self.vectors.keeps_blend,
             has_new_sparse_part: self.vectors.has_new_sparse_part,
         }
     }
@@ -166,7 +189,7 @@ impl Inheritance {
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.child_classes[..])
             + size_of_val(&self.child_features[..])
-            + self.row_changes().map_or(0, |it| size_of_val(&it.classes[..]))
+            + self.row_changes.as_ref().map_or(0, |it| size_of_val(&it.classes[..]))
             + self.columns.memory_bytes()
             + self.numbers.memory_bytes()
     }
@@ -228,10 +251,14 @@ fn row_changes(
         .zip(child_classes)
         .all(|(old, new)| new.is_none_or(|new| key(parent, old) == key(child, new)));
     has_lost_rows |= has_same_labels && parent.row_set.has_rows_missing_from(&child.row_set);
+    let would_show_a_loss = parent.row_sample.can_show_any_loss_in(&child.row_sample)
+        || (has_same_labels && parent.row_set.can_show_any_loss_in(&child.row_set));
+    let doubt = (!would_show_a_loss).then_some(DropReason::UnprovenRows);
+    let loss = has_lost_rows.then_some(DropReason::LostRows).or(doubt);
     let [relabelled, gone] = [relabelled, gone].map(|it| f64::from(it) / f64::from(sampled.max(1)));
     let groups = child.contents.groups.as_ref().zip(parent.contents.groups.as_ref());
     let has_other_bins =
         groups.is_some_and(|(new, old)| new.has_other_bins(&child.options, (old, &parent.options)));
     let of_absences = absences::novelty(child, parent);
-    Some(RowChanges { classes, relabelled, gone, has_lost_rows, of_absences, has_other_bins })
+    Some(RowChanges { classes, relabelled, gone, loss, of_absences, has_other_bins })
 }

@@ -14,9 +14,6 @@ const MOST_SPREADS: f32 = 4.0;
 /// A child with this many times its parent's rows fits its own blend.
 const FAR_MORE_ROWS: u64 = 8;
 
-/// A parent with this many times its child's rows is kept even if the blend changes.
-const MANY_MORE_ROWS: u64 = 2;
-
 /// A part counts as new if a mean row has over this many times as much of it as the parent's had.
 const MOST_GROWTH_OF_A_PART: f64 = 2.0;
 
@@ -24,7 +21,7 @@ const MOST_GROWTH_OF_A_PART: f64 = 2.0;
 fn share_with_vector(header: &CatalogueHeader, column: usize) -> f64 {
     let (runs, stats) = (&header.contents.runs, header.stats());
     let run = runs.iter().nth_back(stats.vectors.len() - 1 - column);
-    run.map_or(0.0, |it| it.rows as f64 / stats.shape.rows as f64)
+    run.map_or(0.0, |it| it.rows as f64 / stats.all_rows() as f64)
 }
 
 fn are_alike(parent: &VectorBasis, child: &VectorBasis) -> bool {
@@ -49,7 +46,7 @@ pub(super) struct VectorChanges {
     /// See [`rotamax_algorithm::ParentBlock`] for these four.
     pub has_other_parts: bool,
     pub had_few_rows: bool,
-    pub had_many_rows: bool,
+    pub keeps_blend: bool,
     pub has_new_sparse_part: bool,
 }
 
@@ -57,20 +54,24 @@ impl VectorChanges {
     pub fn new(child: &CatalogueHeader, parent: &CatalogueHeader) -> Self {
         let (names, parent_names) = (child.vector_names(), parent.vector_names());
         let (shape, parent_shape) = (child.stats().shape, parent.stats().shape);
-        let had_few_rows = shape.rows / FAR_MORE_ROWS >= parent_shape.rows;
-        let had_many_rows = parent_shape.rows / MANY_MORE_ROWS >= shape.rows;
+        let keeps_blend = !child.stats().earlier_rows.is_empty();
+        let had_few_rows =
+            shape.rows / if keeps_blend { 1 } else { FAR_MORE_ROWS } >= parent.stats().all_rows();
         let [length, parent_length] =
             [shape, parent_shape].map(|it| it.nonzeros as f64 / it.rows as f64);
-        let has_new_sparse_part =
-            !parent_names.is_empty() && length > MOST_GROWTH_OF_A_PART * parent_length;
-        let has_other_parts =
-            names != parent_names || has_new_sparse_part || (length > 0.0) != (parent_length > 0.0);
+        let has_new_sparse_part = !keeps_blend
+            && !parent_names.is_empty()
+            && length > MOST_GROWTH_OF_A_PART * parent_length;
+        let has_other_parts = !keeps_blend
+            && (names != parent_names
+                || has_new_sparse_part
+                || (length > 0.0) != (parent_length > 0.0));
         let find = |(own, name): (usize, &String)| {
             let column = parent_names.iter().position(|it| it == name)?;
             let is_filled_in = share_with_vector(child, own)
                 > MOST_GROWTH_OF_A_PART * share_with_vector(parent, column);
             let is_alike = are_alike(&parent.stats().vectors[column], &child.stats().vectors[own]);
-            (is_alike && !is_filled_in).then_some(column)
+            (keeps_blend || (is_alike && !is_filled_in)).then_some(column)
         };
         let known = names.iter().enumerate().take(child.stats().vectors.len()).map(find).collect();
         let [child, parent] = [child.stats(), parent.stats()].map(|stats| {
@@ -86,22 +87,20 @@ impl VectorChanges {
             known,
             has_other_parts,
             had_few_rows,
-            had_many_rows,
+            keeps_blend,
             has_new_sparse_part,
         }
     }
 
-    /// Whether the child keeps a parent's column for the sake of the parent's many rows.
-    pub fn keeps_a_column_of_many_rows(&self) -> bool {
-        self.had_many_rows && self.known.iter().any(Option::is_some)
-    }
-
-    /// The child's vector column and the dimension in it that this feature of the parent stands for, if any.
-    pub fn place_in_child(&self, feature: u32) -> Option<(usize, usize)> {
+    /// The child's vector column that this feature of the parent is a dimension of, if any. It comes with the
+    /// dimension's place in a row's [`rotamax_algorithm::RowVector`], and the factor that converts its weights.
+    pub fn place_in_child(&self, feature: u32) -> Option<(usize, usize, f32)> {
         let column = self.parent.iter().rposition(|it| it.0 <= feature)?;
         let (first, basis) = &self.parent[column];
-        let dimension = Some((feature - first) as usize).filter(|&it| it < basis.length());
-        self.known.iter().position(|&it| it == Some(column)).zip(dimension)
+        let dimension = Some((feature - first) as usize).filter(|&it| it < basis.length())?;
+        let own = self.known.iter().position(|&it| it == Some(column))?;
+        let start: usize = self.child[..own].iter().map(|it| it.1.width()).sum();
+        Some((own, start + dimension, basis.in_terms_of(&self.child[own].1, dimension)?.0))
     }
 
     /// Turns a parent block's `vector_weights` into [`rotamax_algorithm::ParentBlock::vector_weights`].

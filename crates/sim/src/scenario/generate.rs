@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
+use rotamax_algorithm::{CopyKind, NewRows};
 use rotamax_planner::{Needs, Reservation, Taken, Verdict, admit};
 use rotamax_wire::NodeSpec;
 
@@ -47,6 +48,9 @@ pub fn draw_jobs(
         max_model_bytes: None,
         priority: Default::default(),
         user: pick(&["ada", "bo"]),
+        new_rows: None,
+        copies: None,
+        has_groups: false,
     };
     let draw = || {
         let mut plan = draw();
@@ -83,9 +87,27 @@ pub fn draw_jobs(
             _ => draw(),
         });
     }
-    let mut jobs: Vec<_> = plans.into_iter().map(JobPlan::prepare).collect();
+    // Jobs that may share their data, or start from each other, say the same of their rows.
+    let bits = plans[0].data_seed >> 32;
+    let kinds = [Some(CopyKind::Artefacts), Some(CopyKind::Recurring), None, None, None, None];
+    let (copies, has_groups) = (kinds[(bits % 6) as usize], (bits / 6).is_multiple_of(3));
+    let told = |plan| JobPlan { copies, has_groups, ..plan };
+    let mut jobs: Vec<_> = plans.into_iter().map(told).map(JobPlan::prepare).collect();
     if chance(0.15) {
-        jobs.push(draw().prepare_from(&jobs[0]));
+        let (plan, parent) = (told(draw()), &jobs[0].plan);
+        let plan = match plan.seed / 5 % 3 {
+            // Rows can only be added to rows of their own kind.
+            0 if !plan.exact => {
+                // New classes need many more rows of the old ones.
+                let (values, known) = (parent.values, parent.classes.min(parent.rows));
+                let further = if values == Values::Constant { 0 } else { known / 8 };
+                let classes = plan.classes.min(known + further);
+                JobPlan { new_rows: Some(NewRows::Add), values, classes, ..plan }
+            }
+            1 if 2 * plan.rows >= parent.rows => plan,
+            _ => JobPlan { new_rows: Some(NewRows::Replace), ..plan },
+        };
+        jobs.push(plan.prepare_from(&jobs[0]));
     }
     jobs
 }

@@ -52,7 +52,10 @@ impl Workload {
             Some(_) => Some(self.await_parent().await?),
             None => None,
         };
-        let source = match find_job(|it| it.data.is_some() && it.job.parts == job.parts) {
+        let adds_rows = |job: &TinyJob| job.submission.config.adds_rows();
+        let has_same_data =
+            |other: &TinyJob| other.parts == job.parts && !adds_rows(other) && !adds_rows(job);
+        let source = match find_job(|it| it.data.is_some() && has_same_data(&it.job)) {
             Some(other) if chance(0.4) => Some(Source::SameAs(other)),
             _ => (self.may_share && chance(0.3)).then(|| self.cluster.share(job)),
         };

@@ -9,7 +9,7 @@ mod text_features;
 
 use std::collections::BTreeMap;
 
-use rotamax_algorithm::RowVector;
+use rotamax_algorithm::{CopyKind, RowVector};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -81,6 +81,10 @@ pub struct ReadOptions {
     pub label_map: LabelMap,
     /// The column of a table that holds the sample weight.
     pub weight_column: Option<String>,
+    /// The column of a table whose equal values mark rows that are held out together.
+    pub group_column: Option<String>,
+    /// What equal rows are. By default that is guessed from their counts and their labels.
+    pub copies: Option<CopyKind>,
     /// The columns of a table that hold text.
     #[serde(rename = "text_column", deserialize_with = "one_or_many")]
     pub text_columns: Vec<String>,
@@ -198,7 +202,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 21] = [
+    pub const KEYS: [&str; 23] = [
         "format",
         "table_version",
         "ngrams",
@@ -213,6 +217,8 @@ impl ReadOptions {
         "missing_label",
         "label_map",
         "weight_column",
+        "group_column",
+        "copies",
         "text_column",
         "category_column",
         "number_column",
@@ -336,6 +342,8 @@ impl ReadOptions {
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.terms = options.terms.or(parent.terms.filter(|_| parent.reads_text()));
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
+        options.group_column = options.group_column.or_else(|| parent.group_column.clone());
+        options.copies = options.copies.or(parent.copies);
         if options.reads_text() {
             if self.ngrams.is_none() && self.char_ngrams.is_none() {
                 let names = options.text_names();
@@ -530,6 +538,22 @@ impl ReadOptions {
         self.min_count.unwrap_or(if is_text { TEXT_MIN_COUNT } else { 1 }).max(1)
     }
 
+    /// How many distinct rows must have a term, if copies do not count towards [`Self::least_rows`] and that matters.
+    pub fn least_distinct_rows(&self, is_text: bool) -> Option<u64> {
+        Some(self.least_rows(is_text))
+            .filter(|&it| it > 1 && self.copies == Some(CopyKind::Artefacts))
+    }
+
+    /// The columns whose cells are read as they are, each with its flag. Any group column is the last.
+    pub(crate) fn plain_columns(
+        &self,
+        with_group: bool,
+    ) -> impl Iterator<Item = (&'static str, &str)> {
+        let group = self.group_column.iter().filter(move |_| with_group);
+        let ids = self.id_columns.iter().map(|name| ("--id-column", &**name));
+        ids.chain(group.map(|name| ("--group-column", &**name)))
+    }
+
     /// The most terms that are kept. There is no limit on numbered features.
     pub fn most_terms(&self, is_text: bool) -> u64 {
         if is_text { self.max_features.unwrap_or(DEFAULT_MAX_FEATURES).into() } else { u64::MAX }
@@ -591,6 +615,7 @@ impl ReadOptions {
             ("--number-column", &self.number_columns[..]),
             ("--vector-column", &self.vector_columns[..]),
             ("--weight-column", self.weight_column.as_slice()),
+            ("--group-column", self.group_column.as_slice()),
             ("--indices-column", self.indices_column.as_slice()),
             ("--values-column", self.values_column.as_slice()),
         ];

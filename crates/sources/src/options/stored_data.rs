@@ -157,6 +157,7 @@ impl ReadOptions {
                 "--label-map",
                 (is_warm_start || !self.label_map.is_empty()) && self.label_map != stored.label_map,
             ),
+            ("--copies", self.copies.is_some() && self.copies != stored.copies),
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices && is_text),
         ];
@@ -184,6 +185,7 @@ impl ReadOptions {
                 is_other(&self.label_column, &stored.label_column, Self::default().label_name()),
             ),
             ("--weight-column", is_other(&self.weight_column, &stored.weight_column, "")),
+            ("--group-column", is_other(&self.group_column, &stored.group_column, "")),
             ("--text-column", differ(&self.text_names(), &stored.text_names())),
             ("--category-column", differ(&self.category_columns, &stored.category_columns)),
             ("--number-column", differ(&self.number_columns, &stored.number_columns)),

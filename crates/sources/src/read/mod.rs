@@ -93,7 +93,7 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// Whether sample weights are read. A row of the training data that is bad for its weight must
+    /// Whether sample weights and groups are read. A row of the training data that is bad for its weight must
     /// not come back as a held-out row.
     fn reads_weights(self) -> bool {
         matches!(self, Self::Training | Self::Query { held_out: true, .. })
@@ -260,6 +260,8 @@ pub struct PieceReader<'a> {
     longest_line: usize,
     /// A copy of [`ReadOptions::uncomposed_text`].
     uncomposed_text: bool,
+    /// Whether a row's last id is its cell of [`ReadOptions::group_column`].
+    reads_group: bool,
     missing_labels: MissingLabels,
     label_map: LabelMap,
     /// The pairs that are not inherited, if some are.
@@ -319,7 +321,8 @@ impl<'a> PieceReader<'a> {
             Origin::Stored(stored) => of_sent_stream(Box::new(InOrder { stored, position: 0 })),
         };
         let decoder = decoder.map_err(|error| change_of(&file).unwrap_or(error).at(&piece.name))?;
-        Ok(Self { file, memory_limit, ..Self::new(piece.clone(), decoder, options) })
+        let reads_group = options.group_column.is_some() && purpose.reads_weights();
+        Ok(Self { file, memory_limit, reads_group, ..Self::new(piece.clone(), decoder, options) })
     }
 
     /// Reads a range of the rows of a matrix in memory.
@@ -342,6 +345,7 @@ impl<'a> PieceReader<'a> {
             file: None,
             longest_line,
             uncomposed_text: options.uncomposed_text,
+            reads_group: false,
             missing_labels: MissingLabels::of(options),
             label_map: options.label_map.clone(),
             own_label_map: options.own_label_map.clone(),
@@ -393,6 +397,9 @@ impl<'a> PieceReader<'a> {
         self.note_all(self.last_clues);
         let is_row = is_row?;
         if is_row {
+            if self.reads_group {
+                row.take_group();
+            }
             respell_label(&mut row.label, self.uncomposed_text);
             if self.missing_labels.contains(&row.label) {
                 row.label.clear();

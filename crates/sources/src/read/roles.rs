@@ -41,9 +41,8 @@ impl<T> Roles<T> {
             },
             weight: weight.map(|name| require(name, "--weight-column")).transpose()?,
             ids: options
-                .id_columns
-                .iter()
-                .map(|name| require(name, "--id-column"))
+                .plain_columns(purpose.reads_weights())
+                .map(|(flag, name)| require(name, flag))
                 .collect::<Result<_>>()?,
             inputs: inputs.collect::<Result<_>>()?,
         })

@@ -11,6 +11,7 @@ pub(crate) mod vectors;
 use std::borrow::Cow;
 
 use bytemuck::cast_slice;
+use rotamax_algorithm::Row;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -33,6 +34,8 @@ pub struct RawRow {
     pub label: String,
     /// The row's sample weight.
     pub weight: f32,
+    /// See [`Row::group`]. It is from [`crate::ReadOptions::group_column`].
+    pub group: u32,
     /// The keys of the row's terms, in ascending order. A key is the feature's index in the file
     /// or, for text and tables, a hash of the term. But the keys of a training row of text are in
     /// the order of [`Terms::lengths`], with one for each time that a term occurs.
@@ -247,6 +250,7 @@ impl RawRow {
         // is of the cells. It leaves out the label, or the model could be trained on a held-out
         // text that also occurs with another label.
         let hash = || match &self.text {
+            _ if self.group != 0 => xxh3_64(&self.group.to_le_bytes()),
             Some(terms) => xxh3_64(&self.vectors.hash_with(terms.cells_hash).to_le_bytes()),
             None => self.features_hash(0),
         };
@@ -254,10 +258,19 @@ impl RawRow {
         one_in.is_some_and(is_chosen) && !self.label.is_empty()
     }
 
+    /// Turns the last of the ids into the row's group. An empty cell is in none.
+    pub(crate) fn take_group(&mut self) {
+        let cell = self.ids.pop().unwrap_or_default();
+        let name = cell.to_bytes();
+        if !name.is_empty() {
+            self.group = ((xxh3_64(&name) >> (64 - Row::GROUP_BITS)) as u32).max(1);
+        }
+    }
+
     /// Empties the row for the next one, and keeps its memory.
     pub(crate) fn clear(&mut self) {
         self.label.clear();
-        self.weight = 1.0;
+        (self.weight, self.group) = (1.0, 0);
         (self.first_line, self.is_bad) = (None, false);
         self.ids.clear();
         self.deferred_texts.iter_mut().for_each(Vec::clear);

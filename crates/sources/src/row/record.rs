@@ -5,8 +5,8 @@
 //! count: u32 | weight: f32 | tag length: u16 | coding: u8 | 0: u8 | tag | keys | values
 //! ```
 //!
-//! Everything is little-endian and unaligned. The tag is the row's label in a file of rows, and a
-//! hash of the label in a chunk.
+//! Everything is little-endian and unaligned. The tag is the row's label in a file of rows, and its
+//! group, if it has one, in a chunk.
 
 use rotamax_algorithm::{RowCoding, RowKey};
 use rotamax_base::{Error, Result};

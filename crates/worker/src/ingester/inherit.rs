@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{
-    ClassBlock, Config, DataStats, InheritedColumns, Novelty, ParentBlock, Schedule,
+    ClassBlock, Config, DataStats, ExampleBlock, InheritedColumns, Novelty, ParentBlock, Schedule,
 };
 use rotamax_base::Error;
 use rotamax_features::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
@@ -22,7 +22,7 @@ use super::StepContext;
 pub(super) async fn read_parent(
     cx: &StepContext<'_>,
     (parent, blocks): (&ParentModel, &[Located]),
-    (config, stats): (&Config, &Arc<DataStats>),
+    (config, stats, sample): (&Config, &Arc<DataStats>, &[Located]),
 ) -> Result<(Vec<ParentBlock>, Novelty, Option<Inheritance>), Failure> {
     let (mut inheritance, _) = match_classes(cx, parent).await?;
     let inherits_columns = config.has_limits() && inheritance.may_give_columns(stats);
@@ -45,8 +45,7 @@ pub(super) async fn read_parent(
     let job = (config.clone(), stats.clone());
     let describe = move || {
         let (config, stats) = job;
-        let changes = inheritance.row_changes();
-        let novelty = Schedule::novelty((&config, &stats), changes, (&schedule, epoch))?;
+        let novelty = inheritance.novelty((&config, &stats), (&schedule, epoch))?;
         let classes = Schedule::classes_by_block(&schedule)?;
         if classes.len() != sizes.len() {
             return Err(Error::damaged("the parent's class blocks do not match its schedule"));
@@ -56,16 +55,25 @@ pub(super) async fn read_parent(
         let blocks = classes.into_iter().zip(sizes).map(block).collect();
         Ok((blocks, novelty, inheritance))
     };
-    let (described, mut novelty, mut inheritance) = cx.compute(describe).await?;
-    if let Some(mut check) = EncoderCheck::new((config, stats), &inheritance, &novelty) {
+    let (described, novelty, inheritance) = cx.compute(describe).await?;
+    let sample = if stats.vectors.is_empty() { &[] } else { sample };
+    let held_bytes = held_bytes + EncoderCheck::most_memory_bytes(stats.shape);
+    cx.reserve(held_bytes + sample.iter().map(|it| it.object.bytes).sum::<u64>())?;
+    let (sample, of_data) = (cx.fetch_many(sample).await?, stats.clone());
+    let begin = move || -> Result<_, Error> {
+        let sample = sample.into_iter().map(|it| ExampleBlock::from_buffer(it).map(Arc::new));
+        let sample = sample.collect::<Result<Vec<_>, _>>()?;
+        Ok((EncoderCheck::new((&of_data, &sample), &inheritance, &novelty), inheritance, novelty))
+    };
+    let (check, mut inheritance, mut novelty) = cx.compute(begin).await?;
+    if let Some(mut check) = check {
         for block in blocks {
             cx.reserve(held_bytes + block.object.bytes)?;
-            let (block, stats) = (ClassBlock::from_buffer(cx.fetch(block).await?)?, stats.clone());
-            let add =
-                move || check.add(&stats, &inheritance, &block).map(|()| (check, inheritance));
+            let block = ClassBlock::from_buffer(cx.fetch(block).await?)?;
+            let add = move || check.add(&inheritance, &block).map(|()| (check, inheritance));
             (check, inheritance) = cx.compute(add).await?;
         }
-        check.finish(stats, &mut novelty);
+        check.finish(config, &mut novelty)?;
     }
     Ok((described, novelty, inherits_columns.then_some(inheritance)))
 }
@@ -170,7 +178,7 @@ pub(super) async fn inherit(cx: &StepContext<'_>, step: &Inherit) -> Result<Vec<
 
 /// Matches the child's classes to the parent's. It also returns the headers of the child's
 /// catalogue and of the parent's.
-async fn match_classes(
+pub(super) async fn match_classes(
     cx: &StepContext<'_>,
     parent: &ParentModel,
 ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {

@@ -101,9 +101,13 @@ async fn save_numbered(
     let has_short_values = header.has_short_values();
     let encode = move || {
         let stats = header.stats().to_bytes();
-        let row_stats =
-            DataStats { classes: Vec::new(), table: Vec::new(), ..header.stats().clone() }
-                .to_bytes();
+        let row_stats = DataStats {
+            classes: Vec::new(),
+            earlier_rows: Vec::new(),
+            table: Vec::new(),
+            ..header.stats().clone()
+        }
+        .to_bytes();
         let has_limits = !header.stats().limits.is_empty();
         let unlimited =
             has_limits.then(|| header.clone().keeping_limits(false).prediction_digest());

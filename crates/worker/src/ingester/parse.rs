@@ -6,8 +6,10 @@ use std::sync::{
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_features::CatalogueHeader;
 use rotamax_ingest::{
-    Chunk, ExcessSearch, FeatureChoice, Parser, PieceSize, SHORT_NAME_BYTES, listed_terms,
+    Chunk, ExcessSearch, FeatureChoice, ParentReader, Parser, PieceSize, RowsHash,
+    SHORT_NAME_BYTES, Summary, listed_terms,
 };
 use rotamax_sources::{
     Holding, OpenFile, OwnCopies, Piece, ReadingThread, StoredBytes, is_out_of_sight,
@@ -87,6 +89,9 @@ pub(super) fn open_users_file(
 /// Parses one piece, and saves its chunks and its summary. If the step has an `excess`, it only
 /// looks for the row at which the data passes its declared bounds, and fails with that row's place.
 pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, Failure> {
+    if step.is_parent {
+        return read_parent(cx, step).await;
+    }
     if let Some(from) = &step.copy_from
         && cx.ingester.store.find(from.object.digest).is_none()
     {
@@ -146,22 +151,65 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
     let (nonzeros, rows_hash) = (parser.most_nonzeros(), parser.rows_hash());
     let (was_touched, summary) =
         cx.read(path, move || (parser.was_touched(), parser.finish())).await?;
+    let size = PieceSize { rows, nonzeros, long_name_bytes, ..PieceSize::default() };
+    reply(cx, step, (chunks, summary), (size, rows_hash, was_touched)).await
+}
+
+/// Turns a parent's catalogue into chunks and a summary, one page at a time.
+async fn read_parent(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, Failure> {
+    let reserve = |bytes| {
+        let reserved = cx.permit.set(Need::Fixed, bytes);
+        reserved.map_err(|error| cx.permit.take_shortage().unwrap_or(error.into()))
+    };
+    let mut parts = step.followers.iter().flat_map(|(_, part)| part);
+    let header = parts.next().ok_or_else(|| Error::damaged("the parent has no catalogue"))?;
+    // A class takes at least 16 bytes of a header.
+    let held_bytes =
+        CatalogueHeader::most_memory_bytes((header.object.bytes / 16) as u32, header.object.bytes);
+    reserve(held_bytes)?;
+    let (header, options) = (cx.fetch(header).await?, step.options.clone());
+    let open = move || ParentReader::new(CatalogueHeader::from_bytes(&header)?, &options);
+    let (mut reader, mut chunks, mut size) =
+        (cx.compute(open).await?, vec![], PieceSize::default());
+    for page in parts {
+        reserve(held_bytes + reader.page_memory_bytes(page.object.bytes))?;
+        let (page, sizes) = (cx.fetch(page).await?, (step.chunk_bytes as usize, step.buckets));
+        let read = move || {
+            let mut made = Vec::new();
+            reader.read(&page, sizes, |chunk| made.push(chunk)).map(|()| (made, reader))
+        };
+        let made;
+        (made, reader) = cx.compute(read).await?;
+        for chunk in made {
+            size.long_name_bytes += chunk.long_name_bytes(SHORT_NAME_BYTES, step.buckets);
+            chunks.push(save_chunk(cx, chunk, step).await?);
+        }
+    }
+    let summary = cx.compute(move || reader.finish()).await;
+    reply(cx, step, (chunks, summary), (size, RowsHash::default(), false)).await
+}
+
+/// Saves a piece's summary, or only measures it. `size` has what the chunks and the summary do not show.
+async fn reply(
+    cx: &StepContext<'_>,
+    step: &Parse,
+    (chunks, summary): (Vec<StoredChunk>, Summary),
+    (size, rows_hash, was_touched): (PieceSize, RowsHash, bool),
+) -> Result<Parsed, Failure> {
+    let (rows, options) = (size.rows, step.options.clone());
     if step.keep != Keep::Nothing {
         let summary = cx.save_summary(summary, step.part_bytes, &step.to).await?;
         return Ok(Parsed { chunks, rows, rows_hash, summary, was_touched, limits: None });
     }
     let measure = move || {
         let size = PieceSize {
-            rows,
-            nonzeros,
             listed_terms: listed_terms(chunks.iter().map(|chunk| chunk.term_list.bytes).sum()),
-            long_name_bytes,
             chunk_bytes: chunks.iter().map(|chunk| chunk.rows.bytes).sum(),
             row_bytes: chunks.iter().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0),
-            ..PieceSize::default()
+            ..size
         };
-        let size = size.with_summary(&summary, &work.step.options);
-        let read_again = match summary.choose_features(&work.step.options) {
+        let size = size.with_summary(&summary, &options);
+        let read_again = match summary.choose_features(&options) {
             FeatureChoice::AsRead(_) => None,
             FeatureChoice::ReadAgain(options) => Some(options),
         };

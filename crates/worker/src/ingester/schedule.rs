@@ -10,7 +10,7 @@ use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
 
 use super::{
     StepContext,
-    inherit::{read_parent, save_header, save_model_header},
+    inherit::{match_classes, read_parent, save_header, save_model_header},
 };
 
 /// Makes and saves the schedule. For a warm start, it follows the parent's class blocks.
@@ -21,8 +21,14 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let stats = Arc::new(cx.compute(read).await?);
     let classes = stats.shape.classes;
     let Trials { config, findings, solved } = run_trials(cx, step, stats.clone()).await?;
-    let (parent, novelty, inheritance) = match step.parent.as_ref().filter(|_| solved.is_none()) {
-        Some(parent) => read_parent(cx, (parent, &step.parent_blocks), (&config, &stats)).await?,
+    let (parent, novelty, inheritance) = match &step.parent {
+        Some(parent) if solved.is_some() => {
+            match_classes(cx, parent).await?.0.check_new_rows(&config, &stats)?;
+            (Vec::new(), Novelty::ALL, None)
+        }
+        Some(parent) => {
+            read_parent(cx, (parent, &step.parent_blocks), (&config, &stats, &step.sample)).await?
+        }
         None => (Vec::new(), Novelty::ALL, None),
     };
     let order = cx.fetch(&step.order).await?;
@@ -32,9 +38,11 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
         let mut schedule = solved.map_or_else(make, Ok)?;
         let columns = inheritance.map(|it| it.columns(&schedule, &stats)).unwrap_or_default();
         schedule.inherit_columns(&columns, &stats);
-        Ok((schedule.to_bytes(), schedule, columns))
+        let reason = Schedule::reason_to_drop((&config, &stats, &order), &parent, &novelty);
+        let dropped_parent = findings.dropped_parent.or(reason);
+        Ok((schedule.to_bytes(), schedule, columns, Findings { dropped_parent, ..findings }))
     };
-    let (bytes, schedule, columns) = cx.compute(make).await?;
+    let (bytes, schedule, columns, findings) = cx.compute(make).await?;
     let scheduled = reply(cx.save(bytes, &step.to).await?, &schedule);
     drop(schedule);
     let header = match (&step.parent, &step.columns) {

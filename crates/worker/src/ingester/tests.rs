@@ -154,6 +154,7 @@ fn a_step_is_not_started_on_a_path_whose_earlier_reading_has_not_returned() {
 
 fn parsing_of(piece: Piece) -> Parse {
     Parse {
+        is_parent: false,
         piece,
         upload: None,
         copy_from: None,

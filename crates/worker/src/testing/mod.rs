@@ -244,6 +244,8 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         former_collinearity: 0.0,
         whitening: Default::default(),
         blank_rows: Default::default(),
+        earlier_rows: Vec::new(),
+        copy_kind: None,
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,

@@ -54,7 +54,12 @@ pub fn run(sweep: &Sweep, machine: Machine) -> Result<Report> {
     for grid in &sweep.grids {
         let options = Options { machine, read: grid.first().read().clone(), ..options.clone() };
         let view = TrainingView::new();
-        let data = read_data(Source::Files(&sweep.data), &options, &|event| view.show(event))?;
+        let data = read_data(
+            Source::Files(&sweep.data),
+            grid.first().config().new_rows,
+            &options,
+            &|event| view.show(event),
+        )?;
         drop(view);
         let first = trials.len();
         trials.extend(grid.trials(data.catalogue())?);

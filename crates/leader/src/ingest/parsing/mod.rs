@@ -455,6 +455,7 @@ impl Parsing {
         let step = Parse {
             piece: state.to_parse(&state.input.piece),
             followers,
+            is_parent: state.input.is_parent,
             upload,
             copy_from: upload.filter(is_elsewhere).map(|object| cx.cluster.locate(object)),
             options: self.plan.options.clone(),

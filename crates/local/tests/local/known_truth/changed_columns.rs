@@ -1,6 +1,6 @@
 //! Warm starts whose numbered columns have another range than in the parent's rows.
 
-use rotamax_algorithm::Config;
+use rotamax_algorithm::{Config, NewRows};
 use rotamax_local::Options;
 
 use super::{
@@ -8,6 +8,10 @@ use super::{
     with_columns, with_spikes,
 };
 use crate::rows::{Fixture, epochs, exact};
+
+fn adding(count: u32) -> Config {
+    Config { new_rows: Some(NewRows::Add), ..epochs(count) }
+}
 
 /// The parent has given the tiny columns large weights, which must still fit beside the others.
 #[test]
@@ -65,7 +69,7 @@ fn warm_from(parent: &Fixture) -> Options {
 #[track_caller]
 fn assert_as_good_as_cold(parent: &Fixture, train: &Drawn, test: &Drawn, config: &Config) {
     let (_, warm) = quality_with(train, test, config, warm_from(parent));
-    let (_, cold) = quality(train, test, config);
+    let (_, cold) = quality(train, test, &Config { new_rows: None, ..config.clone() });
     assert!(warm < 1.05 * cold, "{warm} against {cold}, with {config:?}");
 }
 
@@ -110,7 +114,7 @@ fn a_sentinel_in_a_small_column_does_not_wreck_a_small_child() {
         })
     };
     let parent = parent_of(week(0..5000, false));
-    assert_as_good_as_cold(&parent, &week(5000..5060, true), &week(6000..16_000, true), &epochs(3));
+    assert_as_good_as_cold(&parent, &week(5000..5060, true), &week(6000..16_000, true), &adding(3));
 }
 
 /// The parent has no limit for the column. This week it has sentinels, or has grown, moved or gone.
@@ -139,9 +143,9 @@ fn a_child_inherits_a_column_whenever_that_is_safe() {
     for (case, row, (centre, size), rows, config) in [
         ("muted", &dense_row as &dyn Fn(u64) -> Row, (0.0, 1e-6), 5000, epochs(1)),
         ("scaled up but not clamped", &dense_row, (0.0, 1e-6), 5000, large_c),
-        ("too few rows for limits", &dense_row, (0.0, 0.03), 14, epochs(1)),
-        ("too few values for a limit", &sparse_row, (0.0, 0.03), 40, epochs(1)),
-        ("too few rows for centring", &dense_row, (100.0, 1.0), 14, epochs(1)),
+        ("too few rows for limits", &dense_row, (0.0, 0.03), 14, adding(1)),
+        ("too few values for a limit", &sparse_row, (0.0, 0.03), 40, adding(1)),
+        ("too few rows for centring", &dense_row, (100.0, 1.0), 14, adding(1)),
     ] {
         let truth = Truth::new(3, 1.5, row);
         let week = |rows, is_noise| {
@@ -301,7 +305,7 @@ fn a_flag_that_is_never_set_in_a_week_counts_as_zero() {
     let (last_week, test) = (draw(0..5000, |it| it % 10 > 0), draw(5000..10_000, |_| false));
     let ((_, expected), parent) = (quality(&last_week, &test, &epochs(10)), parent_of(last_week));
     let options = Options { validation: test.fixture.data.to_vec(), ..warm_from(&parent) };
-    let report = draw(10_000..10_100, |_| false).fixture.train(&epochs(1), &options);
+    let report = draw(10_000..10_100, |_| false).fixture.train(&adding(1), &options);
     let found = report.unwrap().epochs.remove(0).validation.unwrap().log_loss;
     assert!(found < 1.01 * expected, "{found} against {expected}");
 }

@@ -164,7 +164,8 @@ impl Columns<usize> {
             None if has_lists => WEIGHT.find(schema, "weight")?.map(ColumnIn::File),
             None => None,
         };
-        let ids = options.id_columns.iter().map(|name| scalar(&Role::scalar("--id-column"), name));
+        let ids = options.plain_columns(purpose.reads_weights());
+        let ids = ids.map(|(flag, name)| scalar(&Role::scalar(flag), name));
         Ok(Self { label, weight, ids: ids.collect::<Result<_>>()?, inputs, indices, values })
     }
 
