@@ -10,14 +10,14 @@ Over three seeds, no data set may lose over 0.5 points of top-1, or gain over 2%
 Most tables have only a few hundred test rows, so the rule can miss a loss of a few points on one of them. Their mean is the better evidence.
 
 The build has the learner of e8a14c23. One with that of 36b08eb1, which changes only whitened columns, gave the same figures on all 74 tables.
-Both lack the change to warm starts, copies and groups, which was tried in builds of its own.
+Both lack the change to warm starts, copies and groups, which was tried in builds of its own. The last of those gave the same fingerprints on ten cold starts.
 
 | Data | Sets | Mean change of top-1 | The worst | Log-loss, geometric mean | Misses |
 |---|---|---|---|---|---|
-| Raw text | 21 | +0.66 | `unicode-names.tsv`, -0.30 ± 0.77 | -1.7% | 0 |
+| Raw text | 22 | +0.68 | `unicode-names.tsv`, -0.30 ± 0.77 | -1.7% | 0 |
 | Embeddings, alone or beside their text | 10 | +0.25 | None fell | -1.0% | 0 |
 | Real tables | 74 | +1.32 | `table-ionosphere`, -4.40 ± 4.16 | -16.0% | 0 |
-| Numbered features | 9 | +0.00 | None fell | +0.0% | 0 |
+| Numbered features | 14 | +0.00 | None fell | +0.0% | 0 |
 
 Of the 74 tables, 46 were kept aside until each change was built. The prototype of the solver had seen 27 of those. Sets that the last table lacks, such as `kernel`, were not measured with this build.
 
@@ -91,6 +91,7 @@ The calibration error is the mean distance, in points, between the best label's 
 | `japanese.tsv` | 74.51, 75.70 | +1.19 ± 0.68 | 1.014, 0.970 | -4.3 ± 1.4 | 1.7, 1.6 | 1.90, 3.08 |
 | `long-rows.tsv` | 81.84, 82.58 | +0.75 ± 0.64 | 0.884, 0.850 | -3.8 ± 2.7 | 2.5, 2.5 | 47.02, 55.06 |
 | `maintainers.tsv` | 77.04, 77.40 | +0.35 ± 0.42 | 1.268, 1.253 | -1.2 ± 0.9 | 3.0, 2.1 | 4.34, 6.07 |
+| `many-classes.tsv` | 54.66, 55.89 | +1.23 ± 0.24 | 3.061, 2.974 | -2.8 ± 0.4 | 6.0, 6.4 | 105.02, 184.48 |
 | `no-spaces.tsv` | 55.19, 56.70 | +1.52 ± 0.61 | 2.183, 2.153 | -1.4 ± 0.8 | 6.2, 6.9 | 15.36, 23.66 |
 | `package-names.tsv` | 85.52, 85.72 | +0.20 ± 0.27 | 0.586, 0.591 | +0.7 ± 1.2 | 1.5, 1.2 | 1.21, 2.36 |
 | `places.tsv` | 46.41, 46.62 | +0.21 ± 0.24 | 4.063, 4.053 | -0.2 ± 0.3 | 4.7, 4.5 | 8.87, 17.55 |
@@ -187,11 +188,16 @@ The calibration error is the mean distance, in points, between the best label's 
 | `table-who2` | 17.28, 17.28 | +0.00 ± 0.00 | 4.147, 4.147 | +0.0 ± 0.0 | 4.7, 4.7 | 0.25, 0.49 |
 | `table-wine` | 100.00, 99.38 | -0.62 ± 1.71 | 0.046, 0.036 | -21.2 ± 62.5 | 3.9, 2.5 | 0.02, 0.07 |
 | `table-wisconsin` | 98.21, 98.37 | +0.16 ± 0.96 | 0.088, 0.095 | +7.4 ± 17.0 | 2.0, 2.8 | 0.02, 0.16 |
+| `catalogue` | 77.33, 77.33 | +0.00 ± 0.00 | 0.915, 0.915 | +0.0 ± 0.0 | 4.3, 4.3 | 14.64, 19.32 |
 | `dense` | 24.85, 24.85 | +0.00 ± 0.00 | 4.267, 4.267 | +0.0 ± 0.0 | 3.6, 3.6 | 4.90, 7.29 |
 | `digits` | 94.69, 94.69 | +0.00 ± 0.00 | 0.159, 0.159 | +0.0 ± 0.0 | 1.4, 1.4 | 0.05, 0.08 |
 | `gaussian` | 80.66, 80.66 | +0.00 ± 0.00 | 0.703, 0.703 | +0.0 ± 0.0 | 1.5, 1.5 | 3.79, 6.34 |
+| `long-rows` | 82.26, 82.26 | +0.00 ± 0.00 | 0.876, 0.876 | +0.0 ± 0.0 | 3.3, 3.3 | 12.69, 19.27 |
 | `lopsided` | 65.27, 65.27 | +0.00 ± 0.00 | 1.471, 1.471 | +0.0 ± 0.0 | 4.8, 4.8 | 2.12, 3.05 |
+| `next-word` | 15.42, 15.42 | +0.00 ± 0.00 | 6.041, 6.041 | +0.0 ± 0.0 | 4.6, 4.6 | 14.90, 27.39 |
 | `overfit` | 95.50, 95.50 | +0.00 ± 0.00 | 0.296, 0.296 | +0.0 ± 0.0 | 3.5, 3.5 | 3.36, 6.10 |
+| `places` | 46.35, 46.35 | +0.00 ± 0.00 | 4.055, 4.055 | +0.0 ± 0.0 | 4.2, 4.2 | 12.55, 21.92 |
+| `short-rows` | 72.82, 72.82 | +0.00 ± 0.00 | 1.482, 1.482 | +0.0 ± 0.0 | 2.7, 2.7 | 22.41, 52.10 |
 | `three-rows` | 30.95, 30.95 | +0.00 ± 0.00 | 6.008, 6.008 | +0.0 ± 0.0 | 6.0, 6.0 | 2.11, 5.21 |
 | `uneven` | 60.98, 60.98 | +0.00 ± 0.00 | 1.756, 1.756 | +0.0 ± 0.0 | 3.9, 3.9 | 3.07, 5.73 |
 | `uneven-scaled` | 62.21, 62.21 | +0.00 ± 0.00 | 1.680, 1.680 | +0.0 ± 0.0 | 4.0, 4.0 | 2.58, 5.37 |
