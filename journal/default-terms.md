@@ -41,3 +41,6 @@ when they are read. The fingerprint covers the rule. A warm start inherits it, s
 - A text can now have a word for each byte, and not for every second, so the bound on a long line's terms has doubled.
 - Quotes that may or may not belong to a tab-separated text used to matter only with runs of characters. Now they always do, so that doubt
   is raised for large data too.
+
+**The cost.** Three million made-up listings in 8,000 classes took 52.5, 53.2 and 53.1 processor seconds, against 50.6, 49.0 and 51.1 with
+release 0.9.0, in turns on a busy machine. With `--terms plain` they took 48.1, 52.1 and 49.2. Top-1 was 90.1 in all three.
