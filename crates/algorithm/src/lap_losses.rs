@@ -57,6 +57,11 @@ impl LapLosses {
         self.0.iter_mut().zip(losses).for_each(|(sum, loss)| *sum = sum.saturating_add(loss));
     }
 
+    /// Whether no example block has had any losses to add.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// What a block with this `header` must carry.
     pub fn carried_by(&self, header: &Header) -> &[u64] {
         if header.is_finished() { &[] } else { &self.0 }

@@ -34,7 +34,9 @@ impl Schedule {
     /// collected `losses`, it fits the calibration, and returns the fit with only the vector columns' weights.
     pub(crate) fn finish_header(&self, header: &mut Header, losses: &LapLosses) -> Option<Fitted> {
         (header.part, header.tiles_done) = (FINISHED, 0);
-        let (fit, has_sparse) = (self.fit_in(header.epoch)?, self.has_sparse_part());
+        // Data that is too small to have room for measured rows keeps the calibration that it began with.
+        let fit = self.fit_in(header.epoch).filter(|_| !losses.is_empty())?;
+        let has_sparse = self.has_sparse_part();
         let parts = fit.parts.len();
         let mut presence = vec![self.sparse_share; parts - self.vector_facts.len()];
         presence.extend(self.vector_facts.iter().map(|it| it.share));
