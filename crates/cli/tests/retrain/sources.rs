@@ -129,7 +129,7 @@ fn each_node_scores_its_own_parts() {
 
     // The answers go to one folder that both machines see, or to a folder on each.
     cluster.text(&format!("predict {rows} 5 --out together"));
-    cluster.text(&format!("predict {rows} 5 --out /proc/self/cwd/apart"));
+    cluster.text(&format!("predict {rows} 5 --local-answers --out /proc/self/cwd/apart"));
     let parts = |folders: &[&str]| {
         let files = folders.iter().flat_map(|folder| {
             assert!(cluster.path(folder).join("_SUCCESS").exists());
