@@ -115,6 +115,9 @@ def test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket(sto
     }
 
 
+DIGITS_AS_LETTERS = str.maketrans("0123456789", "abcdefghij")
+
+
 class Shop:
     """Products of twelve kinds, whose categories are renamed, merged and split."""
 
@@ -125,7 +128,8 @@ class Shop:
     def write(self, path: Path, rows: int, clarity: float = 0.7) -> pd.DataFrame:
         def word(kind: int) -> str:
             kind = kind if self.draw.random() < clarity else self.draw.randrange(12)
-            return f"w{kind}x{self.draw.randrange(30)}"
+            # It has no digits, at which it would be cut.
+            return f"w{kind}x{self.draw.randrange(30)}".translate(DIGITS_AS_LETTERS)
 
         kinds = [self.draw.randrange(12) for _ in range(rows)]
         table = pd.DataFrame({"sku": range(rows), "brand": "Acme", "price": 5})

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rotamax_algorithm::{Config, LANES, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::CatalogueHeader;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{TableSize, scoring::MAX_WIDTH};
 
@@ -40,10 +40,23 @@ pub struct Provenance {
     /// The hash of the training rows.
     pub data_hash: Digest,
     /// The training options, including the seed and the recipe's version.
+    #[serde(serialize_with = "with_keys_of_its_recipe")]
     pub config: Config,
     /// Where the training rows were read. That has no effect on the bits.
     #[serde(default)]
     pub sources: Vec<rotamax_sources::DataSource>,
+}
+
+/// Leaves out the keys that the release with this recipe did not have, since it refuses unknown ones.
+fn with_keys_of_its_recipe<S: Serializer>(config: &Config, to: S) -> Result<S::Ok, S::Error> {
+    if config.recipe >= 11 || !to.is_human_readable() {
+        return config.serialize(to);
+    }
+    let mut json = serde_json::to_value(config).expect("the options are plain data");
+    if let Some(keys) = json.as_object_mut() {
+        keys.retain(|key, _| !["weight_power", "new_rows"].contains(&key.as_str()));
+    }
+    json.serialize(to)
 }
 
 /// The contents of `manifest.json`.
