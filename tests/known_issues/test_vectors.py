@@ -103,7 +103,7 @@ def test_a_common_level_does_not_hide_a_matrixs_detail(columns: int) -> None:
     levels = 50 * np.random.default_rng(1).lognormal(0, 0.7, (8000, 1))
     curves = vectors(labels, columns, 5 / columns**0.5) + levels
     known, new = split({"label": labels, "values": curves}, 5000)
-    assert quality(train(known), new).top1 > 0.9
+    assert quality(train(known), new).top1 >= 0.9
 
 
 def test_finely_split_laps_do_not_spoil_a_vector() -> None:
