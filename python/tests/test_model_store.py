@@ -234,7 +234,9 @@ def test_a_cluster_neither_promotes_an_unfinished_job_nor_archives_in_a_store(
         store.promote(client.model(job), models.test, first=True)
     store.promote(models.good[0], models.test, first=True)
     assert status("policy", "--archive", tmp_path / "log") == 2
-    child = client.wait(client.submit(models.test, warm_start=store, new_rows="add", key="child"), progress=False)
+    child = client.wait(
+        client.submit(models.test, warm_start=store, new_rows="add", key="child"), progress=False
+    )
     store.promote(models.good[1], models.test)
     assert client.submit(models.test, warm_start=store, new_rows="add", key="child").id == child.id
 

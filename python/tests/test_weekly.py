@@ -216,7 +216,9 @@ def test_a_year_with_forgotten_and_undone_merges_is_judged_by_the_true_categorie
         folder = Path(f"week-{week}")
         event = shop.draw.choice(["undo", "forget", "forget"]) if merges else "merge"
         is_faulty = event != "merge" and shop.draw.random() < 0.7
-        shop.write(folder / "train/part.csv", *((600, 0.43) if is_faulty else (3000, 0.7)))
+        # The graver fault is worse under any map. Only the forgotten one shows the milder.
+        fault = 600, [0.43, 0.55][week % 2]
+        shop.write(folder / "train/part.csv", *(fault if is_faulty else (3000, 0.7)))
         shop.write(folder / "unlabelled.csv", 20)
         test = shop.write(folder / "test.csv", 1500)
         pairs: dict[str, str] = {}
