@@ -44,3 +44,7 @@ when they are read. The fingerprint covers the rule. A warm start inherits it, s
 
 **The cost.** Three million made-up listings in 8,000 classes took 52.5, 53.2 and 53.1 processor seconds, against 50.6, 49.0 and 51.1 with
 release 0.9.0, in turns on a busy machine. With `--terms plain` they took 48.1, 52.1 and 49.2. Top-1 was 90.1 in all three.
+
+**Where it loses.** On 600 made-up titles of five noisy words, in which a class shows only by how often a run of characters recurs, top-1 fell
+from 94 to 86 between release 0.9.0 and this recipe. Counting a term once is the likely cause, but that was not isolated. Choosing the rule on
+held-out rows would cover such data.
