@@ -329,7 +329,8 @@ impl Job<'_> {
                 .warnings
                 .iter()
                 .cloned()
-                .chain(findings.warning())
+                // A cluster must give the same list, and knows the distance only of a solved job.
+                .chain(findings.warning().filter(|_| findings.solver_passes.is_some()))
                 .collect(),
             dialect: self.data.report().dialect.clone(),
             chosen_features: self.data.report().chosen_features.clone(),

@@ -71,7 +71,8 @@ def served_model_is_replaced(cluster: Cluster):
         )
         answer = json.loads(run(cluster.binary, "predict", file, query, "--json"))
         # A server reports the values that its model has never seen as metrics, not in its answers.
-        del answer["unseen"]
+        # Nor does it sum up its probabilities.
+        del answer["unseen"], answer["mean_probability"]
         expected[made["sha256"]] = summarise(answer)
         return file, made["sha256"]
 

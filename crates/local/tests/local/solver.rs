@@ -107,7 +107,7 @@ fn an_exact_job_that_is_not_solved_warns_if_it_ends_far_from_its_optimum() {
         let report = fixture.train(&config, &Options::default()).unwrap();
         assert!(report.findings.solver_passes.is_none());
         assert!(report.findings.distance_from_optimum.is_some());
-        report.warnings.iter().any(|it| it.contains("far from its optimum"))
+        report.findings.warning().is_some_and(|it| it.contains("far from its optimum"))
     };
     let usual = Config { exact: true, c: Some(1.0), ..Config::default() };
     assert!(warns(readings(0..2000, 200), usual.clone()));
