@@ -3,8 +3,8 @@
     python tests/upgrades/make_fixtures.py PROGRAM tests/upgrades/VERSION [PART...]
 
 Run it once for each release, with that release's program. README.md describes what it writes.
-A PART is `cluster`, `exports` or `archive`, and by default all are made. `upgraded` is only
-for release 0.6.0.
+A PART is `cluster`, `exports`, `archive`, `store` or `states`, and by default all are made.
+`upgraded` is only for release 0.6.0.
 """
 
 import base64
@@ -364,9 +364,101 @@ def make_upgraded() -> None:
     pack("upgraded.tar.xz", "data/test-vectors.jsonl", "upgraded")
 
 
-def make_models_and_cluster() -> None:
+def write_all_rows() -> None:
     for seed, (name, count) in enumerate([("train", 600), ("later", 1500), ("test", 30)]):
         write_rows(name, count, seed)
+
+
+def make_store() -> None:
+    """Makes a store of models whose history has every kind of entry."""
+    write_all_rows()
+    write_rows("gate", 600, 3)
+    (WORK / "data/map.csv").write_text("kind-20,twenty\n")
+    renamed = ["--label-map", "data/map.csv"]
+    jobs = {
+        "first": ["data/train.csv", "--epochs", 2],
+        "second": ["data/later.csv", "--epochs", 3, *renamed],
+        "stopped": ["data/test.csv", "--epochs", 1, *renamed],
+    }
+    for name, arguments in jobs.items():
+        run("train", *arguments, *TABLE, "--out", name)
+        answers = run("predict", name, "data/test.csv", "--top", 3)
+        (OUT / f"answers/store-{name}.predicted").write_text(answers)
+    gate = ["store", "--test", "data/gate.csv"]
+    run("promote", "first", *gate, "--week", "week-1", "--first")
+    run("rename", "store", "data/map.csv", "--week", "week-2")
+    run("promote", "second", *gate, "--week", "week-2", *renamed)
+    assert start("promote", "stopped", *gate, "--week", "week-3").wait() == 5
+    run("rollback", "store")
+    (OUT / "answers/store-history.json").write_text(run("history", "store", "--json"))
+    pack("store.tar.xz", "data/gate.csv", "store")
+
+
+def has_committed(state: str, epoch: int) -> bool:
+    return any(
+        f"/epochs/{epoch}".encode() in Path(entry).read_bytes()
+        for entry in sorted(glob.glob(f"{WORK}/{state}/records/log/0*"))[-16:]
+    )
+
+
+def make_runs() -> None:
+    """Makes the states of a `run` that has finished, and of one whose machines were killed."""
+    (WORK / "runs").mkdir()
+    rows = Path(shutil.copy(WORK / "data/train.csv", WORK / "runs"))
+    # A state pins the file's time, of which tar keeps only the seconds.
+    os.utime(rows, (1_700_000_000, 1_700_000_000))
+
+    def command(name: str, *options: object) -> list[object]:
+        words = ["run", rows, *TABLE, *options, "--nodes", 2, "--state", f"runs/{name}/state"]
+        words += ["--out", f"runs/{name}/model", "--dir", f"runs/{name}/disk"]
+        return [*words, "--memory", "128MiB", "--threads", 1, "--listen", "127.0.0.1:0"]
+
+    finished = command("finished", "--epochs", 3)
+    other = start(*finished)
+    (OUT / "answers/run.json").write_text(run(*finished, "--json"))
+    assert other.wait() == 0
+    answers = run("predict", "runs/finished/model", "data/test.csv", "--top", 3)
+    (OUT / "answers/run.predicted").write_text(answers)
+
+    machines = [start(*command("unfinished", *LONG)) for _ in range(2)]
+    wait_until(lambda: has_committed("runs/unfinished/state", 3))
+    for machine in machines:
+        machine.kill()
+        machine.wait()
+
+
+def make_standing_cluster() -> None:
+    """Makes a cluster with its records in a state, which has a snapshot and later entries."""
+    addresses = [f"127.0.0.1:{7420 + number}" for number in range(2)]
+    run("credentials", "--out", "standing/credentials", "--nodes", ",".join(addresses))
+    on, nodes = ["--cluster", "standing/credentials"], []
+    try:
+        for number, address in enumerate(addresses):
+            name = f"node-{number}"
+            words = ["--state", "standing/state", "--credentials", "standing/credentials"]
+            words += ["--dir", f"standing/{name}", "--name", name, "--host", name]
+            nodes.append(start("node", *words, "--listen", address, "--memory", "256MiB"))
+        wait_until(lambda: start("submit", "data/train.csv", *TABLE, *on, "--wait").wait() == 0)
+        answers = run("predict", 1, "data/test.csv", "--top", 3, *on)
+        (OUT / "answers/standing.predicted").write_text(answers)
+        run("submit", "data/train.svm", "--epochs", 1000, *on)
+        wait_until(lambda: len(glob.glob(f"{WORK}/standing/state/records/snapshots/*")) > 1)
+        (OUT / "answers/standing.json").write_text(run("jobs", "--json", *on))
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
+
+
+def make_states() -> None:
+    write_all_rows()
+    make_runs()
+    make_standing_cluster()
+    pack("states.tar.xz", "runs", "standing")
+
+
+def make_models_and_cluster() -> None:
+    write_all_rows()
     make_models()
     make_checkpoint()
     make_cluster()
@@ -377,6 +469,7 @@ def make_models_and_cluster() -> None:
 
 if __name__ == "__main__":
     parts = {"cluster": make_models_and_cluster, "exports": make_exports, "archive": make_archive}
+    parts |= {"store": make_store, "states": make_states}
     OUT.mkdir(exist_ok=True)
     for part in sys.argv[3:] or parts:
         WORK.mkdir()

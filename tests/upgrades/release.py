@@ -1,6 +1,7 @@
 """Unpacks what a release stored, and compares answers with those that it recorded."""
 
 import base64
+import fcntl
 import json
 import shutil
 import socket
@@ -20,7 +21,7 @@ from known_issues.clusters import (
     run,
 )
 
-RECIPES = {"0.3.0": 5, "0.4.0": 6, "0.5.0": 7, "0.6.0": 8, "0.7.0": 9, "0.9.0": 10}
+RECIPES = {"0.3.0": 5, "0.4.0": 6, "0.5.0": 7, "0.6.0": 8, "0.7.0": 9, "0.9.0": 10, "0.10.0": 11}
 # A link in the test's working folder to the folder of its release.
 RELEASE = Path("release")
 ROUNDING = 5e-6
@@ -30,6 +31,35 @@ TABLE += ["--number-column", "price", "--number-column", "stock"]
 
 def version() -> str:
     return RELEASE.resolve().name
+
+
+def releases_from(first: str) -> pytest.MarkDecorator:
+    """Marks a test that needs what only this release and the later ones have stored."""
+    releases = list(RECIPES)
+    return pytest.mark.parametrize("models", releases[releases.index(first) :], indirect=True)
+
+
+def skip_unless_the_recipe_has_changed() -> None:
+    """A release's files are saved while the build may still have its recipe."""
+    run("train", "data/test.svm", "--epochs", 1, "--out", "present")
+    recipe = json.loads(Path("present/manifest.json").read_text())["config"]["recipe"]
+    if recipe == RECIPES[version()]:
+        pytest.skip(f"this build still has the recipe of release {version()}")
+
+
+def terms_of_the_release() -> list[str]:
+    """The options with which this build cuts text as the release did."""
+    return ["--terms", "plain"] if RECIPES[version()] < 11 else []
+
+
+def take_place(name: str, clean_up: ExitStack) -> Path:
+    """Returns an empty place whose path the records name. The tests take turns there."""
+    path = Path(f"/tmp/rotamax-{version()}/{name}")
+    path.parent.mkdir(exist_ok=True)
+    fcntl.flock(clean_up.enter_context(path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
+    shutil.rmtree(path, ignore_errors=True)
+    clean_up.callback(shutil.rmtree, path, ignore_errors=True)
+    return path
 
 
 def releases_of_the_recipe() -> str:

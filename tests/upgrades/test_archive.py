@@ -1,6 +1,5 @@
 """Each release's second cluster, which has an archive, vectors and a dense matrix."""
 
-import fcntl
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
@@ -15,12 +14,12 @@ from .release import (
     check_predictions,
     predictions,
     recorded,
-    version,
+    releases_from,
+    skip_unless_the_recipe_has_changed,
+    take_place,
 )
 
-pytestmark = pytest.mark.parametrize(
-    "models", ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True
-)
+pytestmark = releases_from("0.4.0")
 
 
 def rows_of(job: str, part: str) -> str:
@@ -29,13 +28,7 @@ def rows_of(job: str, part: str) -> str:
 
 @pytest.fixture
 def archive(models: None, clean_up: ExitStack) -> Path:
-    """The archive's place. The records name it, so the tests of one release take turns there."""
-    path = Path(f"/tmp/rotamax-{version()}/archive")
-    path.parent.mkdir(exist_ok=True)
-    fcntl.flock(clean_up.enter_context(path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
-    shutil.rmtree(path, ignore_errors=True)
-    clean_up.callback(shutil.rmtree, path, ignore_errors=True)
-    return path
+    return take_place("archive", clean_up)
 
 
 @pytest.fixture
@@ -71,6 +64,7 @@ def test_a_new_archive_gets_the_old_ones_models_and_names(
 
 
 def test_new_models_of_old_data_open_and_are_not_called_forged(cluster: OldCluster) -> None:
+    skip_unless_the_recipe_has_changed()
     for name in recorded("archived-exports.json").keys() - {"exact"}:
         job, rows = cluster.run("submit", "--data-of", name, "--wait"), rows_of(name, "test")
         assert any("an earlier release stored" in it for it in job["warnings"])

@@ -20,6 +20,8 @@ from .release import (
     check_exports,
     predictions,
     recorded,
+    skip_unless_the_recipe_has_changed,
+    terms_of_the_release,
     unpack,
     version,
 )
@@ -156,6 +158,7 @@ def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> Non
 
 
 def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldCluster) -> None:
+    skip_unless_the_recipe_has_changed()
     cluster.upgrade()
     for name, suffix in HALF_TRAINED.items():
         job, rows = cluster.ask("status", name), f"data/test.{suffix}"
@@ -180,13 +183,14 @@ def test_audit_says_that_a_new_model_has_the_releases_data(cluster: OldCluster) 
     outcome = attempt("audit", "new", "data/train.txt")
     if outcome.status == 0:
         # The audit may pass only if this build stores the rows just as the release did.
-        fresh = run("train", "data/train.txt", "--terms", "plain", "--epochs", 2, "--no-save")
+        fresh = run("train", "data/train.txt", *terms_of_the_release(), "--epochs", 2, "--no-save")
         assert fresh["fingerprint"] == cluster.ask("status", job)["fingerprint"]
     else:
         assert outcome.status == 2 and "an earlier release" in outcome.error, outcome.error
 
 
 def test_lost_class_blocks_are_not_computed_with_another_recipe(cluster: OldCluster) -> None:
+    skip_unless_the_recipe_has_changed()
     saved = json.loads((cluster.folder / "etcd.json").read_text())["values"]
     block = json.loads(saved[f"rotamax/state/jobs/{old_jobs()['reused']['job']}/blocks/3/0"])[0]
     copies = list(cluster.folder.glob(f"nodes/*/objects/{block['object']['digest']}.*"))

@@ -5,11 +5,10 @@ import random
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
 from known_issues.clusters import LocalCluster, attempt, run
 from known_issues.conftest import local_cluster  # noqa: F401
 
-from .release import unpack
+from .release import releases_from, unpack
 
 COLUMNS = ["--vector-column", "photo", "--vector-column", "sound"]
 
@@ -26,7 +25,7 @@ def write(path: str, rows: int, encoder: int) -> None:
     Path(path).write_text("\n".join(lines))
 
 
-@pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True)
+@releases_from("0.5.0")
 def test_only_another_encoder_loses_the_parent(
     local_cluster: Callable[..., LocalCluster],  # noqa: F811
 ) -> None:

@@ -18,7 +18,10 @@ from .release import (
     files_under,
     predictions,
     recorded,
+    releases_from,
     releases_of_the_recipe,
+    skip_unless_the_recipe_has_changed,
+    terms_of_the_release,
     unpack,
 )
 
@@ -60,7 +63,7 @@ def test_a_parent_of_an_earlier_release_is_dropped_for_more_rows() -> None:
     assert log_loss("--warm-start", "models/libsvm") == log_loss()
 
 
-@pytest.mark.parametrize("models", ["0.6.0", "0.7.0", "0.9.0"], indirect=True)
+@releases_from("0.6.0")
 def test_a_parent_of_an_earlier_release_is_dropped_for_another_encoder() -> None:
     unpack("archive.tar.xz")
     [manifest] = Path("archive/vectors").glob("*/manifest.json")
@@ -87,10 +90,10 @@ def test_a_parent_of_an_earlier_release_is_dropped_for_another_encoder() -> None
         return float(run("evaluate", "new", "test.jsonl")["log_loss"])
 
     # A warm start cuts text as its parent did, even if it drops the parent's weights.
-    assert log_loss("--warm-start", manifest.parent) == log_loss("--terms", "plain")
+    assert log_loss("--warm-start", manifest.parent) == log_loss(*terms_of_the_release())
 
 
-@pytest.mark.parametrize("models", ["0.5.0", "0.6.0", "0.7.0", "0.9.0"], indirect=True)
+@releases_from("0.5.0")
 def test_a_model_with_a_vector_answers_and_is_a_parent() -> None:
     test_a_model_and_its_compact_file_answer_as_they_did("vector", "parquet")
     test_a_model_passes_on_what_it_knows_as_a_parent("vector", "parquet")
@@ -160,11 +163,13 @@ def test_a_compact_file_of_an_earlier_releases_model_answers_as_it_did() -> None
 
 
 def test_audit_names_the_release_that_can_check_the_model() -> None:
+    skip_unless_the_recipe_has_changed()
     outcome = attempt("audit", "models/text", "data/train.txt")
     assert outcome.status == 2 and releases_of_the_recipe() in outcome.error, outcome.error
 
 
 def test_a_checkpoint_is_kept_until_its_owner_gives_it_up() -> None:
+    skip_unless_the_recipe_has_changed()
     before = files_under(Path("interrupted"))
     command = ["train", "data/train.csv", *TABLE, "--epochs", 3, "--out", "interrupted/model"]
     outcome = attempt(*command)
