@@ -116,8 +116,15 @@ impl ExampleBlock {
 
     /// The rows, in order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
+        /// A row's length is known only once its head is read, so the processor cannot read ahead by itself.
+        const AHEAD_BYTES: usize = 4096;
         let mut body = &self.buffer[HEADER_BYTES..];
-        (0..self.rows()).map(move |_| Row::take(&mut body).expect("the block is sound"))
+        (0..self.rows()).map(move |_| {
+            let (ahead, before) = (body.as_ptr().wrapping_add(AHEAD_BYTES), body.len());
+            let row = Row::take(&mut body).expect("the block is sound");
+            rotamax_kernel::prefetch(ahead, (before - body.len()).min(AHEAD_BYTES));
+            row
+        })
     }
 
     fn is_sound(&self) -> bool {

@@ -15,7 +15,7 @@
 //! Orders of known products agree on their labels too. One block cannot tell them from repeated rows, so
 //! ingest does that: see [`crate::Recurrence`]. None of this is guessed for a row that has a [`crate::Row::group`].
 
-use rotamax_kernel::mix;
+use rotamax_kernel::{Kernel, NonzeroHashes, mix};
 
 use crate::{ExampleBlock, RowVector, recipe::Recipe};
 
@@ -50,20 +50,22 @@ pub(crate) fn find(
     let [mut whole, mut by_rare_features, mut by_vectors] = [const { Vec::new() }; 3];
     let (mut classes, mut features, mut values) = (Vec::new(), Vec::new(), Vec::new());
     let (mut has_weights, mut has_vectors) = (false, false);
+    let (kernel, has_bins) = (Kernel::fastest(), recipe.has_bins());
     for row in block.iter() {
         row.copy_to(&mut features, &mut values);
         let of_vectors = row.vector.map(key_of_vectors);
-        let key = key_of_set(features.iter().zip(&values).map(entry).chain(of_vectors));
+        let first_rare = first_rare_feature(&features, &recipe.frequency_steps, all_rows);
+        let mut hashes = NonzeroHashes::new(kernel, &features, &values, first_rare);
+        let key = mix(hashes.of_all.wrapping_add(of_vectors.map_or(0, mix)));
+        let has_rare_features = hashes.rare_count as usize >= TELLING_FEATURES;
         // Rows whose numbers only lie in the same bins are neighbours, and not variants. Without bins the
         // values are left out, because a minor word changes those of the whole text.
-        if !recipe.has_bins() {
+        if has_rare_features && !has_bins {
             values.fill(0.0);
+            hashes = NonzeroHashes::new(kernel, &features, &values, first_rare);
         }
         whole.push(key);
-        by_rare_features.push(
-            key_of_rare_features((&features, &values), &recipe.frequency_steps, all_rows)
-                .unwrap_or(key),
-        );
+        by_rare_features.push(if has_rare_features { mix(hashes.of_rare) } else { key });
         by_vectors.push(of_vectors.unwrap_or(key));
         classes.push(row.class);
         has_vectors |= row.vector.is_some();
@@ -88,15 +90,6 @@ pub(crate) fn find(
         .then_some(Groups { keys, are_variants: false })
 }
 
-fn entry((&feature, value): (&u32, &f32)) -> u64 {
-    u64::from(feature) << 32 | u64::from(value.to_bits())
-}
-
-/// A hash that does not depend on the order of the `members`.
-fn key_of_set(members: impl Iterator<Item = u64>) -> u64 {
-    mix(members.map(mix).fold(0, u64::wrapping_add))
-}
-
 fn key_of_vectors(vector: RowVector) -> u64 {
     let (words, rest) = bytemuck::cast_slice::<_, u8>(vector.steps).as_chunks();
     let words = words.iter().copied().map(u64::from_le_bytes);
@@ -104,18 +97,12 @@ fn key_of_vectors(vector: RowVector) -> u64 {
     words.fold(vector.unit.to_bits().into(), |key, word| mix(key ^ word))
 }
 
-/// The key of those `features` that say at least half as much as the rarest, in bits, if they are enough.
-fn key_of_rare_features(
-    (features, values): (&[u32], &[f32]),
-    frequency_steps: &[u32],
-    all_rows: u64,
-) -> Option<u64> {
-    let rarest = features.iter().max()?;
-    let log_rows = frequency_steps.partition_point(|common| rarest < common);
+/// The first feature that says at least half as much, in bits, as the rarest of a row's `features`.
+fn first_rare_feature(features: &[u32], frequency_steps: &[u32], all_rows: u64) -> u32 {
+    let rarest = features.iter().fold(0, |rarest, &feature| feature.max(rarest));
+    let log_rows = frequency_steps.partition_point(|&common| rarest < common);
     let middle = (log_rows + all_rows.ilog2() as usize).div_ceil(2);
-    let first_rare = frequency_steps.get(middle).copied().unwrap_or(0);
-    let rare = features.iter().zip(values).filter(|&(&feature, _)| feature >= first_rare);
-    (rare.clone().count() >= TELLING_FEATURES).then(|| key_of_set(rare.map(entry)))
+    frequency_steps.get(middle).copied().unwrap_or(0)
 }
 
 /// How far the rows that share a key agree on their label.

@@ -38,7 +38,7 @@ pub use dense::{
 };
 pub use elementary::{exp, fast_exp, ln};
 pub use examples::{Examples, ExamplesBuilder, NonzeroFormat, Target};
-pub use hash::{hash_words, mix, scale_hash, unmix};
+pub use hash::{NonzeroHashes, hash_words, mix, scale_hash, unmix};
 pub use index::MAX_ROWS;
 pub use mass::{Drift, Mass, Normalizer, PartialSum, Summing};
 pub use normalizers::Normalizers;

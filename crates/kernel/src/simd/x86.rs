@@ -17,7 +17,7 @@ pub(super) fn run_avx2<R: Routine>(routine: R) -> R::Output {
 }
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
-#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vbmi2,avx512bitalg")]
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi2,avx512bitalg")]
 pub(super) fn run_avx512<R: Routine>(routine: R) -> R::Output {
     routine.run::<[Avx512; 2]>()
 }
