@@ -1,10 +1,10 @@
 //! An inverted index of an example block: for each feature, the rows that have it.
 
-use std::{hint::select_unpredictable, ops::Range};
+use std::hint::select_unpredictable;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{examples::UNPACKED_AT_ONCE, nonzero_lanes, prefetch, set_bits};
+use crate::{nonzero_lanes, prefetch, set_bits};
 
 /// The most rows that an example block can have, since the index numbers them in 16 bits.
 pub const MAX_ROWS: usize = 1 << 16;
@@ -62,6 +62,30 @@ pub(crate) struct IndexArrays {
     pub lists: Vec<u16>,
 }
 
+/// One non-zero of a row, from which the index is built.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Entry {
+    /// The feature's range, or a number beyond all ranges if the entry is to be left out.
+    range: u32,
+    /// From the lowest bits up: the feature's place in its range, the [`value_code`], and the row.
+    packed: u32,
+}
+
+impl Entry {
+    /// `relative_value` is the value divided by the typical magnitude in its row. The index leaves the
+    /// entry out unless that is positive, and the feature is one of its `features`.
+    #[inline(always)]
+    pub fn new(row: u16, feature: u32, relative_value: f32, features: u32) -> Self {
+        let is_wanted = (relative_value > 0.0) & (feature < features);
+        Self {
+            range: if is_wanted { feature / RANGE_FEATURES } else { u32::MAX },
+            packed: u32::from(row) << 16
+                | value_code(relative_value) << END_BITS
+                | (feature % RANGE_FEATURES),
+        }
+    }
+}
+
 /// The nearest code for a typical value. See [`VALUE_SHIFT`].
 #[inline(always)]
 fn value_code(value: f32) -> u32 {
@@ -74,19 +98,10 @@ fn value_of_code(code: u32) -> f32 {
     f32::from_bits((code + LEAST_VALUE_CODE) << VALUE_SHIFT)
 }
 
-/// A few non-zeros of one row, from which the index is built.
-pub(crate) struct EntryChunk {
-    pub row: u16,
-    /// How many of the places below are in use.
-    pub count: usize,
-    pub features: [u32; UNPACKED_AT_ONCE],
-    /// Each value divided by the typical magnitude in its row. The index leaves out those that are not positive.
-    pub relative_values: [f32; UNPACKED_AT_ONCE],
-}
-
 /// A source of entries that can be read more than once, in the order of their rows.
 pub(crate) trait Entries {
-    fn for_each_chunk(&self, visit: impl FnMut(EntryChunk));
+    /// Calls `visit` with a few entries at a time.
+    fn for_each_batch(&self, visit: impl FnMut(&[Entry]));
 }
 
 /// What is known of each feature of a range while its lists are built.
@@ -103,17 +118,18 @@ impl IndexArrays {
     /// by feature, because one counting sort of millions of features would miss the cache at every step.
     #[inline(always)]
     pub fn new(features: u32, entries: &impl Entries) -> Self {
-        let (sorted, ranges) = sort_by_range(features, entries);
-        let rows: usize = ranges.iter().map(Range::len).sum();
+        let (sorted, ends) = sort_by_range(features.div_ceil(RANGE_FEATURES), entries);
+        let rows = ends.last().map_or(0, |&end| end as usize);
         let groups = features.div_ceil(32) as usize;
         let most_words = rows.min(features as usize) + rows + rows / 32 + LIST_CHUNK;
         let mut index = Self {
             directory: Vec::with_capacity(groups + 33),
             lists: Vec::with_capacity(most_words),
         };
-        let mut totals = [ListTotal::default(); RANGE_FEATURES as usize];
-        for range in ranges {
-            index.push_range(&sorted[range], &mut totals);
+        let (mut totals, mut start) = ([ListTotal::default(); RANGE_FEATURES as usize], 0);
+        for end in ends {
+            index.push_range(&sorted[start..end as usize], &mut totals);
+            start = end as usize;
         }
         index.directory.truncate(groups);
         index.directory.push(DirectoryEntry { present: 0, start: index.lists.len() as u32 });
@@ -206,89 +222,32 @@ impl IndexArrays {
     }
 }
 
-/// Returns the packed entries of the first `features` features, and where those of each range are. From the
-/// lowest bits up, a packed entry has the feature's place in its range, the [`value_code`], and the row.
+/// Returns the packed entries in the order of their ranges, and where each of the `ranges` ends.
 #[inline(always)]
-fn sort_by_range(features: u32, entries: &impl Entries) -> (Vec<u32>, Vec<Range<usize>>) {
-    /// Neighbouring entries often have the same range, and would wait for each other with one counter.
-    const COUNTERS: usize = 4;
-    let ranges = features.div_ceil(RANGE_FEATURES);
-    // No processor could predict a branch here. So entries that are left out get a last range.
-    let mut counts = vec![[0_u32; COUNTERS]; ranges as usize + 1];
-    let mut pending = Pending::default();
-    let mut count = |pending: &mut Pending| {
-        for (i, &range) in pending.ranges[..pending.count].iter().enumerate() {
-            counts[range.min(ranges) as usize][i % COUNTERS] += 1;
-        }
-        pending.count = 0;
-    };
-    entries.for_each_chunk(
+fn sort_by_range(ranges: u32, entries: &impl Entries) -> (Vec<u32>, Vec<u32>) {
+    const ENTRIES_IN_A_LINE: usize = 16;
+    // The entries that are left out get a last range, because no processor could predict a branch.
+    let mut places = vec![0_u32; ranges as usize + 1];
+    entries.for_each_batch(
         #[inline(always)]
-        |chunk| {
-            if pending.push::<false>(&chunk, features) {
-                count(&mut pending);
+        |batch| batch.iter().for_each(|entry| places[entry.range.min(ranges) as usize] += 1),
+    );
+    let count = places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+    let mut sorted = vec![0; count as usize];
+    entries.for_each_batch(
+        #[inline(always)]
+        |batch| {
+            for entry in batch {
+                let place = &mut places[entry.range.min(ranges) as usize];
+                // The processor cannot follow thousands of streams by itself.
+                prefetch(sorted.as_ptr().wrapping_add(*place as usize + ENTRIES_IN_A_LINE), 1);
+                sorted[*place as usize] = entry.packed;
+                *place += 1;
             }
         },
     );
-    count(&mut pending);
-    let mut end = 0;
-    let starts = Vec::from_iter(counts.iter().map(|counts| {
-        let start = end;
-        end += counts.iter().sum::<u32>();
-        start
-    }));
-    let (mut sorted, mut places) = (vec![0; starts[ranges as usize] as usize + 1], starts.clone());
-    let mut scatter = |pending: &mut Pending| {
-        for (&range, &packed) in pending.ranges[..pending.count].iter().zip(&pending.packed) {
-            let place = &mut places[range.min(ranges) as usize];
-            prefetch(sorted.as_ptr().wrapping_add(*place as usize + 16), 1);
-            sorted[*place as usize] = packed;
-            *place += u32::from(range < ranges);
-        }
-        pending.count = 0;
-    };
-    entries.for_each_chunk(
-        #[inline(always)]
-        |chunk| {
-            if pending.push::<true>(&chunk, features) {
-                scatter(&mut pending);
-            }
-        },
-    );
-    scatter(&mut pending);
-    let used = starts.iter().zip(places).map(|(&start, end)| start as usize..end as usize);
-    (sorted, used.take(ranges as usize).collect())
-}
-
-struct Pending {
-    ranges: [u32; 512 + UNPACKED_AT_ONCE],
-    packed: [u32; 512 + UNPACKED_AT_ONCE],
-    count: usize,
-}
-
-impl Default for Pending {
-    fn default() -> Self {
-        Self { ranges: [0; _], packed: [0; _], count: 0 }
-    }
-}
-
-impl Pending {
-    #[inline(always)]
-    fn push<const PACKS: bool>(&mut self, chunk: &EntryChunk, features: u32) -> bool {
-        let (mut ranges, mut packed) = ([0; UNPACKED_AT_ONCE], [0; UNPACKED_AT_ONCE]);
-        for i in 0..UNPACKED_AT_ONCE {
-            let (feature, value) = (chunk.features[i], chunk.relative_values[i]);
-            let is_wanted = (!PACKS | (value > 0.0)) & (feature < features);
-            ranges[i] = if is_wanted { feature / RANGE_FEATURES } else { u32::MAX };
-            packed[i] = u32::from(chunk.row) << 16 | value_code(value) << END_BITS | (feature % RANGE_FEATURES);
-        }
-        self.ranges[self.count..][..UNPACKED_AT_ONCE].copy_from_slice(&ranges);
-        if PACKS {
-            self.packed[self.count..][..UNPACKED_AT_ONCE].copy_from_slice(&packed);
-        }
-        self.count += chunk.count;
-        self.count >= 512
-    }
+    places.pop();
+    (sorted, places)
 }
 
 impl DirectoryEntry {

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Kernel, LANES, MAX_ROWS,
-    index::{Entries, EntryChunk, IndexArrays},
+    index::{Entries, Entry, IndexArrays},
     simd::{ROUNDER, Routine, Simd},
     vector_rows::VectorRowsBuilder,
 };
@@ -176,19 +176,19 @@ impl Routine for OfOneSign<'_> {
 
 impl Entries for OfOneSign<'_> {
     #[inline(always)]
-    fn for_each_chunk(&self, mut visit: impl FnMut(EntryChunk)) {
+    fn for_each_batch(&self, mut visit: impl FnMut(&[Entry])) {
         let ExamplesBuilder { format, heads, words, sizes, .. } = self.rows;
         for (row, size) in sizes.iter().enumerate() {
             let factor = self.sign * heads[row].value_unit() / size;
             let nonzeros = Nonzeros::of_row(*format, heads, words, row);
             for start in (0..nonzeros.len()).step_by(UNPACKED_AT_ONCE) {
                 let (features, values) = nonzeros.chunk(start);
-                let mut relative_values = [0.0; UNPACKED_AT_ONCE];
+                let mut batch = [Entry::default(); UNPACKED_AT_ONCE];
                 for i in 0..UNPACKED_AT_ONCE {
-                    relative_values[i] = f32::from(values[i]) * factor;
+                    let value = f32::from(values[i]) * factor;
+                    batch[i] = Entry::new(row as u16, features[i], value, self.features);
                 }
-                let count = UNPACKED_AT_ONCE.min(nonzeros.len() - start);
-                visit(EntryChunk { row: row as u16, count, features, relative_values });
+                visit(&batch[..UNPACKED_AT_ONCE.min(nonzeros.len() - start)]);
             }
         }
     }
