@@ -313,6 +313,14 @@ impl Simd for [Avx512; 2] {
         fn lanes_equal(values: &[u32; 8], wanted: u32) -> u32 {
             _mm256_cmpeq_epi32_mask(must_cast(*values), _mm256_set1_epi32(wanted as i32)).into()
         }
+        fn gather(table: &[u32], places: &[u32], found: &mut [u32]) {
+            // Clamping the places keeps every read within the table.
+            assert!((1..=i32::MAX as usize).contains(&table.len()));
+            let last = _mm512_set1_epi32(table.len() as i32 - 1);
+            for (&places, found) in places.as_chunks::<16>().0.iter().zip(found.as_chunks_mut::<16>().0) {
+                *found = must_cast(_mm512_i32gather_epi32::<4>(_mm512_min_epu32(must_cast(places), last), table.as_ptr().cast()));
+            }
+        }
         fn count_up_to(ascending: &[i16; LANES], limits: &[i16; LANES]) -> [i16; LANES] {
             // A binary search in each lane.
             let mut counts = _mm512_setzero_si512();
