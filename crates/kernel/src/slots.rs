@@ -225,6 +225,19 @@ impl SparseSlots {
         self.rebuild(expected);
     }
 
+    /// Removes the features for which `keeps` is false, and closes the gaps. It is called for each slot in
+    /// turn, with the slot that the feature gets if it stays.
+    #[inline(always)]
+    pub fn retain(&mut self, mut keeps: impl FnMut(usize, usize) -> bool) {
+        let (used, mut free) = (self.len(), 1);
+        for slot in 1..used {
+            self.feature_by_slot[free] = self.feature_by_slot[slot];
+            free += usize::from(keeps(slot, free));
+        }
+        self.feature_by_slot.truncate(free);
+        self.rebuild(used - 1);
+    }
+
     #[cold]
     fn rebuild(&mut self, expected: usize) {
         self.bucket_count = Self::buckets_for(expected).min(self.buckets.len());

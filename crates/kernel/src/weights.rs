@@ -16,9 +16,6 @@ const LARGEST_SAFE_WEIGHT: i16 = 1 << 14;
 /// The rows that have changed are listed for this many slots at a time.
 const SLOTS_AT_ONCE: usize = 8192;
 
-/// Rows are inserted this many at a time, so that their buckets can be prefetched.
-const ROWS_AT_ONCE: usize = 128;
-
 /// In a pass over scattered rows, each is prefetched this many rows ahead.
 const ROWS_AHEAD: usize = 12;
 
@@ -173,24 +170,21 @@ impl WeightTable {
     /// Removes the `count` rows whose largest magnitude is least, and any that tie with them.
     /// The table must be sparse.
     pub fn remove_weakest_rows(&mut self, count: usize) {
-        let Slots::Sparse(slots) = &self.slots else { panic!("a full table keeps every row") };
-        let mut magnitudes =
-            Vec::from_iter(self.rows()[1..slots.len()].iter().map(WeightRow::magnitude));
-        let (_, &mut last_to_go, _) = magnitudes.select_nth_unstable(count.max(1) - 1);
-        let features = slots.feature_by_slot().to_vec();
-        self.clear(features.len() - 1);
-        // No row gets a later slot than it had, so none is overwritten before it is read.
-        let (mut kept_features, mut kept_rows) =
-            ([0; ROWS_AT_ONCE], [WeightRow::default(); ROWS_AT_ONCE]);
-        for (first, features) in (1..).step_by(ROWS_AT_ONCE).zip(features[1..].chunks(ROWS_AT_ONCE))
-        {
-            let mut count = 0;
-            for (&feature, row) in features.iter().zip(&self.rows()[first..]) {
-                (kept_features[count], kept_rows[count]) = (feature, *row);
-                count += usize::from(row.magnitude() > last_to_go);
-            }
-            self.insert_all(&kept_features[..count], &kept_rows[..count]);
-        }
+        self.refresh_peaks::<Portable>();
+        let Slots::Sparse(slots) = &mut self.slots else { panic!("a full table keeps every row") };
+        let (rows, used): (&mut [WeightRow], _) = (cast_slice_mut(&mut self.rows), slots.len());
+        let magnitudes = Vec::from_iter(rows[..used].iter().map(WeightRow::magnitude));
+        let last_to_go = *magnitudes[1..].to_vec().select_nth_unstable(count.max(1) - 1).1;
+        let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
+        // The rows keep their order, because sorted features make a smaller snapshot.
+        slots.retain(|slot, new_slot| {
+            (rows[new_slot], ups[new_slot], downs[new_slot]) = (rows[slot], ups[slot], downs[slot]);
+            magnitudes[slot] > last_to_go
+        });
+        ups[slots.len()..used].fill(0);
+        downs[slots.len()..used].fill(0);
+        let largest = magnitudes.into_iter().fold(0, i16::max);
+        self.largest_new_weight = if largest > last_to_go { largest } else { 0 };
     }
 
     /// Brings the peaks up to date. If the unit has shrunk under `least_unit`, or a weight is close
