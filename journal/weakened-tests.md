@@ -63,3 +63,20 @@ The first full run on the merged code failed these tests. A reader who had not c
 | The simulator's scenarios | Rows that were added to a parent of vectors were refused as another encoder's | `--new-rows add` is no longer drawn for vectors. Drawing the child with its parent's encoder would restore that. |
 | `test_a_common_level_does_not_hide_a_matrixs_detail` | Top-1 was exactly 0.9, where 0.9.0 had 0.9003. Over six seeds the means are 0.9008 and 0.9013 | `>` became `>=`, which admits one more error in 3,000. |
 | The year of forgotten merges | Every faulty model was now plainly worse, so the verdict "cannot tell" never came up | Half of the faults are milder. All of that file's made-up words lost their digits too, which did not mend it. [default-terms.md](default-terms.md) has the loss of accuracy behind it. |
+
+A second reader then went through every change of that release to `crates/sim`, `tests/faults` and `tests/upgrades/release.py`. The Rust was
+read, and not run. No limit, time-out or seed of a fault test was changed.
+
+| What changed | Is it as strict? |
+|---|---|
+| The simulator's check for leaked copies allows one more of an object whose holders are all under notice, one by an admin's drain | **Slightly less.** The old check was wrong, since the manual of 0.9.0 already promised that copy. But the manual promises it only for finished models and uploads, when every node is under notice. The check allows it for any object, and looks only at its holders. It can miss one needless copy there, and no loss. |
+| A job's stand-ins count among the objects that it keeps | Yes, and stricter: they need two copies too. They no longer count as leaks, but only while the job's record names them. |
+| A simulated warm start is drawn with `--new-rows add`, `replace` or neither | Its checks are the same. At most a third of these jobs now have the default, which all had before, and none has fewer than half of its parent's rows. |
+| A job that adds rows neither takes another's data nor lends its own | Yes. Only the new kind of job is left out. |
+| With `--records-in-store`, three faults of etcd become a late write to the store | Yes. Without that option they are as before. |
+| The simulator's expected model comes through the trials, the solver and the parent's rows | Yes. Every epoch is still compared bit for bit. As before, it shares that code with the nodes, so it shows no mistake in the learner. |
+| The simulated archive can be moved, and etcd's session has a shared helper | Yes. The archive's faults come in the same order, and the trigger before a commit fires at the same point. |
+| The set-up of `loses_a_block_beside_full_nodes`, and the bed in `scoring.rs` | Yes. Each was split so that a new test can use it, with the same arguments and assertions. |
+| `served_model_is_replaced` | Yes. A server never gave `mean_probability`, and every row's probabilities are still compared. |
+| `tests/upgrades/release.py` | Yes. It has one more release, for which an error must name both 0.8.0 and 0.9.0. |
+| The promises DA19, SC5 and SC17 | DA19 and SC5 promise more. **SC17 promises less:** a model used to be served only if every step had passed, and now stays live if the week's labelling fails. The page's own rule forbids weakening a row. |
