@@ -103,7 +103,7 @@ test-faults: build build-tests .venv/ready
 
 # Several users' work under faults, checked against tests/faults/PROMISES.md.
 test-promises: build .venv/ready
-	cd tests && ../.venv/bin/python -m faults promises short
+	cd tests && ../.venv/bin/python -m faults promises short run-folder run-bucket
 
 SEED := 1
 check-promises: build build-tests .venv/ready

@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .. import record, runner
+from .. import fleets, record, runner
 from ..checks import Run, totals
 from ..cluster import Cluster
 from ..failpoints import is_caught
@@ -21,7 +21,7 @@ from .mutations import uncaught_mutations
 from .profiles import FAILPOINT_PROFILES, PROFILES, finish
 
 ROOT = Path(__file__).resolve().parents[3]
-_NAMES = [*PROFILES, *FAILPOINT_PROFILES]
+_NAMES = [*PROFILES, *fleets.PROFILES, *FAILPOINT_PROFILES]
 
 
 def add_commands(commands, path):
@@ -52,6 +52,9 @@ def _play(args: argparse.Namespace):
         os.environ["ROTAMAX_FAILPOINT"] = args.name
     os.nice(-HEAD_START)
     sys.setswitchinterval(0.001)
+    if args.name in fleets.PROFILES:
+        fleets.play(args.name, args.binary, args.folder, args.seed, args.passes)
+        os._exit(0)
     cluster = Cluster(args.binary, args.folder, args.seed)
     try:
         (PROFILES | FAILPOINT_PROFILES)[args.name].play(cluster, args.seed, args.passes)
@@ -70,13 +73,20 @@ def _promises_that_rest_on(check: str) -> list[str]:
     return re.findall(rf"^\| ([A-Z]{{2}}\d+) \|.*`{check}`", page, re.MULTILINE)
 
 
+def _listing(found: dict[str, list[str]]) -> list[str]:
+    return runner.listing(
+        {f"{check} ({', '.join(_promises_that_rest_on(check))})": found[check] for check in found}
+    )
+
+
 def _failures(name: str, folder: Path) -> tuple[list[str], Run]:
+    if name in fleets.PROFILES:
+        run = Run(events := fleets.prepare(record.load(folder)))
+        return _listing(fleets.violations(run)) or fleets.uncaught_mutations(events), run
     events = checks.prepare(record.load(folder))
     profile = (PROFILES | FAILPOINT_PROFILES)[name]
     found = checks.violations(run := Run(events), profile.checks)
-    lines = runner.listing(
-        {f"{check} ({', '.join(_promises_that_rest_on(check))})": found[check] for check in found}
-    )
+    lines = _listing(found)
     if name in FAILPOINT_PROFILES:
         return [] if is_caught(name, found) else ["the failpoint was not caught", *lines], run
     falsified = checks.CHECKS if name == "short" else profile.checks
@@ -104,11 +114,11 @@ def _run_one(name: str, args: argparse.Namespace) -> bool:
     mistakes = [] if args.again else _record(name, folder, args)
     failures, run = _failures(name, folder)
     failures += mistakes
-    verdict = "FAILED" if failures else "ok    " if name in PROFILES else "caught"
+    verdict = "FAILED" if failures else "caught" if name in FAILPOINT_PROFILES else "ok    "
     counts = totals(run)
-    counts["probes"] = len(run.of("probe"))
+    counts.update(probes=len(run.of("probe")), commands=len(run.of("command")))
     lines = [
-        f"{verdict} {folder.name}: {time.monotonic() - start:.0f} s, {runner.describe(counts)}"
+        f"{verdict} {folder.name}: {time.monotonic() - start:.0f} s, {runner.describe(+counts)}"
     ]
     lines += failures + [f"record and logs: {folder}"] * bool(failures)
     print("\n    ".join(lines), flush=True)
