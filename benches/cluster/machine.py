@@ -8,7 +8,6 @@ import json
 import math
 import os
 import random
-import re
 import resource
 import shlex
 import shutil
@@ -20,10 +19,10 @@ import zipfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from itertools import pairwise
 from pathlib import Path
 
 import faults
+import usage
 import workloads
 from program import Rotamax, Watch
 
@@ -35,7 +34,7 @@ POLL_SECONDS = 0.25
 STOP_SECONDS = 10
 # The share of a machine's memory that its nodes get by default.
 MEMORY_SHARE = 0.85
-TICKS = os.sysconf("SC_CLK_TCK")
+USAGE_FILE = "usage.jsonl"
 
 
 def etcd_addresses(hosts: str, port: int = ETCD_PORT) -> str:
@@ -134,7 +133,7 @@ def run(args: argparse.Namespace) -> None:
 def supervise(args: argparse.Namespace) -> None:
     wanted, running, seen_generation = commands(args), {}, 0
     try:
-        with (args.dir / "usage.jsonl").open("w", buffering=1) as usage:
+        with (args.dir / USAGE_FILE).open("w", buffering=1) as samples:
             while True:
                 if generation(args.dir) != seen_generation:
                     wanted, seen_generation = commands(args), seen_generation + 1
@@ -146,7 +145,8 @@ def supervise(args: argparse.Namespace) -> None:
                         # It is renamed into place, because a fault may read it at any moment.
                         (args.dir / "new.pid").write_text(str(running[name].pid))
                         (args.dir / "new.pid").rename(args.dir / "pids" / name)
-                print(json.dumps(measure(args.dir, running)), file=usage)
+                processes = {name: process.pid for name, process in running.items()}
+                print(json.dumps(usage.sample(args.dir, processes)), file=samples)
                 time.sleep(RESTART_SECONDS)
     finally:
         for process in running.values():
@@ -170,84 +170,18 @@ def start(command: list[object], memory_bytes: int | None, log: Path) -> subproc
         )
 
 
-def measure(folder: Path, running: dict[str, subprocess.Popen]) -> dict:
-    """The machine's counters, and each process's seconds of processor and peak memory."""
-    user, nice, system, _, iowait, irq, softirq = map(
-        int, Path("/proc/stat").read_text().split()[1:8]
-    )
-    pages = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
-    memory = dict(re.findall(r"(\w+):\s+(\d+)", Path("/proc/meminfo").read_text()))
-    processes = {}
-    for name, process in running.items():
-        with suppress(OSError, IndexError, TypeError):
-            # The etcd server is the only child of `rotamax etcd`.
-            pid = children(process.pid)[0] if name == "etcd" else process.pid
-            ticks = sum(
-                map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
-            )
-            peak = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
-            processes[name] = [ticks / TICKS, int(peak) << 10]
-    return {
-        "time": time.time(),
-        "busy_seconds": (user + nice + system + irq + softirq) / TICKS,
-        "iowait_seconds": iowait / TICKS,
-        "read_bytes": int(pages["pgpgin"]) << 10,
-        "written_bytes": int(pages["pgpgout"]) << 10,
-        "memory_bytes": int(memory["MemTotal"]) - int(memory["MemAvailable"]) << 10,
-        "disk_bytes": shutil.disk_usage(folder).used,
-        "processes": processes,
-    }
-
-
-def children(pid: int) -> list[int]:
-    return [
-        int(child)
-        for task in Path(f"/proc/{pid}/task").iterdir()
-        for child in (task / "children").read_text().split()
-    ]
-
-
 def report(args: argparse.Namespace) -> None:
     """Prints this machine's peaks and totals since `run` began, or since --since."""
-    lines = (args.dir / "usage.jsonl").read_text().splitlines()
-    samples = [sample for sample in map(json.loads, lines[:-1]) if sample["time"] >= args.since]
-    first, last = samples[0], samples[-1]
-    for before, after in pairwise(samples[:: args.every] if args.every else []):
-        rate = {
-            key: (after[key] - before[key]) / (after["time"] - before["time"])
-            for key in before
-            if key != "processes"
-        }
-        print(
-            f"{after['time'] - first['time']:4.0f} s: {rate['busy_seconds']:.1f} cores, "
-            f"{rate['iowait_seconds']:.1f} waiting for the disk, read "
-            f"{rate['read_bytes'] / 1e6:.0f} and wrote {rate['written_bytes'] / 1e6:.0f} MB/s, "
-            f"memory {after['memory_bytes'] / 1e9:.1f} GB, disk {after['disk_bytes'] / 1e9:.1f} GB"
-        )
-
-    def used(name: str) -> str:
-        seen = [sample["processes"][name] for sample in samples if name in sample["processes"]]
-        # A process that was started again counts from zero.
-        seconds = sum(max(after[0] - before[0], 0) for before, after in pairwise(seen))
-        return f"{name} {seconds:.0f} s and {max(peak for _, peak in seen) / 2**20:.0f} MiB"
-
-    peaks = {
-        name: peak
-        for sample in samples
-        for name, (_, peak) in sample["processes"].items()
-        if name != "etcd"
-    }
+    samples = usage.read(args.dir / USAGE_FILE, args.since)
+    if args.every:
+        print(*usage.timeline(samples, args.every), sep="\n")
     leaders = [log.stem for log in args.logs.glob("*.log") if "leading in term" in log.read_text()]
-    figures = [
-        f"peak memory {max(sample['memory_bytes'] for sample in samples) / 1e9:.1f} GB",
-        f"peak disk {max(sample['disk_bytes'] for sample in samples) / 1e9:.1f} GB",
-        f"disk at first {first['disk_bytes'] / 1e9:.1f} GB",
-        f"busy {last['busy_seconds'] - first['busy_seconds']:.0f} core-s",
-        f"largest node {used(max(peaks, key=peaks.get))}",
-        *(f"LEADER {used(name)}" for name in leaders if name in peaks),
-        *([used("etcd")] if "etcd" in last["processes"] else []),
-    ]
-    print("; ".join(figures))
+    print(usage.totals(samples, leaders))
+
+
+def pack(args: argparse.Namespace) -> None:
+    """Writes this machine's counters and logs to one small file, for phases.py."""
+    usage.pack(usage.read(args.dir / USAGE_FILE, args.since), args.logs, args.out)
 
 
 def node_names(args: argparse.Namespace) -> list[str]:
@@ -391,6 +325,7 @@ def main() -> None:
     logs = ("--logs", dict(type=Path, required=True, help="a folder for the processes' logs"))
     cluster = ("--cluster", dict(type=Path, required=True, help="the connection file"))
     seconds = ("--seconds", dict(type=float, required=True))
+    since = ("--since", dict(type=float, default=0, help="a Unix time"))
     command(credentials, hosts)
     command(
         parts,
@@ -417,9 +352,10 @@ def main() -> None:
     command(
         report,
         logs,
-        ("--since", dict(type=float, default=0, help="a Unix time")),
+        since,
         ("--every", dict(type=int, help="also print a line for each so many seconds")),
     )
+    command(pack, logs, since, ("--out", dict(type=Path, required=True)))
     command(slow, seconds, ("--factor", dict(type=float, default=faults.SLOW_FACTOR)))
     command(
         harass,

@@ -35,7 +35,7 @@ def time_job(
     before, watch = cluster.ask("cluster", "status"), Watch(cluster)
     progress = Progress(watch, prints_progress)
     with ThreadPoolExecutor(copies + 1) as pool:
-        began, remark = time.monotonic(), pool.submit(trouble, watch)
+        submitted_at, began, remark = time.time(), time.monotonic(), pool.submit(trouble, watch)
         progress.start()
         try:
             jobs = list(pool.map(submit, range(copies)))
@@ -45,6 +45,7 @@ def time_job(
     if len({job["fingerprint"] for job in jobs}) > 1:
         sys.exit("FAILED: the copies of the job have different fingerprints")
     record = {"seconds": seconds, "job": jobs[0], "remark": remark.result(), **progress.result()}
+    record["submitted_at"] = submitted_at
     return record | {"cluster": summarise(before, cluster.ask("cluster", "status"))}
 
 
