@@ -57,6 +57,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [full.md](full.md) | Measurements of the full-size job, of 1,008 processes, and of a run with many faults on separate machines. |
 | [thousand-nodes.md](thousand-nodes.md) | Three things held back 1,000 small nodes: too many stages for the leader, slow TLS handshakes, and broken links. |
 | [whole.md](whole.md) | Two billion whole listings train in 257 to 320 s, at first to a poor model. It also has `listings` on 64 machines. |
+| [where-the-time-goes.md](where-the-time-goes.md) | What each machine does in each phase of the full job, against the limit, and why the last ones are last. |
 | [large-weights.md](large-weights.md) | A million classes and 43 GB of weights train on nodes of 4 GiB, but a scoring job is slow with them. |
 | [leader-load.md](leader-load.md) | How many stages a leader can order on real machines, and how the planner's constants were fitted |
 | [ingest-at-scale.md](ingest-at-scale.md) | Where the time goes between a large job's submission and the start of its training. |

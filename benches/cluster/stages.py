@@ -6,7 +6,7 @@ The logs must be those of one job, and the machines' clocks must agree.
 import argparse
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -36,17 +36,22 @@ class Event:
     fields: dict[str, float]
 
 
+def read_events(node: str, log: str) -> Iterator[Event]:
+    for time, kind, rest in LINE.findall(log):
+        fields = {name: float(it) * UNITS[unit] for name, it, unit in FIELD.findall(rest)}
+        if kind == "opened epoch":
+            fields["epoch"] = int(rest.split()[0])
+        yield Event(datetime.fromisoformat(f"{time}+00:00").timestamp(), node, kind, fields)
+
+
 def read_epochs(logs: list[Path]) -> dict[int, list[Event]]:
     """Each epoch's events in order. An epoch begins when the first node begins to open it."""
-    events, starts, epochs = [], {}, defaultdict(list)
-    for log in logs:
-        for time, kind, rest in LINE.findall(log.read_text()):
-            fields = {name: float(it) * UNITS[unit] for name, it, unit in FIELD.findall(rest)}
-            at = datetime.fromisoformat(time).timestamp()
-            events.append(Event(at, log.stem, kind, fields))
-            if kind == "opened epoch":
-                epoch = int(rest.split()[0])
-                starts[epoch] = min(at - fields["took"], starts.get(epoch, at))
+    events = [event for log in logs for event in read_events(log.stem, log.read_text())]
+    starts, epochs = {}, defaultdict(list)
+    for event in events:
+        if event.kind == "opened epoch":
+            epoch, began = event.fields["epoch"], event.time - event.fields["took"]
+            starts[epoch] = min(began, starts.get(epoch, began))
     for event in sorted(events, key=lambda it: it.time):
         begun = (epoch for epoch, start in starts.items() if start <= event.time)
         epochs[max(begun, default=min(starts))].append(event)

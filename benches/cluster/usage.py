@@ -101,7 +101,9 @@ def pack(samples: list[dict], logs: Path, out: Path) -> None:
         log.stem: "\n".join(dropwhile(is_earlier, log.read_text().splitlines()))
         for log in logs.glob("*.log")
     }
-    out.write_bytes(lzma.compress(json.dumps({"samples": samples, "logs": texts}).encode(), preset=2))
+    out.write_bytes(
+        lzma.compress(json.dumps({"samples": samples, "logs": texts}).encode(), preset=2)
+    )
 
 
 def unpack(path: Path) -> tuple[list[dict], dict[str, str]]:
