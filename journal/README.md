@@ -37,6 +37,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [benchmarks.md](benchmarks.md) | Every benchmark run, with its commit, and the targets that were met and missed. |
 | [epochs.md](epochs.md) | Large data gets fewer epochs, and what a short job needs to reach the same quality. |
 | [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
+| [missing-cells.md](missing-cells.md) | A solved table fits a doubt and a bias for each column, on held-out rows from which that column is taken. |
 | [added-rows.md](added-rows.md) | Why a warm start asks whether its rows replace the parent's, and how rows are added to a model. |
 | [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. An outdated parent is dropped. |
 | [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |

@@ -28,6 +28,8 @@ pub enum DropReason {
     OtherEncoder,
     /// The solver has found the job's model, and needs no parent.
     Solved,
+    /// The solver has found the parent, whose weights for missing cells stochastic steps cannot go on from.
+    SolvedParent,
 }
 
 impl fmt::Display for DropReason {
@@ -39,6 +41,7 @@ impl fmt::Display for DropReason {
             }
             Self::UnrecordedRows => "it has no record of its rows, so some may have been removed",
             Self::Solved => "the solver has found the model without it",
+            Self::SolvedParent => "it was solved outright, and this job takes steps",
             Self::OtherRecipe => "an earlier release trained it",
             Self::OtherOptions => "the options or the features have changed much",
             Self::FallenBehind => "a chain of short warm starts has fallen behind its data",

@@ -3,12 +3,19 @@
 //!
 //! Parts that say the same thing share their weight. So if one is missing, the others must count for more.
 //! `journal/bugs/rows-without-vector-are-too-unsure.md` has the measurements.
+//!
+//! A solved table has rules of another kind, for rows that lack a column. Its features are cut into *runs*, and each
+//! run's rule names its column.
+
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use crate::TableColumn;
+
 /// What one part means for rows with gaps. A model has either none of these, or one for its sparse features
-/// (even if there are no such features) and then one for each vector column.
+/// (even if there are no such features) and then one for each vector column. Or else it has [those of a table](Self::of_table).
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable, Serialize, Deserialize)]
 #[repr(C)]
 pub struct GapRule {
@@ -39,8 +46,52 @@ impl GapRule {
         Self { end: 0, without: 1.0, alone: 1.0, odds_compression }
     }
 
+    /// The rules of a table. Each of the `runs` has some features, the number of their column and its *doubt*. A row's scores
+    /// are divided by one more than the doubts of all the columns that it lacks.
+    ///
+    /// Such a rule has an `alone` of zero, the doubt as `without`, and the column's number as its odds compression.
+    /// Column 0 has the features between the runs, and no doubt.
+    pub(crate) fn of_table(mut runs: Vec<(Range<u32>, u16, f32)>) -> Vec<Self> {
+        runs.sort_by_key(|it| it.0.start);
+        let mut rules = Vec::<Self>::new();
+        for (features, column, doubt) in runs {
+            if rules.last().map_or(0, |it| it.end) < features.start {
+                rules.push(Self { end: features.start, ..Self::zeroed() });
+            }
+            let odds_compression = f32::from(column) + 1.0;
+            rules.push(Self { end: features.end, without: doubt, alone: 0.0, odds_compression });
+        }
+        rules
+    }
+
+    /// Whether these are the rules [of a table](Self::of_table).
+    pub fn are_of_table(rules: &[Self]) -> bool {
+        rules.first().is_some_and(|rule| rule.alone == 0.0)
+    }
+
+    /// The sum of the doubts of a table's columns in which a row has none of its `nonzeros`.
+    fn doubt_of(nonzeros: &[(u32, f32)], rules: &[Self]) -> f32 {
+        let column = |rule: &Self| rule.odds_compression as usize;
+        let mut doubts = vec![0.0; 1 + rules.iter().map(column).max().unwrap_or(0)];
+        rules.iter().for_each(|rule| doubts[column(rule)] = rule.without);
+        for &(feature, _) in nonzeros {
+            if let Some(rule) = rules.get(rules.partition_point(|it| it.end <= feature)) {
+                doubts[column(rule)] = 0.0;
+            }
+        }
+        doubts.iter().sum()
+    }
+
     /// Whether these could be a model's rules.
     pub fn are_sound(rules: &[Self]) -> bool {
+        if Self::are_of_table(rules) {
+            let is_sound = |rule: &Self| {
+                rule.alone == 0.0
+                    && (0.0..1e6).contains(&rule.without)
+                    && (0.0..=TableColumn::MOST_FEATURES as f32).contains(&rule.odds_compression)
+            };
+            return rules.is_sorted_by_key(|rule| rule.end) && rules.iter().all(is_sound);
+        }
         let is_sound = |rule: &Self| {
             [rule.without, rule.alone].iter().all(|it| it.is_normal() && *it > 0.0)
                 && (0.0..f32::INFINITY).contains(&rule.odds_compression)
@@ -52,7 +103,7 @@ impl GapRule {
 
     /// The factor on the scores of a row that has no vector.
     pub(crate) fn without_vectors(rules: &[Self]) -> f32 {
-        rules.first().map_or(1.0, |rule| rule.alone)
+        rules.first().filter(|_| !Self::are_of_table(rules)).map_or(1.0, |rule| rule.alone)
     }
 }
 
@@ -62,6 +113,10 @@ impl RowScale {
     pub fn of(nonzeros: &[(u32, f32)], rules: &[GapRule], odds_compression: f32) -> Self {
         if rules.is_empty() {
             return Self { of_values: 1.0, of_scores: 1.0, odds_compression };
+        }
+        if GapRule::are_of_table(rules) {
+            let of_scores = 1.0 / (1.0 + GapRule::doubt_of(nonzeros, rules));
+            return Self { of_values: 1.0, of_scores, odds_compression };
         }
         let (mut present, mut start) = (0_u64, 0);
         for (part, rule) in rules.iter().enumerate() {
@@ -87,6 +142,22 @@ impl RowScale {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tables_row_adds_up_the_doubts_of_the_columns_that_it_lacks() {
+        let rules = GapRule::of_table(vec![(8..9, 1, 2.0), (2..5, 0, 1.0), (5..6, 1, 2.0)]);
+        assert!(GapRule::are_sound(&rules));
+        for (features, divisor) in [
+            (&[8, 2][..], 1.0),
+            (&[4, 5, 9], 1.0),
+            (&[1, 8], 2.0),
+            (&[3, 4, 6], 3.0),
+            (&[0, 7, 9], 4.0),
+        ] {
+            let nonzeros = Vec::from_iter(features.iter().map(|&it| (it, 0.0)));
+            assert_eq!(RowScale::of(&nonzeros, &rules, 0.1).of_scores, 1.0 / divisor);
+        }
+    }
 
     #[test]
     fn a_rows_scale_follows_the_parts_that_it_has() {

@@ -1,11 +1,11 @@
 //! Compares a warm start with its parent model, and makes its first class blocks from the parent's.
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_kernel::{Calibration, LANES, WeightRow};
 
 use crate::{
-    ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, DropReason, NewRows, Novelty,
-    ParentBlock, RECIPE, RowChanges, Schedule,
+    ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, DropReason, GapRule, NewRows,
+    Novelty, ParentBlock, RECIPE, RowChanges, Schedule,
     novelty::{ALLOWED_LEFT_OVER, FULL_EFFORT_NOVELTY},
     recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
@@ -40,8 +40,16 @@ impl Schedule {
     ) -> Result<Novelty> {
         if config.adds_rows() {
             crate::label_shift::check_new_classes(stats)?;
-            let is_recent = matches!(postcard::take_from_bytes(parent_schedule), Ok((RECIPE, _)));
+            // Recipe 11 was the first to have either a power of the weights or a solver.
+            let is_recent = matches!(postcard::take_from_bytes(parent_schedule), Ok((11_u32.., _)));
             let parent = is_recent.then(|| Self::from_bytes(parent_schedule)).transpose()?;
+            if parent.as_ref().is_some_and(|it| it.is_solved() && !it.layout().exact) {
+                return Err(Error::bad_input(
+                    "the parent was solved outright, and steps on further rows would make it worse. \
+                     Train on all the rows with --new-rows replace, which takes seconds for a table \
+                     of this size. If you cannot keep the rows, train the first model with --epochs 11",
+                ));
+            }
             let weight_power = parent.map(|it| it.weight_power);
             return Ok(Novelty { weight_power, ..Novelty::of_added_rows(stats) });
         }
@@ -91,7 +99,12 @@ impl Schedule {
         parent: &[ParentBlock],
         novelty: &Novelty,
     ) -> Option<DropReason> {
-        let parent = parent.first().filter(|_| !config.exact && !config.adds_rows())?;
+        let parent = parent.first().filter(|_| !config.adds_rows())?;
+        if GapRule::are_of_table(&parent.gaps) {
+            return Some(DropReason::SolvedParent);
+        } else if config.exact {
+            return None;
+        }
         let has_sparse = stats.shape.nonzeros > 0;
         let has_other_blend = || {
             let summaries = order.vectors(stats).unwrap_or_default();

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use crate::{Query, Scorer, row_bytes};
 
-/// Values that are rarer than this are left out of a column's average cell, to keep probes short.
+/// Values that are rarer than this are only sampled for a column's average cell, to keep probes short.
 const RAREST_AVERAGED_SHARE: f32 = 0.005;
 
 /// A smaller contribution would be printed as 0.00.
@@ -91,7 +91,17 @@ fn markers_of_parts(catalogue: &Catalogue, query: &Query) -> Vec<u32> {
     parts.extend(parts.first().map(|vector| 0..vector.start));
     // The feature that says that a text is missing is negative, and marks no part.
     let features = || query.nonzeros.iter().filter(|it| it.1 >= 0.0).map(|it| it.0);
-    parts.iter().filter_map(|part| features().find(|it| part.contains(it))).collect()
+    // In a table of only numbers and categories, each column may be a part.
+    let is_table = catalogue
+        .header()
+        .contents
+        .groups
+        .as_ref()
+        .is_some_and(|it| it.are_numbers_and_categories());
+    match is_table {
+        true => features().collect(),
+        false => parts.iter().filter_map(|part| features().find(|it| part.contains(it))).collect(),
+    }
 }
 
 /// The name of the vector column that the feature belongs to, if it belongs to one.
@@ -125,7 +135,18 @@ impl<'a> UsualValues<'a> {
         for cell in average_cells.values_mut() {
             let total: f64 = cell.iter().map(|&(_, rows)| rows as f64).sum();
             cell.iter_mut().for_each(|(_, rows)| *rows /= total as f32);
-            cell.retain(|&(_, share)| share >= RAREST_AVERAGED_SHARE);
+            let all = std::mem::take(cell);
+            cell.extend(all.iter().filter(|&&(_, share)| share >= RAREST_AVERAGED_SHARE));
+            // A column's weights may all have one large offset, which cancels only if the shares add up to 1. So
+            // an even sample of the rare values stands for them all.
+            let (mut passed, mut left_out) =
+                (0.0, all.iter().filter(|it| it.1 < RAREST_AVERAGED_SHARE).peekable());
+            while let Some(&(feature, share)) = left_out.next() {
+                passed += share;
+                if passed >= RAREST_AVERAGED_SHARE || left_out.peek().is_none() {
+                    cell.push((feature, std::mem::take(&mut passed)));
+                }
+            }
         }
         let centres = catalogue.stats().columns.iter().map(|it| (it.feature, it.centre)).collect();
         Self { catalogue, centres, average_cells }
@@ -179,7 +200,7 @@ impl<'a> UsualValues<'a> {
 
     fn longest_probe(&self) -> usize {
         let vectors = self.catalogue.vector_columns().map(|(_, features)| features.len());
-        3 + self.catalogue.vector_columns().count()
+        3 + 3 * self.catalogue.input_columns().count()
             + self.average_cells.values().map(Vec::len).chain(vectors).max().unwrap_or(0)
     }
 }

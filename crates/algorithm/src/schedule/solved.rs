@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Schedule;
 use crate::{
-    ClassBlock, ClassOrder, Config, DataStats, class_block::StoredVectors, hold_out::HoldOut,
+    ClassBlock, ClassOrder, Config, DataStats, GapRule,
+    class_block::{ScaledColumn, StoredVectors},
+    hold_out::HoldOut,
 };
 
 /// A block's largest weight is this multiple of its unit.
@@ -20,6 +22,7 @@ pub(crate) struct Fit {
     /// For each class, its intercept, and its weight for each feature's values as example blocks hold them.
     pub classes: Vec<(f64, Vec<f64>)>,
     pub calibration: Calibration,
+    pub gaps: Vec<GapRule>,
 }
 
 /// The model of a solved job.
@@ -68,7 +71,7 @@ impl Schedule {
                 *to = (intercept - shift * f64::from(fit.calibration.temperature)) as f32;
             }
             let block = self.finish_block(
-                (header, &StoredVectors::default(), &[]),
+                (header, &StoredVectors { gaps: fit.gaps.clone(), ..Default::default() }, &[]),
                 0,
                 &mut Vec::new(),
                 |out| {
@@ -88,7 +91,8 @@ impl Schedule {
     }
 
     /// Makes `fit` the job's model. Its training rows have this mean `loss`.
-    pub(crate) fn with_solution(self, fit: &Fit, loss: f64) -> Self {
+    pub(crate) fn with_solution(mut self, fit: &Fit, loss: f64) -> Self {
+        self.layout.add_columns(size_of_val(&*fit.gaps) / size_of::<ScaledColumn>());
         let blocks = self.blocks_of(fit).iter().map(|it| it.as_bytes().to_vec()).collect();
         Self { solution: Some(Solution { blocks, loss }), ..self }
     }

@@ -106,6 +106,11 @@ pub(super) struct Tally {
 impl Tally {
     pub const EMPTY: Self = Self { own: f64::MIN, best: f64::MIN, rest: 0.0 };
 
+    /// The tally of all of a row's scores.
+    pub fn new(own: f64, best: f64, rest: f64) -> Self {
+        Self { own, best, rest }
+    }
+
     fn add(&mut self, score: f64, is_own: bool) {
         if is_own {
             self.own = score;

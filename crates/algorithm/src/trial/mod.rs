@@ -14,6 +14,7 @@ mod batch;
 mod distance;
 mod fold;
 mod losses;
+mod missing_cells;
 mod plan;
 mod power;
 mod sample;

@@ -9,8 +9,8 @@ use super::{
     solving::SEARCH_SAMPLE,
 };
 use crate::{
-    ClassOrder, ClassWeight, Config, DataStats, Layout, Normalizer, Normalizers, PartialSum, Shape,
-    TableColumn,
+    ClassOrder, ClassWeight, Config, DataStats, GapRule, Layout, Normalizer, Normalizers,
+    PartialSum, Shape, TableColumn,
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
     layout::block_width,
@@ -144,7 +144,8 @@ impl TrialPlan {
         }
         let (features, width) =
             (u64::from(self.shape.features), block_width(&self.config, self.shape));
-        let of_a_feature = max_row_bytes(width as usize) + size_of::<ScaledColumn>() as u64;
+        let of_a_feature =
+            max_row_bytes(width as usize) + size_of::<(ScaledColumn, GapRule)>() as u64;
         u64::from(self.shape.classes.div_ceil(width))
             * (HEADER_BYTES as u64 + 16 + features * of_a_feature)
     }
@@ -165,7 +166,7 @@ impl TrialPlan {
         rows_bytes
             + weights_bytes
             + Design::memory_bytes(shape.features, 2 * values(shape) / shape.rows.max(1))
-            + searched.rows * (192 + 4 * padded_classes)
+            + searched.rows * (320 + 12 * padded_classes)
             + losses::memory_bytes(cells(searched.rows, shape))
             + 3 * self.solution_bytes()
     }

@@ -6,6 +6,7 @@ use rotamax_kernel::{Calibration, SoftmaxRows};
 use super::{
     fold::Fold,
     losses::Losses,
+    missing_cells::{HeldOutRow, MissingCells},
     sample::{Sample, SampleSize, SampledRow},
     search::{Candidate, Split},
 };
@@ -53,12 +54,9 @@ pub(super) fn solve_exactly(config: &Config, sample: &Sample) -> Result<Option<S
     });
     let settings = Settings { penalties: penalties.collect(), margin: 0.0 };
     let start = vec![0.0; design.coordinates.len() * stats.classes.len()];
-    Ok(Some(finish(
-        schedule,
-        (&design, &objective),
-        (&settings, start),
-        (EXACTLY, Calibration::NONE),
-    )))
+    let (fit, loss, ending) =
+        finish((&design, &objective), (&settings, start), (EXACTLY, Calibration::NONE));
+    Ok(Some((schedule.with_solution(&fit, loss), ending)))
 }
 
 /// Whether the data has tiny columns of noise, with which the optimum would memorise the rows, or huge rows that would decide it.
@@ -102,29 +100,49 @@ pub(super) fn solve_table(
     let mut best = Candidate::search(&design, &splits);
     let calibration = best.calibration(&splits);
     let judged = Schedule::for_solver(rival, stats, sample.order)?;
-    let losses = Losses::of(&folds, |number, _| {
-        Ok(judged.blocks_of(&fit(
-            (&design, &splits[number].learnt),
-            &best.weights[number],
-            calibration,
-        )))
-    })?;
+    let of_folds = splits.iter().zip(&best.weights);
+    let fits = Vec::from_iter(
+        of_folds.map(|(it, weights)| fit((&design, &it.learnt), weights, calibration)),
+    );
+    let losses = Losses::of(&folds, |number, _| Ok(judged.blocks_of(&fits[number])))?;
     // The solver's settings were chosen on these same rows, so a tie is not enough.
     let gain = losses.gain_over(&of_rival);
     if gain.mean <= gain.error {
         return Ok(None);
     }
 
-    let start = best.weights.drain(..).next().expect("there is a fold");
     let chosen = weighted(sample.rows().map(weight), worth(sample.rows().count()));
     let objective = Objective::new(&encoded, chosen, stats.classes.len());
     let schedule = Schedule::for_solver(config, stats, sample.order)?;
-    Ok(Some(finish(
-        schedule,
-        (&design, &objective),
-        (&best.settings, start),
-        (FOR_A_TABLE, calibration),
-    )))
+    let log_priors = Vec::from_iter((0..objective.classes()).map(|it| objective.log_prior(it)));
+    let missing_cells = MissingCells::fit(
+        (stats, sample.rows().map(|it| it.row)),
+        (&fits, &log_priors),
+        held_out_rows(&splits, &best.weights, &searched),
+    );
+    drop(fits);
+    let start = best.weights.drain(..).next().expect("there is a fold");
+    let (mut fit, loss, ending) =
+        finish((&design, &objective), (&best.settings, start), (FOR_A_TABLE, calibration));
+    missing_cells.add_to(&mut fit, &schedule.balancing);
+    Ok(Some((schedule.with_solution(&fit, loss), ending)))
+}
+
+/// Scores the `rows` that each split holds out, with its `weights`.
+fn held_out_rows<'a>(
+    splits: &[Split],
+    weights: &[Vec<f32>],
+    rows: &[SampledRow<'a>],
+) -> Vec<HeldOutRow<'a>> {
+    let mut scored = Vec::new();
+    for (fold, (split, weights)) in splits.iter().zip(weights).enumerate() {
+        let mut rows = split.held_out.iter().map(|it| rows[it.0 as usize].row);
+        split.learnt.visit_scores(&split.held_out, weights, |scores, _, weight| {
+            let row = rows.next().expect("each is visited once");
+            scored.push(HeldOutRow { row, weight: weight.into(), fold, scores: scores.into() });
+        });
+    }
+    scored
 }
 
 /// Numbers some rows, and rescales their `weights` to add up to `total`.
@@ -152,17 +170,16 @@ fn split<'a>(
     Split { learnt: Objective::new(encoded, learnt, fold.sample.stats.classes.len()), held_out }
 }
 
-/// Makes the last fit, from some first `weights`.
+/// Makes the last fit, from some first `weights`. It also returns the mean loss.
 fn finish(
-    schedule: Schedule,
     (design, objective): (&Design, &Objective),
     (settings, mut weights): (&Settings, Vec<f32>),
     (limits, calibration): (Limits, Calibration),
-) -> Solved {
+) -> (Fit, f64, Ending) {
     let passes = u64::from(limits.passes).min(MOST_WORK / objective.work(weights.len())) as u32;
     let ending = minimise(objective, settings, &mut weights, Limits { passes, ..limits });
     let loss = objective.mean_loss(&weights, 1.0 / calibration.temperature);
-    (schedule.with_solution(&fit((design, objective), &weights, calibration), loss), ending)
+    (fit((design, objective), &weights, calibration), loss, ending)
 }
 
 fn fit(
@@ -179,5 +196,5 @@ fn fit(
         let (intercept, weights) = design.to_features(own);
         (intercept + f64::from(objective.log_prior(class)), weights)
     };
-    Fit { classes: (0..classes).map(of_class).collect(), calibration }
+    Fit { classes: (0..classes).map(of_class).collect(), calibration, gaps: Vec::new() }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_algorithm::{ClassWeight, Config};
+use rotamax_algorithm::{ClassWeight, Config, DropReason, NewRows};
 use rotamax_kernel::mix;
 use rotamax_local::{Options, Report};
 use rotamax_model::{CompactModel, DEFAULT_PRUNE, LocalModel, Scorer, compact, evaluate};
@@ -17,10 +17,17 @@ fn draw(row: u64, which: u64) -> f64 {
 
 /// Forty narrow grades follow from a weighted sum of three numbers and a category.
 fn grades(rows: impl Iterator<Item = u64>) -> Fixture {
+    grades_without(rows, &[])
+}
+
+/// The same rows, in which the cells with these numbers are empty.
+fn grades_without(rows: impl Iterator<Item = u64>, missing: &[usize]) -> Fixture {
     let line = |row| {
         let ([a, b, c], kind) = ([0, 1, 2].map(|it| draw(row, it)), mix(row) % 3);
         let grade = (7.0 * (a + b - 0.5 * c + 0.3 * kind as f64) + 18.0).clamp(0.0, 39.0) as u32;
-        format!("{grade},{a},{b},{c},k{kind}\n")
+        let mut cells = [a.to_string(), b.to_string(), c.to_string(), format!("k{kind}")];
+        missing.iter().for_each(|&it| cells[it].clear());
+        format!("{grade},{}\n", cells.join(","))
     };
     Fixture::named("rows.csv", &format!("label,a,b,c,kind\n{}", String::from_iter(rows.map(line))))
 }
@@ -58,6 +65,40 @@ fn a_table_is_solved_alike_in_any_order_and_its_epochs_pass_an_audit() {
     let reference = as_table(Options { reference: true, ..Options::default() });
     let reversed = grades((0..1500).rev()).train(&Config::default(), &reference).unwrap();
     assert_eq!(reversed.fingerprint, solved.fingerprint);
+}
+
+#[test]
+fn a_solved_table_is_no_worse_than_a_guess_on_rows_that_lack_cells() {
+    let fixture = grades(0..1500);
+    fixture.train(&Config::default(), &as_table(fixture.saving("model"))).unwrap();
+    let folder = LocalModel::open(&fixture.path("model"), None).unwrap();
+    compact(&(&folder as &dyn Scorer), DEFAULT_PRUNE, &fixture.path("compact")).unwrap();
+    let file = CompactModel::open(&fixture.path("compact")).unwrap();
+    // The classes' frequencies alone give a loss of 3.3.
+    for (missing, most_loss) in [(&[0][..], 3.0), (&[2], 2.5), (&[3], 2.3), (&[1, 2, 3], 3.3)] {
+        let new = grades_without(10_000..12_000, missing);
+        for model in [&folder as &dyn Scorer, &file] {
+            let loss = evaluate(model, &new.data, Default::default()).unwrap().log_loss;
+            assert!(loss < most_loss, "{loss} without {missing:?}");
+        }
+    }
+}
+
+#[test]
+fn steps_never_go_on_from_a_solved_table() {
+    let (old, fixture) = (grades(0..1000), grades(0..1100));
+    old.train(&Config::default(), &as_table(old.saving("model"))).unwrap();
+    let warm = as_table(Options { warm_start: Some(old.path("model")), ..fixture.saving("model") });
+    for config in [epochs(3), exact(3)] {
+        let report = fixture.train(&config, &warm).unwrap();
+        assert_eq!(report.findings.dropped_parent, Some(DropReason::SolvedParent));
+        fixture.assert_passes_audit("model", Some(old.path("model")));
+        let cold = fixture.train(&config, &as_table(Options::default())).unwrap();
+        assert_eq!(report.epochs.last().unwrap().loss, cold.epochs.last().unwrap().loss);
+    }
+    let adding = Config { new_rows: Some(NewRows::Add), ..Config::default() };
+    let refusal = grades(1000..1100).train(&adding, &warm).unwrap_err().to_string();
+    assert!(refusal.contains("--new-rows replace"), "{refusal}");
 }
 
 #[test]

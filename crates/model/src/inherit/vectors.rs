@@ -116,6 +116,10 @@ impl VectorChanges {
     /// Turns a parent block's `gaps` into [`rotamax_algorithm::ParentBlock::gaps`].
     pub fn gaps_in_child(&self, gaps: &[GapRule], odds_compression: f32) -> Vec<GapRule> {
         let Some((&sparse, columns)) = gaps.split_first() else { return Vec::new() };
+        if GapRule::are_of_table(gaps) {
+            // The child drops such a parent, and one rule is enough to tell it so.
+            return vec![sparse];
+        }
         let known = self.known.iter().map(|&column| columns.get(column?).copied());
         let columns = known.map(|rule| rule.unwrap_or(GapRule::plain(odds_compression)));
         std::iter::once(sparse).chain(columns).collect()
