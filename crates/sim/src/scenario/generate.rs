@@ -95,9 +95,10 @@ pub fn draw_jobs(
     let mut jobs: Vec<_> = plans.into_iter().map(told).map(JobPlan::prepare).collect();
     if chance(0.15) {
         let (plan, parent) = (told(draw()), &jobs[0].plan);
+        let is_solved_table = jobs[0].is_solved && !parent.exact;
         let plan = match plan.seed / 5 % 3 {
             // Rows can only be added to rows of their own kind. Another draw of vectors is like another encoder's.
-            0 if !plan.exact && parent.values != Values::Vectors => {
+            0 if !plan.exact && !is_solved_table && parent.values != Values::Vectors => {
                 // New classes need many more rows of the old ones.
                 let (values, known) = (parent.values, parent.classes.min(parent.rows));
                 let further = if values == Values::Constant { 0 } else { known / 8 };
