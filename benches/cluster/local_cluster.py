@@ -30,7 +30,7 @@ class LocalCluster:
     ):
         """`data` holds `train/` and the test file, for `time_job`."""
         self.program, self.folder, self.data = Rotamax(folder, binary), folder, data
-        self._nodes, self._up_options, self._submit_options = nodes, up_options, submit_options
+        self.nodes, self._up_options, self._submit_options = nodes, up_options, submit_options
         self._replacements: list[subprocess.Popen] = []
 
     def __enter__(self) -> "LocalCluster":
@@ -48,7 +48,7 @@ class LocalCluster:
 
     def up(self, *options: str, but_for: int = 0, group: int | None = None) -> None:
         """Starts whatever is down, `but_for` the last so many nodes, in this `group` of users."""
-        options = ["--nodes", self._nodes - but_for, *self._up_options, *options]
+        options = ["--nodes", self.nodes - but_for, *self._up_options, *options]
         program = Rotamax(binary=self.program.binary)
         command = program.command("cluster", "up", "--dir", self.folder, *options)
         done = subprocess.run(command, group=group, capture_output=True, text=True)

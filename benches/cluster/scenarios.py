@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -20,6 +21,7 @@ from program import Watch, nodes_up
 
 CORES = sorted(os.sched_getaffinity(0))
 ROAMING_SECONDS = 3
+CRAWLING_FACTOR = 10
 # Long enough for a failure to be noticed, and a leader replaced.
 FAULT_SECONDS = 6
 SLOW_LINK_NODE = "node-3"
@@ -79,6 +81,39 @@ def slow_cpu(cluster: LocalCluster) -> dict:
     with crowded_core(cluster) as core:
         pin(pid, core)
         return cluster.time_job(measure)
+
+
+def crawling(from_epoch: float | None) -> Scenario:
+    """A worker runs for a tenth of the time, from the start or once so many epochs are done."""
+
+    def throttle(cluster: LocalCluster, watch: Watch) -> None:
+        victim = cluster.workers()[0]
+        if from_epoch is not None:
+            assert watch.until(from_epoch), "the job ended before its node was slowed"
+            victim = min(replicas(watch) & set(cluster.workers()))
+        with faults.slowed([cluster.pid(victim)], CRAWLING_FACTOR):
+            watch.sleep(threading.TIMEOUT_MAX)
+
+    def scenario(cluster: LocalCluster) -> dict:
+        cluster.up()
+        return cluster.time_job(partial(throttle, cluster))
+
+    return scenario
+
+
+def replicas(watch: Watch) -> set[str]:
+    return {node for each in watch.status()["slices"] for node in each["replicas"]}
+
+
+def growing(cluster: LocalCluster) -> dict:
+    """Half of the nodes join in the second epoch."""
+
+    def grow(watch: Watch) -> None:
+        assert watch.until(1.1), "the job ended before the nodes joined"
+        cluster.up()
+
+    cluster.up(but_for=cluster.nodes // 2)
+    return cluster.time_job(grow)
 
 
 def slow_link(cluster: LocalCluster) -> dict:
@@ -282,6 +317,9 @@ def leader(cluster: LocalCluster) -> str:
 SCENARIOS: dict[str, Scenario] = {
     "calm": calm,
     "slow-cpu": slow_cpu,
+    "crawling": crawling(None),
+    "crawling-later": crawling(1.1),
+    "growing": growing,
     "slow-link": slow_link,
     "roaming": roaming,
     "kill-worker": killing(any_worker, restart=False),

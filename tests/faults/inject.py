@@ -68,6 +68,26 @@ def pause(cluster: Cluster, victims: list[Host]):
 
 
 @contextmanager
+def slowdown(cluster: Cluster, victims: list[Host]):
+    """Lets the processes run for 5 ms in every 50."""
+    cluster.note("slowdown", victims)
+    over = threading.Event()
+
+    def throttle():
+        while not over.wait(0.005):
+            freeze(victims)
+            over.wait(0.045)
+            resume(victims)
+
+    thread = spawn(throttle)
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+@contextmanager
 def partition(
     cluster: Cluster, side: list[Host], rest: list[Host] | None = None, ways: str = "both"
 ):

@@ -53,7 +53,7 @@ pub(crate) fn has_ample_space(member: &Member, bytes: u64) -> bool {
 /// and none is leaving or is on a machine in `taken_hosts`.
 ///
 /// It walks the hash ring from `near`. It prefers healthy nodes outside the zone of `near`, then
-/// healthy nodes in any zone, and then the emptiest ones. Those that lack the space come last, but are
+/// those there that are only slow, then healthy nodes in any zone, and then the emptiest ones. Those that lack the space come last, but are
 /// not left out, because the object may turn out smaller. Nodes with a fresh notice come just before those,
 /// and the later their notice the later they come.
 ///
@@ -71,19 +71,21 @@ pub(crate) fn candidates<'a>(
     let (before, after) = members.hash_ring().split_at(first);
     let ring = after.iter().chain(before).map(|name| &members[name]);
     let home_zone = members.get(near).and_then(|member| member.spec.zone.as_ref());
-    let is_healthy = |member: &&Member| {
+    let is_sound = |member: &&Member| {
         has_ample_space(member, bytes)
             && member.spare_copies() > 0
-            && !members.is_quarantined(member)
+            && !members.is_unreliable(member)
             && !members.has_broken_link(near, member.name())
             && (member.name() == near || !member.has_slow_link)
     };
-    let is_preferred = |member: &&Member| {
-        let is_in_home_zone = home_zone.is_some() && member.spec.zone.as_ref() == home_zone;
-        is_healthy(member) && (member.name() == near || !is_in_home_zone)
+    let is_healthy = |member: &&Member| is_sound(member) && !members.lags(member);
+    let adds_a_zone = |member: &&Member| {
+        member.name() == near || home_zone.is_none() || member.spec.zone.as_ref() != home_zone
     };
+    let is_preferred = |member: &&Member| is_healthy(member) && adds_a_zone(member);
     let in_order = || {
         (ring.clone().filter(is_preferred))
+            .chain(ring.clone().filter(|it| home_zone.is_some() && is_sound(it) && adds_a_zone(it)))
             .chain(ring.clone().filter(is_healthy))
             .chain(std::iter::once_with(|| by_free_space(members, bytes)).flatten())
     };

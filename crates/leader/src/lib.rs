@@ -394,6 +394,7 @@ impl Leader {
     fn review(&mut self, totals: MetadataTotals) {
         self.cluster.slow_peers.expire(self.cluster.now, self.cluster.timeouts);
         self.cluster.members.find_slow_links(|node| self.cluster.slow_peers.contains(node));
+        self.cluster.members.review_processor_shares(&mut self.cluster.actions);
         self.cluster.members.age_incoming_bytes();
         self.cluster.members.announce_departures(&mut self.cluster.actions);
         self.request_handler().expire_jobs();

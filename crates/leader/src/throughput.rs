@@ -11,15 +11,15 @@ const STRAGGLER_BELOW: f64 = 0.6;
 /// noise, and is not worth moving data for.
 const NOISE_RATIO: f64 = 1.15;
 /// A node's speed is used only after it has been measured for this long.
-const LEAST_EVIDENCE_SECONDS: f64 = 0.2;
+pub(crate) const LEAST_EVIDENCE_SECONDS: f64 = 0.2;
 /// The median also includes shorter measurements. Fast nodes finish their work sooner, so it would
 /// otherwise include only the slow ones.
-const LEAST_SECONDS_FOR_THE_MEDIAN: f64 = 0.02;
+pub(crate) const LEAST_SECONDS_FOR_THE_MEDIAN: f64 = 0.02;
 /// Measurements are averaged over about this long, so that a brief slowdown moves no slice.
 const MEMORY_SECONDS: f64 = 10.0;
 /// An idle node's measurements are kept for longer. Trying a slow node again is expensive, because
 /// the data may be cut once to include it and once more to leave it out.
-const IDLE_MEMORY_SECONDS: f64 = 60.0;
+pub(crate) const IDLE_MEMORY_SECONDS: f64 = 60.0;
 
 /// A node's recent rates of arithmetic, sending and receiving, as sums that decay with time.
 ///
@@ -54,6 +54,12 @@ impl MovingAverage {
     }
 }
 
+/// The middle value, or the greater of the two in the middle.
+pub(crate) fn median(mut values: Vec<f64>) -> Option<f64> {
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
+}
+
 /// Returns each node's throughput, and whether it is a straggler in this group. A node is given as
 /// its moving average and its number of threads.
 pub(crate) fn throughputs(nodes: &[(&MovingAverage, u32)]) -> Vec<(Throughput, bool)> {
@@ -62,12 +68,8 @@ pub(crate) fn throughputs(nodes: &[(&MovingAverage, u32)]) -> Vec<(Throughput, b
         .map(|(moving_average, _)| moving_average.speeds(LEAST_EVIDENCE_SECONDS))
         .collect();
     let medians = [0, 1].map(|kind| {
-        let mut known: Vec<f64> = nodes
-            .iter()
-            .filter_map(|(it, _)| it.speeds(LEAST_SECONDS_FOR_THE_MEDIAN)[kind])
-            .collect();
-        known.sort_by(f64::total_cmp);
-        known.get(known.len() / 2).copied()
+        let known = nodes.iter().filter_map(|it| it.0.speeds(LEAST_SECONDS_FOR_THE_MEDIAN)[kind]);
+        median(known.collect())
     });
     let throughput = |(speeds, &(_, threads)): (&[Option<f64>; 2], &(&MovingAverage, u32))| {
         let [speed, link] = [0, 1].map(|kind| {

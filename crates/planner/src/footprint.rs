@@ -304,6 +304,18 @@ impl Footprint {
         None
     }
 
+    /// Whether nodes with this memory and these threads can hold two copies of the data, and keep all their
+    /// threads busy. Only then can a lap go round a slow node, and pass every other node by.
+    pub fn fits_twice(&self, nodes: impl Iterator<Item = (u64, u32)>) -> bool {
+        let room = |(memory_bytes, threads)| {
+            let overhead_bytes = self.ample_overhead_bytes(threads) + self.largest_block_bytes;
+            slice_budget_bytes(memory_bytes)
+                .saturating_sub(overhead_bytes)
+                .min(self.all_slices_bytes())
+        };
+        nodes.map(room).sum::<u64>() >= 2 * self.all_slices_bytes()
+    }
+
     /// How many nodes can hold the data, whichever are picked from those with these ascending
     /// memories. Uneven example blocks may fit in one order and not in another, so it tries the one
     /// that placement falls back on: largest first.

@@ -193,6 +193,11 @@ impl<'a> Problem<'a> {
         Some(fresh.map(keeping).filter(is_better).unwrap_or(held))
     }
 
+    /// Like [`Self::placement_as_held`], with as many nodes as a new placement would use.
+    pub fn widened_placement(&self, nodes: &[Candidate]) -> Option<Placement> {
+        self.placement_as_held(nodes, self.best_new_placement(nodes)?.nodes())
+    }
+
     /// The placement in which the nodes keep what they hold, if that covers the data. Nodes that
     /// hold nothing join the slowest slices, until `most_nodes` besides the stragglers are used.
     pub fn placement_as_held(&self, nodes: &[Candidate], most_nodes: usize) -> Option<Placement> {

@@ -38,6 +38,14 @@ pub struct Candidate {
     pub stored: Option<BlockRun>,
 }
 
+impl Candidate {
+    /// The same node, as if nothing were known of its speed.
+    #[must_use]
+    pub fn unmeasured(&self) -> Self {
+        Self { throughput: Throughput::assumed(self.threads), straggler: false, ..self.clone() }
+    }
+}
+
 /// How fast a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Throughput {

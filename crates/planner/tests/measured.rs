@@ -105,3 +105,16 @@ fn large_machines_do_not_load_more_copies_than_pay() {
 fn a_short_job_on_many_machines_has_a_third_copy() {
     assert_eq!(place_for(3, ALL_LISTINGS, (64, 8), None, None).copies(), 3);
 }
+
+/// With most of a second copy, 121 of these machines waited for the slowest link for half of each epoch.
+#[test]
+fn the_full_job_gets_a_second_copy_on_as_few_machines_as_hold_one() {
+    let shape = Shape::new(2_000_000_000, 163_407_436_640, 16_000_099, 99_910);
+    let footprint = Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)));
+    let fits_twice =
+        |&count: &usize| footprint.fits_twice(vec![(8 * (3400 << 20), 8); count].into_iter());
+    let count = (1..).find(fits_twice).expect("enough machines hold it");
+    let data = (shape.rows, shape.nonzeros, shape.features, shape.classes);
+    let copies = |count| place_for(3, data, (count, 8), None, None).copies();
+    assert_eq!([count * 19 / 20, count].map(copies), [1, 2], "on {count} machines");
+}

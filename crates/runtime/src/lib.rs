@@ -26,4 +26,4 @@ pub use framing::{
     PROGRESS_INTERVAL, Receiver, SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES,
     check_message_size, undecodable,
 };
-pub use runtime::{Runtime, STACK_BYTES, Spawned};
+pub use runtime::{Runtime, STACK_BYTES, Spawned, WorkTime};

@@ -47,11 +47,30 @@ pub trait Runtime: Send + Sync + 'static {
         self.spawn_blocking(Box::new(move || while step() {}));
     }
 
+    /// Calls `work` on this thread, which is one for blocking work, and returns its times. By default
+    /// they are not measured, and are zero.
+    fn time_work(&self, work: &mut dyn FnMut()) -> WorkTime {
+        work();
+        WorkTime::default()
+    }
+
+    /// Keeps this thread computing for so long. By default it returns at once.
+    fn spin(&self, _time: Duration) {}
+
     /// Returns random bits. In the simulator they follow from the seed.
     fn random(&self) -> u64;
 
     /// Is called for each panic that is caught. The simulator uses it to fail the test.
     fn note_panic(&self, _panic: &Panic) {}
+}
+
+/// How long some work took, and for how much of that its thread had a processor.
+#[derive(Clone, Copy, Default)]
+pub struct WorkTime {
+    /// From its start to its end.
+    pub elapsed: Duration,
+    /// The processor time of its thread.
+    pub processor: Duration,
 }
 
 /// A handle to a task, which runs until it ends or the handle is dropped.

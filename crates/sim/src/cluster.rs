@@ -356,6 +356,11 @@ impl Cluster {
         self.process(node).into_iter().for_each(|process| process.set_clock_error(seconds));
     }
 
+    /// Leaves a running node one part in `factor` of its processors, until it is next started.
+    pub fn set_slowness(&self, node: usize, factor: u32) {
+        self.process(node).into_iter().for_each(|process| process.set_rivals(factor - 1));
+    }
+
     /// Stops all of a node's tasks, as `SIGSTOP` does, while `until` runs.
     pub async fn pause(&self, node: usize, until: impl Future<Output = ()>) {
         let process = self.process(node);

@@ -61,10 +61,11 @@ pub enum Fault {
     Notice,
     Drain,
     ArchiveFails,
+    Slowdown,
 }
 
 /// Every fault, with the name under which a run counts it.
-pub const FAULTS: [(Fault, &str); 34] = [
+pub const FAULTS: [(Fault, &str); 35] = [
     (Fault::Crash, "fault: crash"),
     (Fault::PowerLoss, "fault: power loss"),
     (Fault::Blackout, "fault: power loss everywhere"),
@@ -99,6 +100,7 @@ pub const FAULTS: [(Fault, &str); 34] = [
     (Fault::Notice, "fault: machines taken with notice"),
     (Fault::Drain, "fault: nodes drained"),
     (Fault::ArchiveFails, "fault: the archive fails"),
+    (Fault::Slowdown, "fault: slow processor"),
 ];
 
 /// Waits for a random time or for a random trigger, and returns the node to inject a fault into.
@@ -176,6 +178,11 @@ impl Fault {
                 futures::join!(restarts, etcd::outage(random::up_to(duration)));
             }
             Self::Pause => cluster.pause(node, healed).await,
+            Self::Slowdown => {
+                cluster.set_slowness(node, pick(&[3, 10]));
+                healed.await;
+                cluster.set_slowness(node, 1);
+            }
             Self::FullDisk | Self::FailingDisk => {
                 let kind =
                     if self == Self::FullDisk { ErrorKind::NoCapacity } else { ErrorKind::Io };

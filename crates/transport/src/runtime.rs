@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, FutureExt};
 use rotamax_base::{Error, Result};
-use rotamax_runtime::{Runtime, STACK_BYTES};
+use rotamax_runtime::{Runtime, STACK_BYTES, WorkTime};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, time::Instant};
 
 /// The real [`Runtime`], which uses tokio and the system's clocks.
@@ -54,6 +55,18 @@ impl Runtime for TokioRuntime {
             work();
         });
         started.map(drop).map_err(|error| Error::unavailable(error).at("cannot start a thread"))
+    }
+
+    fn time_work(&self, work: &mut dyn FnMut()) -> WorkTime {
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (began, used_before) = (self.now(), used());
+        work();
+        WorkTime { processor: used().saturating_sub(used_before), elapsed: self.now() - began }
+    }
+
+    fn spin(&self, time: Duration) {
+        let began = std::time::Instant::now();
+        while began.elapsed() < time {}
     }
 
     /// The bits come from the system, because the ids of node incarnations and of submissions must

@@ -105,6 +105,9 @@ pub enum Command {
     LatestNotice(u64),
     /// This node was drained without its folder being marked. It has a fresh [`Notice`] with this number.
     TakeNotice(u64),
+    /// Keep one thread computing for this long, and count that in [`NodeMetrics::processor`]. It shows
+    /// whether a node that gets no work, for being slow, is still slow.
+    ProbeProcessor(Duration),
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to
@@ -178,6 +181,8 @@ pub enum Defect {
 pub struct NodeMetrics {
     /// The rows that its tiles have scored, and the thread-seconds that this took.
     pub arithmetic: Rate,
+    /// The processor seconds that its threads got while they were computing, and the thread-seconds that this took.
+    pub processor: Rate,
     /// The bytes of class blocks that it has sent, and the seconds during which it was sending any.
     pub sending: Rate,
     /// The same as `sending`, for what it has received.

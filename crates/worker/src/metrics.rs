@@ -3,6 +3,7 @@
 use std::{fmt::Display, ops::Range, sync::Mutex, time::Duration};
 
 use rotamax_base::Error;
+use rotamax_runtime::Runtime;
 use rotamax_wire::{NodeMetrics, NodeName, Rate};
 
 /// Smaller transfers are not timed, because they measure the two nodes' load and not their links.
@@ -38,6 +39,16 @@ impl Counters {
     /// Counts the work of one stage, and the time that it took on its thread.
     pub fn count_arithmetic(&self, rows_scored: u64, time: Duration) {
         add(&mut self.totals.lock().unwrap().arithmetic, rows_scored, time);
+    }
+
+    /// Calls `work`, which should only compute, and counts how much of a processor its thread got.
+    pub fn time_work<T>(&self, runtime: &dyn Runtime, work: impl FnOnce() -> T) -> T {
+        let (mut work, mut output) = (Some(work), None);
+        let time = runtime.time_work(&mut || output = work.take().map(|work| work()));
+        let rate = &mut self.totals.lock().unwrap().processor;
+        rate.amount += time.processor.as_secs_f64();
+        rate.seconds += time.elapsed.as_secs_f64();
+        output.expect("the runtime has called it once")
     }
 
     /// Counts a transfer that has just ended. Transfers that overlap share the link, so the time in

@@ -66,6 +66,16 @@ def faults_in_replicated_slices(cluster: Cluster):
         cluster.expect_progress("while a link between the replicas of one slice is cut")
 
 
+def slow_replicas(cluster: Cluster):
+    """A replica gets a tenth of its processor, and then the leader does."""
+    cluster.start_with_traffic()
+    for who in ("worker", "leader"):
+        with inject.slowdown(cluster, victims(cluster, who)):
+            time.sleep(3)
+            cluster.expect_progress(f"while the {who} is slow")
+        cluster.expect_progress(f"after the {who} was slow")
+
+
 def parts_of_split_laps_are_lost(cluster: Cluster):
     """A part has one copy until its lap is combined. The node that has it fails, or the leader."""
     cluster.start_with_traffic([replace(SPECS[0], part_rows=100)])

@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use rotamax_wire::{Command, NodeMetrics, NodeName};
 
 use super::{Member, Membership};
-use crate::{Action, throughput::slow_links};
+use crate::{
+    Action,
+    throughput::{median, slow_links},
+};
 
 const SUSPECTED_AFTER_HEARTBEATS: u32 = 3;
 /// Announcements of the nodes that are back are spaced this far apart for each session. Hundreds of
@@ -20,10 +23,12 @@ impl Membership {
 
     /// Records a heartbeat, and returns whether it has cleared a suspicion.
     pub fn heartbeat(&mut self, node: &NodeName, metrics: NodeMetrics) -> bool {
-        let now = self.now;
+        let (now, usual_share) = (self.now, self.usual_processor_share);
         let member = self.get_mut(node);
         if let Some((before, then)) = member.metrics.replace((metrics, now)) {
             member.moving_average.observe(&before, &metrics, (now - then).as_secs_f64());
+            let work = [before.processor, metrics.processor];
+            member.processor_share.observe(work, member.spec.threads, then..now, usual_share);
         }
         let was_suspected = member.suspected_since.take().is_some();
         if was_suspected {
@@ -88,6 +93,17 @@ impl Membership {
         actions.extend(self.sessions().map(|session| Action::Command(session, news.clone())));
         self.next_announcement_of_returns =
             self.now + ANNOUNCEMENT_INTERVAL_PER_SESSION * self.sessions.len() as u32;
+    }
+
+    /// Finds the usual share of a processor, and has the slowed members that are idle measured again.
+    pub fn review_processor_shares(&mut self, actions: &mut Vec<Action>) {
+        let shares = self.up().filter_map(|member| member.processor_share.roughly());
+        self.usual_processor_share = median(shares.collect()).unwrap_or(0.0);
+        for member in self.members.values_mut() {
+            let probe = member.processor_share.take_probe(self.now, self.timeouts.heartbeat());
+            let command = member.session.zip(probe.map(Command::ProbeProcessor));
+            actions.extend(command.map(|(session, command)| Action::Command(session, command)));
+        }
     }
 
     /// Marks the members whose links have lately been much slower than the others', or are known to be.

@@ -3,9 +3,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::Digest;
+use rotamax_planner::Throughput;
 use rotamax_wire::{BlockRun, Leaving, NodeMetrics, NodeName, NodeSpec, Object};
 
-use crate::{SessionId, throughput::MovingAverage};
+use super::processor_share::{ProcessorShare, Slowdown};
+use crate::{
+    SessionId,
+    throughput::{MovingAverage, throughputs},
+};
 
 /// A node that belongs to the cluster, whether it is up or down.
 ///
@@ -41,6 +46,8 @@ pub(crate) struct Member {
     pub(super) quarantined_until: Duration,
     /// The end of a quarantine that is only for being slow.
     pub(super) lags_until: Duration,
+    /// How much of a processor its threads have lately been getting.
+    pub(super) processor_share: ProcessorShare,
     /// Until this time the node is asked to remove nothing, because its disk has refused to.
     pub(super) keeps_copies_until: Duration,
     /// The totals in the node's latest heartbeat, and when it arrived.
@@ -69,6 +76,18 @@ pub(crate) struct LinkFailures {
     pub last: Duration,
 }
 
+/// Returns each member's throughput, and whether it is a straggler in this group. A slowdown counts at once,
+/// and even if the member has not trained yet.
+pub(crate) fn throughputs_of(members: &[&Member]) -> Vec<(Throughput, bool)> {
+    let averages = Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));
+    let slowed =
+        |(member, (usual, is_straggler)): (&&Member, (Throughput, bool))| match member.slowdown() {
+            Some(it) => (Throughput { speed: usual.speed.min(it.speed), ..usual }, true),
+            None => (usual, is_straggler),
+        };
+    members.iter().zip(throughputs(&averages)).map(slowed).collect()
+}
+
 impl Member {
     /// Returns a member that has no session, and counts as down from `now`.
     pub(super) fn new(spec: NodeSpec, now: Duration) -> Self {
@@ -87,6 +106,7 @@ impl Member {
             cleared_at: None,
             quarantined_until: Duration::ZERO,
             lags_until: Duration::ZERO,
+            processor_share: ProcessorShare::default(),
             keeps_copies_until: Duration::ZERO,
             metrics: None,
             moving_average: MovingAverage::default(),
@@ -101,6 +121,11 @@ impl Member {
 
     pub fn name(&self) -> &NodeName {
         &self.spec.peer.name
+    }
+
+    /// Its speed and since when it has had it, if it gets far less of its processors than the others do.
+    pub fn slowdown(&self) -> Option<Slowdown> {
+        self.processor_share.slowdown()
     }
 
     /// Whether the node has missed several heartbeats, but is not yet taken to be down.

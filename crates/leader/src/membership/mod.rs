@@ -12,14 +12,15 @@
 //!
 //! Waiting for the failure timeout is slow, so the leader also avoids some nodes that are still up.
 //! A node is **suspected** when it has missed a few heartbeats. It is **quarantined** while it is
-//! suspected, and for a while after a failure has pointed to its disk or its link. Both only
-//! steer work elsewhere. Correctness never depends on them.
+//! suspected, for a while after a failure has pointed to its disk or its link, and while it is far slower
+//! than the others. Both only steer work elsewhere. Correctness never depends on them.
 
 mod departures;
 mod disks;
 mod heartbeats;
 mod member;
 mod notices;
+mod processor_share;
 mod quarantine;
 mod resources;
 mod ring;
@@ -36,7 +37,7 @@ use std::{
 use rotamax_planner::Overhead;
 use rotamax_wire::{Leaving, NodeName, Timeouts, record::AbsentNode};
 
-pub(crate) use self::member::Member;
+pub(crate) use self::member::{Member, throughputs_of};
 use crate::SessionId;
 
 /// A job's status names at most this many of the members that are down.
@@ -86,6 +87,8 @@ pub(crate) struct Membership {
     /// This is kept up to date, because computing it would visit every member.
     largest_task_bytes: u64,
     largest_object_bytes: u64,
+    /// The median of the members' shares of their processors, or 0 if none is known.
+    usual_processor_share: f64,
 }
 
 /// Panics if the node is not a member. Use [`Membership::get`] for one that may have been forgotten.
@@ -125,6 +128,7 @@ impl Membership {
             overhead: Overhead::default(),
             largest_task_bytes: 0,
             largest_object_bytes: 0,
+            usual_processor_share: 0.0,
         }
     }
 

@@ -35,9 +35,9 @@ impl Membership {
         self.is_unreliable(member) || self.lags(member)
     }
 
-    /// See [`Self::note_laggard`].
+    /// Whether the member is sound, but much slower than the others.
     pub fn lags(&self, member: &Member) -> bool {
-        member.lags_until > self.now
+        member.lags_until > self.now || member.slowdown().is_some()
     }
 
     /// Quarantines a node that is sound, but much slower than the others.

@@ -31,7 +31,7 @@ pub(super) fn of_cluster(
         spec: member.spec.clone(),
         up: member.up,
         job: job_of_node.get(member.name()).copied().filter(|_| member.up),
-        straggler: stragglers.contains(member.name()),
+        straggler: stragglers.contains(member.name()) || member.slowdown().is_some(),
         stored_bytes: member.stored_bytes,
         unreadable_copies: unreadable.get(member.name()).copied().unwrap_or(0),
         metrics: member.metrics.map(|(metrics, _)| metrics).unwrap_or_default(),

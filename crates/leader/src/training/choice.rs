@@ -4,30 +4,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::Duration,
 };
 
 use rotamax_base::Digest;
-use rotamax_planner::{Candidate, Footprint, Problem, Throughput, slice_budget_bytes};
+use rotamax_planner::{Candidate, Footprint, Placement, Problem, Throughput, slice_budget_bytes};
 use rotamax_wire::{BlockRun, NodeName, Object};
 
-use super::{SliceData, Training};
+use super::{Offer, SliceData, Training, rebalancing::is_crawling};
 use crate::{
-    cluster::Cluster, committed_epochs::CommittedEpochs, membership::Member,
-    throughput::throughputs,
+    cluster::Cluster,
+    committed_epochs::{Committed, CommittedEpochs},
+    membership::{Member, throughputs_of},
 };
-
-/// The nodes that the queue lets a job have, besides those that it holds.
-pub(crate) struct Offer {
-    /// Nodes that hold no job's slices.
-    pub free: Vec<NodeName>,
-    /// Other free nodes, which are to be used only if the job cannot run without them.
-    pub last_resort: Vec<NodeName>,
-    /// The most nodes that the job should have in all.
-    pub share: usize,
-    /// Whether another job has fewer nodes than its share. If so, this one must not keep more than
-    /// its own share.
-    pub others_are_short: bool,
-}
 
 impl Training {
     /// Keeps admission's promise that the job fits. Admission had to assume that the example blocks
@@ -121,8 +110,23 @@ impl Training {
     }
 
     /// Gives up the nodes that are leaving. The nodes that take over can copy from their memory.
-    pub(super) fn give_up_leaving_nodes(&mut self, cluster: &Cluster) {
-        if !cluster.replicas.is_any_leaving() {
+    ///
+    /// Their mass would have to be counted again, so they are kept if the epoch should end within a failure
+    /// timeout, and until it is overdue by as much. Neither time is longer than the last epoch was.
+    pub(super) fn give_up_leaving_nodes(
+        &mut self,
+        cluster: &Cluster,
+        committed_epochs: &CommittedEpochs,
+    ) {
+        let ends_soon = |(began, last): (Duration, &Committed)| {
+            let time = Duration::from_secs_f64(last.view.seconds);
+            cluster.now.abs_diff(began + time) < time.min(cluster.timeouts.failure_timeout)
+        };
+        let is_running = self.is_placed() && !self.is_replaying() && self.has_laps_to_run();
+        if !cluster.replicas.is_any_leaving()
+            || (is_running
+                && self.began().zip(committed_epochs.epochs.last()).is_some_and(ends_soon))
+        {
             return;
         }
         let leaving = self.nodes().filter(|node| cluster.members[*node].leaving.is_some());
@@ -135,13 +139,14 @@ impl Training {
     pub fn wants_a_change(&self, share: usize, others_are_short: bool) -> bool {
         let held = self.nodes().len();
         self.is_between_epochs
+            || self.rebalancing.is_due()
             || (!self.is_placed() && share > 0)
             || (self.placement.has_vacancy() && held < share)
             || (others_are_short && held > share)
     }
 
     /// Takes nodes from the offer, or gives some up. Within an epoch this only replaces lost slice
-    /// replicas, and cuts the data again as a last resort. Between epochs it takes any placement
+    /// replicas and [rebalances](super::rebalancing), and cuts the data again as a last resort. Between epochs it takes any placement
     /// that is clearly better.
     pub fn use_nodes(
         &mut self,
@@ -150,6 +155,8 @@ impl Training {
         mut offer: Offer,
     ) {
         let is_between_epochs = std::mem::take(&mut self.is_between_epochs);
+        self.give_up_leaving_nodes(cluster, committed_epochs);
+        let (may_rebalance, has_new_nodes) = self.rebalancing.take_turn(is_between_epochs);
         let is_over_share = offer.others_are_short && self.nodes().len() > offer.share;
         let is_stuck = !self.is_placed() || self.waiting_for(cluster, committed_epochs).is_some();
         if is_over_share && offer.share == 0 && (is_between_epochs || is_stuck) {
@@ -160,9 +167,16 @@ impl Training {
         }
         self.sort_best_first(cluster, &mut offer.free);
         let has_adopted = self.adopt_placement(cluster, committed_epochs, &mut offer);
-        // Nodes that are still loading have not yet shown what the last change was worth.
-        let may_change = is_between_epochs && (is_over_share || !self.placement.is_loading());
-        if may_change || (is_over_share && is_stuck) || (has_adopted && self.is_placed()) {
+        if is_between_epochs {
+            self.drop_spare_laggards(cluster);
+        }
+        if (may_rebalance || is_between_epochs) && self.is_placed() {
+            self.drop_awaited_stragglers(cluster, committed_epochs, &offer);
+        }
+        if has_new_nodes && self.is_placed() {
+            self.take_in_new_nodes(cluster, committed_epochs, &mut offer);
+        }
+        if is_between_epochs || (is_over_share && is_stuck) || (has_adopted && self.is_placed()) {
             let most =
                 if is_over_share { offer.share } else { offer.share.max(self.nodes().len()) };
             if self.plan(cluster, committed_epochs, &offer.free, most) {
@@ -184,6 +198,9 @@ impl Training {
         let held = BTreeSet::from_iter(self.nodes().cloned());
         offer.free.retain(|node| !held.contains(node));
         let most = offer.share.max(held.len());
+        if self.plan_second_copy(cluster, committed_epochs, &offer) {
+            return;
+        }
         if self.plan(cluster, committed_epochs, &offer.free, most) {
             return;
         }
@@ -216,8 +233,49 @@ impl Training {
         }
         self.placement.apply(cluster, &self.footprint, &runs);
         self.placement.make_gaps_vacant();
-        self.cut_backoff.note_cut(committed_epochs.last_epoch());
+        self.cut_backoff.note_cut(committed_epochs.last_epoch(), cluster.members.up_count());
         offer.free.retain(|node| !runs.contains_key(node));
+        true
+    }
+
+    /// Makes the first cut on the quarantined nodes too, if the data fits twice only with them, and returns
+    /// whether it has. With one copy every lap passes every node, and waits for whichever is slow next.
+    /// Their present speeds are ignored: memory leaves no choice of slices, and laps can go round them.
+    fn plan_second_copy(
+        &mut self,
+        cluster: &Cluster,
+        committed_epochs: &CommittedEpochs,
+        offer: &Offer,
+    ) -> bool {
+        let members = &cluster.members;
+        let is_usable = |node: &&NodeName| {
+            let member = &members[*node];
+            !(members.is_full_time_leader(node)
+                || member.is_suspected()
+                || members.has_suspect_link(member)
+                || is_crawling(member))
+        };
+        let all = offer.free.iter().chain(offer.last_resort.iter().filter(is_usable));
+        let mut nodes = Vec::from_iter(all.take(offer.share).cloned());
+        let sizes =
+            offer.free.iter().map(|it| (members[it].memory_bytes, members[it].spec.threads));
+        if !self.placement.cut().is_empty()
+            || nodes.len() <= offer.free.len()
+            || self.footprint.fits_twice(sizes)
+        {
+            return false;
+        }
+        nodes.sort_by_cached_key(|node| members.place_in_hash_ring(node));
+        let with_two_copies = |nodes: &[NodeName]| {
+            let candidates = self.candidates(cluster, nodes);
+            let candidates = Vec::from_iter(candidates.iter().map(Candidate::unmeasured));
+            self.problem(committed_epochs).place(&candidates).filter(|it| it.copies() > 1)
+        };
+        let placement = with_two_copies(&nodes).filter(|it| it.slices.len() > 2);
+        let Some(placement) = placement.filter(|_| with_two_copies(&offer.free).is_none()) else {
+            return false;
+        };
+        self.apply(cluster, committed_epochs, &nodes, placement);
         true
     }
 
@@ -283,8 +341,7 @@ impl Training {
         }
         let mut candidates = self.candidates(cluster, &nodes);
         for candidate in candidates.iter_mut().filter(|_| must_shuffle) {
-            let throughput = Throughput::assumed(candidate.threads);
-            *candidate = Candidate { throughput, straggler: false, held: None, ..*candidate };
+            *candidate = Candidate { held: None, ..candidate.unmeasured() };
         }
         // If an example block is only in memory, a new cut could lose it. The nodes then keep the
         // runs that they hold, if those make a placement.
@@ -294,13 +351,25 @@ impl Training {
         let absent = cluster.members.iter().filter(|member| !member.up || member.is_suspected());
         let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
-        let epoch = committed_epochs.last_epoch();
+        let (epoch, up) = (committed_epochs.last_epoch(), cluster.members.up_count());
         let has_lost_nodes = self.placement.has_vacancy() || self.nodes().len() > most;
         let problem = self.problem(committed_epochs).steady_for(steady_seconds).keeping_cut(
-            self.is_placed() && !has_lost_nodes && !self.cut_backoff.allows_cut(epoch),
+            self.is_placed() && !has_lost_nodes && !self.cut_backoff.allows_cut(epoch, up),
         );
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };
+        self.apply(cluster, committed_epochs, &nodes, placement);
+        true
+    }
+
+    /// Moves towards a placement that the planner has made for these nodes.
+    fn apply(
+        &mut self,
+        cluster: &Cluster,
+        committed_epochs: &CommittedEpochs,
+        nodes: &[NodeName],
+        placement: Placement,
+    ) {
         tracing::debug!(
             "job {}: expecting epochs of {:.2} s on {} nodes that hold {} copies of the data, after \
              {:.2} s of loading",
@@ -314,9 +383,8 @@ impl Training {
         let cut_before = self.placement.cut().to_vec();
         self.placement.apply(cluster, &self.footprint, &runs.collect());
         if self.placement.cut() != cut_before {
-            self.cut_backoff.note_cut(epoch);
+            self.cut_backoff.note_cut(committed_epochs.last_epoch(), cluster.members.up_count());
         }
-        true
     }
 
     /// Describes the job to the planner.
@@ -357,8 +425,6 @@ impl Training {
     /// Describes these nodes to the planner, in the same order.
     pub(super) fn candidates(&self, cluster: &Cluster, nodes: &[NodeName]) -> Vec<Candidate> {
         let members = Vec::from_iter(nodes.iter().map(|node| &cluster.members[node]));
-        let moving_averages =
-            Vec::from_iter(members.iter().map(|it| (&it.moving_average, it.spec.threads)));
         let stored = self.stored_runs(cluster);
         // Each machine's number, and how many of the nodes are on it.
         let mut machines: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
@@ -375,6 +441,6 @@ impl Training {
                 held: self.placement.run_of(member.name()).or(member.slice_of(self.schedule)),
                 stored: stored.get(member.name()).copied(),
             };
-        members.iter().zip(throughputs(&moving_averages)).map(candidate).collect()
+        members.iter().zip(throughputs_of(&members)).map(candidate).collect()
     }
 }

@@ -3,6 +3,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | [`choice`] | Asks the planner which nodes the job should use |
+//! | [`rebalancing`] | Drops slow nodes and takes in new ones, without waiting for the epoch to end |
 //! | [`guest`] | Places a short job beside other jobs |
 //! | [`placement`] | Knows which nodes hold each slice, and has them load it |
 //! | [`epoch`] | Runs one epoch on those nodes. It shows why that counts all mass once and cannot deadlock |
@@ -19,6 +20,7 @@ mod cut_backoff;
 mod epoch;
 mod guest;
 mod placement;
+mod rebalancing;
 mod remakes;
 mod stopwatch;
 
@@ -32,12 +34,12 @@ use rotamax_wire::{
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
 
-pub(super) use self::choice::Offer;
 use self::{
     costs::LapCosts,
     cut_backoff::CutBackoff,
     epoch::{EpochDriver, EpochResult, Fence},
     placement::{SliceData, SlicePlacement},
+    rebalancing::Rebalancing,
     remakes::Remakes,
     stopwatch::Stopwatch,
 };
@@ -50,6 +52,19 @@ use super::{
     tasks::Fault,
     write_log::put,
 };
+
+/// The nodes that the queue lets a job have, besides those that it holds.
+pub(crate) struct Offer {
+    /// Nodes that hold no job's slices.
+    pub free: Vec<NodeName>,
+    /// Other free nodes, which are to be used only if the job cannot run, or hold a second copy, without them.
+    pub last_resort: Vec<NodeName>,
+    /// The most nodes that the job should have in all.
+    pub share: usize,
+    /// Whether another job has fewer nodes than its share. If so, this one must not keep more than
+    /// its own share.
+    pub others_are_short: bool,
+}
 
 /// Some laps of one epoch that are to be run. It has a driver once there are nodes to run them on.
 struct Pass {
@@ -102,6 +117,7 @@ pub(super) struct Training {
     /// replicas that kept reporting a fault would never get the plan that mends it.
     is_backing_off: bool,
     cut_backoff: CutBackoff,
+    rebalancing: Rebalancing,
     /// When it first became a [`guest`], if it has.
     guest_since: Option<Duration>,
     /// The latest fault since a lap was last saved, for the job's status.
@@ -141,6 +157,7 @@ impl Training {
             is_backing_off: false,
             backoff_until: Duration::ZERO,
             cut_backoff: CutBackoff::default(),
+            rebalancing: Rebalancing::default(),
             guest_since: None,
             faults: FaultStreak::default(),
             retries: RetryLimit::default(),
@@ -291,6 +308,7 @@ impl Training {
         committed_epochs: &CommittedEpochs,
     ) {
         self.placement.measure_speeds(cluster);
+        self.rebalancing.review(cluster, &self.placement);
         self.has_spare_copies = self.forward.is_some()
             && cluster.members.can_spare_a_copy(committed_epochs.disk_replicas);
         if self.has_spare_copies {
@@ -323,7 +341,7 @@ impl Training {
     ) -> Result<()> {
         let mut faults = self.placement.poll(cluster, self.schedule);
         self.placement.remove_crowded_replicas(cluster);
-        self.give_up_leaving_nodes(cluster);
+        self.give_up_leaving_nodes(cluster, committed_epochs);
         self.placement.remove_suspected_replicas(cluster, |node, since| {
             let mut drivers = self.forward.iter().chain(&self.replay).flat_map(|it| &it.driver);
             drivers.any(|driver| driver.is_worth_waiting_for(cluster, node, since))

@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::future::{BoxFuture, Either, LocalBoxFuture, select};
-use rotamax_runtime::Runtime;
+use rotamax_runtime::{Runtime, WorkTime};
 use slab::Slab;
 
 use crate::{random, trace};
@@ -41,6 +41,8 @@ struct ProcessState {
     /// How many seconds its wall clock is ahead.
     clock_error: i64,
     longest_work: Duration,
+    /// How many others share each of its processors.
+    rivals: u32,
     /// The total time for which it has had some blocking work, and when the last of that ends.
     busy: Duration,
     busy_until: Duration,
@@ -86,6 +88,8 @@ struct Executor {
     running: usize,
     /// When the blocking work that is now running is taken to have begun.
     work_began: Option<Duration>,
+    /// How long it is taken to have needed.
+    work_time: WorkTime,
     test_is_over: bool,
 }
 
@@ -300,6 +304,21 @@ impl Process {
         with(|executor| executor.processes[self.0].pauses += 1);
     }
 
+    /// Has this many others share each of its processors, for the work that it begins from now on.
+    pub fn set_rivals(self, rivals: u32) {
+        with(|executor| executor.processes[self.0].rivals = rivals);
+    }
+
+    /// Draws the times of a piece of blocking work.
+    fn draw_work_time(self) -> WorkTime {
+        let (longest, rivals) = with(|executor| {
+            let state = &executor.processes[self.0];
+            (state.longest_work, state.rivals)
+        });
+        let processor = random::up_to(longest);
+        WorkTime { processor, elapsed: processor * (1 + rivals) }
+    }
+
     /// Notes that a piece of blocking work begins now. Time in which several run counts once.
     fn add_busy_time(self, needed: Duration) {
         with(|executor| {
@@ -354,20 +373,23 @@ impl Runtime for Process {
     }
 
     fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
-        let (mut began, longest) =
-            with(|executor| (executor.now, executor.processes[self.0].longest_work));
-        let process = *self;
+        let (mut began, process) = (now(), *self);
         self.spawn(async move {
             let mut has_more = true;
             while has_more {
-                let needed = random::up_to(longest);
-                process.add_busy_time(needed);
-                sleep(needed).await;
-                with(|executor| executor.work_began = Some(began));
+                let needed = process.draw_work_time();
+                process.add_busy_time(needed.elapsed);
+                sleep(needed.elapsed).await;
+                with(|executor| (executor.work_began, executor.work_time) = (Some(began), needed));
                 has_more = step();
                 with(|executor| (executor.work_began, began) = (None, executor.now));
             }
         });
+    }
+
+    fn time_work(&self, work: &mut dyn FnMut()) -> WorkTime {
+        work();
+        with(|executor| executor.work_time)
     }
 
     fn random(&self) -> u64 {

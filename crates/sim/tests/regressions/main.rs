@@ -36,6 +36,7 @@ mod rotation;
 mod scoring;
 mod slice_replicas;
 mod slow_links;
+mod slow_nodes;
 mod small_disks;
 mod stalls;
 

@@ -117,6 +117,11 @@ impl Follower {
                 }
                 Command::LatestNotice(number) => self.departure.note_latest_notice(number),
                 Command::TakeNotice(number) => self.departure.take_notice(number),
+                Command::ProbeProcessor(time) => {
+                    let (runtime, counters) = (self.runtime.clone(), self.counters.clone());
+                    let probe = move || counters.time_work(&*runtime, || runtime.spin(time));
+                    self.runtime.spawn_blocking(Box::new(probe));
+                }
                 Command::Drained => self.departure.note_outcome(Ok(())),
                 Command::CannotDrain(why) => {
                     self.departure.note_outcome(Err(Error::no_capacity(why)))

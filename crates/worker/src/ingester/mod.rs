@@ -47,6 +47,7 @@ use self::{
 use crate::{
     host::{Machine, Shared},
     memory::{GrowingPermit, Memory, Need},
+    metrics::Counters,
     peer_client::PeerClient,
     reports::Reports,
     store::{ObjectStore, Unwritten},
@@ -59,6 +60,7 @@ pub(crate) struct Ingester {
     runtime: Arc<dyn Runtime>,
     machine: Arc<dyn Machine>,
     memory: Arc<Memory>,
+    counters: Arc<Counters>,
     store: Arc<ObjectStore>,
     peers: Arc<PeerClient>,
     notes: IngestNotes,
@@ -79,6 +81,7 @@ impl Ingester {
             runtime: shared.runtime.clone(),
             machine: shared.machine.clone(),
             memory: shared.memory.clone(),
+            counters: shared.counters.clone(),
             store: store.clone(),
             peers: peers.clone(),
             notes: IngestNotes::default(),
@@ -201,7 +204,9 @@ impl StepContext<'_> {
     /// Runs slow work on another thread, which keeps the step's memory permit until it is done.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let permit = self.permit.clone();
-        self.ingester.runtime.blocking(move || (work(), permit).0).await
+        let (runtime, counters) = (self.ingester.runtime.clone(), self.ingester.counters.clone());
+        let timed = move || (counters.time_work(&*runtime, work), permit).0;
+        self.ingester.runtime.blocking(timed).await
     }
 
     /// Like [`compute`](Self::compute), for work that reads a user's own files if `path` names any.

@@ -181,7 +181,8 @@ impl SliceExecutor {
                     let block = ExampleBlock::from_buffer(stored)?;
                     schedule.index(index, &block).map(|examples| (examples, Some(block)))
                 };
-                self.cores.run(index).await?
+                let (runtime, counters) = (self.runtime.clone(), self.counters.clone());
+                self.cores.run(move || counters.time_work(&*runtime, index)).await?
             }
             Err(failure) => (self.copy_from_memory(hold, key).await.ok_or(failure)?, None),
         };

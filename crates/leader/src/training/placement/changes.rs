@@ -18,7 +18,7 @@ impl SlicePlacement {
     ///
     /// A node gives up an example block only if another node has it loaded and keeps it. The block
     /// can then still be copied, even if its storage nodes are cut off meanwhile. The other nodes
-    /// move when a plan is next applied. All of them move at once if none can move safely, if some
+    /// move when a plan is next applied. All of them move at once if none ever could move safely, if some
     /// example block is in nobody's memory anyway, or if the slices are very many.
     pub fn apply(
         &mut self,
@@ -57,7 +57,8 @@ impl SlicePlacement {
             is_safe
         });
         let is_long = self.cut.len() > MAX_SLICES_MOVED_IN_TURNS;
-        let moves = if safe.is_empty() || copies.contains(&0) || is_long { changes } else { safe };
+        let is_stuck = safe.is_empty() && !self.is_loading();
+        let moves = if is_stuck || copies.contains(&0) || is_long { changes } else { safe };
         let moves_any = moves.iter().any(|(node, _)| self.replicas.contains_key(*node));
         for (node, &run) in moves {
             self.remove(node, "the data is being cut again");
@@ -131,7 +132,8 @@ impl SlicePlacement {
         }
     }
 
-    fn add(&mut self, member: &Member, footprint: &Footprint, run: BlockRun) {
+    /// Makes a node a replica. The run must be made of whole slices, unless the cut is then made again.
+    pub fn add(&mut self, member: &Member, footprint: &Footprint, run: BlockRun) {
         let spec = &member.spec;
         let memory_bytes = self.guest_memory.get(member.name()).unwrap_or(&member.memory_bytes);
         let slice_budget = footprint.slice_budget(run, *memory_bytes, spec.threads);
@@ -142,7 +144,7 @@ impl SlicePlacement {
             slice_budget: slice_budget.expect("only nodes that have room are given slices"),
             load: Load::NotBegun,
             throughput: USUAL_THROUGHPUT,
-            is_straggler: false,
+            straggles_since: None,
         };
         self.replicas.insert(spec.peer.name.clone(), replica);
         self.vacancies.iter().position(|&it| it == run).map(|place| self.vacancies.remove(place));

@@ -17,7 +17,7 @@ use rotamax_wire::{
     record::{JobKey, Key, PlacementRecord},
 };
 
-use crate::{SessionId, cluster::Cluster, tasks::TaskHandle, throughput::throughputs};
+use crate::{SessionId, cluster::Cluster, membership::throughputs_of, tasks::TaskHandle};
 
 /// What is assumed of a replica that has not been measured. A link's speed is measured while
 /// transfers share it, which understates it. So only a straggler's link is taken to be a limit.
@@ -54,7 +54,8 @@ struct SliceReplica {
     slice_budget: SliceBudget,
     load: Load,
     throughput: Throughput,
-    is_straggler: bool,
+    /// Since when it has been a straggler, if it is one.
+    straggles_since: Option<Duration>,
 }
 
 impl SliceReplica {
@@ -165,7 +166,7 @@ impl SlicePlacement {
 
     /// Whether a replica's threads or its link are much slower than the others'.
     pub fn is_straggler(&self, node: &NodeName) -> bool {
-        self.replicas.get(node).is_some_and(|replica| replica.is_straggler)
+        self.replicas.get(node).is_some_and(|replica| replica.straggles_since.is_some())
     }
 
     /// Takes the replicas' speeds from their latest heartbeats.
@@ -175,18 +176,39 @@ impl SlicePlacement {
                 .iter_mut()
                 .filter_map(|(node, it)| Some((cluster.members.get(node)?, it))),
         );
-        let moving_averages =
-            Vec::from_iter(replicas.iter().map(|(it, _)| (&it.moving_average, it.spec.threads)));
-        for ((_, replica), (throughput, is_straggler)) in
-            replicas.iter_mut().zip(throughputs(&moving_averages))
+        let throughputs = throughputs_of(&Vec::from_iter(replicas.iter().map(|it| it.0)));
+        for ((member, replica), (throughput, is_straggler)) in replicas.iter_mut().zip(throughputs)
         {
             replica.throughput = if is_straggler {
                 throughput
             } else {
                 Throughput { speed: throughput.speed, ..USUAL_THROUGHPUT }
             };
-            replica.is_straggler = is_straggler;
+            let since = member.slowdown().map(|it| it.since).or(replica.straggles_since);
+            replica.straggles_since = is_straggler.then(|| since.unwrap_or(cluster.now));
         }
+    }
+
+    /// The stragglers that every lap waits for, because one of their slices has no other kind of replica.
+    /// Each comes with the time since when it has been one.
+    pub fn awaited_stragglers(&self) -> Vec<(NodeName, Duration)> {
+        let sound = self.replicas.values().filter(|it| it.straggles_since.is_none());
+        let counts = self.replica_counts(sound);
+        let awaited =
+            self.replicas.iter().filter(|(_, it)| self.fewest_replicas(&counts, it.run) == 0);
+        awaited.filter_map(|(node, it)| Some((node.clone(), it.straggles_since?))).collect()
+    }
+
+    /// The stragglers all of whose slices have another replica that is loaded and is no straggler.
+    pub fn spare_stragglers(&self) -> impl Iterator<Item = &NodeName> {
+        let sound =
+            self.replicas.values().filter(|it| it.straggles_since.is_none() && it.is_loaded());
+        let counts = self.replica_counts(sound.clone());
+        let can_combine = sound.clone().any(|it| it.slice_budget.can_combine);
+        let is_spare = move |it: &&SliceReplica| {
+            can_combine && it.straggles_since.is_some() && self.fewest_replicas(&counts, it.run) > 0
+        };
+        self.replicas.values().filter(is_spare).map(|it| &it.peer.name)
     }
 
     /// Whether an epoch can be run: every slice has a replica, though perhaps one that is still
@@ -203,7 +225,7 @@ impl SlicePlacement {
     }
 
     /// Whether some replica has not finished loading.
-    pub fn is_loading(&self) -> bool {
+    fn is_loading(&self) -> bool {
         !self.replicas.values().all(SliceReplica::is_loaded)
     }
 

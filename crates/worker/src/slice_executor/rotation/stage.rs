@@ -93,7 +93,8 @@ impl Rotation {
                 let run = |runner: &mut _| {
                     rotation.run_laps(runner, &accumulator, &mut batch, (left_blocks, began))
                 };
-                let ran = accumulator.slice().with_runner(run);
+                let run = || accumulator.slice().with_runner(run);
+                let ran = rotation.counters.time_work(&*rotation.runtime, run);
                 let during = began..rotation.runtime.now();
                 let (queued, ran_for) = (began.saturating_sub(queued_at), during.end - began);
                 tracing::debug!(target: "stages", ?queued, ?ran_for, expected_seconds, "ran {batch}");
