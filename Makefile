@@ -20,7 +20,7 @@ LIBRARY_TESTS := $(filter-out $(COMMAND_TESTS),$(call tests_of,*))
 CARGO_TEST := cargo test --workspace $(FEATURES) --no-fail-fast
 
 .PHONY: build demo dist test test-quick lint build-tests install-package soak build-tools tools check-promises
-.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults
+.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults test-kubernetes
 
 build: build-tools
 	cargo build --release
@@ -104,6 +104,10 @@ test-faults: build build-tests .venv/ready
 # Several users' work under faults, checked against tests/faults/PROMISES.md.
 test-promises: build .venv/ready
 	cd tests && ../.venv/bin/python -m faults promises short run-folder run-bucket
+
+# The Job of deploy/kubernetes on real pods. It needs root and micromamba, and is not part of `make test`.
+test-kubernetes: build .venv/ready
+	tests/kubernetes/sandbox .scratch/kubernetes .venv/bin/pytest tests/kubernetes
 
 SEED := 1
 check-promises: build build-tests .venv/ready

@@ -86,6 +86,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
 | [records-in-a-store.md](records-in-a-store.md) | The records are a log of conditional creates in a bucket, and `rotamax run` needs no etcd and no authority. |
+| [kubernetes.md](kubernetes.md) | One Job runs a retrain. It is complete when any pod has succeeded, and a hung pod is found through a port of its own. |
 | [etcd-members.md](etcd-members.md) | An etcd member with an old or empty disk rejoins as a new member, because its vote could otherwise lose writes. |
 | [recovery.md](recovery.md) | The nodes keep replicas of etcd's records, so that etcd can be recovered from them. |
 | [room.md](room.md) | How disk space is reserved, so that a job which has been admitted can finish. |

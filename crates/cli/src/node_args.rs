@@ -46,6 +46,9 @@ pub struct NodeOptions {
     /// Serve the web page and /metrics here. Except on loopback, a visitor needs a certificate
     #[arg(long, value_name = "HOST:PORT", help_heading = NETWORK)]
     pub web: Option<Address>,
+    /// Answer GET /health here, without TLS, for as long as the process responds
+    #[arg(long, value_name = "HOST:PORT", help_heading = NETWORK)]
+    health: Option<Address>,
     /// Cap this node's traffic in each direction, such as 625Mbit
     #[arg(long, value_name = "RATE", help_heading = NETWORK)]
     link_rate: Option<BitRate>,
@@ -116,10 +119,12 @@ impl NodeOptions {
         Ok(Settings {
             name: self.name.unwrap_or_else(|| format!("{host}:{}", advertise.port)),
             host,
-            zone: self.zone,
+            // A scheduler gives an empty one for a machine that has no zone.
+            zone: self.zone.filter(|zone| !zone.is_empty()),
             listen: socket,
             advertise,
             web: self.web.as_ref().map(Address::resolve).transpose()?,
+            health: self.health.as_ref().map(Address::resolve).transpose()?,
             records,
             security,
             data_roots: self.data_root,

@@ -12,6 +12,7 @@ mod disk_budget;
 mod etcd;
 pub mod etcd_member;
 mod etcd_space;
+mod health;
 pub mod local_cluster;
 mod lock;
 mod machine;

@@ -15,7 +15,7 @@ use tokio::{runtime::Runtime, sync::oneshot};
 use crate::{
     Address, EtcdCluster, EtcdTls, FolderLock, State, WithdrawalNotes,
     disk::{Folder, check_format},
-    disk_budget,
+    disk_budget, health,
     machine::{DataRoots, ThisMachine},
     notice, process, usable_bytes, web,
 };
@@ -93,6 +93,8 @@ pub struct Settings {
     pub advertise: Address,
     /// Where it serves the web page and the metrics, if it does.
     pub web: Option<SocketAddr>,
+    /// Where it answers a scheduler's probes, if it does.
+    pub health: Option<SocketAddr>,
     /// Where the cluster's records are.
     pub records: RecordsHome,
     /// How it proves who it is, and whom it trusts.
@@ -197,6 +199,9 @@ async fn serve(
     };
     let listener = Listener::bind(settings.listen, tls.clone(), link.clone())?;
     let web = settings.web.map(|address| web::bind(address, tls, link.clone())).transpose()?;
+    if let Some(address) = settings.health {
+        tokio::spawn(health::serve(health::bind(address).await?));
+    }
     if settings.advertise.port == 0 {
         settings.advertise.port = listener.address().port();
     }
