@@ -11,7 +11,7 @@ from pathlib import Path
 
 
 def import_images(program: Path) -> None:
-    """Gives containerd the pods' pause image, and one laid out as deploy/kubernetes/Dockerfile's."""
+    """Gives containerd the pods' pause image, and one that is laid out as the Dockerfile's."""
     busybox = shutil.which("busybox")
     assert busybox, "run this through tests/kubernetes/sandbox"
     _import("pause", ["/busybox", "sleep", "inf"], {"busybox": Path(busybox)})

@@ -1,4 +1,4 @@
-"""Runs deploy/kubernetes/job.yaml on real pods, from a bucket to a bucket: `make test-kubernetes`."""
+"""Runs deploy/kubernetes/job.yaml on real pods: `make test-kubernetes`."""
 
 import json
 import os
@@ -86,7 +86,7 @@ class Job:
 
 
 def start(name: str, label_column: str = "category") -> Job:
-    """Creates the manifest's Job, changed only where a user would, and for want of a second machine."""
+    """Creates the Job, changed only where a user would, and for want of a second machine."""
     manifest = (ROOT / "deploy/kubernetes/job.yaml").read_text()
     for old, new in {
         "name: week-41": f"name: {name}",
@@ -173,10 +173,12 @@ def test_pods_that_hang_fail_their_probes_and_are_replaced(expected: str) -> Non
     job = start("hung")
     job.await_pod_that_logs(r"epoch 3\b")
     # One pod cannot finish the job alone.
-    for pod in job.pods("Running")[1:]:
+    stopped = job.pods("Running")[1:]
+    for pod in stopped:
         send_signal(pod, signal.SIGSTOP)
     assert job.fingerprint() == expected
-    assert "failed liveness probe" in output("kubectl", "get", "events")
+    assert job.pods("Failed") == stopped
+    assert "Liveness probe failed" in output("kubectl", "get", "events")
 
 
 @pytest.mark.usefixtures("expected")
