@@ -26,8 +26,8 @@ use crate::{
 };
 use rotamax_features::{Catalogue, CatalogueHeader, CataloguePages, Pages, data_hash};
 use rotamax_sources::{
-    CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadOptions, cut_pieces,
-    is_pipe, is_s3_address, list_training_parts,
+    CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadAhead, ReadOptions, cut_pieces,
+    is_pipe, is_s3_address, list_training_parts, queue_pieces,
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
@@ -37,6 +37,8 @@ const CHUNK_BYTES: u64 = 16 << 20;
 const THREAD_BYTES: u64 = 16 << 20;
 /// Each thread gets about this many pieces or shards, so that the threads finish together.
 const TASKS_OF_A_THREAD: usize = 4;
+/// Up to this much data from buckets is kept while it may be read again.
+const MOST_KEPT_BYTES: u64 = 4 << 30;
 
 /// A step of ingest whose progress is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,7 +92,11 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let tasks = (TASKS_OF_A_THREAD * job.threads) as u64;
     let task_bytes = (total_bytes / tasks).clamp(1 << 20, 256 << 20);
     let mut pieces = cut_pieces(&parts, task_bytes);
-    pieces.iter_mut().for_each(|piece| piece.shares_row_groups = !is_s3_address(&piece.name));
+    let (ahead, holds_all) = job.read_ahead(&pieces);
+    // The pieces that share a row group each pass over its earlier pages.
+    pieces.iter_mut().for_each(|it| it.shares_row_groups = holds_all || !is_s3_address(&it.name));
+    let batches = batches(&pieces, task_bytes);
+    batches.iter().for_each(|batch| queue_pieces(&mut pieces[batch.clone()], &ahead));
     let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
     let open_piece = &|piece: usize, read: &ReadOptions, limit| match &copies[piece] {
         None => Parser::of_piece(&pieces[piece], Origin::Path, read, limit),
@@ -100,7 +106,6 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
             Parser::of_piece(&pieces[piece], Origin::Stream(Box::new(copy)), read, limit)
         }
     };
-    let batches = batches(&pieces, task_bytes);
     let open = |batch: usize, read: &ReadOptions, limit: Limit| {
         let read = read.clone();
         let mut parsers =
@@ -119,6 +124,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
             bytes: input_bytes,
             pieces: batches.len(),
             can_reopen,
+            ahead: &ahead,
             open: &open,
         },
         &options.read,
@@ -160,7 +166,8 @@ pub fn ingest_rows(rows: CsrRows, options: &IngestOptions) -> Result<Dataset> {
         Ok(Parser::new(PieceReader::of_matrix(rows, range, read, limit), read))
     };
     let (bytes, pieces) = (8 * rows.indices.len() as u64, rows.rows().div_ceil(share));
-    job.run(&Input { name: None, bytes, pieces, can_reopen: true, open: &open }, &options.read)
+    let (name, ahead) = (None, &job.read_ahead(&[]).0);
+    job.run(&Input { name, bytes, pieces, can_reopen: true, ahead, open: &open }, &options.read)
 }
 
 type Limit = Option<Arc<dyn MemoryLimit>>;
@@ -174,6 +181,8 @@ struct Input<'a> {
     pieces: usize,
     /// Whether every piece can be read again. A pipe cannot, unless it has been copied.
     can_reopen: bool,
+    /// What has been fetched from buckets. It has the memory of the second store, until the rows have been read.
+    ahead: &'a ReadAhead,
     /// Opens the piece with this number.
     open: &'a (dyn Fn(usize, &ReadOptions, Limit) -> Result<Parser<'a>> + Sync),
 }
@@ -250,6 +259,20 @@ impl<'a> Ingest<'a> {
         }
     }
 
+    /// Returns the memory in which these pieces are fetched ahead, and whether it holds all that are in buckets.
+    fn read_ahead(&self, pieces: &[Piece]) -> (ReadAhead, bool) {
+        let objects = pieces.iter().filter(|it| is_s3_address(&it.name));
+        let all_bytes: u64 = objects.map(|it| ReadAhead::bytes_to_hold(it.bytes)).sum();
+        let room_bytes = (self.working_bytes / 2).min(MOST_KEPT_BYTES);
+        let usual_bytes = self.threads as u64 * ReadAhead::READER_BYTES;
+        let most_bytes = match all_bytes {
+            0 => 0,
+            _ if all_bytes <= room_bytes => usual_bytes.max(all_bytes).min(self.working_bytes / 2),
+            _ => usual_bytes.min(self.working_bytes / 2),
+        };
+        (ReadAhead::new(most_bytes, self.threads), all_bytes <= most_bytes)
+    }
+
     /// A pipe can be read only once, so it is copied to a scratch file if it may be needed again.
     fn copy_if_pipe(&self, piece: &Piece) -> Result<Option<File>> {
         let may_read_twice = !self.options.bounds.is_empty() || self.options.read.may_read_again();
@@ -280,6 +303,7 @@ impl<'a> Ingest<'a> {
                 return self.run(input, &options);
             }
         };
+        input.ahead.close();
         summary.check_vector_lengths(read)?;
         let shards = self.count(&parsed, read, summary.rows())?;
         let last = parsed.chunks().count() as u32;
@@ -345,7 +369,9 @@ impl<'a> Ingest<'a> {
                 if done[piece].get().is_some() {
                     return Ok(());
                 }
-                let limit = LocalLimit::new(self.parser_bytes(threads, &merged) + borrowed_bytes);
+                let lent_bytes = if threads > 1 { 0 } else { input.ahead.most_bytes() };
+                let own_bytes = self.parser_bytes(threads, &merged).saturating_sub(lent_bytes);
+                let limit = LocalLimit::new(own_bytes + borrowed_bytes);
                 let parsed: Result<_> = parse_piece(piece, &limit);
                 is_short.fetch_or(limit.is_exceeded(), Relaxed);
                 parsed.map(|parsed| drop(done[piece].set(parsed)))
@@ -356,6 +382,8 @@ impl<'a> Ingest<'a> {
             }
             if threads > 1 {
                 threads /= 2;
+            } else if input.ahead.most_bytes() > 0 {
+                input.ahead.close();
             } else if let unused_bytes @ 1.. = store.take_all_memory() {
                 borrowed_bytes = unused_bytes;
             } else {

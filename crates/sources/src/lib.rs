@@ -21,6 +21,10 @@ pub use options::{
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
     access::{CheckedPath, FileAccess, any_file},
+    ahead::{
+        pool::{ReadAhead, SparePermit},
+        queue::Turn,
+    },
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
     column_names::find_column,
@@ -39,7 +43,7 @@ pub use read::{
         list_training_parts, share_format,
     },
     partition_values::PartitionValues,
-    piece::{Piece, number_lines},
+    piece::{Piece, number_lines, queue_pieces},
     place::{LineCounts, Place},
     read_log::ReadLog,
     reading_thread::ReadingThread,

@@ -71,10 +71,10 @@ fn in_any_compression<'a>(names: &'a BTreeSet<String>, name: &str) -> Option<&'a
 
 impl FolderMarks {
     fn read(folder: &str, search: &Search) -> Result<Self> {
-        let names = store::names_starting(&format!("{folder}/"), "_", search);
+        let names = store::names_starting(&format!("{folder}/"), ("_", ""), search);
         let names = names.map_err(|it| it.at("cannot look for Databricks' _committed_ marks"))?;
         let mut marks = Self::default();
-        for name in names {
+        for name in names.into_keys() {
             marks.writes.extend(name.strip_prefix("_started_").map(str::to_owned));
             let Some(write) = name.strip_prefix("_committed_") else { continue };
             marks.writes.insert(write.to_owned());

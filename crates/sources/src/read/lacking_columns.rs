@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use rotamax_base::{ErrorKind, Result};
 
 use super::{parquet, s3, snapshot::Snapshot};
-use crate::{FileAccess, LocalLimit, OpenFile};
+use crate::{LocalLimit, OpenFile};
 
 /// A footer that takes more memory than this is not looked at.
 pub(super) const MOST_FOOTER_BYTES: usize = 4 << 20;
-/// In S3 a footer costs several requests. They are saved if naming all of the table's columns takes no more
+/// In S3 a footer costs a request. That is saved if naming all of the table's columns takes no more
 /// than this for one file, or than this for all.
 const SMALL_LIST_BYTES: usize = 128;
 const SMALL_TOTAL_BYTES: usize = 128 << 10;
@@ -19,17 +19,26 @@ pub(super) fn list_bytes(columns: &[String]) -> usize {
     columns.iter().map(|name| name.len() + 8).sum()
 }
 
-/// The columns of `table` that its file `name` may lack. A file's own columns come first when it is read, so
-/// naming too many costs only room.
-pub(super) fn of(name: &str, table: &Snapshot, access: FileAccess) -> Result<Vec<String>> {
+/// Whether [`of`] looks at the file's footer.
+pub(super) fn reads_footer(name: &str, table: &Snapshot) -> bool {
     let bytes = list_bytes(&table.stored_columns);
     let is_small = bytes <= SMALL_LIST_BYTES.max(SMALL_TOTAL_BYTES / table.file_count().max(1));
-    if bytes == 0 || (s3::is_address(name) && is_small) {
+    bytes > 0 && !(s3::is_address(name) && is_small)
+}
+
+/// The columns of `table` that its file `name` may lack. A file's own columns come first when it is read, so
+/// naming too many costs only room.
+pub(super) fn of(
+    name: &str,
+    table: &Snapshot,
+    open: impl FnOnce() -> Result<OpenFile>,
+) -> Result<Vec<String>> {
+    if !reads_footer(name, table) {
         return Ok(table.stored_columns.clone());
     }
     let names_in =
         |file| parquet::column_names(&file, Some(LocalLimit::new(MOST_FOOTER_BYTES as u64)));
-    match OpenFile::open(name, access).and_then(names_in) {
+    match open().and_then(names_in) {
         Ok(present) => {
             let present = BTreeSet::from_iter(present.iter().map(|it| it.to_ascii_lowercase()));
             let lacking = table

@@ -5,6 +5,7 @@
 //! [`Decoder`]. The rows leave [`evidence`] of whether any could have meant something else.
 
 pub(crate) mod access;
+pub(crate) mod ahead;
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
 pub(crate) mod column_names;
@@ -49,6 +50,7 @@ pub(crate) mod store;
 pub(crate) mod survey;
 pub(crate) mod table;
 mod table_doubts;
+mod table_log;
 pub(crate) mod text;
 pub(crate) mod version;
 

@@ -36,7 +36,15 @@ pub(super) fn check<'a>(
         for place in places_of(&entry.name, access) {
             let root_bytes = if s3::is_address(&place) { S3.len() } else { 0 };
             let ends = place.rmatch_indices('/').map(|(slash, _)| slash + 1);
-            for (folder, file) in ends.filter(|&it| it > root_bytes).map(|it| place.split_at(it)) {
+            let splits = ends.filter(|&it| it > root_bytes).map(|it| place.split_at(it));
+            if s3::is_address(&place) {
+                let folders = splits.clone().map(|it| it.0);
+                let new = Vec::from_iter(folders.filter(|it| !tables.contains_key(*it)));
+                let possible = s3::possible_tables(&new)?;
+                let plain = new.into_iter().filter(|it| !possible.contains(it));
+                tables.extend(plain.map(|it| (it.to_owned(), None)));
+            }
+            for (folder, file) in splits {
                 if !tables.contains_key(folder) {
                     let table = store::table_kind(folder, access)?
                         .map(|kind| store::snapshot(folder, kind, search));

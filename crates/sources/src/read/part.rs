@@ -10,6 +10,7 @@ use crate::{
     FileAccess, FileVersion, Format, Holding, ListingRules, MemoryLimit, OpenFile, PartitionValues,
     Piece, ReadLog, ReadOptions, Search, compare_names,
     read::{
+        ahead::queue::{FirstRead, Queued, Turn},
         commit_marks::CommitMarks,
         lacking_columns::{self, MOST_FOOTER_BYTES},
         named_files, read_error, s3,
@@ -28,6 +29,9 @@ const MOST_UNPACKING_BYTES: u64 = 8 << 20;
 const HASHING_BYTES: usize = 256 << 10;
 /// This many files are described side by side.
 const FILES_AT_ONCE: usize = 256;
+/// Among many objects, one that is smaller than this is not cut, so its start need not be fetched to see whether
+/// it can be.
+const SMALL_OBJECT_BYTES: u64 = 1 << 20;
 
 /// One file of a data set, with all that was decided about it when it was listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,6 +242,7 @@ fn describe_all(
     search: &Search,
 ) -> Result<Vec<Part>> {
     let (access, mut parts) = (search.access, Vec::with_capacity(entries.len()));
+    let (has_many, mut has_format) = (entries.len() > FILES_AT_ONCE, false);
     while entries.len() > 0 {
         let next = Vec::from_iter(entries.by_ref().take(FILES_AT_ONCE));
         let mut tables = next.iter().filter_map(|it| it.table.as_ref());
@@ -245,11 +250,17 @@ fn describe_all(
         if has_footers {
             search.hold_item(MOST_FOOTER_BYTES)?;
         }
+        let is_looked_at = |it: &Entry| is_start_needed(it, has_many, has_format);
+        let queued = next.iter().map(|it| first_read(it, is_looked_at(it)));
+        let turns = Turn::of_each(queued.collect(), &search.ahead);
+        let has_objects = next.iter().any(|it| matches!(it.kind, Kind::Object(_)));
+        let next = Vec::from_iter(next.into_iter().zip(turns));
+        let describe = |(entry, turn)| describe(is_looked_at(&entry), entry, &turn, access);
         // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
-        // stacks of one.
-        let described: Vec<_> = match rayon::current_thread_index() {
-            Some(_) => next.into_par_iter().map(|it| describe(it, access)).collect(),
-            None => next.into_iter().map(|it| describe(it, access)).collect(),
+        // stacks of one. Objects need none, because they are fetched ahead.
+        let described: Vec<_> = match rayon::current_thread_index().filter(|_| !has_objects) {
+            Some(_) => next.into_par_iter().map(describe).collect(),
+            None => next.into_iter().map(describe).collect(),
         };
         if has_footers {
             search.release_item(MOST_FOOTER_BYTES);
@@ -257,6 +268,7 @@ fn describe_all(
         for part in described {
             let part = part?;
             search.hold_files(0, lacking_columns::list_bytes(&part.added_columns))?;
+            has_format |= part.format_to_share().is_some();
             parts.push(part);
         }
     }
@@ -329,27 +341,43 @@ fn identity_of(table: &Snapshot) -> (String, u64) {
     (address.to_owned(), version)
 }
 
-/// Takes a file's size and version, and looks at its start unless it is compressed.
-fn describe(Entry { name, kind, table, depth }: Entry, access: FileAccess) -> Result<Part> {
+/// Whether a file's start is looked at when it is listed. In a bucket that costs a request, so the name decides where it
+/// can. But only its start shows whether text can be cut, or has a format to give the others unless one `has_format`.
+fn is_start_needed(Entry { name, kind, .. }: &Entry, has_many: bool, has_format: bool) -> bool {
+    let Kind::Object(s3::Listed { bytes, .. }) = *kind else { return true };
+    let is_left_whole = has_many && bytes < SMALL_OBJECT_BYTES;
+    bytes > 0
+        && !matches!(name.rsplit('.').next(), Some("gz" | "zst" | "bz2" | "parquet"))
+        && !(is_left_whole && (has_format || sniff::format_by_name(name).is_some()))
+}
+
+/// What [`describe`] will read of an object, if anything.
+fn first_read(Entry { name, kind, table, .. }: &Entry, is_looked_at: bool) -> Option<Queued> {
+    let Kind::Object(s3::Listed { bytes, version }) = *kind else { return None };
+    let has_footer = table.as_ref().is_some_and(|it| lacking_columns::reads_footer(name, &it.0));
+    let head = is_looked_at.then_some(FirstRead::Head(sniff::HEAD_BYTES as u64));
+    let first_read = head.or(has_footer.then_some(FirstRead::Tail))?;
+    Some(Queued { address: name.clone(), bytes, version: version?, first_read })
+}
+
+/// Takes a file's size and version. If it `is_looked_at`, its start gives its format unless it is compressed.
+fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -> Result<Part> {
+    let Entry { name, kind, table, depth } = entry;
+    let open = || OpenFile::open_in_turn(&name, access, (turn, None), &ReadLog::default());
     let (bytes, version, detected) = match kind {
         Kind::Pipe => (0, None, None),
         Kind::File => {
-            let file = OpenFile::open(&name, access)?;
+            let file = open()?;
             let (bytes, version) = file.describe().map_err(|error| error.at(&name))?;
             let start = (bytes > 0).then(|| sniff::detect_plain(&name, file.stream_from(0)));
             (bytes, version, start.transpose()?.flatten())
         }
-        // In S3 the extension decides where it can. Reading the start of an object costs two
-        // requests, and there may be thousands of objects. But only its start shows whether text
-        // can be cut.
+        Kind::Object(s3::Listed { bytes, version }) if is_looked_at => {
+            (bytes, version, sniff::detect_plain(&name, open()?.stream_from(0))?)
+        }
         Kind::Object(s3::Listed { bytes, version }) => {
-            let detected = match name.rsplit('.').next() {
-                _ if bytes == 0 => None,
-                Some("gz" | "zst" | "bz2") => None,
-                Some("parquet") => Some(Detected::surely(Format::Parquet)),
-                _ => sniff::detect_plain(&name, OpenFile::open(&name, access)?.stream_from(0))?,
-            };
-            (bytes, version, detected)
+            let is_parquet = bytes > 0 && name.ends_with(".parquet");
+            (bytes, version, is_parquet.then(|| Detected::surely(Format::Parquet)))
         }
     };
     let by_name = sniff::format_by_name(&name).map(Detected::surely);
@@ -361,7 +389,8 @@ fn describe(Entry { name, kind, table, depth }: Entry, access: FileAccess) -> Re
         Format::Csv => Cutting::Table,
         _ => Cutting::Lines,
     };
-    let lacking = table.as_ref().map(|(table, _)| lacking_columns::of(&name, table, access));
+    let lacking = table.as_ref().map(|(table, _)| lacking_columns::of(&name, table, open));
+    let added_columns = lacking.transpose()?.unwrap_or_default();
     let (table, partition_values) = table.map(|(it, values)| (identity_of(&it), values)).unzip();
     Ok(Part {
         name,
@@ -372,7 +401,7 @@ fn describe(Entry { name, kind, table, depth }: Entry, access: FileAccess) -> Re
         is_format_sure: is_sure,
         cutting,
         table,
-        added_columns: lacking.transpose()?.unwrap_or_default(),
+        added_columns,
         partition_values: partition_values.unwrap_or_default(),
         depth,
     })

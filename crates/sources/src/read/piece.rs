@@ -2,7 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileVersion, Format, PartitionValues, ReadLog, read::place::Position};
+use crate::{
+    FileVersion, Format, PartitionValues, ReadAhead, ReadLog, Turn, is_s3_address,
+    read::{
+        ahead::queue::{FirstRead, Queued},
+        place::Position,
+    },
+};
 
 /// The share of one file that one parser reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +50,9 @@ pub struct Piece {
     /// whole groups. All the pieces of a file must agree, and must be read from that file itself.
     #[serde(skip)]
     pub shares_row_groups: bool,
+    /// See [`queue_pieces`].
+    #[serde(skip)]
+    pub turn: Turn,
 }
 
 impl Piece {
@@ -62,6 +71,7 @@ impl Piece {
             depth: 0,
             reads: ReadLog::default(),
             shares_row_groups: false,
+            turn: Turn::default(),
         }
     }
 
@@ -77,6 +87,21 @@ impl Piece {
             None => Position::Line { from_byte: self.start(), line },
         }
     }
+}
+
+/// Says that one reader will open these pieces in this order. Those that are in buckets are then fetched
+/// ahead of it.
+pub fn queue_pieces<'a>(pieces: impl IntoIterator<Item = &'a mut Piece>, ahead: &ReadAhead) {
+    let pieces = Vec::from_iter(pieces.into_iter().filter(|it| is_s3_address(&it.name)));
+    // Only a whole file's piece has the size of that file.
+    let queued = |piece: &&mut Piece| {
+        let version = piece.version.filter(|_| piece.range.is_none())?;
+        let first_read =
+            if piece.format == Format::Parquet { FirstRead::Tail } else { FirstRead::Whole };
+        Some(Queued { address: piece.name.clone(), bytes: piece.bytes, version, first_read })
+    };
+    let turns = Turn::of_each(pieces.iter().map(queued).collect(), ahead);
+    pieces.into_iter().zip(turns).for_each(|(piece, turn)| piece.turn = turn);
 }
 
 /// Fills in [`Piece::lines_before`], so that a machine which cannot open the files can still name

@@ -9,17 +9,27 @@ use rotamax_base::Result;
 
 use super::{parquet, read_error, table};
 use crate::{
-    CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadingThread, any_file,
-    is_s3_address,
-    read::store::{self, Handle, Stream},
+    CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadAhead, ReadingThread, any_file,
+    is_s3_address, queue_pieces,
+    read::{
+        ahead::extents,
+        store::{self, Handle, Stream},
+    },
 };
+
+/// This much is fetched ahead for a header, or for the line that a cut falls in. A longer one takes more requests.
+const LINE_BYTES: u64 = 32 << 10;
 
 impl Piece {
     /// Opens the bytes that a parser needs to read this piece, perhaps on another machine. They are
     /// whole lines, or a table's records with its header, or Parquet's row groups with the footer,
     /// or the whole file as it is stored. Reading them fails if the file has changed.
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
-        let file = self.open_file()?;
+        let mut piece = self.clone();
+        if !piece.turn.is_queued() {
+            queue_pieces([&mut piece], &ReadAhead::new(ReadAhead::READER_BYTES, 1));
+        }
+        let file = piece.open_file()?;
         let stream = self.bytes_in(&file).map_err(|error| error.at(&self.name))?;
         Ok(Box::new(Unchanged { stream, file }))
     }
@@ -31,7 +41,7 @@ impl Piece {
 
     /// Opens the piece's file on a node, which need not be the one that listed it.
     pub fn open_file_through(&self, access: FileAccess, copies: &[OwnCopies]) -> Result<OpenFile> {
-        let mut file = OpenFile::open_with_log(&self.name, access, self.reads.clone())?;
+        let mut file = OpenFile::open_in_turn(&self.name, access, (&self.turn, self.version), &self.reads)?;
         if let Some(listed) = &self.version {
             file.require(listed, copies).map_err(|error| error.at(&self.name))?;
         }
@@ -59,9 +69,16 @@ impl Piece {
 
     /// Finds the bytes that [`open`](Self::open) describes, in the piece's open file.
     pub(super) fn bytes_in(&self, file: &OpenFile) -> Result<Stream<'static>> {
-        let Some((start, end)) = self.range else { return Ok(file.stream_from(0)) };
+        let Some((start, end)) = self.range else { return Ok(file.stream_whole()) };
         if self.format == Format::Parquet {
             return parquet::extract(file, start..end);
+        }
+        if let Handle::Object(object) = &file.handle {
+            let looks = match self.is_cut_between_records() {
+                true => (if self.as_table { LINE_BYTES } else { 0 }, table::BYTES_AROUND_A_CUT),
+                false => (0, [1, LINE_BYTES]),
+            };
+            object.plan(|window| extents::of_text(&(start..end), looks, object.bytes(), window));
         }
         if self.is_cut_between_records() {
             return table::open_range(self, file, start..end);

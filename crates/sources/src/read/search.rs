@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeMap};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileAccess, any_file};
+use crate::{FileAccess, ReadAhead, any_file};
 
 /// The memory of a listed file, beside [`TEXT_COPIES`] copies of its texts. It covers the lists
 /// through which the file passes, and the pieces into which it is then cut.
@@ -37,6 +37,7 @@ pub struct ListingRules {
 pub struct Search<'a> {
     pub(super) rules: ListingRules,
     pub(super) access: FileAccess<'a>,
+    pub(super) ahead: ReadAhead,
     is_wanted: &'a dyn Fn(&str) -> bool,
     reserve: &'a dyn Fn(u64) -> Result<()>,
     most_sent_bytes: u64,
@@ -51,6 +52,7 @@ impl<'a> Search<'a> {
         Self {
             rules,
             access: &any_file,
+            ahead: ReadAhead::new(ReadAhead::READER_BYTES, 1),
             is_wanted: &|_| true,
             reserve: &|_| Ok(()),
             most_sent_bytes: u64::MAX,
@@ -63,6 +65,12 @@ impl<'a> Search<'a> {
     #[must_use]
     pub fn through(self, access: FileAccess<'a>) -> Self {
         Self { access, ..self }
+    }
+
+    /// Fetches the logs and the starts of files in buckets with this memory.
+    #[must_use]
+    pub fn reading_ahead(self, ahead: ReadAhead) -> Self {
+        Self { ahead, ..self }
     }
 
     /// Leaves out each file whose name is not wanted.

@@ -19,6 +19,7 @@ use super::{
     read_error,
     search::Search,
     snapshot::{DataFile, Snapshot},
+    table_log::TableLog,
 };
 use crate::support::file_name::{is_bookkeeping, is_part};
 
@@ -40,34 +41,29 @@ enum Action {
     Delete,
 }
 
-/// Reads the stream in the folder `table`. `log` has the names in its log, and `open` opens one of those.
-pub(super) fn read<R: Read>(
-    table: &str,
-    log: &BTreeSet<String>,
-    open: impl Fn(&str) -> Result<R>,
-    search: &Search,
-) -> Result<Snapshot> {
-    let batches = log.iter().filter_map(|name| name.trim_end_matches(COMPACT).parse().ok());
+/// Reads the stream in the folder `table`. 
+pub(super) fn read(table: &str, log: &TableLog, search: &Search) -> Result<Snapshot> {
+    let batches = log.names().filter_map(|name| name.trim_end_matches(COMPACT).parse().ok());
     let pinned = search.rules.table_version.or(search.rules.table_versions.get(table).copied());
     let version = pinned.or(batches.max()).unwrap_or(0);
-    let compactions = log.iter().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
+    let compactions = log.names().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
     let mut compacted = compactions.clone().filter(|&batch| batch <= version).max();
     let mut later_batches = compacted.map_or(0, |it| it + 1)..=version;
-    if !later_batches.all(|batch| log.contains(&batch.to_string())) {
+    if !later_batches.all(|batch| log.has(&batch.to_string())) {
         // Spark deletes old entries. A later compaction still lists their files, among others that `search` leaves out.
         compacted = compactions.filter(|&batch| batch > version).min().or(compacted);
     }
     let mut snapshot = Snapshot::new(Lakehouse::SparkStream, table, version);
     let first = compacted.unwrap_or(0);
-    for batch in first..=version.max(first) {
-        let name = format!("{batch}{}", if compacted == Some(batch) { COMPACT } else { "" });
-        if !log.contains(&name) {
-            return Err(snapshot.problem(format_args!("its _spark_metadata lacks batch {batch}")));
-        }
-        let applied = open(&name).and_then(|file| apply_batch(&mut snapshot, file, search));
-        applied.map_err(|error| snapshot.in_log(&name, error))?;
+    let name = |batch| format!("{batch}{}", if compacted == Some(batch) { COMPACT } else { "" });
+    let lacking = log.read_each((first..=version.max(first)).map(name), search, |name, file| {
+        let applied = file.and_then(|file| apply_batch(&mut snapshot, file, search));
+        applied.map_err(|error| snapshot.in_log(name, error))
+    })?;
+    match lacking {
+        Some(batch) => Err(snapshot.problem(format_args!("its _spark_metadata lacks batch {batch}"))),
+        None => Ok(snapshot),
     }
-    Ok(snapshot)
 }
 
 /// Fails if a file that the log lacks is no leftover of the stream, but another writer's. `paths` has the

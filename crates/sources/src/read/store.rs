@@ -1,7 +1,7 @@
 //! Lists and opens the files of a data set, whether they are local files, pipes or objects in S3.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Read},
     os::unix::fs::FileExt,
@@ -14,6 +14,7 @@ use rotamax_base::{Digest, Error, Hasher, Result, address};
 use crate::{
     read::{
         access::FileAccess,
+        ahead::{ObjectFile, extents, queue::Turn},
         delta,
         lakehouse::Lakehouse,
         mounts::UNMOUNTED,
@@ -23,7 +24,8 @@ use crate::{
         search::Search,
         snapshot::{DataFile, Snapshot},
         spark_stream,
-        version::{FileVersion, OwnCopies},
+        table_log::TableLog,
+        version::{FileVersion, OwnCopies, changed_file as changed},
     },
     support::file_name::is_bookkeeping,
 };
@@ -37,6 +39,7 @@ pub(super) const NO_DATA_FILES: &str = "the folder has no data files";
 const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
 const DEEPEST: usize = 32;
+const MOST_HINT_BYTES: u64 = 1 << 20;
 
 /// A file that a listing has found.
 pub struct Entry {
@@ -236,48 +239,67 @@ pub(super) fn table_kind(folder: &str, access: FileAccess) -> Result<Option<Lake
 
 /// Reads the log of the table in the folder `table`, which ends in a slash.
 pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<Arc<Snapshot>> {
-    let log = format!("{table}{}/", kind.log_folder());
+    let folder = &format!("{table}{}/", kind.log_folder());
     let unlisted = |error: Error| {
         error.at(format_args!(
             "cannot list a {}'s log, which says which of its files are present",
             kind.noun()
         ))
     };
-    let names = names_starting(&log, "", search).map_err(unlisted)?;
-    let open =
-        |name: &str| Ok(OpenFile::open(&format!("{log}{name}"), search.access)?.stream_from(0));
+    let open = &|name: &str, turn: &Turn| {
+        let file = OpenFile::open_in_turn(name, search.access, (turn, None), &ReadLog::default())?;
+        Ok(file.stream_whole())
+    };
+    let log_after = |after: &str| {
+        let files = names_starting(folder, ("", after), search).map_err(unlisted)?;
+        Ok(TableLog { folder, files, open })
+    };
     Ok(Arc::new(match kind {
-        Lakehouse::Delta => delta::read(table, &names, open, search)?,
-        Lakehouse::SparkStream => spark_stream::read(table, &names, open, search)?,
+        Lakehouse::Delta => {
+            let hint = read_hint(&format!("{folder}{}", delta::LAST_CHECKPOINT), search.access);
+            delta::read(table, hint.as_deref(), log_after, search)?
+        }
+        Lakehouse::SparkStream => spark_stream::read(table, &log_after("")?, search)?,
         Lakehouse::Iceberg | Lakehouse::Hudi => unreachable!("it was refused when it was found"),
     }))
 }
 
-/// Returns the names in `folder` that begin with `start`, and those directly under any that is a folder.
+/// Reads a small file without which the reader can do, if it can be read.
+fn read_hint(name: &str, access: FileAccess) -> Option<Vec<u8>> {
+    let (path, mut bytes) = (access(name).ok()?, Vec::new());
+    if s3::is_address(name) {
+        return Some(s3::bucket::Key::new(name).ok()?.read_small().ok()??.bytes.into());
+    }
+    let file = fs::metadata(&*path).ok()?.is_file().then(|| File::open(&*path))?;
+    file.ok()?.take(MOST_HINT_BYTES).read_to_end(&mut bytes).ok().map(|_| bytes)
+}
+
+/// Returns the names in `folder` that begin with `start` and go on with something greater than `after`, and those
+/// directly under any that is a folder. In a bucket, each has what the listing says of it.
 pub(super) fn names_starting(
     folder: &str,
-    start: &str,
+    (start, after): (&str, &str),
     search: &Search,
-) -> Result<BTreeSet<String>> {
+) -> Result<BTreeMap<String, Option<s3::Listed>>> {
     if s3::is_address(folder) {
         (search.access)(folder)?;
-        let rests = s3::keys_starting(&format!("{folder}{start}"), search);
-        let rests = rests.map_err(|error| error.at(folder))?;
-        return Ok(rests.into_iter().map(|rest| format!("{start}{rest}")).collect());
+        let rests = s3::keys_starting(&format!("{folder}{start}"), after, search);
+        let rests = rests.map_err(|error| error.at(folder))?.into_iter();
+        return Ok(rests.map(|(rest, listed)| (format!("{start}{rest}"), Some(listed))).collect());
     }
-    let (mut names, mut folders) = (BTreeSet::new(), vec![String::new()]);
+    let (mut names, mut folders) = (BTreeMap::new(), vec![String::new()]);
     while let Some(inner) = folders.pop() {
         let path = format!("{folder}{inner}");
         let unreadable = |error| unreadable(&path, error);
         for child in fs::read_dir(&*(search.access)(&path)?).map_err(unreadable)? {
             let child = child.map_err(unreadable)?;
             let name = format!("{inner}{}", child.file_name().display());
-            if name.starts_with(start) {
+            if name.strip_prefix(start).is_some_and(|rest| rest >= after) {
                 if inner.is_empty() && child.file_type().is_ok_and(|kind| kind.is_dir()) {
                     folders.push(format!("{name}/"));
                 }
                 search.hold_item(name.len())?;
-                names.insert(name);
+                names.insert(name, None);
             }
         }
     }
@@ -312,26 +334,32 @@ pub(super) enum Handle {
     Stdin,
     Pipe(Arc<File>),
     File(Arc<LoggedFile>),
-    Object(s3::Object),
+    Object(Arc<ObjectFile>),
 }
 
 impl OpenFile {
     /// Opens a file, in whatever version it has.
     pub(super) fn open(name: &str, access: FileAccess) -> Result<Self> {
-        Self::open_with_log(name, access, ReadLog::default())
+        Self::open_in_turn(name, access, (&Turn::default(), None), &ReadLog::default())
     }
 
-    /// Like [`open`](Self::open), and notes in `log` what is read.
-    pub(super) fn open_with_log(name: &str, access: FileAccess, log: ReadLog) -> Result<Self> {
+    /// Like [`open`](Self::open), but an object may have the `listed` version, which has been fetched ahead.
+    /// What is read from a local file is noted in `log`.
+    pub(super) fn open_in_turn(
+        name: &str,
+        access: FileAccess,
+        (turn, listed): (&Turn, Option<FileVersion>),
+        log: &ReadLog,
+    ) -> Result<Self> {
         let (path, unreadable) = (access(name)?, |error| unreadable(name, error));
         let handle = if name == STDIN {
             Handle::Stdin
         } else if s3::is_address(name) {
-            Handle::Object(s3::Object::open(name)?)
+            Handle::Object(turn.open(name, listed, access)?)
         } else {
             let file = File::open(&*path).map_err(unreadable)?;
             match file.metadata().map_err(unreadable)?.is_file() {
-                true => Handle::File(Arc::new(LoggedFile::new(file, log).map_err(unreadable)?)),
+                true => Handle::File(Arc::new(LoggedFile::new(file, log.clone()).map_err(unreadable)?)),
                 false => Handle::Pipe(Arc::new(file)),
             }
         };
@@ -346,7 +374,7 @@ impl OpenFile {
                 let metadata = file.unlogged().metadata()?;
                 (metadata.len(), Some(FileVersion::of_file(file.unlogged(), &metadata)?))
             }
-            Handle::Object(object) => (object.len(), object.version()),
+            Handle::Object(object) => (object.bytes(), object.version()),
         })
     }
 
@@ -394,6 +422,14 @@ impl OpenFile {
         self.was_touched || present.is_none_or(|present| opened.was_touched_before(&present))
     }
 
+    /// Returns all the file's bytes, to a reader that will want them all.
+    pub(super) fn stream_whole(&self) -> Box<dyn Read + Send> {
+        if let Handle::Object(object) = &self.handle {
+            object.plan(|window| extents::of_stream(0..object.bytes(), window));
+        }
+        self.stream_from(0)
+    }
+
     /// Returns the file's bytes from `start` to its end. A pipe goes on from where it is.
     pub fn stream_from(&self, start: u64) -> Box<dyn Read + Send> {
         match &self.handle {
@@ -429,12 +465,6 @@ fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
 /// Whether a listing has failed because this machine does not see the files, and not for what they are.
 pub fn is_out_of_sight(error: &Error) -> bool {
     [NO_SUCH_FILE, DENIED, NO_DATA_FILES, UNMOUNTED].iter().any(|it| error.message.ends_with(it))
-}
-
-fn changed() -> Error {
-    Error::bad_input(
-        "the file changed while it was being read; try again once nothing is writing to it",
-    )
 }
 
 /// The error for a file that ends before a piece of it does.

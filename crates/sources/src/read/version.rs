@@ -12,6 +12,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+use rotamax_base::Error;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
@@ -23,7 +24,7 @@ const WINDOW_BYTES: u64 = 4 << 10;
 ///
 /// The numbers are kept as bytes, so that the length of a message does not depend on them. A
 /// simulated run could otherwise not be replayed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileVersion {
     /// A hash of the size and of a sample of the bytes or, in S3, of the size and the ETag.
     sample: [u8; 8],
@@ -133,6 +134,13 @@ impl OwnCopies {
     pub fn memory_bytes(&self) -> u64 {
         size_of_val(&*self.0) as u64
     }
+}
+
+/// The error for a file that is no longer the one that was listed.
+pub(super) fn changed_file() -> Error {
+    Error::bad_input(
+        "the file changed while it was being read; try again once nothing is writing to it",
+    )
 }
 
 /// Returns the file's `ctime`, unless it is so recent that another write could get the same one.

@@ -18,8 +18,8 @@ pub(crate) fn guarded<T, E: From<Error>>(read: impl FnOnce() -> Result<T, E>) ->
             }
         }));
     });
-    GUARDED.set(true);
+    let was_guarded = GUARDED.replace(true);
     let result = panic::catch_unwind(panic::AssertUnwindSafe(read));
-    GUARDED.set(false);
+    GUARDED.set(was_guarded);
     result.unwrap_or_else(|_| Err(Error::bad_input("the Parquet data is damaged").into()))
 }

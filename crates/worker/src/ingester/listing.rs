@@ -44,6 +44,7 @@ async fn with_parts<T: Send + 'static>(
 ) -> Result<T, Failure> {
     let (machine, permit) = (cx.ingester.machine.clone(), Arc::clone(&cx.permit));
     let (seen, job, listing) = (cx.ingester.seen_files.clone(), cx.reading_id, step.clone());
+    let ahead = cx.read_ahead();
     let work = move || {
         let ListParts { paths, rules, only, most_memory_bytes } = &listing;
         let was_barred = AtomicBool::new(false);
@@ -54,7 +55,7 @@ async fn with_parts<T: Send + 'static>(
             Some(most) => Err(too_many_files(most)),
             None => permit.set(Need::Fixed, bytes),
         };
-        let search = Search::new(rules.clone()).through(&access).only(&is_wanted);
+        let search = Search::new(rules.clone()).through(&access).only(&is_wanted).reading_ahead(ahead);
         let listed = list_parts_with(paths, &search.within(&reserve, HOPELESS_LIST_BYTES));
         let listed = listed.and_then(|parts| seen.note(job, &listing, &parts).map(|()| parts));
         finish(listed.map_err(unreadable).map_err(|mut error| {

@@ -30,7 +30,7 @@ use rotamax_algorithm::Schedule;
 use rotamax_base::{Buffer, Digest, Variant};
 use rotamax_ingest::{Scatterer, Summary, SummarySketch};
 use rotamax_runtime::Runtime;
-use rotamax_sources::{OwnCopies, ReadingThread};
+use rotamax_sources::{OwnCopies, ReadAhead, ReadingThread};
 use rotamax_wire::{
     Destination, Durability, Failure, FencingToken, Ingest, IngestStep, Located, Object, Pin,
     Receipt, Sources, StepOutput, StoredSummary, Timeouts,
@@ -222,6 +222,11 @@ impl StepContext<'_> {
             .read(path, &self.permit, self.reading.as_ref(), &self.stalls, work)
             .await;
         read.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))
+    }
+
+    /// The memory in which the job's objects are fetched from their buckets.
+    fn read_ahead(&self) -> ReadAhead {
+        self.ingester.memory.read_ahead(self.ingester.threads).for_job(self.reading_id.0)
     }
 
     async fn fetch(&self, object: &Located) -> Result<Buffer, Failure> {

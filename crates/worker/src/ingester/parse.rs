@@ -13,7 +13,7 @@ use rotamax_ingest::{
 };
 use rotamax_sources::{
     Holding, OpenFile, OwnCopies, Piece, ReadingThread, StoredBytes, is_out_of_sight,
-    note_if_unmounted,
+    note_if_unmounted, queue_pieces,
 };
 use rotamax_wire::{
     Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, StoredChunk,
@@ -102,11 +102,16 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         cx.ingester.store.find(upload.digest).ok_or_else(gone)
     });
     let followers = fetch_followers(cx, step).await?;
+    let mut queued = step.clone();
+    if step.users_path().is_some() {
+        let later = queued.followers.iter_mut().map(|(piece, _)| piece);
+        queue_pieces([&mut queued.piece].into_iter().chain(later), &cx.read_ahead());
+    }
     let work = Arc::new(Parsing {
         machine: cx.ingester.machine.clone(),
         memory: cx.ingester.memory.clone(),
         store: cx.ingester.store.clone(),
-        step: step.clone(),
+        step: queued,
         copy: copy.transpose()?,
         followers,
         opened: AtomicUsize::new(0),

@@ -12,7 +12,7 @@ use rotamax_base::{Buffer, ByteSize, Digest, Error, JobScope, Result, job_memory
 use rotamax_planner::{
     list_bytes, memory_for_task, overhead_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
 };
-use rotamax_sources::{Holding, MemoryLimit};
+use rotamax_sources::{Holding, MemoryLimit, ReadAhead};
 use rotamax_wire::Failure;
 use tokio::sync::Notify;
 
@@ -38,6 +38,8 @@ pub(crate) struct Memory {
     spiller: OnceLock<Weak<dyn Spiller>>,
     /// Work that waits for a new leader to adopt it. It holds permits, and is dropped if a task needs them.
     unadopted: Mutex<Option<Box<dyn Send>>>,
+    /// What has been fetched from buckets. It is the first to be evicted.
+    fetched: OnceLock<ReadAhead>,
 }
 
 #[derive(Default)]
@@ -73,8 +75,28 @@ pub(crate) struct MemoryPermit {
 
 impl Memory {
     pub fn new(memory_bytes: u64) -> Self {
-        let (used, freed, cached_blocks, spiller, unadopted) = Default::default();
-        Self { memory_bytes, used, freed, cached_blocks, spiller, unadopted }
+        let (used, freed, cached_blocks, spiller, unadopted, fetched) = Default::default();
+        Self { memory_bytes, used, freed, cached_blocks, spiller, unadopted, fetched }
+    }
+
+    /// Returns the spare memory in which this node's readers, of which it has up to `threads`, fetch objects ahead.
+    pub fn read_ahead(self: &Arc<Self>, threads: u32) -> &ReadAhead {
+        self.fetched.get_or_init(|| {
+            let (memory, useful_bytes) =
+                (Arc::downgrade(self), u64::from(threads) * ReadAhead::READER_BYTES);
+            ReadAhead::within(useful_bytes.min(self.memory_bytes / 8), threads as usize, move |bytes| {
+                let memory = memory.upgrade()?;
+                let cache = || memory.cached_blocks.lock().unwrap();
+                while !memory.has_to_spare(bytes) && !memory.is_wanted() && cache().evict_one_if_idle() {}
+                // It may outlive its job's steps, so no job is charged for it.
+                let permit = memory.has_to_spare(bytes).then(|| memory.try_permit(bytes))??;
+                Some(Box::new(permit))
+            })
+        })
+    }
+
+    fn evict_one_fetched(&self) -> bool {
+        self.fetched.get().is_some_and(ReadAhead::give_back)
     }
 
     /// Names the holder of the [spillable permits](Self::spillable_permit). Until then none is given.
@@ -106,6 +128,7 @@ impl Memory {
 
     /// Takes such memory, for something that can be evicted or spilled.
     pub fn spare_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
+        while !self.has_to_spare(bytes) && self.fetched.get().is_some_and(ReadAhead::free_unclaimed) {}
         (self.has_to_spare(bytes) && self.take(bytes, self.budget_bytes()))
             .then(|| self.permit_for_taken(bytes))
     }
@@ -259,6 +282,7 @@ impl Memory {
 
     /// Evicts from the cache until `bytes` more leave the node short of quite full. Returns whether they do.
     fn evict_for(&self, bytes: u64) -> bool {
+        while self.is_crowded_by(bytes) && self.evict_one_fetched() {}
         while self.is_crowded_by(bytes) && self.cached_blocks.lock().unwrap().evict_one() {}
         !self.is_crowded_by(bytes)
     }
@@ -303,6 +327,7 @@ impl Memory {
     /// that nothing else of this job uses.
     pub fn keep_original(self: &Arc<Self>, digest: Digest, stored: Buffer) {
         let (bytes, cache) = (stored.len() as u64, || self.cached_blocks.lock().unwrap());
+        while self.is_crowded_by(bytes) && self.evict_one_fetched() {}
         while self.is_crowded_by(bytes) && cache().evict_one_of_an_earlier_job() {}
         if !self.is_crowded_by(bytes) && self.take(bytes, self.budget_bytes()) {
             cache().insert_original(digest, stored, self.permit_for_taken(bytes));

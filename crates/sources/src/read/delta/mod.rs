@@ -6,8 +6,6 @@
 
 mod actions;
 
-use std::{collections::BTreeSet, io::Read};
-
 use percent_encoding::percent_decode_str;
 use rotamax_base::Result;
 
@@ -16,6 +14,7 @@ use super::{
     lakehouse::Lakehouse,
     search::Search,
     snapshot::{DataFile, Snapshot},
+    table_log::TableLog,
 };
 
 /// The names in a log have versions of this many digits.
@@ -25,17 +24,47 @@ const VERSION_DIGITS: usize = 20;
 const KNOWN_FEATURES: [&str; 5] =
     ["columnMapping", "deletionVectors", "timestampNtz", "vacuumProtocolCheck", "variantType"];
 
-/// Reads `table` at the version that `search` asks for, or else at its newest. `log` has the names of
-/// all the files under the log's folder, and `open` opens one of those.
-pub(super) fn read<R: Read>(
+/// The file in a log that names a recent checkpoint.
+pub(super) const LAST_CHECKPOINT: &str = "_last_checkpoint";
+/// The checkpoint of an older version is first looked for among this many versions before it.
+const VERSIONS_LOOKED_BACK: u64 = 1000;
+
+/// Lists no more of the log than is needed, if `hint`, which is what [`LAST_CHECKPOINT`] says, leads to a
+/// checkpoint. `log_after` lists the files whose names come after the given one.
+fn needed_log<'a>(
     table: &str,
-    log: &BTreeSet<String>,
-    open: impl Fn(&str) -> Result<R>,
+    hint: Option<&[u8]>,
+    log_after: impl Fn(&str) -> Result<TableLog<'a>>,
+    search: &Search,
+) -> Result<TableLog<'a>> {
+    let hint = hint.and_then(|it| serde_json::from_slice::<serde_json::Value>(it).ok());
+    let pinned = search.rules.table_version.or(search.rules.table_versions.get(table).copied());
+    let wanted = pinned.unwrap_or(u64::MAX);
+    let first = match hint.and_then(|it| it["version"].as_u64()) {
+        Some(hinted) if hinted <= wanted => hinted,
+        Some(_) => wanted.saturating_sub(VERSIONS_LOOKED_BACK),
+        None => 0,
+    };
+    if first > 0 {
+        let recent = log_after(&format!("{first:0VERSION_DIGITS$}"))?;
+        if newest_checkpoint(&recent, wanted).is_some() {
+            return Ok(recent);
+        }
+    }
+    log_after("")
+}
+
+/// Reads `table` at the version that `search` asks for, or else at its newest. See [`needed_log`] for the rest.
+pub(super) fn read<'a>(
+    table: &str,
+    hint: Option<&[u8]>,
+    log_after: impl Fn(&str) -> Result<TableLog<'a>>,
     search: &Search,
 ) -> Result<Snapshot> {
+    let log = &needed_log(table, hint, log_after, search)?;
     let (version, last) = versions_to_read(table, log, search);
     let snapshot = Snapshot::new(Lakehouse::Delta, table, version);
-    let newest = log.iter().filter_map(|name| version_shown_by(name)).max().unwrap_or(0);
+    let newest = log.names().filter_map(version_shown_by).max().unwrap_or(0);
     if search.rules.table_version > Some(newest) {
         return Err(snapshot
             .problem(format_args!("it has no version {version}, as its newest is {newest}")));
@@ -43,31 +72,29 @@ pub(super) fn read<R: Read>(
     let mut replay = Replay { snapshot, protocol: None, metadata: None, only_adds: false };
     let (first_commit, checkpoint) = newest_checkpoint(log, version).unwrap_or_default();
     let commits = (first_commit..=last).map(|it| format!("{it:0VERSION_DIGITS$}.json"));
-    for name in checkpoint.into_iter().chain(commits) {
-        if !log.contains(&name) {
-            let is_v2 = |name: &String| name.contains(".checkpoint.") && name.contains('-');
-            return Err(match log.iter().any(is_v2) {
-                true => replay.snapshot.unread("the feature v2Checkpoint"),
-                false => replay.snapshot.problem(format_args!("its log lacks {name}")),
-            });
-        }
-        replay.only_adds = version_shown_by(&name) > Some(version);
-        let applied = open(&name).and_then(|file| match name.ends_with(".json") {
+    let lacking = log.read_each(checkpoint.into_iter().chain(commits), search, |name, file| {
+        replay.only_adds = version_shown_by(name) > Some(version);
+        let applied = file.and_then(|file| match name.ends_with(".json") {
             true => actions::read_commit(file, search, |action| replay.apply(action, search)),
             false => actions::read_checkpoint(file, |action| replay.apply(action, search)),
         });
-        applied.map_err(|error| replay.snapshot.in_log(&name, error))?;
+        applied.map_err(|error| replay.snapshot.in_log(name, error))
+    })?;
+    let is_v2 = |name: &str| name.contains(".checkpoint.") && name.contains('-');
+    match lacking {
+        None => replay.finish(),
+        Some(_) if log.names().any(is_v2) => Err(replay.snapshot.unread("the feature v2Checkpoint")),
+        Some(name) => Err(replay.snapshot.problem(format_args!("its log lacks {name}"))),
     }
-    replay.finish()
 }
 
 /// The first and the last version whose files are listed. They differ only for a machine's own table, which
 /// may have been at any version since the pinned one. `search` then knows the wanted files by their names.
-fn versions_to_read(table: &str, log: &BTreeSet<String>, search: &Search) -> (u64, u64) {
+fn versions_to_read(table: &str, log: &TableLog, search: &Search) -> (u64, u64) {
     if let Some(named) = search.rules.table_version {
         return (named, named);
     }
-    let mut versions = log.iter().filter_map(|name| version_shown_by(name));
+    let mut versions = log.names().filter_map(version_shown_by);
     let newest = versions.clone().max().unwrap_or(0);
     match search.rules.table_versions.get(table) {
         None => (newest, newest),
@@ -179,14 +206,14 @@ fn version_in(field: &str) -> Option<u64> {
 
 /// Returns the version after the newest checkpoint up to version `last` that has all its parts, and
 /// the names of those.
-fn newest_checkpoint(log: &BTreeSet<String>, last: u64) -> Option<(u64, Vec<String>)> {
-    log.iter().rev().find_map(|name| {
+fn newest_checkpoint(log: &TableLog, last: u64) -> Option<(u64, Vec<String>)> {
+    log.names().rev().find_map(|name| {
         let (version, parts) = match Vec::from_iter(name.split('.'))[..] {
-            [version, "checkpoint", "parquet"] => (version, vec![name.clone()]),
+            [version, "checkpoint", "parquet"] => (version, vec![name.to_owned()]),
             [version, "checkpoint", "0000000001", count, "parquet"] => {
-                let part =
-                    |nth| log.get(&format!("{version}.checkpoint.{nth:010}.{count}.parquet"));
-                let parts = (1..=count.parse::<u32>().ok()?).map(|nth| part(nth).cloned());
+                let part = |nth| format!("{version}.checkpoint.{nth:010}.{count}.parquet");
+                let parts = (1..=count.parse::<u32>().ok()?).map(part);
+                let parts = parts.map(|name| log.has(&name).then_some(name));
                 (version, parts.collect::<Option<_>>()?)
             }
             _ => return None,

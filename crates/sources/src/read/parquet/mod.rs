@@ -10,6 +10,7 @@ mod lz4;
 mod meaning;
 mod outline;
 mod pages;
+mod planning;
 mod source;
 mod thrift;
 mod tracker;
@@ -22,9 +23,10 @@ use std::{io, ops::Range, sync::Arc};
 use parquet::{
     errors::ParquetError,
     file::{
-        metadata::{ColumnChunkMetaData, RowGroupMetaData},
+        metadata::RowGroupMetaData,
         reader::{FileReader, Length, SerializedFileReader},
     },
+    schema::types::ColumnPath,
 };
 use rotamax_base::{Error, Result};
 
@@ -38,7 +40,7 @@ use super::{
     partition::{ColumnIn, Partition},
     read_error, weight_of,
 };
-use crate::{CellSink, FeatureColumns, NewSink, RowId, support::panics::guarded};
+use crate::{CellSink, FeatureColumns, NewSink, RowId, Turn, support::panics::guarded};
 use crate::{
     Format, Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream,
     row::cell::Cell,
@@ -60,6 +62,9 @@ struct Parquet {
     source: Source,
     file: SerializedFileReader<Source>,
     chosen: Columns<usize>,
+    /// In a bucket, the chosen columns are fetched ahead from the next files too.
+    turn: Turn,
+    wanted_columns: Vec<ColumnPath>,
     sink: Box<dyn CellSink>,
     /// Working memory for one vector.
     vector: Vec<f32>,
@@ -119,7 +124,7 @@ pub(super) fn decoder(
             *end += rows(group);
             Some(*end)
         });
-        let groups = ends.take_while(|&end| end <= first_row).count()..groups.len();
+        let groups = ends.clone().take_while(|&end| end <= first_row).count()..groups.len();
         let row = metadata.row_groups()[..groups.start].iter().map(rows).sum();
         let meanings = Meanings {
             duration_units: arrow_schema::duration_units(metadata.file_metadata()),
@@ -135,7 +140,19 @@ pub(super) fn decoder(
             chosen.values.filter(|_| chosen.indices.is_none() && purpose == Purpose::Training);
         let unread_indices = dense_values.and_then(|values| unread_indices(metadata, values));
         unread_indices.as_deref().map_or(Ok(()), check_not_called_indices)?;
+        let mut wanted_columns = Vec::new();
+        if let Some(object) = source.object() {
+            let indices = Vec::from_iter(chosen.open(Ok)?.all_mut().map(|index| *index));
+            let own_groups = ends.skip(groups.start).take_while(|&end| end < last_row).count() + 1;
+            let own_groups = groups.start..groups.end.min(groups.start + own_groups);
+            if first_row < last_row {
+                planning::plan_rows(object, &metadata.row_groups()[own_groups], &indices);
+            }
+            wanted_columns.extend(indices.iter().map(|&it| schema.column(it).path().clone()));
+        }
         Ok(Box::new(Parquet {
+            turn: piece.turn.clone(),
+            wanted_columns,
             unread_indices,
             meanings,
             purpose,
@@ -164,7 +181,9 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
         let groups = file.metadata().row_groups();
         let spans = groups[groups_in(groups, range)].iter().filter_map(span);
         let rows = spans.reduce(hull).unwrap_or(0..0);
-        Ok(source.excerpts([rows, source.len() - footer_bytes(&source)?..source.len()]))
+        let footer = source.len() - footer_bytes(&source)?..source.len();
+        source.object().inspect(|object| planning::plan_excerpt(object, rows.clone()));
+        Ok(source.excerpts([rows, footer]))
     })
 }
 
@@ -194,9 +213,11 @@ pub(super) fn has_column_ids(file: &OpenFile) -> Result<bool> {
 
 /// Parses the footer, once it has been checked and its memory has been granted.
 fn read_footer(source: &Source) -> Result<SerializedFileReader<Source>> {
+    source.object().inspect(|object| planning::plan_footer(object, 0));
     let stored_bytes = footer_bytes(source)?;
     let usual_bytes = FOOTER_GROWTH * stored_bytes;
     source.tracker.hold(0, usual_bytes)?;
+    source.object().inspect(|object| planning::plan_footer(object, stored_bytes));
     let footer = source.read(source.len() - stored_bytes..source.len())?;
     let listed_bytes = stored_bytes + thrift::check_footer(&footer)?;
     source.tracker.hold(usual_bytes, usual_bytes.max(listed_bytes))?;
@@ -234,12 +255,7 @@ fn rows_before(groups: &[RowGroupMetaData], byte: u64, most_shares: u64) -> u64 
 }
 
 fn span(group: &RowGroupMetaData) -> Option<Range<u64>> {
-    let range_of = |column: &ColumnChunkMetaData| {
-        let start = unpacking::dictionary_offset(column).unwrap_or(column.data_page_offset());
-        let [start, length] = [start, column.compressed_size()].map(|it| it.max(0).cast_unsigned());
-        start..start + length
-    };
-    group.columns().iter().map(range_of).reduce(hull).filter(|_| rows(group) > 0)
+    group.columns().iter().map(unpacking::range_of).reduce(hull).filter(|_| rows(group) > 0)
 }
 
 fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
@@ -266,6 +282,9 @@ impl Decoder for Parquet {
                     Column::open(group, index, &self.source, &self.meanings)?
                         .start_at(self.row - self.group_start)
                 };
+                self.turn.plan_next_files(|file, tail| {
+                    planning::plan_like(file, tail, &self.wanted_columns);
+                });
                 self.columns = Some(self.chosen.open(open)?);
             }
             self.row += 1;

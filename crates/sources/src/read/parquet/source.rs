@@ -23,15 +23,15 @@ use super::{
 use crate::{
     Holding, MemoryLimit, StoredBytes,
     read::{
+        ahead::ObjectFile,
         read_error,
         read_log::{LoggedFile, ReadLog},
-        s3,
         store::{Handle, OpenFile, Stream},
     },
 };
 
-/// This many ranges of an S3 object are cached, which is one for each column that is usually read
-/// at once.
+/// Of an object's ranges that were not fetched ahead, this many are cached, which is one for each column that is
+/// usually read at once.
 const WINDOWS: usize = 8;
 /// An S3 request fetches this much more than the page that it is for, which covers the next header
 /// or many small pages.
@@ -50,9 +50,9 @@ type Excerpt = (Range<u64>, u64);
 
 enum Storage {
     Stored(Arc<dyn StoredBytes>, Vec<Excerpt>),
-    /// An S3 object, and the ranges that were fetched last. A request for each page would spend all
-    /// its time waiting.
-    Object(s3::Object, Mutex<VecDeque<(u64, Bytes)>>),
+    /// An object, and the ranges that this reader had to ask for last. A request for each page would spend
+    /// all its time waiting.
+    Object(Arc<ObjectFile>, Mutex<VecDeque<(u64, Bytes)>>),
 }
 
 impl Source {
@@ -63,7 +63,7 @@ impl Source {
             }
             Handle::Object(object) => {
                 let storage = Storage::Object(object.clone(), Mutex::default());
-                Ok(Self::new(object.len(), storage, memory_limit))
+                Ok(Self::new(object.bytes(), storage, memory_limit))
             }
             Handle::Stdin | Handle::Pipe(_) => {
                 Self::spool(file.stream_from(0), false, memory_limit)
@@ -118,6 +118,14 @@ impl Source {
         }
     }
 
+    /// The object, if the file is one.
+    pub(super) fn object(&self) -> Option<&ObjectFile> {
+        match &*self.storage {
+            Storage::Object(object, _) => Some(object),
+            Storage::Stored(..) => None,
+        }
+    }
+
     /// Returns a stream of two ranges of the file, each as its start, its length and its bytes.
     pub fn excerpts(&self, ranges: [Range<u64>; 2]) -> Stream<'static> {
         let [first, second] = ranges.map(|range| {
@@ -146,6 +154,9 @@ impl Source {
             }
             Storage::Object(..) if range.is_empty() => Ok(Bytes::new()),
             Storage::Object(object, windows) => {
+                if let Some(bytes) = object.read_planned(range.clone())? {
+                    return Ok(bytes.into());
+                }
                 let mut windows = windows.lock().expect("no thread panicked");
                 let covers = |(start, bytes): &(u64, Bytes)| {
                     *start <= range.start && range.end <= start + bytes.len() as u64
@@ -156,7 +167,7 @@ impl Source {
                     Some(window) => window,
                     None => {
                         self.tracker.hold(0, wanted.end - wanted.start)?;
-                        (range.start, object.read(wanted)?)
+                        (range.start, object.object()?.read(wanted)?)
                     }
                 };
                 let part =

@@ -5,6 +5,7 @@
 
 use std::{
     io::{self, Cursor, Read},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -42,6 +43,13 @@ pub fn dictionary_offset(chunk: &ColumnChunkMetaData) -> Option<i64> {
     chunk.dictionary_page_offset().filter(|&it| it > 0 && (it < data || data == 0))
 }
 
+/// Where a column of a row group is stored.
+pub fn range_of(chunk: &ColumnChunkMetaData) -> Range<u64> {
+    let start = dictionary_offset(chunk).unwrap_or(chunk.data_page_offset());
+    let [start, length] = [start, chunk.compressed_size()].map(|it| it.max(0).cast_unsigned());
+    start..start + length
+}
+
 /// The size of the window that a Brotli stream declares in its first bits, as in section 9.1 of
 /// RFC 7932. Returns `None` for the extension that allows up to a gigabyte.
 fn brotli_window_bytes(packed: &[u8]) -> Option<u64> {
@@ -74,7 +82,9 @@ impl Unpacker {
             .set_compression(compression.map_or(chunk.compression(), |_| Compression::UNCOMPRESSED))
             .set_dictionary_page_offset(dictionary_offset(chunk))
             .build()?;
-        let bytes = Arc::new(ColumnBytes { source: source.clone(), page_bytes: Arc::default() });
+        let end = range_of(&chunk).end;
+        let bytes =
+            Arc::new(ColumnBytes { source: source.clone(), end, page_bytes: Arc::default() });
         let stored = SerializedPageReader::new(bytes.clone(), &chunk, rows.try_into()?, None)?;
         Ok(Self { stored, bytes, compression })
     }
@@ -144,6 +154,8 @@ pub fn damaged() -> ParquetError {
 #[derive(Clone)]
 pub struct ColumnBytes {
     source: Source,
+    /// Where the column ends, if the footer is right.
+    end: u64,
     /// The unpacked size that the last header has stated.
     page_bytes: Arc<AtomicU64>,
 }
@@ -157,7 +169,10 @@ impl Length for ColumnBytes {
 impl ColumnBytes {
     /// Returns bytes that start with a whole header, and notes the size that it states.
     fn read_header(&self, start: u64) -> Result<Bytes> {
-        for bytes in HEADER_BYTES {
+        // The bytes beyond the column have not been fetched, if it is in a bucket.
+        let own_bytes = self.end.checked_sub(start).filter(|&it| it > 0);
+        let shorter = own_bytes.filter(|&it| it < HEADER_BYTES[0]);
+        for bytes in shorter.into_iter().chain(HEADER_BYTES) {
             let bytes = bytes.min(self.len().saturating_sub(start));
             let head = self.source.get_bytes(start, bytes as usize)?;
             match thrift::unpacked_page_bytes(&head) {

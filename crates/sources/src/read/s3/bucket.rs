@@ -113,7 +113,8 @@ impl Key {
             about => about.map_err(|failure| self.explain(failure))?,
         };
         let mut file = scratch_file()?;
-        let mut object = Object { bucket: self.bucket.clone(), about }.stream_from(0);
+        let whole = 0..about.size;
+        let mut object = Object { bucket: self.bucket.clone(), about }.stream(whole);
         let mut writer = io::BufWriter::with_capacity(256 << 10, &file);
         let copied = io::copy(&mut object, &mut writer).and_then(|_| writer.flush());
         drop(writer);

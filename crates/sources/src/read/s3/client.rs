@@ -13,7 +13,7 @@ use object_store::{
     path::{Path, PathPart},
 };
 use rotamax_base::{Error, Result, address::S3};
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, task::JoinHandle};
 
 use super::{
     failure::{Cause, Failure},
@@ -140,15 +140,21 @@ pub(super) fn ask<
     }
 }
 
+/// Begins `work` on the S3 runtime.
+pub(super) fn spawn<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> Result<JoinHandle<T>> {
+    let runtime = Connections::of_this_process().runtime.as_ref();
+    Ok(runtime.map_err(Error::unavailable)?.spawn(work))
+}
+
 /// Runs a request on the S3 runtime, and blocks until it is answered.
 pub(super) fn wait_for<T: Send + 'static>(
     work: impl Future<Output = object_store::Result<T>> + Send + 'static,
 ) -> Result<T, Failure> {
     let failure = |error| Failure { error, cause: Cause::Other };
     let (sender, receiver) = mpsc::sync_channel(1);
-    let runtime = Connections::of_this_process().runtime.as_ref();
-    let runtime = runtime.map_err(|error| failure(Error::unavailable(error)))?;
-    let request = runtime.spawn(async move { sender.send(work.await).is_ok() });
+    let request = spawn(async move { sender.send(work.await).is_ok() }).map_err(failure)?;
     let error = loop {
         match crate::read::reading_thread::while_waiting(|| receiver.recv_timeout(UNBROKEN_WAIT)) {
             Ok(answer) => return Ok(answer?),

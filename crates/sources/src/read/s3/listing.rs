@@ -2,29 +2,19 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use object_store::{
-    aws::AmazonS3,
-    list::{PaginatedListOptions, PaginatedListStore},
-};
+use object_store::aws::AmazonS3;
 use rotamax_base::{Error, Result, address::S3};
 
 use super::{
-    answers::listed_key,
-    client::{ask, path_of, resolve},
+    client::{path_of, resolve},
     failure::{Cause, Failure},
     object::{describe, version_of},
+    pages::{self, Listed, Page, Start, Wanted},
 };
 use crate::{
-    read::{lakehouse::Lakehouse, search::Search, version::FileVersion},
+    read::{lakehouse::Lakehouse, search::Search},
     support::file_name::is_bookkeeping,
 };
-
-/// What a listing says about an object.
-#[derive(Clone, Copy)]
-pub struct Listed {
-    pub bytes: u64,
-    pub version: Option<FileVersion>,
-}
 
 /// The data that an address names.
 #[derive(Default)]
@@ -61,9 +51,20 @@ pub fn list(address: &str, search: &Search) -> Result<Listing> {
     bucket.objects_at(key, search).map_err(|error| error.at(address))
 }
 
-/// Lists every key that starts as `address` does, without that start. A store that cannot list is bad input.
-pub fn keys_starting(address: &str, search: &Search) -> Result<Vec<String>> {
-    rests_of_keys(address, search).map_err(|failure| match failure.cause {
+/// Returns those of these folders, which are in one bucket and end in a slash, that may have a table's log.
+pub fn possible_tables<'a>(folders: &[&'a str]) -> Result<Vec<&'a str>> {
+    let Some(first) = folders.first() else { return Ok(Vec::new()) };
+    let (name, client, _) = resolve(first)?;
+    let bucket = Bucket { address: format!("{S3}{name}/"), client };
+    let keys = Vec::from_iter(folders.iter().map(|it| &it[bucket.address.len()..]));
+    let possible = bucket.possible_tables(&keys)?;
+    Ok(folders.iter().zip(keys).filter(|(_, key)| possible.contains(key)).map(|it| *it.0).collect())
+}
+
+/// Lists every key that starts as `address` does and goes on with something greater than `after`, without that
+/// start. A store that cannot list is bad input.
+pub fn keys_starting(address: &str, after: &str, search: &Search) -> Result<Vec<Found>> {
+    rests_of_keys(address, after, search).map_err(|failure| match failure.cause {
         Cause::Faulty => Error::bad_input(failure.error),
         _ => failure.error,
     })
@@ -71,13 +72,15 @@ pub fn keys_starting(address: &str, search: &Search) -> Result<Vec<String>> {
 
 /// Lists every key under `folder`, which ends in a slash, without that prefix.
 pub(super) fn every_key(folder: &str) -> Result<Vec<String>> {
-    Ok(rests_of_keys(folder, &Search::new(Default::default()))?)
+    let objects = rests_of_keys(folder, "", &Search::new(Default::default()))?;
+    Ok(objects.into_iter().map(|(name, _)| name).collect())
 }
 
-fn rests_of_keys(address: &str, search: &Search) -> Result<Vec<String>, Failure> {
-    let (name, client, prefix) = resolve(address).map_err(not_of_the_store)?;
-    let objects = Bucket { address: format!("{S3}{name}/"), client }.all_under(prefix, search)?;
-    let rest = |(key, _): Found| Some(key.strip_prefix(prefix)?.to_owned());
+fn rests_of_keys(address: &str, after: &str, search: &Search) -> Result<Vec<Found>, Failure> {
+    let (_, client, prefix) = resolve(address).map_err(not_of_the_store)?;
+    let after = if after.is_empty() { String::new() } else { format!("{prefix}{after}") };
+    let objects = pages::list(&client, prefix, Wanted::After(&after), search)?;
+    let rest = |(key, listed): Found| Some((key.strip_prefix(prefix)?.to_owned(), listed));
     Ok(objects.into_iter().filter_map(rest).collect())
 }
 
@@ -161,7 +164,8 @@ impl Bucket {
     /// Looks for a table's log in each folder above this one, as far as the credentials allow.
     fn table_above(&self, folder: &str) -> Result<Option<(String, Lakehouse)>> {
         let ends = folder.rmatch_indices('/').map(|(slash, _)| slash + 1).chain([0]);
-        for above in ends.filter(|&end| end < folder.len()).map(|end| &folder[..end]) {
+        let folders = Vec::from_iter(ends.filter(|&end| end < folder.len()).map(|it| &folder[..it]));
+        for above in self.possible_tables(&folders)? {
             let address = format!("{}{above}", self.address);
             let has_log = |kind| Ok(self.has_log(above, kind)? == Some(true));
             if let Some(kind) = Lakehouse::of(&address, has_log)? {
@@ -171,12 +175,24 @@ impl Bucket {
         Ok(None)
     }
 
+    /// Looks for all the folders' logs at once, and leaves out the folders that plainly have none.
+    fn possible_tables<'a>(&self, folders: &[&'a str]) -> Result<Vec<&'a str>> {
+        let logs = |folder| Lakehouse::ALL.map(|kind| format!("{folder}{}/", kind.log_folder()));
+        let (logs, start) = (Vec::from_iter(folders.iter().flat_map(logs)), Start::Token(None));
+        let pages = pages::try_pages(&self.client, logs.iter().map(|log| (&**log, &start)))?;
+        let is_empty = |page: &Option<Page>| {
+            page.as_ref().is_some_and(|it| it.objects.is_empty() && it.token.is_none())
+        };
+        let by_folder = folders.iter().zip(pages.chunks(Lakehouse::ALL.len()));
+        Ok(by_folder.filter(|(_, pages)| !pages.iter().all(is_empty)).map(|it| *it.0).collect())
+    }
+
     fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<Option<bool>, Failure> {
         let (log, mut token) = (format!("{folder}{}/", kind.log_folder()), None);
         // A page may be empty and still lead to another, as it does after many deletions.
         loop {
             let objects;
-            (objects, token) = match self.page(&log, token) {
+            Page { objects, token } = match pages::page(&self.client, &log, &Start::Token(token)) {
                 Err(Failure { cause: Cause::Refused, .. }) => return self.has_mark(folder, kind),
                 page => page?,
             };
@@ -207,37 +223,7 @@ impl Bucket {
         Ok(found)
     }
 
-    /// Lists a folder page by page, so that a faulty page can be asked for again.
     fn all_under(&self, folder: &str, search: &Search) -> Result<Vec<Found>, Failure> {
-        let (mut objects, mut token) = (Vec::new(), None);
-        loop {
-            let more;
-            (more, token) = self.page(folder, token)?;
-            more.iter()
-                .try_for_each(|(key, _)| search.hold_item(key.len()))
-                .map_err(not_of_the_store)?;
-            objects.extend(more);
-            if token.is_none() {
-                return Ok(objects);
-            }
-        }
-    }
-
-    /// Returns one page of the objects under `folder`, and the token of the next if there is one.
-    fn page(
-        &self,
-        folder: &str,
-        page_token: Option<String>,
-    ) -> Result<(Vec<Found>, Option<String>), Failure> {
-        let prefix = (!folder.is_empty()).then(|| folder.to_owned());
-        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-        let page = ask(|| {
-            let (client, prefix, options) = (self.client.clone(), prefix.clone(), options.clone());
-            async move { client.list_paginated(prefix.as_deref(), options).await }
-        })?;
-        let objects = page.result.objects.into_iter().map(|it| {
-            (listed_key(&it.location), Listed { bytes: it.size, version: version_of(&it) })
-        });
-        Ok((objects.collect(), page.page_token.filter(|token| !token.is_empty())))
+        Ok(pages::list(&self.client, folder, Wanted::Data, search)?.into_iter().collect())
     }
 }

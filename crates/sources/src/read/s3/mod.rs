@@ -4,10 +4,12 @@ mod answers;
 pub mod bucket;
 mod client;
 mod failure;
+mod fetch;
 mod flaw;
 mod link;
 mod listing;
 mod object;
+mod pages;
 mod settings;
 pub(crate) mod strict;
 #[cfg(test)]
@@ -17,8 +19,10 @@ use rotamax_base::address::S3;
 
 pub use self::{
     failure::has_expired_credentials,
-    listing::{Listed, Listing, has_log, keys_starting, list},
-    object::Object,
+    fetch::Fetch,
+    listing::{Listing, has_log, keys_starting, list, possible_tables},
+    object::{FULL_REQUEST_BYTES, Object},
+    pages::Listed,
 };
 
 /// Whether `name` is in S3, and not a local path.

@@ -24,7 +24,7 @@ use crate::read::version::FileVersion;
 /// The first request is small, because often only the start of a file is wanted, to detect its
 /// format.
 const FIRST_REQUEST_BYTES: u64 = 32 << 10;
-const FULL_REQUEST_BYTES: u64 = 16 << 20;
+pub const FULL_REQUEST_BYTES: u64 = 16 << 20;
 /// A download fails once this many answers in a row have brought no bytes. The client has already
 /// retried each of them.
 const MOST_EMPTY_ANSWERS: u32 = 3;
@@ -102,6 +102,13 @@ impl Object {
         Ok(Self { bucket, about: about.map_err(|failure| failure.error.at(address))? })
     }
 
+    /// Like [`Self::open`], for a caller that adds the address to its errors.
+    pub(crate) fn open_unnamed(address: &str) -> Result<Self> {
+        let (_, bucket, key) = resolve(address)?;
+        let about = doubting_absence(&bucket, key, || describe(&bucket, key))?;
+        Ok(Self { bucket, about })
+    }
+
     /// Returns its size in bytes.
     #[allow(clippy::len_without_is_empty)]
     pub fn len(&self) -> u64 {
@@ -121,7 +128,12 @@ impl Object {
         Ok(bytes.into())
     }
 
-    /// Returns a stream of its bytes from `start` on.
+    /// Returns a stream of a range of its bytes.
+    pub fn stream(self, range: Range<u64>) -> impl Read + Send {
+        Download::new(self, range, FULL_REQUEST_BYTES)
+    }
+
+    /// Returns a stream of its bytes from `start` on, of which perhaps only the first will be wanted.
     pub fn stream_from(self, start: u64) -> impl Read + Send {
         let end = self.len();
         Download::new(self, start..end, FIRST_REQUEST_BYTES)

@@ -36,6 +36,9 @@ use crate::read::{
 
 /// The readings first get this many bytes in which to fall into step.
 const MARGIN_BYTES: u64 = 32 << 10;
+/// How much is usually read before and after a cut, to find it.
+pub(crate) const BYTES_AROUND_A_CUT: [u64; 2] =
+    [WINDOW_BYTES as u64 + MARGIN_BYTES, WINDOW_BYTES as u64 * 5 / 4 + MARGIN_BYTES];
 
 /// Opens a piece. The stream has the records from the cut at the start of `range` to the cut at its
 /// end, after the header line if the piece is [cut as a table](Piece::as_table).

@@ -10,7 +10,7 @@ mod records;
 
 use rotamax_base::{Error, Result};
 
-pub(crate) use self::cut::{open_range, record_start};
+pub(crate) use self::cut::{BYTES_AROUND_A_CUT, open_range, record_start};
 pub(super) use self::{
     decimals::DecimalMark,
     header::{Header, LONGEST_HEADER_BYTES, may_be_title, separators_in},

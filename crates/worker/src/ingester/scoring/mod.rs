@@ -12,7 +12,7 @@ use rotamax_model::{
     AnswerFolder, AnswerTable, Draft, PartScoring, PartSummary, ScoringWork, Tally, Wanted,
 };
 use rotamax_planner::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, VALIDATION_GROUP_BYTES};
-use rotamax_sources::Origin;
+use rotamax_sources::{Origin, Piece, queue_pieces};
 use rotamax_wire::{
     AnswerPlace, CheckAnswers, CheckOutside, Destination, Failure, FolderAction, Located,
     MergeTallies, MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StagedFile,
@@ -175,7 +175,7 @@ async fn score_rows(
     let options = QueryOptions { max_bad_rows: Some(step.max_bad_rows), ..step.format.into() };
     let id_columns = id_columns(&step.request);
     let with_reader = |(catalogue, loaded): (Arc<Catalogue>, _)| {
-        let reader = RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone());
+        let reader = reader_of(cx, &step.pieces, catalogue.clone());
         let reader = reader.with_options(options).with_label_map(Some(step.label_map.clone()));
         (reader.with_id_columns(id_columns.clone()).within(cx.permit.clone()), catalogue, loaded)
     };
@@ -194,13 +194,15 @@ fn id_columns(request: &rotamax_wire::ScoringRequest) -> Vec<String> {
     }
 }
 
-/// Opens the user's files, as far as clients may have this node read them.
-fn opener(cx: &StepContext<'_>) -> OpenPiece {
+/// Reads the user's files, as far as clients may have this node read them.
+fn reader_of(cx: &StepContext<'_>, pieces: &[Piece], catalogue: Arc<Catalogue>) -> RowReader<'static> {
     let (machine, reading) = (cx.ingester.machine.clone(), cx.reading.clone());
-    let copies = cx.copies.clone();
-    Box::new(move |piece| {
+    let (copies, mut pieces) = (cx.copies.clone(), pieces.to_vec());
+    queue_pieces(&mut pieces, &cx.read_ahead());
+    let open: OpenPiece = Box::new(move |piece| {
         open_users_file(piece, &machine, reading.as_ref(), &copies).map(Origin::File)
-    })
+    });
+    RowReader::of_pieces(pieces, open, catalogue)
 }
 
 /// Runs a part to its end. `models` are those that it does not have in memory, and `path` is the user's

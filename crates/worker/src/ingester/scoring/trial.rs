@@ -9,7 +9,7 @@ use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_sources::Holding;
 use rotamax_wire::{Failure, TryReading};
 
-use super::{StepContext, fetch_header, id_columns, opener};
+use super::{StepContext, fetch_header, id_columns, reader_of};
 use crate::memory::Need;
 
 /// The step can be stopped after each so many rows.
@@ -25,7 +25,7 @@ pub(in crate::ingester) async fn try_reading(
         let header = fetch_header(cx, model).await?;
         let catalogue = cx.compute(|| Arc::new(Catalogue::without_pages(header))).await;
         let reader = || {
-            RowReader::of_pieces(step.pieces.clone(), opener(cx), catalogue.clone())
+            reader_of(cx, &step.pieces, catalogue.clone())
                 .with_options(QueryOptions { max_bad_rows: Some(u64::MAX), ..step.format.into() })
                 .with_id_columns(id_columns(&step.request))
                 .within(cx.permit.clone())
