@@ -59,7 +59,7 @@ impl Global {
 /// be replaced, such as a device, is written to directly. Call [`Global::check_output`] first.
 pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
     if let Some(address) = in_s3(path) {
-        return Key::new(address)?.replace(write);
+        return rotamax_sources::transfers::replace(&Key::new(address)?, write);
     }
     let target = guard::follow_links(path)?;
     let opened = match target.symlink_metadata() {

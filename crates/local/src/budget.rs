@@ -57,6 +57,7 @@ impl Budget {
     pub fn new(memory_bytes: Option<u64>) -> Result<Self> {
         let budget =
             Self { bytes: memory_bytes.unwrap_or_else(|| default_memory().0), held_bytes: 0 };
+        rotamax_sources::transfers::fit_into(budget.bytes);
         match memory_bytes {
             Some(bytes) => rotamax_base::limit_allocator_slack(bytes / BYTES_PER_BYTE_OF_SLACK),
             None => rotamax_base::keep_freed_mappings(budget.bytes / BYTES_PER_BYTE_OF_SLACK),

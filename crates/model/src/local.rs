@@ -222,6 +222,7 @@ impl Scorer for LocalModel {
 fn plan(total: u64, fixed: u64, memory: Option<ByteSize>) -> Result<(bool, u64)> {
     let least = fixed + SMALL_BATCH_BYTES;
     let memory = memory.unwrap_or_else(|| ByteSize(default_memory().0.max(least)));
+    rotamax_sources::transfers::fit_into(memory.0);
     if memory.0 < least {
         let least = ByteSize(least.next_multiple_of(1 << 20));
         let problem = format!("scoring it takes {least} of memory, and {memory} is allowed");

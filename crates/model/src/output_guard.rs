@@ -10,7 +10,10 @@ use std::{
 };
 
 use rotamax_base::{Error, Result, address::in_s3, guard};
-use rotamax_sources::bucket::{Key, has_key_starting};
+use rotamax_sources::{
+    bucket::{Key, has_key_starting},
+    transfers,
+};
 
 /// A model's folder lists its files in this one.
 pub(crate) const CHECKSUMS: &str = "checksums.b3";
@@ -62,21 +65,15 @@ pub(crate) fn check_place(output: &Path) -> Result<()> {
             "it is a store of models, which only `promote` adds to; name another output",
         ));
     }
-    let is_in_bucket = in_s3(&output).is_some();
-    for folder in output.ancestors().skip(1) {
-        let kind = match in_s3(folder) {
-            Some(address) => kind_in_bucket(address).map_err(|it| it.at("it cannot be written"))?,
-            None if is_in_bucket => break,
-            None => kind_on_disk(folder),
-        };
-        if let Some(kind) = kind {
-            let folder = folder.display();
-            return Err(Error::bad_input(format!(
-                "it is inside the {kind} {folder}; name another output"
-            )));
-        }
-    }
-    Ok(())
+    let mut folders = output.ancestors().skip(1);
+    let found = match in_s3(&output) {
+        Some(_) => first_kept_in_bucket(folders).map_err(|it| it.at("it cannot be written"))?,
+        None => folders.find_map(|folder| Some((kind_on_disk(folder)?, folder))),
+    };
+    found.map_or(Ok(()), |(kind, folder)| {
+        let folder = folder.display();
+        Err(Error::bad_input(format!("it is inside the {kind} {folder}; name another output")))
+    })
 }
 
 /// Follows links as far as the path exists.
@@ -123,15 +120,22 @@ fn kind_on_disk(folder: &Path) -> Option<&'static str> {
     is_staging(&first).then_some("folder of answers")
 }
 
-/// A folder that the credentials may not look into counts as an ordinary one.
-fn kind_in_bucket(folder: &str) -> Result<Option<&'static str>> {
-    // A bucket has no mount points, and so no mark against them.
-    for (kind, name, text) in MARKS.into_iter().filter(|it| it.1 != ARCHIVE_MARK) {
-        if let Some(file) = Key::new(&format!("{folder}/{name}"))?.file()?
-            && (text.is_empty() || has_text(&file.read(0..file.len().min(MARK_BYTES))?, text))
-        {
-            return Ok(Some(kind));
-        }
-    }
-    Ok(has_key_starting(&format!("{folder}/{STAGING}"))?.then_some("folder of answers"))
+/// Returns the first of these folders that rotamax keeps for something, with its kind. One that the credentials may
+/// not look into counts as an ordinary one.
+fn first_kept_in_bucket<'a>(
+    folders: impl Iterator<Item = &'a Path>,
+) -> Result<Option<(&'static str, &'a Path)>> {
+    // A bucket has no mount points, and so no mark against them. The last look is for a staging folder.
+    let marks = MARKS.into_iter().filter(|it| it.1 != ARCHIVE_MARK).map(Some).chain([None]);
+    let looks = |folder| marks.clone().map(move |mark| (folder, mark));
+    let looks = Vec::from_iter(folders.map_while(in_s3).flat_map(looks));
+    let kinds = transfers::side_by_side(&looks, |&(folder, mark)| {
+        let Some((kind, name, text)) = mark else {
+            return Ok(has_key_starting(&format!("{folder}/{STAGING}"))?.then_some("folder of answers"));
+        };
+        let Some(file) = Key::new(&format!("{folder}/{name}"))?.file()? else { return Ok(None) };
+        let start = || file.read(0..file.len().min(MARK_BYTES));
+        Ok((text.is_empty() || has_text(&start()?, text)).then_some(kind))
+    })?;
+    Ok(kinds.into_iter().zip(looks).find_map(|(kind, (folder, _))| Some((kind?, Path::new(folder)))))
 }

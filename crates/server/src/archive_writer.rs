@@ -24,6 +24,9 @@ pub const NOTES_COMMAND: &str = "note-in-archive";
 /// The one that reads a [`rotamax_wire::archive::MoveArchive`].
 pub const MOVE_COMMAND: &str = "move-to-archive";
 
+/// This variable tells the process how many bytes of memory its node has.
+pub const MEMORY_VARIABLE: &str = "ROTAMAX_NODE_MEMORY";
+
 /// What a node tells the process.
 #[derive(Serialize, Deserialize)]
 pub struct ArchiveOrder {
@@ -46,6 +49,7 @@ pub(crate) async fn run_writer<T: DeserializeOwned>(
     // This is the running program, even if an upgrade has replaced its file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("rotamax").arg(subcommand).env("RAYON_NUM_THREADS", "1");
+    command.env(MEMORY_VARIABLE, rotamax_sources::transfers::memory_bytes().to_string());
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
     let mut writer = command.spawn().map_err(|it| Error::from(it).at("starting the writer"))?;
     let mut stdin = writer.stdin.take().expect("it is a pipe");

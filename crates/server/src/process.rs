@@ -34,6 +34,7 @@ pub fn prepare(threads: u32, memory_bytes: u64) -> Result<Runtime> {
     crate::crash::install()?;
     rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
     rotamax_base::job_memory::keep_accounts();
+    rotamax_sources::transfers::fit_into(memory_bytes);
     allow_many_sockets();
     let threads = Threads::within(threads, memory_bytes);
     let mut builder = match threads.network {

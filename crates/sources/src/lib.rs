@@ -57,6 +57,7 @@ pub use read::{
     store::{OpenFile, is_pipe, version_of_objects},
     survey::Survey,
     text::split_line,
+    transfers,
     version::{FileVersion, OwnCopies},
 };
 pub use row::{

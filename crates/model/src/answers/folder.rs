@@ -29,6 +29,7 @@ use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::in_s3, gua
 use rotamax_sources::{
     CheckedPath,
     bucket::{Key, names_under},
+    transfers,
 };
 use rustix::fs::{Mode, OFlags};
 
@@ -267,19 +268,34 @@ impl AnswerFolder {
 
     /// Reads these parts back, and returns those that are missing or do not have their hashes.
     pub fn check(&self, parts: &[(u32, Digest)]) -> Result<Vec<u32>> {
-        let mut spoilt = Vec::new();
-        for &(part, digest) in if self.has_finished()? { &[] } else { parts } {
-            let found = self.open_part(part)?.as_ref().map(digest_of).transpose();
-            spoilt.extend((found.map_err(|it| self.explain(it))? != Some(digest)).then_some(part));
-        }
-        Ok(spoilt)
+        let parts = if self.has_finished()? { &[] } else { parts };
+        let check = |&(part, digest): &(u32, Digest)| {
+            let found = match self.held {
+                None => transfers::digest_of(&self.key(&self.staged(&part.to_string()))?)?,
+                Some(_) => {
+                    let found = self.open_part(part)?.as_ref().map(digest_of).transpose();
+                    found.map_err(|it| self.explain(it))?
+                }
+            };
+            Ok((found != Some(digest)).then_some(part))
+        };
+        Ok(self.for_each(parts, check)?.into_iter().flatten().collect())
     }
 
-    /// Opens the file that is to be a part. On a disk, an earlier leader may have had it moved into sight.
-    fn open_part(&self, part: u32) -> Result<Option<File>> {
-        if self.held.is_none() {
-            return self.key(&self.staged(&part.to_string()))?.download();
+    /// Runs `work` on each item: in turn on a disk, and side by side in a bucket.
+    fn for_each<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        work: impl Fn(&T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        match self.held {
+            Some(_) => items.iter().map(work).collect(),
+            None => transfers::side_by_side(items, work),
         }
+    }
+
+    /// Opens the file on a disk that is to be a part. An earlier leader may have had it moved into sight.
+    fn open_part(&self, part: u32) -> Result<Option<File>> {
         let staging = self.staging()?;
         let opened = match open_plainly(&staging.path(&part.to_string())) {
             Ok(None) => open_plainly(&self.path(&self.visible_name(part))),
@@ -294,7 +310,7 @@ impl AnswerFolder {
         if self.check_contents()? {
             return Ok(());
         }
-        parts.iter().try_for_each(|&it| self.reveal(&it.to_string(), &self.visible_name(it)))?;
+        self.for_each(parts, |&it| self.reveal(&it.to_string(), &self.visible_name(it)))?;
         self.sync()
     }
 
@@ -349,13 +365,13 @@ impl AnswerFolder {
         if self.has_finished()? {
             return Ok(());
         }
-        self.names()?.iter().filter(|name| self.is_own_part(name)).try_for_each(|name| {
-            match self.held {
-                Some(_) => unless(io::ErrorKind::NotFound, fs::remove_file(self.path(name)))
-                    .map_err(|it| self.explain(it)),
-                None => self.key(name)?.remove(),
-            }
-        })
+        let parts = Vec::from_iter(self.names()?.into_iter().filter(|name| self.is_own_part(name)));
+        let remove = |name: &String| match self.held {
+            Some(_) => unless(io::ErrorKind::NotFound, fs::remove_file(self.path(name)))
+                .map_err(|it| self.explain(it)),
+            None => self.key(name)?.remove(),
+        };
+        self.for_each(&parts, remove).map(drop)
     }
 
     /// Gives a staged file its visible name, unless it has that already.

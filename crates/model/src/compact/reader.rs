@@ -10,7 +10,7 @@ use bytemuck::{pod_collect_to_vec, pod_read_unaligned};
 use rotamax_algorithm::GapRule;
 use rotamax_base::{Digest, Error, FormatVersion, Result, address::in_s3};
 use rotamax_features::Catalogue;
-use rotamax_sources::bucket::Key;
+use rotamax_sources::{bucket::Key, transfers};
 
 use super::{
     format::{
@@ -33,7 +33,7 @@ const ESTIMATED_FROM_CLASSES: u32 = 10_000;
 
 fn fetch(address: &str) -> Result<File> {
     let missing = || Error::bad_input("there is no such model").at(address);
-    Key::new(address)?.download()?.ok_or_else(missing)
+    transfers::download(&Key::new(address)?)?.ok_or_else(missing)
 }
 
 /// A model in a compact file. It scores on the threads of the current rayon pool.

@@ -10,7 +10,7 @@ use std::{
 use bytemuck::{bytes_of, cast_slice};
 use memmap2::MmapOptions;
 use rotamax_base::{Error, Result, address::in_s3, guard};
-use rotamax_sources::{S3Object, bucket::Key};
+use rotamax_sources::{S3Object, bucket::Key, transfers};
 
 use super::{
     CompactSource,
@@ -49,7 +49,7 @@ pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>
         if key.file()?.map(start).transpose()?.is_some_and(|start| start[..] != MAGIC[..]) {
             return Err(not_compact().at(address));
         }
-        return key.replace(|file| write(file, &std::env::temp_dir()));
+        return transfers::replace(&key, |file| write(file, &std::env::temp_dir()));
     }
     check_destination(out).map_err(|error| error.at(out.display()))?;
     let folder = out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));

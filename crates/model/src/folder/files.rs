@@ -9,8 +9,9 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
+use rayon::prelude::*;
 use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result, address::in_s3};
-use rotamax_sources::bucket::Key;
+use rotamax_sources::{bucket::Key, transfers};
 
 use super::{
     CHECKSUMS, MANIFEST, at,
@@ -153,11 +154,29 @@ impl Files {
         self.check(name, hash(&mut file, &path, each)?).map(|()| file)
     }
 
+    /// Checks every file against its checksum.
+    pub fn verify(&self) -> Result<()> {
+        let check = |name: &str| self.stream(name, |_| Ok(())).map(drop);
+        let Some(folder) = in_s3(&self.folder) else {
+            let files = self.checksums.0.par_iter();
+            return files.find_map_first(|(name, _)| check(name).err()).map_or(Ok(()), Err);
+        };
+        let checked = transfers::side_by_side(&Vec::from_iter(&self.checksums.0), |&(name, sum)| {
+            let key = Key::new(&format!("{}/{name}", folder.trim_end_matches('/')))?;
+            match transfers::digest_of(&key) {
+                Ok(Some(found)) if found == *sum => Ok(()),
+                Err(error) => Err(self.if_replaced().unwrap_or(error)),
+                // This tells a damaged model from one that has been replaced.
+                Ok(_) => check(name),
+            }
+        });
+        checked.map(drop)
+    }
+
     fn open_file(&self, name: &str) -> Result<File> {
         let path = self.folder.join(name);
         let open = || match in_s3(&path) {
-            Some(address) => Key::new(address)?
-                .download()
+            Some(address) => transfers::download(&Key::new(address)?)
                 .and_then(|file| file.ok_or_else(|| damaged(&path, "it is missing"))),
             None => File::open(&path).map_err(unreadable(&path)),
         };

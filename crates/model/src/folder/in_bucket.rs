@@ -9,18 +9,21 @@
 //! A folder that another program has copied into the bucket has no pointer, and is read as it is.
 
 use std::{
-    fs::{self, File},
+    fs,
     hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
 };
 
 use rotamax_base::{Digest, Error, FormatVersion, Result};
-use rotamax_sources::bucket::{Key, SmallObject, has_key_starting, names_under};
+use rotamax_sources::{
+    bucket::{Key, SmallObject, has_key_starting, names_under},
+    transfers,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CHECKSUMS, WEIGHTS, at,
-    checksums::{Checksums, hash},
+    CHECKSUMS, WEIGHTS,
+    checksums::Checksums,
     is_model_file, json,
 };
 use crate::output_guard::POINTER;
@@ -213,19 +216,18 @@ impl InBucket {
         let random = RandomState::new().hash_one(std::process::id());
         let generation = format!("model-{number}-{random:016x}");
         let new_names = Vec::from_iter(files.0.keys().map(|file| format!("{generation}/{file}")));
-        let uploaded = files.0.keys().zip(&new_names).try_for_each(|(file, name)| {
-            let path = folder.join(file);
-            self.key(name)?.upload(&File::open(&path).map_err(at(&path))?)
-        });
-        uploaded.inspect_err(|_| self.remove(&new_names))?;
+        let source = |(file, name): (_, &String)| Ok((self.key(name)?, folder.join(file)));
+        let sources = files.0.keys().zip(&new_names).map(source).collect::<Result<Vec<_>>>()?;
+        transfers::upload_all(&sources).inspect_err(|_| self.remove(&new_names))?;
 
         let current = || Ok::<_, Error>(self.pointer()?.map(|it| it.0.folder));
         let newer = || Ok::<_, Error>(current()?.and_then(|it| number_of(&it)));
         // If the pointer was wrongly called missing, a generation that was here all along is no later writer's.
         let listed = old_names.iter().filter_map(|name| generation_of(name));
         let highest_listed = listed.max().filter(|_| old.is_none()).unwrap_or(0);
-        let mut digests = files.0.values().zip(&new_names);
-        if let Err(error) = digests.try_for_each(|(&digest, name)| self.read_back(name, digest)) {
+        let digests = Vec::from_iter(files.0.values().zip(&new_names));
+        let read_back = |&(&digest, name): &(_, &String)| self.read_back(name, digest);
+        if let Err(error) = transfers::side_by_side(&digests, read_back) {
             self.remove(&new_names);
             // Other writers remove the files of one that they have overtaken.
             let is_overtaken = newer()? >= Some(number);
@@ -252,17 +254,13 @@ impl InBucket {
         let next = number + u64::from(has_rival && own_list.has_conditional_writes());
         let is_replaced =
             |name: &String| name != POINTER && generation_of(name).is_none_or(|it| it < next);
-        let mut replaced = Vec::from_iter(old_names.into_iter().filter(is_replaced));
-        // A copy's checksums go last, because they show whose its other files are.
-        replaced.sort_by_key(|name| name == CHECKSUMS);
-        self.remove(&replaced);
+        self.remove(&Vec::from_iter(old_names.into_iter().filter(is_replaced)));
         Ok(true)
     }
 
     /// Fails unless the store gives back the bytes that were uploaded.
     fn read_back(&self, name: &str, digest: Digest) -> Result<()> {
-        let file = self.key(name)?.download()?;
-        let found = file.map(|mut it| hash(&mut it, name.as_ref(), |_| Ok(()))).transpose()?;
+        let found = transfers::digest_of(&self.key(name)?)?;
         let problem =
             "the model is not saved, as the store does not give this file back as it was sent";
         let differs = || Error::unavailable(problem).at(format_args!("{}{name}", self.0));
@@ -271,6 +269,10 @@ impl InBucket {
 
     /// Stops at the first failure, and leaves the rest to a later writer.
     fn remove(&self, names: &[String]) {
-        let _ = names.iter().try_for_each(|name| self.key(name)?.remove());
+        // A copy's checksums go last, because they show whose its other files are.
+        let (last, first): (Vec<_>, Vec<_>) = names.iter().partition(|name| *name == CHECKSUMS);
+        let _ = [first, last].into_iter().try_for_each(|names| {
+            Key::remove_all(&names.into_iter().map(|it| self.key(it)).collect::<Result<Vec<_>>>()?)
+        });
     }
 }

@@ -366,8 +366,7 @@ impl SavedBlocks {
 
     /// Checks every file against its checksum, and that the manifest's weights are among them.
     pub fn verify(&self) -> Result<()> {
-        let check = |(name, _): (&String, _)| self.files.stream(name, |_| Ok(())).err();
-        self.files.checksums.0.par_iter().find_map_first(check).map_or(Ok(()), Err)?;
+        self.files.verify()?;
         weights_of(&self.manifest).iter().try_for_each(|name| self.check_listed(name))
     }
 

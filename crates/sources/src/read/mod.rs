@@ -52,6 +52,7 @@ pub(crate) mod table;
 mod table_doubts;
 mod table_log;
 pub(crate) mod text;
+pub mod transfers;
 pub(crate) mod version;
 
 use std::{io, ops::Range, sync::Arc};

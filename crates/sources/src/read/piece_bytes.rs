@@ -9,8 +9,8 @@ use rotamax_base::Result;
 
 use super::{parquet, read_error, table};
 use crate::{
-    CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadAhead, ReadingThread, any_file,
-    is_s3_address, queue_pieces,
+    CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadingThread, any_file,
+    is_s3_address, queue_pieces, transfers,
     read::{
         ahead::extents,
         store::{self, Handle, Stream},
@@ -27,7 +27,7 @@ impl Piece {
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
         let mut piece = self.clone();
         if !piece.turn.is_queued() {
-            queue_pieces([&mut piece], &ReadAhead::new(ReadAhead::READER_BYTES, 1));
+            queue_pieces([&mut piece], &transfers::read_ahead());
         }
         let file = piece.open_file()?;
         let stream = self.bytes_in(&file).map_err(|error| error.at(&self.name))?;

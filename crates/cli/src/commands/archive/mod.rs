@@ -17,7 +17,7 @@ use std::{
 use rotamax_base::{Digest, Error, ErrorKind, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
 use rotamax_model::{Folder, Parts, SavedBlocks, set_remains_aside};
-use rotamax_server::ArchiveOrder;
+use rotamax_server::{ArchiveOrder, MEMORY_VARIABLE};
 use rotamax_wire::{
     AdminChange, Opened, Policy,
     archive::{ChosenArchive, MARK, PARENTS},
@@ -202,6 +202,8 @@ fn serve_node<T: DeserializeOwned, R: Serialize>(carry_out: fn(T) -> Result<R>) 
     let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
     let order = serde_json::from_str(&line);
     let order = order.map_err(|_| Error::bad_input("only a node can use this command"))?;
+    let memory_bytes = env::var(MEMORY_VARIABLE).ok().and_then(|it| it.parse().ok());
+    rotamax_sources::transfers::fit_into(memory_bytes.unwrap_or(0));
     thread::Builder::new().spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         process::exit(1)

@@ -15,8 +15,8 @@ use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
     BadRowLog, EncodedRow, Evidence, Format, LabelMap, LineCounts, MOST_LISTED, MemoryLimit,
-    Origin, Piece, PieceReader, Purpose, RawRow, ReadAhead, ReadError, ReadOptions, cut_pieces,
-    list_parts_in_turn, queue_pieces,
+    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces,
+    list_parts_in_turn, queue_pieces, transfers,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -90,7 +90,7 @@ impl<'a> RowReader<'a> {
         catalogue: &'a Catalogue,
     ) -> Result<Self> {
         let mut pieces = cut_pieces(&list_parts_in_turn(paths, options.table_version)?, u64::MAX);
-        queue_pieces(&mut pieces, &ReadAhead::new(ReadAhead::READER_BYTES, 1));
+        queue_pieces(&mut pieces, &transfers::read_ahead());
         let reader =
             Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) };
         Ok(reader.with_options(options))

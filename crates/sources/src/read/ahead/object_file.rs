@@ -57,10 +57,14 @@ impl Plan {
 impl ObjectFile {
     /// Opens whatever version is at `address` now.
     pub fn open(address: &str, ahead: Option<&ReadAhead>) -> Result<Self> {
-        let object = Object::open(address)?;
+        Ok(Self::of(address, Object::open(address)?, ahead))
+    }
+
+    /// Reads the version that has just been found at `address`.
+    pub fn of(address: &str, object: Object, ahead: Option<&ReadAhead>) -> Self {
         let file = Self::new(address, object.len(), object.version(), ahead);
         file.ahead.iter().for_each(|(ahead, name)| ahead.note_size(name.clone(), file.bytes));
-        Ok(Self { object: object.into(), ..file })
+        Self { object: object.into(), ..file }
     }
 
     /// Makes no request. If the object no longer has this version, reading it fails.

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Seek, Write},
+    io,
     ops::Range,
     os::unix::fs::FileExt,
     sync::Arc,
@@ -34,8 +34,8 @@ use super::{
 const PART_BYTES: u64 = 8 << 20;
 /// This is S3's own limit.
 const MOST_PARTS: u64 = 10_000;
-/// The parts that are on their way at one time take this much memory, unless a single one is larger.
-const SENDING_BYTES: u64 = 2 * PART_BYTES;
+/// The parts that are on their way at one time may take this much memory, or more if a single one is larger.
+pub(crate) const LEAST_SENDING_BYTES: u64 = 2 * PART_BYTES;
 pub(super) const REQUESTS_AT_ONCE: usize = 32;
 const MOST_SMALL_BYTES: u64 = 16 << 20;
 /// A write that has failed, and is then seen to have had no effect, is repeated after each of these pauses.
@@ -82,6 +82,11 @@ impl Key {
         Ok(Self { address: address.to_owned(), bucket, path })
     }
 
+    /// The address that it was made from.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
     pub(super) fn explain(&self, failure: impl Into<Error>) -> Error {
         failure.into().at(&self.address)
     }
@@ -105,22 +110,14 @@ impl Key {
         }
     }
 
-    /// Copies the object to a file in `$TMPDIR` that has no name. Returns `None` if it is missing.
-    pub fn download(&self) -> Result<Option<File>> {
+    /// Returns the object, or `None` if it is missing.
+    pub fn object(&self) -> Result<Option<Object>> {
         let key = self.path.as_ref();
-        let about = match doubting_absence(&self.bucket, key, || describe(&self.bucket, key)) {
-            Err(Failure { cause: Cause::Missing, .. }) => return Ok(None),
-            about => about.map_err(|failure| self.explain(failure))?,
-        };
-        let mut file = scratch_file()?;
-        let whole = 0..about.size;
-        let mut object = Object { bucket: self.bucket.clone(), about }.stream(whole);
-        let mut writer = io::BufWriter::with_capacity(256 << 10, &file);
-        let copied = io::copy(&mut object, &mut writer).and_then(|_| writer.flush());
-        drop(writer);
-        copied.map_err(|error| self.explain(error.downcast().unwrap_or_else(in_scratch_folder)))?;
-        file.rewind()?;
-        Ok(Some(file))
+        match doubting_absence(&self.bucket, key, || describe(&self.bucket, key)) {
+            Ok(about) => Ok(Some(Object { bucket: self.bucket.clone(), about })),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok(None),
+            Err(failure) => Err(self.explain(failure)),
+        }
     }
 
     /// Reads a small object, or returns `None` if it is missing.
@@ -247,8 +244,13 @@ impl Key {
     }
 
     /// Makes `file` the object, which appears whole or not at all. It may be written twice, so use
-    /// [`Self::replace`] where another writer may put other bytes.
+    /// [`crate::transfers::replace`] where another writer may put other bytes.
     pub fn upload(&self, file: &File) -> Result<()> {
+        self.upload_within(file, LEAST_SENDING_BYTES)
+    }
+
+    /// Like [`Self::upload`], with this much on its way at a time.
+    pub(crate) fn upload_within(&self, file: &File, sending_bytes: u64) -> Result<()> {
         let bytes = file.metadata()?.len();
         if bytes <= PART_BYTES {
             let whole = read_part(file, 0..bytes)?;
@@ -259,7 +261,7 @@ impl Key {
             return put.map(drop).map_err(|failure| self.explain(failure));
         }
         let upload = self.begin_upload(|error| error)?;
-        let parts = self.send_parts(&upload, file, bytes).map_err(|error| self.explain(error));
+        let parts = self.send_parts(&upload, file, sending_bytes).map_err(|it| self.explain(it));
         let finished = parts.and_then(|parts| {
             let read_back = || Ok(self.is_copy_of(file, bytes)?.then_some(()));
             self.settle(|| self.finish_upload(&upload, &parts), read_back)
@@ -268,11 +270,11 @@ impl Key {
     }
 
     /// Like [`Self::upload`], but a write that has failed is repeated only while the old object is there.
-    fn upload_once(&self, file: &File) -> Result<()> {
+    pub(crate) fn upload_once(&self, file: &File, sending_bytes: u64) -> Result<()> {
         let bytes = file.metadata()?.len();
         if bytes > PART_BYTES {
             // A store finishes an upload in parts only once.
-            return self.upload(file);
+            return self.upload_within(file, sending_bytes);
         }
         let (whole, old) = (read_part(file, 0..bytes)?, self.present_version()?);
         // Only its time shows that the old contents have been put back, and stores give whole seconds.
@@ -358,12 +360,13 @@ impl Key {
         Ok(true)
     }
 
-    fn send_parts(&self, upload: &str, file: &File, bytes: u64) -> Result<Vec<PartId>> {
+    fn send_parts(&self, upload: &str, file: &File, sending_bytes: u64) -> Result<Vec<PartId>> {
+        let bytes = file.metadata()?.len();
         let part_bytes = PART_BYTES.max(bytes.div_ceil(MOST_PARTS));
         let starts = Vec::from_iter((0..bytes).step_by(part_bytes as usize));
         let target = || (self.bucket.clone(), self.path.clone(), upload.to_owned());
         let mut sent = Vec::new();
-        for starts in starts.chunks((SENDING_BYTES / part_bytes).max(1) as usize) {
+        for starts in starts.chunks((sending_bytes / part_bytes).max(1) as usize) {
             let read = |&start: &u64| read_part(file, start..bytes.min(start + part_bytes));
             let parts = starts.iter().map(read).collect::<Result<Vec<_>>>()?;
             let send = |(number, part): (usize, Bytes)| {
@@ -428,15 +431,6 @@ impl Key {
             false => Err(self.explain(Error::bad_input("it is a folder; name another output"))),
         }
     }
-
-    /// Has `write` fill a file in `$TMPDIR`, which then becomes the object. The store is checked
-    /// first.
-    pub fn replace<T>(&self, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
-        self.check_output()?;
-        let file = scratch_file()?;
-        let result = write(&file)?;
-        self.upload_once(&file).map(|()| result)
-    }
 }
 
 fn another_write() -> Error {
@@ -462,10 +456,10 @@ fn read_part(file: &File, range: Range<u64>) -> Result<Bytes> {
     Ok(part.into())
 }
 
-fn scratch_file() -> Result<File> {
+pub(crate) fn scratch_file() -> Result<File> {
     tempfile::tempfile().map_err(in_scratch_folder)
 }
 
-fn in_scratch_folder(error: io::Error) -> Error {
+pub(crate) fn in_scratch_folder(error: io::Error) -> Error {
     Error::from(error).at(format_args!("its copy in TMPDIR={}", std::env::temp_dir().display()))
 }
