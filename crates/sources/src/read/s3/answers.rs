@@ -18,7 +18,7 @@ use object_store::{
 };
 use percent_encoding::{AsciiSet, percent_decode_str, percent_encode};
 
-use super::{flaw::Flaw, link::Link};
+use super::{flaw::Flaw, link::Link, region::Region};
 
 /// Among a request's extensions, this keeps the library from sending it a second time.
 #[derive(Clone, Default)]
@@ -29,6 +29,7 @@ pub struct SendOnce(Arc<AtomicBool>);
 pub struct CheckingConnector {
     /// The certificate authorities that are trusted beside the system's.
     pub authorities: Vec<Certificate>,
+    pub region: Region,
 }
 
 impl HttpConnector for CheckingConnector {
@@ -38,12 +39,24 @@ impl HttpConnector for CheckingConnector {
             .iter()
             .cloned()
             .fold(options.clone(), ClientOptions::with_root_certificate);
-        Ok(HttpClient::new(CheckingClient(Link::new(options)?)))
+        // A small image has no authorities of its own, and the library then makes no client at all.
+        let (link, has_authorities) = match Link::new(options.clone()) {
+            Ok(link) => (link, true),
+            Err(error) => {
+                let link = Link::new(options.with_no_system_certificates(true));
+                (link.map_err(|_| error)?, !self.authorities.is_empty())
+            }
+        };
+        Ok(HttpClient::new(CheckingClient { link, has_authorities, region: self.region.clone() }))
     }
 }
 
 #[derive(Debug)]
-struct CheckingClient(Link);
+struct CheckingClient {
+    link: Link,
+    has_authorities: bool,
+    region: Region,
+}
 
 #[async_trait]
 impl HttpService for CheckingClient {
@@ -51,6 +64,9 @@ impl HttpService for CheckingClient {
         let once = request.extensions().get::<SendOnce>();
         if once.is_some_and(|is_sent| is_sent.0.swap(true, Ordering::Relaxed)) {
             return Err(Flaw::NotRepeated.into());
+        }
+        if !self.has_authorities && request.uri().scheme_str() == Some("https") {
+            return Err(Flaw::NoAuthorities.into());
         }
         let is_head = request.method() == "HEAD";
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
@@ -63,19 +79,18 @@ impl HttpService for CheckingClient {
                 || has("if-match")
                 || (matches!(request.method().as_str(), "PUT" | "POST")
                     && !has("x-amz-copy-source")));
-        let answer = self.0.send(request).await?;
+        let answer = self.link.send(request).await?;
         if answer.status() == 404 && expects_no_404 {
             let (head, body) = answer.into_parts();
             let body = body.bytes().await?;
-            let may_be_true = body.is_empty() && (is_read || !self.0.has_served());
+            let may_be_true = body.is_empty() && (is_read || !self.link.has_served());
             if may_be_true || text_in(&body, "Code").is_some() {
                 return Ok(HttpResponse::from_parts(head, body.into()));
             }
-            return Err(Flaw::NotTheStore { has_served: self.0.has_served() }.into());
+            return Err(Flaw::NotTheStore { has_served: self.link.has_served() }.into());
         }
         if answer.status() == 301 {
-            let region = answer.headers().get("x-amz-bucket-region");
-            return Err(Flaw::Moved(region.and_then(|it| Some(it.to_str().ok()?.into()))).into());
+            return Err(Flaw::Moved(self.region.learn_from(&answer)).into());
         }
         if !answer.status().is_success() {
             return Ok(answer);

@@ -14,8 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
     Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
-    aws::AmazonS3,
-    multipart::{MultipartStore, PartId},
+    multipart::PartId,
     path::Path,
 };
 use rotamax_base::{Error, ErrorKind, Result};
@@ -23,7 +22,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use super::{
     Object,
     answers::SendOnce,
-    client::{ask, path_of, resolve, wait_for},
+    client::{Client, ask, path_of, resolve, wait_for},
     failure::{Cause, Failure, source_of, status_of},
     flaw::Flaw,
     listing::every_key,
@@ -45,7 +44,7 @@ const PAUSES_BEFORE_REPEATS: [Duration; 3] =
 /// The place of one object in a bucket. The object need not exist.
 pub struct Key {
     address: String,
-    pub(super) bucket: Arc<AmazonS3>,
+    pub(super) bucket: Arc<Client>,
     pub(super) path: Path,
 }
 
@@ -95,7 +94,7 @@ impl Key {
     /// folder with an empty object, a blank or a refusal.
     pub fn file(&self) -> Result<Option<Object>> {
         let answer = ask(|| {
-            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (bucket, path) = (self.bucket.store(), self.path.clone());
             async move {
                 match bucket.head(&path).await {
                     Err(blank) if matches!(source_of(&blank), Some(Flaw::Faulty(_))) => Ok(None),
@@ -136,7 +135,7 @@ impl Key {
 
     fn get_small(&self) -> Result<Option<SmallObject>, Failure> {
         let answer = ask(|| {
-            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (bucket, path) = (self.bucket.store(), self.path.clone());
             async move {
                 let answer = bucket.get(&path).await?;
                 let (about, fits) = (answer.meta.clone(), answer.meta.size <= MOST_SMALL_BYTES);
@@ -183,7 +182,7 @@ impl Key {
         let Ok(Some(object)) = self.read_small() else { return false };
         [PutMode::Create, in_place_of(Some("\"no-object\"".into()))].into_iter().all(|mode| {
             let (bucket, path, bytes) =
-                (self.bucket.clone(), self.path.clone(), object.bytes.clone());
+                (self.bucket.store(), self.path.clone(), object.bytes.clone());
             let put = async move { Ok(bucket.put_opts(&path, bytes.into(), mode.into()).await) };
             matches!(
                 wait_for(put),
@@ -218,7 +217,7 @@ impl Key {
 
     fn send_swap(&self, mode: &PutMode, bytes: &Bytes) -> Result<(), Failure> {
         let is_written = ask(|| {
-            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (bucket, path) = (self.bucket.store(), self.path.clone());
             let (bytes, mode) = (bytes.clone(), mode.clone());
             async move {
                 match bucket.put_opts(&path, bytes.clone().into(), mode.into()).await {
@@ -255,7 +254,7 @@ impl Key {
         if bytes <= PART_BYTES {
             let whole = read_part(file, 0..bytes)?;
             let put = ask(|| {
-                let (bucket, path, whole) = (self.bucket.clone(), self.path.clone(), whole.clone());
+                let (bucket, path, whole) = (self.bucket.store(), self.path.clone(), whole.clone());
                 async move { bucket.put(&path, whole.into()).await }
             });
             return put.map(drop).map_err(|failure| self.explain(failure));
@@ -281,7 +280,7 @@ impl Key {
         let age = old.1.map(|written| written.elapsed().unwrap_or_default());
         thread::sleep(Duration::from_secs(1).saturating_sub(age.unwrap_or(Duration::MAX)));
         let (bucket, path, payload) =
-            (self.bucket.clone(), self.path.clone(), whole.clone().into());
+            (self.bucket.store(), self.path.clone(), whole.clone().into());
         let mut options = PutOptions::default();
         options.extensions.insert(SendOnce::default());
         // Only an object that is seen proves anything. A store that is in trouble may call any object missing.
@@ -306,7 +305,7 @@ impl Key {
     /// the store shows them.
     fn present_version(&self) -> Result<(PutMode, Option<SystemTime>)> {
         let answer = ask(|| {
-            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (bucket, path) = (self.bucket.store(), self.path.clone());
             async move { bucket.head(&path).await }
         });
         match answer {
@@ -322,7 +321,7 @@ impl Key {
     fn begin_upload(&self, describe: fn(Error) -> Error) -> Result<String> {
         let begin = || {
             let upload = ask(|| {
-                let (bucket, path) = (self.bucket.clone(), self.path.clone());
+                let (bucket, path) = (self.bucket.store(), self.path.clone());
                 async move { bucket.create_multipart(&path).await }
             });
             upload.map_err(|it| Failure { error: describe(it.error), ..it })
@@ -333,7 +332,7 @@ impl Key {
 
     fn finish_upload(&self, upload: &str, parts: &[PartId]) -> Result<(), Failure> {
         let answer = ask(|| {
-            let (bucket, path) = (self.bucket.clone(), self.path.clone());
+            let (bucket, path) = (self.bucket.store(), self.path.clone());
             let (upload, parts) = (upload.to_owned(), parts.to_vec());
             async move { bucket.complete_multipart(&path, &upload, parts).await }
         });
@@ -364,7 +363,7 @@ impl Key {
         let bytes = file.metadata()?.len();
         let part_bytes = PART_BYTES.max(bytes.div_ceil(MOST_PARTS));
         let starts = Vec::from_iter((0..bytes).step_by(part_bytes as usize));
-        let target = || (self.bucket.clone(), self.path.clone(), upload.to_owned());
+        let target = || (self.bucket.store(), self.path.clone(), upload.to_owned());
         let mut sent = Vec::new();
         for starts in starts.chunks((sending_bytes / part_bytes).max(1) as usize) {
             let read = |&start: &u64| read_part(file, start..bytes.min(start + part_bytes));
@@ -382,7 +381,7 @@ impl Key {
     /// If this fails, the upload's parts stay until the bucket's own rules remove them.
     fn abandon(&self, upload: String) {
         let _ = ask(|| {
-            let (bucket, path, upload) = (self.bucket.clone(), self.path.clone(), upload.clone());
+            let (bucket, path, upload) = (self.bucket.store(), self.path.clone(), upload.clone());
             async move { bucket.abort_multipart(&path, &upload).await }
         });
     }
@@ -395,7 +394,7 @@ impl Key {
     /// Removes many objects, several at a time.
     pub fn remove_all(keys: &[Self]) -> Result<()> {
         let remove = |key: &Self| {
-            let (bucket, path) = (key.bucket.clone(), key.path.clone());
+            let (bucket, path) = (key.bucket.store(), key.path.clone());
             async move {
                 match bucket.delete(&path).await {
                     Err(StoreError::NotFound { .. }) => Ok(()),
@@ -412,7 +411,7 @@ impl Key {
     /// Has the store copy the object to another key of its bucket. Returns false if it is missing.
     pub fn copy_to(&self, other: &Self) -> Result<bool> {
         let copied = ask(|| {
-            let (bucket, from, to) = (self.bucket.clone(), self.path.clone(), other.path.clone());
+            let (bucket, from, to) = (self.bucket.store(), self.path.clone(), other.path.clone());
             async move { bucket.copy(&from, &to).await }
         });
         match copied {

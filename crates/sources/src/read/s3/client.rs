@@ -9,7 +9,6 @@ use std::{
 };
 
 use object_store::{
-    aws::AmazonS3,
     path::{Path, PathPart},
 };
 use rotamax_base::{Error, Result, address::S3};
@@ -17,7 +16,8 @@ use tokio::{runtime::Runtime, task::JoinHandle};
 
 use super::{
     failure::{Cause, Failure},
-    settings,
+    region::Region,
+    settings::{self, Store},
 };
 
 /// A store that asks for fewer requests, is out of service or can no longer be reached is given this long.
@@ -35,13 +35,43 @@ const STACK_BYTES: usize = 512 << 10;
 /// No shorter wait is interrupted, so that interrupted work can still clean up in a store that answers.
 const UNBROKEN_WAIT: Duration = Duration::from_secs(1);
 
+/// The client of one bucket, in the region that the store has named for it.
+pub(super) struct Client {
+    name: String,
+    region: Region,
+    /// The store, and the region for which it was made. Without one, that is the region in the settings.
+    store: Mutex<(Arc<dyn Store>, Option<String>)>,
+}
+
+impl Client {
+    fn connect(name: &str) -> Result<Self> {
+        let region = Region::default();
+        Ok(Self::of(name, settings::connect(name, &region)?, region))
+    }
+
+    pub fn of(name: &str, store: Arc<dyn Store>, region: Region) -> Self {
+        Self { name: name.to_owned(), region, store: Mutex::new((store, None)) }
+    }
+
+    /// Returns the store to which the next attempt at a request goes.
+    pub fn store(&self) -> Arc<dyn Store> {
+        let (mut store, region) = (self.store.lock().expect("no thread panicked"), self.region.get());
+        if store.1 != region
+            && let Ok(moved) = settings::connect(&self.name, &self.region)
+        {
+            *store = (moved, region);
+        }
+        store.0.clone()
+    }
+}
+
 /// The threads and connections through which one process reaches S3.
 pub(super) struct Connections {
     process: u32,
     /// Requests run on threads of their own, so a caller may be inside another runtime or none.
     runtime: io::Result<Runtime>,
     /// A client for each bucket that has been used, so that its connections are reused.
-    pub buckets: Mutex<BTreeMap<String, Arc<AmazonS3>>>,
+    pub buckets: Mutex<BTreeMap<String, Arc<Client>>>,
     /// The settings from which those clients were made.
     settings: Mutex<settings::Stamp>,
     /// A forked child has none of its parent's threads, and must neither use nor close its sockets.
@@ -79,7 +109,7 @@ impl Connections {
 }
 
 /// Splits an address into its bucket's name, that bucket's client, and the key or the prefix.
-pub(super) fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, &str)> {
+pub(super) fn resolve(address: &str) -> Result<(&str, Arc<Client>, &str)> {
     let rest = &address[S3.len()..];
     let (name, key) = rest.split_once('/').unwrap_or((rest, ""));
     let (connections, stamp) = (Connections::of_this_process(), settings::Stamp::now());
@@ -90,7 +120,7 @@ pub(super) fn resolve(address: &str) -> Result<(&str, Arc<AmazonS3>, &str)> {
         buckets.clear();
     }
     if !buckets.contains_key(name) {
-        let bucket = settings::connect(name).map_err(|error| error.at(address))?;
+        let bucket = Client::connect(name).map_err(|error| error.at(address))?;
         buckets.insert(name.to_owned(), Arc::new(bucket));
     }
     Ok((name, buckets[name].clone(), key))
@@ -119,6 +149,7 @@ pub(super) fn ask<
     request: impl Fn() -> F,
 ) -> Result<T, Failure> {
     let (mut failing_since, mut repeats, [mut pause, longest_pause]) = (None, 0, PAUSES);
+    let mut has_moved = false;
     loop {
         let answer = wait_for(request());
         match answer.as_ref().err().map(|failure| failure.cause) {
@@ -126,6 +157,7 @@ pub(super) fn ask<
                 repeats += 1;
                 thread::sleep(BACKOFF * repeats);
             }
+            Some(Cause::Moved) if !std::mem::replace(&mut has_moved, true) => {}
             Some(Cause::Passing)
                 if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
             {

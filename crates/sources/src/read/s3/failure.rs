@@ -54,6 +54,8 @@ pub(super) enum Cause {
     Passing,
     /// The credentials have expired. Their source may have new ones.
     Expired,
+    /// The bucket is in another region, where the next attempt goes if the store has named it.
+    Moved,
     /// The answer is not what the protocol demands.
     Faulty,
     Other,
@@ -68,7 +70,8 @@ impl From<Failure> for Error {
 impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
         let (error, cause) = match (source_of::<Flaw>(&error), status_of(&error)) {
-            (Some(flaw @ Flaw::Moved(_)), _) => (Error::bad_input(flaw), Cause::Other),
+            (Some(flaw @ Flaw::Moved(_)), _) => (Error::bad_input(flaw), Cause::Moved),
+            (Some(flaw @ Flaw::NoAuthorities), _) => (Error::bad_input(flaw), Cause::Other),
             (Some(Flaw::Faulty(_)), _) => (Error::unavailable(error), Cause::Faulty),
             (Some(Flaw::NotTheStore { has_served: true }), _) => {
                 (Error::unavailable(error), Cause::Passing)

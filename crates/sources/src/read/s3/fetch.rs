@@ -39,7 +39,7 @@ impl Fetch {
         let fetch = async move {
             let _turn = turns.acquire().await;
             let options = GetOptions::new().with_range(Some(range));
-            let answer = bucket.get_opts(&path, options).await.ok()?;
+            let answer = bucket.store().get_opts(&path, options).await.ok()?;
             version_of(&answer.meta).filter(|found| *found == version)?;
             let (mut body, mut bytes) = (answer.into_stream(), Vec::with_capacity(length));
             while let Some(more) = body.try_next().await.ok()? {

@@ -10,6 +10,11 @@ pub enum Flaw {
     /// It has the bucket's region, if the store names that.
     #[error("the bucket is in another region; set AWS_REGION to {}", .0.as_deref().unwrap_or("that"))]
     Moved(Option<String>),
+    #[error(
+        "this machine has no certificate authorities, by which to know the store; install the package \
+         ca-certificates, or set AWS_CA_BUNDLE"
+    )]
+    NoAuthorities,
     /// The store has never answered this process, so its address may be wrong.
     #[error(transparent)]
     NeverReached(HttpError),

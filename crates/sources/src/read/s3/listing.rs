@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use object_store::aws::AmazonS3;
 use rotamax_base::{Error, Result, address::S3};
 
 use super::{
-    client::{path_of, resolve},
+    client::{Client, path_of, resolve},
     failure::{Cause, Failure},
     object::{describe, version_of},
     pages::{self, Listed, Page, Start, Wanted},
@@ -91,7 +90,7 @@ fn not_of_the_store(error: Error) -> Failure {
 struct Bucket {
     /// It ends in a slash.
     address: String,
-    client: Arc<AmazonS3>,
+    client: Arc<Client>,
 }
 
 impl Bucket {

@@ -10,6 +10,7 @@ mod link;
 mod listing;
 mod object;
 mod pages;
+mod region;
 mod settings;
 pub(crate) mod strict;
 #[cfg(test)]

@@ -10,13 +10,12 @@ use bytes::{Buf, Bytes};
 use futures::{TryStreamExt, stream::BoxStream};
 use object_store::{
     GetOptions, GetResult, ObjectMeta, ObjectStore,
-    aws::AmazonS3,
-    list::{PaginatedListOptions, PaginatedListStore},
+    list::PaginatedListOptions,
 };
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
-    client::{ask, path_of, resolve, wait_for},
+    client::{Client, ask, path_of, resolve, wait_for},
     failure::{Cause, Failure, changed},
 };
 use crate::read::version::FileVersion;
@@ -34,11 +33,11 @@ pub(super) fn version_of(object: &ObjectMeta) -> Option<FileVersion> {
 }
 
 /// Asks for an object's size and version.
-pub(super) fn describe(bucket: &Arc<AmazonS3>, key: &str) -> Result<ObjectMeta, Failure> {
+pub(super) fn describe(bucket: &Arc<Client>, key: &str) -> Result<ObjectMeta, Failure> {
     let path = path_of(key).map_err(|error| Failure { error, cause: Cause::Other })?;
     let request = |options: GetOptions| {
         ask(|| {
-            let (bucket, path, options) = (bucket.clone(), path.clone(), options.clone());
+            let (bucket, path, options) = (bucket.store(), path.clone(), options.clone());
             async move { Ok(bucket.get_opts(&path, options).await?.meta) }
         })
     };
@@ -54,7 +53,7 @@ pub(super) fn describe(bucket: &Arc<AmazonS3>, key: &str) -> Result<ObjectMeta, 
 /// Makes a request about an object, and repeats it if that is called missing though a listing shows it. A
 /// gateway's 404 can look like the store's own.
 pub(super) fn doubting_absence<T>(
-    bucket: &Arc<AmazonS3>,
+    bucket: &Arc<Client>,
     key: &str,
     request: impl Fn() -> Result<T, Failure>,
 ) -> Result<T, Failure> {
@@ -67,12 +66,12 @@ pub(super) fn doubting_absence<T>(
 }
 
 /// Whether a listing shows any key that begins with `key`.
-pub(super) fn is_any_listed(bucket: &Arc<AmazonS3>, key: &str) -> Result<bool> {
+pub(super) fn is_any_listed(bucket: &Arc<Client>, key: &str) -> Result<bool> {
     let mut page_token = None;
     loop {
         let options = PaginatedListOptions { page_token, max_keys: Some(1), ..Default::default() };
         let answer = ask(|| {
-            let (bucket, key, options) = (bucket.clone(), key.to_owned(), options.clone());
+            let (bucket, key, options) = (bucket.store(), key.to_owned(), options.clone());
             async move { bucket.list_paginated(Some(&key), options).await }
         });
         page_token = match answer {
@@ -90,7 +89,7 @@ pub(super) fn is_any_listed(bucket: &Arc<AmazonS3>, key: &str) -> Result<bool> {
 /// One version of an object. Reading fails if the object has been replaced since it was opened.
 #[derive(Clone)]
 pub struct Object {
-    pub(super) bucket: Arc<AmazonS3>,
+    pub(super) bucket: Arc<Client>,
     pub(super) about: ObjectMeta,
 }
 
@@ -157,7 +156,7 @@ impl Object {
         &self,
         range: Range<u64>,
     ) -> impl Future<Output = object_store::Result<GetResult>> + use<> {
-        let (bucket, key) = (self.bucket.clone(), self.about.location.clone());
+        let (bucket, key) = (self.bucket.store(), self.about.location.clone());
         let options =
             GetOptions::new().with_range(Some(range)).with_if_match(self.about.e_tag.clone());
         async move { bucket.get_opts(&key, options).await }

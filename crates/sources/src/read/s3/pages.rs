@@ -8,13 +8,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use object_store::{
-    aws::AmazonS3,
-    list::{PaginatedListOptions, PaginatedListStore},
+    list::PaginatedListOptions,
 };
 
 use super::{
     answers::listed_key,
-    client::{ask, wait_for},
+    client::{Client, ask, wait_for},
     failure::{Cause, Failure},
     object::version_of,
 };
@@ -46,11 +45,11 @@ pub(super) enum Start {
 }
 
 fn request(
-    client: &Arc<AmazonS3>,
+    client: &Arc<Client>,
     prefix: &str,
     start: &Start,
 ) -> impl Future<Output = object_store::Result<Page>> + use<> {
-    let (client, prefix) = (client.clone(), (!prefix.is_empty()).then(|| prefix.to_owned()));
+    let (client, prefix) = (client.store(), (!prefix.is_empty()).then(|| prefix.to_owned()));
     let options = match start.clone() {
         Start::Token(page_token) => PaginatedListOptions { page_token, ..Default::default() },
         Start::After(key) => PaginatedListOptions { offset: Some(key), ..Default::default() },
@@ -65,13 +64,13 @@ fn request(
 }
 
 /// Asks for one page, and again if the answer is faulty.
-pub(super) fn page(client: &Arc<AmazonS3>, prefix: &str, start: &Start) -> Result<Page, Failure> {
+pub(super) fn page(client: &Arc<Client>, prefix: &str, start: &Start) -> Result<Page, Failure> {
     ask(|| request(client, prefix, start))
 }
 
 /// Makes one attempt at each of these pages, all at once.
 pub(super) fn try_pages<'a>(
-    client: &Arc<AmazonS3>,
+    client: &Arc<Client>,
     pages: impl Iterator<Item = (&'a str, &'a Start)>,
 ) -> Result<Vec<Option<Page>>, Failure> {
     let answers = join_all(pages.map(|(prefix, start)| request(client, prefix, start)));
@@ -208,7 +207,7 @@ fn guesses(prefix_bytes: usize, first: &str, last: &str) -> Vec<String> {
 
 /// Returns the `wanted` objects whose keys begin with `prefix`.
 pub(super) fn list(
-    client: &Arc<AmazonS3>,
+    client: &Arc<Client>,
     prefix: &str,
     wanted: Wanted,
     search: &Search,

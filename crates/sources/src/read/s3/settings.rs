@@ -5,17 +5,25 @@ use std::{
     ffi::OsString,
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::SystemTime,
 };
 
 use ini::{Ini, ParseOption};
 use object_store::{
-    Certificate,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key},
+    Certificate, ObjectStore,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    list::PaginatedListStore,
+    multipart::MultipartStore,
 };
 use rotamax_base::{Error, Result};
 
-use super::answers::CheckingConnector;
+use super::{answers::CheckingConnector, region::Region};
+
+/// All that is asked of a store.
+pub(super) trait Store: ObjectStore + PaginatedListStore + MultipartStore {}
+
+impl<T: ObjectStore + PaginatedListStore + MultipartStore> Store for T {}
 
 type Profile = BTreeMap<String, String>;
 
@@ -41,7 +49,7 @@ impl Stamp {
     }
 }
 
-pub(super) fn connect(bucket: &str) -> Result<AmazonS3> {
+pub(super) fn connect(bucket: &str, region: &Region) -> Result<Arc<dyn Store>> {
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
     let mut bundle = variable("AWS_CA_BUNDLE");
     if let Some(name) = variable("AWS_PROFILE") {
@@ -54,10 +62,11 @@ pub(super) fn connect(bucket: &str) -> Result<AmazonS3> {
     // Plain HTTP is allowed only if the user has configured an `http://` endpoint.
     let endpoints = [Key::Endpoint, Key::S3Endpoint].map(|key| builder.get_config_value(&key));
     let plain = endpoints.iter().flatten().any(|endpoint| endpoint.starts_with("http://"));
-    let builder =
-        builder.with_allow_http(plain).with_http_connector(CheckingConnector { authorities });
+    let builder = region.get().into_iter().fold(builder, AmazonS3Builder::with_region);
+    let connector = CheckingConnector { authorities, region: region.clone() };
+    let builder = builder.with_allow_http(plain).with_http_connector(connector);
     // Objects are removed one by one anyway, and a request for several would hide its errors in a 200.
-    builder.with_disable_bulk_delete(true).build().map_err(Error::bad_input)
+    Ok(Arc::new(builder.with_disable_bulk_delete(true).build().map_err(Error::bad_input)?))
 }
 
 fn variable(name: &str) -> Option<String> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
     Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryError,
-    list::{PaginatedListOptions, PaginatedListStore},
+    list::PaginatedListOptions,
 };
 use rotamax_base::{Error, ErrorKind, Result};
 
@@ -32,7 +32,7 @@ pub enum Creation {
 /// Reads whole objects, several at a time.
 pub fn read_all(keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
     let read = |key: &Key| {
-        let (bucket, path) = (key.bucket.clone(), key.path.clone());
+        let (bucket, path) = (key.bucket.store(), key.path.clone());
         async move {
             match bucket.get(&path).await {
                 Err(error) if is_no_such_key(&error) => Ok(None),
@@ -72,7 +72,7 @@ pub fn list(folder: &str, after: &str) -> Result<Vec<String>> {
         let options =
             PaginatedListOptions { page_token, offset: offset.clone(), ..Default::default() };
         let page = ask(|| {
-            let (bucket, prefix, options) = (bucket.clone(), prefix.to_owned(), options.clone());
+            let (bucket, prefix, options) = (bucket.store(), prefix.to_owned(), options.clone());
             async move {
                 bucket.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await
             }
@@ -92,7 +92,7 @@ pub fn list(folder: &str, after: &str) -> Result<Vec<String>> {
 pub fn write(key: &Key, bytes: &[u8]) -> Result<()> {
     let bytes = Bytes::copy_from_slice(bytes);
     let answer = ask(|| {
-        let (bucket, path, bytes) = (key.bucket.clone(), key.path.clone(), bytes.clone());
+        let (bucket, path, bytes) = (key.bucket.store(), key.path.clone(), bytes.clone());
         async move { bucket.put(&path, bytes.into()).await }
     });
     answer.map(drop).map_err(|failure| key.explain(doubted(failure)))
@@ -102,7 +102,7 @@ pub fn write(key: &Key, bytes: &[u8]) -> Result<()> {
 pub fn create(key: &Key, bytes: &[u8]) -> Result<Creation> {
     let mut options = PutOptions::from(PutMode::Create);
     options.extensions.insert(SendOnce::default());
-    let (bucket, path, payload) = (key.bucket.clone(), key.path.clone(), bytes.to_vec().into());
+    let (bucket, path, payload) = (key.bucket.store(), key.path.clone(), bytes.to_vec().into());
     match wait_for(async move { Ok(bucket.put_opts(&path, payload, options).await) }) {
         Ok(Ok(_)) => Ok(Creation::Created),
         // S3 answers 409 while a rival's write is on its way, and that write may yet fail.

@@ -8,13 +8,13 @@ use std::{
 
 use object_store::{
     ObjectMeta, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::AmazonS3Builder,
 };
 use rotamax_base::{ErrorKind, Result};
 
 use super::{
     answers::CheckingConnector,
-    client::{Connections, RETRIES},
+    client::{Client, Connections, RETRIES},
     failure::changed,
     *,
 };
@@ -63,18 +63,18 @@ fn object_with_heads(
     Object { bucket: bucket_at(endpoint), about }
 }
 
-fn bucket_at(endpoint: String) -> Arc<AmazonS3> {
+fn bucket_at(endpoint: String) -> Arc<Client> {
     Connections::of_this_process();
     let bucket = AmazonS3Builder::new()
         .with_bucket_name("data")
         .with_endpoint(endpoint)
         .with_allow_http(true)
-        .with_http_connector(CheckingConnector { authorities: Vec::new() })
+        .with_http_connector(CheckingConnector { authorities: Vec::new(), region: Default::default() })
         .with_skip_signature(true)
         .with_proxy_url("http://127.0.0.1:1")
         .with_proxy_excludes("127.0.0.1")
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-    Arc::new(bucket.build().unwrap())
+    Arc::new(Client::of("data", Arc::new(bucket.build().unwrap()), Default::default()))
 }
 
 /// Lists a folder of two pages, in a store that sends only one answer in `whole_one_in` whole.
