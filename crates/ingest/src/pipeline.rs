@@ -26,8 +26,8 @@ use crate::{
 };
 use rotamax_features::{Catalogue, CatalogueHeader, CataloguePages, Pages, data_hash};
 use rotamax_sources::{
-    CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadAhead, ReadOptions, cut_pieces,
-    is_pipe, is_s3_address, list_training_parts, queue_pieces,
+    CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadAhead, ReadOptions,
+    cut_pieces, is_pipe, is_s3_address, list_training_parts, queue_pieces,
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary

@@ -131,11 +131,16 @@ fn first_kept_in_bucket<'a>(
     let looks = Vec::from_iter(folders.map_while(in_s3).flat_map(looks));
     let kinds = transfers::side_by_side(&looks, |&(folder, mark)| {
         let Some((kind, name, text)) = mark else {
-            return Ok(has_key_starting(&format!("{folder}/{STAGING}"))?.then_some("folder of answers"));
+            return Ok(
+                has_key_starting(&format!("{folder}/{STAGING}"))?.then_some("folder of answers")
+            );
         };
         let Some(file) = Key::new(&format!("{folder}/{name}"))?.file()? else { return Ok(None) };
         let start = || file.read(0..file.len().min(MARK_BYTES));
         Ok((text.is_empty() || has_text(&start()?, text)).then_some(kind))
     })?;
-    Ok(kinds.into_iter().zip(looks).find_map(|(kind, (folder, _))| Some((kind?, Path::new(folder)))))
+    Ok(kinds
+        .into_iter()
+        .zip(looks)
+        .find_map(|(kind, (folder, _))| Some((kind?, Path::new(folder)))))
 }

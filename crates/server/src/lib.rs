@@ -24,7 +24,9 @@ mod web;
 mod withdrawals;
 
 pub use address::{Address, refuse_open_address};
-pub use archive_writer::{ARCHIVE_COMMAND, ArchiveOrder, MEMORY_VARIABLE, MOVE_COMMAND, NOTES_COMMAND};
+pub use archive_writer::{
+    ARCHIVE_COMMAND, ArchiveOrder, MEMORY_VARIABLE, MOVE_COMMAND, NOTES_COMMAND,
+};
 pub use disk::usable_bytes;
 pub use etcd::{EtcdCluster, EtcdTls, connect_to_member};
 pub use lock::FolderLock;

@@ -160,7 +160,13 @@ impl AnswerFolder {
     /// Fails as fenced if the folder has anything that is not this job's.
     /// Returns whether the job has finished there.
     fn check_contents(&self) -> Result<bool> {
-        let (names, success) = (self.names()?, self.has_finished()?);
+        self.check_names(&self.names()?)
+    }
+
+    fn check_names(&self, names: &[String]) -> Result<bool> {
+        // A bucket's listing saves a request.
+        let may_have_finished = self.held.is_some() || names.iter().any(|name| name == SUCCESS);
+        let success = may_have_finished && self.has_finished()?;
         // Another job's staging folder is what a node left behind that was away when that job ended.
         let is_allowed = |name: &str| {
             self.is_own_part(name) || name.starts_with(STAGING) || (name == SUCCESS && success)
@@ -317,10 +323,11 @@ impl AnswerFolder {
     /// Stages what `_SUCCESS` will say, if this node sees every one of the folder's `parts`.
     pub fn seal(&self, parts: &[u32], success: &[u8]) -> Result<()> {
         let _in_use = InUse::new(&self.name, self.tag);
-        if self.check_contents()? {
+        let names = self.names()?;
+        if self.check_names(&names)? {
             return Ok(());
         }
-        let seen = BTreeSet::from_iter(self.names()?);
+        let seen = BTreeSet::from_iter(names);
         match parts.iter().map(|&part| self.visible_name(part)).find(|name| !seen.contains(name)) {
             Some(name) => Err(Error::not_found(format!("it lacks {name}")).at(&self.name)),
             None => self.keep_note(success, SUCCESS),

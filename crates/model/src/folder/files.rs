@@ -161,15 +161,16 @@ impl Files {
             let files = self.checksums.0.par_iter();
             return files.find_map_first(|(name, _)| check(name).err()).map_or(Ok(()), Err);
         };
-        let checked = transfers::side_by_side(&Vec::from_iter(&self.checksums.0), |&(name, sum)| {
-            let key = Key::new(&format!("{}/{name}", folder.trim_end_matches('/')))?;
-            match transfers::digest_of(&key) {
-                Ok(Some(found)) if found == *sum => Ok(()),
-                Err(error) => Err(self.if_replaced().unwrap_or(error)),
-                // This tells a damaged model from one that has been replaced.
-                Ok(_) => check(name),
-            }
-        });
+        let checked =
+            transfers::side_by_side(&Vec::from_iter(&self.checksums.0), |&(name, sum)| {
+                let key = Key::new(&format!("{}/{name}", folder.trim_end_matches('/')))?;
+                match transfers::digest_of(&key) {
+                    Ok(Some(found)) if found == *sum => Ok(()),
+                    Err(error) => Err(self.if_replaced().unwrap_or(error)),
+                    // This tells a damaged model from one that has been replaced.
+                    Ok(_) => check(name),
+                }
+            });
         checked.map(drop)
     }
 

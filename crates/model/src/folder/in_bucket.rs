@@ -21,11 +21,7 @@ use rotamax_sources::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    CHECKSUMS, WEIGHTS,
-    checksums::Checksums,
-    is_model_file, json,
-};
+use super::{CHECKSUMS, WEIGHTS, checksums::Checksums, is_model_file, json};
 use crate::output_guard::POINTER;
 
 const POINTER_VERSION: u32 = 1;

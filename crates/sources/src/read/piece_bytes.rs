@@ -10,11 +10,12 @@ use rotamax_base::Result;
 use super::{parquet, read_error, table};
 use crate::{
     CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadingThread, any_file,
-    is_s3_address, queue_pieces, transfers,
+    is_s3_address, queue_pieces,
     read::{
         ahead::extents,
         store::{self, Handle, Stream},
     },
+    transfers,
 };
 
 /// This much is fetched ahead for a header, or for the line that a cut falls in. A longer one takes more requests.
@@ -41,7 +42,8 @@ impl Piece {
 
     /// Opens the piece's file on a node, which need not be the one that listed it.
     pub fn open_file_through(&self, access: FileAccess, copies: &[OwnCopies]) -> Result<OpenFile> {
-        let mut file = OpenFile::open_in_turn(&self.name, access, (&self.turn, self.version), &self.reads)?;
+        let mut file =
+            OpenFile::open_in_turn(&self.name, access, (&self.turn, self.version), &self.reads)?;
         if let Some(listed) = &self.version {
             file.require(listed, copies).map_err(|error| error.at(&self.name))?;
         }
@@ -73,13 +75,7 @@ impl Piece {
         if self.format == Format::Parquet {
             return parquet::extract(file, start..end);
         }
-        if let Handle::Object(object) = &file.handle {
-            let looks = match self.is_cut_between_records() {
-                true => (if self.as_table { LINE_BYTES } else { 0 }, table::BYTES_AROUND_A_CUT),
-                false => (0, [1, LINE_BYTES]),
-            };
-            object.plan(|window| extents::of_text(&(start..end), looks, object.bytes(), window));
-        }
+        self.plan_text(file);
         if self.is_cut_between_records() {
             return table::open_range(self, file, start..end);
         }
@@ -93,6 +89,29 @@ impl Piece {
         }
         let left = end.saturating_sub(position);
         Ok(Box::new(WholeLines { stream, left, mid_line: false }))
+    }
+
+    /// Says what will be read of an object that is cut as text.
+    fn plan_text(&self, file: &OpenFile) {
+        if let (Handle::Object(object), Some((start, end))) = (&file.handle, self.range) {
+            let looks = match self.is_cut_between_records() {
+                true => (if self.as_table { LINE_BYTES } else { 0 }, table::BYTES_AROUND_A_CUT),
+                false => (0, [1, LINE_BYTES]),
+            };
+            object.plan(|window| extents::of_text(&(start..end), looks, object.bytes(), window));
+            object.begin();
+        }
+    }
+
+    /// Begins to fetch a [queued](queue_pieces) piece and those after it, for a reader that cannot open it yet. That
+    /// reader will meet any error again.
+    pub fn fetch_ahead(&self, access: FileAccess) {
+        if self.turn.is_queued()
+            && let Ok(file) = self.open_file_through(access, &[])
+            && self.format != Format::Parquet
+        {
+            self.plan_text(&file);
+        }
     }
 
     /// Whether a quoted value may join several of the file's lines.

@@ -41,12 +41,13 @@ enum Action {
     Delete,
 }
 
-/// Reads the stream in the folder `table`. 
+/// Reads the stream in the folder `table`.
 pub(super) fn read(table: &str, log: &TableLog, search: &Search) -> Result<Snapshot> {
     let batches = log.names().filter_map(|name| name.trim_end_matches(COMPACT).parse().ok());
     let pinned = search.rules.table_version.or(search.rules.table_versions.get(table).copied());
     let version = pinned.or(batches.max()).unwrap_or(0);
-    let compactions = log.names().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
+    let compactions =
+        log.names().filter_map(|name| name.strip_suffix(COMPACT)?.parse::<u64>().ok());
     let mut compacted = compactions.clone().filter(|&batch| batch <= version).max();
     let mut later_batches = compacted.map_or(0, |it| it + 1)..=version;
     if !later_batches.all(|batch| log.has(&batch.to_string())) {
@@ -61,7 +62,9 @@ pub(super) fn read(table: &str, log: &TableLog, search: &Search) -> Result<Snaps
         applied.map_err(|error| snapshot.in_log(name, error))
     })?;
     match lacking {
-        Some(batch) => Err(snapshot.problem(format_args!("its _spark_metadata lacks batch {batch}"))),
+        Some(batch) => {
+            Err(snapshot.problem(format_args!("its _spark_metadata lacks batch {batch}")))
+        }
         None => Ok(snapshot),
     }
 }

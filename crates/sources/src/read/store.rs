@@ -359,7 +359,9 @@ impl OpenFile {
         } else {
             let file = File::open(&*path).map_err(unreadable)?;
             match file.metadata().map_err(unreadable)?.is_file() {
-                true => Handle::File(Arc::new(LoggedFile::new(file, log.clone()).map_err(unreadable)?)),
+                true => {
+                    Handle::File(Arc::new(LoggedFile::new(file, log.clone()).map_err(unreadable)?))
+                }
                 false => Handle::Pipe(Arc::new(file)),
             }
         };

@@ -55,7 +55,8 @@ async fn with_parts<T: Send + 'static>(
             Some(most) => Err(too_many_files(most)),
             None => permit.set(Need::Fixed, bytes),
         };
-        let search = Search::new(rules.clone()).through(&access).only(&is_wanted).reading_ahead(ahead);
+        let search =
+            Search::new(rules.clone()).through(&access).only(&is_wanted).reading_ahead(ahead);
         let listed = list_parts_with(paths, &search.within(&reserve, HOPELESS_LIST_BYTES));
         let listed = listed.and_then(|parts| seen.note(job, &listing, &parts).map(|()| parts));
         finish(listed.map_err(unreadable).map_err(|mut error| {

@@ -90,7 +90,7 @@ impl Ingester {
             read_turns: tokio::sync::Semaphore::new(shared.spec.threads as usize + SPARE_READS),
             source_threads: SourceThreads::new(shared),
             threads: shared.spec.threads,
-            held_models: Default::default(),
+            held_models: scoring::HeldModels::new(shared.spec.threads),
         }
     }
 

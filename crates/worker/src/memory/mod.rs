@@ -84,14 +84,21 @@ impl Memory {
         self.fetched.get_or_init(|| {
             let (memory, useful_bytes) =
                 (Arc::downgrade(self), u64::from(threads) * ReadAhead::READER_BYTES);
-            ReadAhead::within(useful_bytes.min(self.memory_bytes / 8), threads as usize, move |bytes| {
-                let memory = memory.upgrade()?;
-                let cache = || memory.cached_blocks.lock().unwrap();
-                while !memory.has_to_spare(bytes) && !memory.is_wanted() && cache().evict_one_if_idle() {}
-                // It may outlive its job's steps, so no job is charged for it.
-                let permit = memory.has_to_spare(bytes).then(|| memory.try_permit(bytes))??;
-                Some(Box::new(permit))
-            })
+            ReadAhead::within(
+                useful_bytes.min(self.memory_bytes / 8),
+                threads as usize,
+                move |bytes| {
+                    let memory = memory.upgrade()?;
+                    let cache = || memory.cached_blocks.lock().unwrap();
+                    while !memory.has_to_spare(bytes)
+                        && !memory.is_wanted()
+                        && cache().evict_one_if_idle()
+                    {}
+                    // It may outlive its job's steps, so no job is charged for it.
+                    let permit = memory.has_to_spare(bytes).then(|| memory.try_permit(bytes))??;
+                    Some(Box::new(permit))
+                },
+            )
         })
     }
 
@@ -128,7 +135,9 @@ impl Memory {
 
     /// Takes such memory, for something that can be evicted or spilled.
     pub fn spare_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
-        while !self.has_to_spare(bytes) && self.fetched.get().is_some_and(ReadAhead::free_unclaimed) {}
+        while !self.has_to_spare(bytes) && self.fetched.get().is_some_and(ReadAhead::free_unclaimed)
+        {
+        }
         (self.has_to_spare(bytes) && self.take(bytes, self.budget_bytes()))
             .then(|| self.permit_for_taken(bytes))
     }

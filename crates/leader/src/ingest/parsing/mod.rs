@@ -1,6 +1,7 @@
 //! Parses a job's pieces, and parses one again whenever a later step needs something of it that has
 //! been lost.
 
+mod fetched_by;
 mod paces;
 mod summaries;
 #[cfg(test)]
@@ -23,7 +24,7 @@ use rotamax_wire::{
 };
 
 pub(super) use self::paces::NODES_FOR_A_LAGGARD;
-use self::{paces::Paces, summaries::SummaryTree};
+use self::{fetched_by::FetchedBy, paces::Paces, summaries::SummaryTree};
 use super::{
     Context,
     advice::TooLarge,
@@ -59,6 +60,10 @@ struct PieceState {
     is_too_large: bool,
     /// Whether its step gets all of a node's memory, so that no other step keeps it from being measured.
     runs_alone: bool,
+    /// The node that was last given it.
+    reader: Option<NodeName>,
+    /// See [`FetchedBy`].
+    fetched_by: Option<FetchedBy>,
 }
 
 /// One reading of a job's pieces.
@@ -108,6 +113,8 @@ impl Parsing {
             rows: None,
             is_too_large: false,
             runs_alone: false,
+            reader: None,
+            fetched_by: None,
         };
         let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
         for (index, Input { origin, .. }) in pieces.iter().enumerate() {
@@ -139,7 +146,13 @@ impl Parsing {
     /// Starts afresh on the same pieces, with these options.
     pub fn restarted_with(&self, cluster: &Cluster, options: ReadOptions) -> Self {
         let pieces = self.pieces.iter().map(|state| state.input.clone());
-        Self::new(pieces.collect(), replanned(cluster, &self.plan, options))
+        let mut restarted = Self::new(pieces.collect(), replanned(cluster, &self.plan, options));
+        if FetchedBy::may_keep(cluster, self.pieces.iter().map(|it| it.bytes).sum()) {
+            for (new, old) in restarted.pieces.iter_mut().zip(&self.pieces) {
+                new.fetched_by = FetchedBy::of(cluster, &old.input, old.reader.as_ref());
+            }
+        }
+        restarted
     }
 
     /// Makes its steps save nothing. Only [`Self::parse_all`] can then be asked for.
@@ -440,10 +453,15 @@ impl Parsing {
                 .unwrap_or(0),
             false => 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20),
         };
-        let Some(on) = state.input.pick_reader(cx, &state.slot, memory_bytes)? else {
+        let picked = match state.fetched_by.as_ref().and_then(|it| it.pick(cx, memory_bytes)) {
+            Some(picked) => picked,
+            None => state.input.pick_reader(cx, &state.slot, memory_bytes)?,
+        };
+        let Some(on) = picked else {
             self.lacks_a_machine |= state.input.is_machine_down(cx.cluster);
             return Ok(());
         };
+        (state.reader, state.fetched_by) = (Some(on.node.clone()), None);
         let Input { origin, followers, .. } = &state.input;
         let upload = if let Origin::Upload(object) = *origin { Some(object) } else { None };
         let follower = |(piece, upload): &(Piece, Option<Object>)| {

@@ -150,3 +150,17 @@ fn a_stalled_step_counts_only_for_what_it_holds_until_it_goes_on_or_is_released(
     assert!(cx.steps.pick_any(cx.cluster, idle - 99).is_none());
     assert!(cx.steps.take_blocked().unwrap().reason.contains("an earlier step holds"));
 }
+
+#[test]
+fn a_second_reading_leaves_each_object_to_the_node_that_has_fetched_it() {
+    let (cluster, submission) = (&mut cluster_of([spec(0), spec(1), spec(2)]), &submission());
+    let steps = &mut StepScheduler::new(false);
+    let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+    let input = |number| Input::new(Piece::whole(&format!("s3://b/{number}"), 9), Origin::Anywhere);
+    let mut first = parsing_of(cx, (0..6).map(input).collect());
+    let readers = [2, 2, 0, 1, 2, 0].map(|it| Some(node(it)));
+    first.pieces.iter_mut().zip(&readers).for_each(|(it, reader)| it.reader = reader.clone());
+    let mut second = first.restarted_with(cx.cluster, first.options().clone());
+    second.parse_all(cx).unwrap();
+    assert_eq!(Vec::from_iter(second.pieces.iter().map(|it| it.reader.clone())), readers);
+}

@@ -8,6 +8,7 @@ use std::{
 use rotamax_base::{Digest, Error, Result};
 use rotamax_model::{PartScoring, PartSummary};
 use rotamax_planner::ScoringNeeds;
+use rotamax_sources::is_s3_address;
 use rotamax_wire::{
     HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, StagedFile, StepName,
     record::ParentRecord,
@@ -375,7 +376,11 @@ impl Parts {
         let (member, worker) =
             (&cluster.members[node], self.workers.entry(node.clone()).or_default());
         let waiting = &mut self.sites.get_mut(site).expect("it is listed").waiting;
-        let is_ready = worker.running.len() < member.spec.threads as usize
+        // While one part waits for its bucket, the node scores another.
+        let mut places = job.submission.source.paths().iter().chain(&job.record.request.out);
+        let has_spare_part = worker.hold.is_some() && places.any(|it| is_s3_address(it));
+        let is_ready = worker.running.len()
+            < member.spec.threads as usize + usize::from(has_spare_part)
             && cluster.now >= worker.rests_until;
         let least_bytes = self.needs.least_bytes();
         let suits = |part: &&u32| {

@@ -98,7 +98,8 @@ impl Turn {
         let own = begun.remove(place).or_else(|| queue.begin(*place));
         begun.retain(|other, _| other > place);
         let mut bytes = 0;
-        for (next, queued) in queue.files.iter().enumerate().skip(place + 1).take(MOST_FILES_AHEAD) {
+        for (next, queued) in queue.files.iter().enumerate().skip(place + 1).take(MOST_FILES_AHEAD)
+        {
             if !begun.contains_key(&next)
                 && queued.as_ref().is_some_and(|it| access(&it.address).is_ok())
             {

@@ -83,7 +83,9 @@ pub(super) fn read<'a>(
     let is_v2 = |name: &str| name.contains(".checkpoint.") && name.contains('-');
     match lacking {
         None => replay.finish(),
-        Some(_) if log.names().any(is_v2) => Err(replay.snapshot.unread("the feature v2Checkpoint")),
+        Some(_) if log.names().any(is_v2) => {
+            Err(replay.snapshot.unread("the feature v2Checkpoint"))
+        }
         Some(name) => Err(replay.snapshot.problem(format_args!("its log lacks {name}"))),
     }
 }

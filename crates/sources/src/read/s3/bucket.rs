@@ -14,8 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
     Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
-    multipart::PartId,
-    path::Path,
+    multipart::PartId, path::Path,
 };
 use rotamax_base::{Error, ErrorKind, Result};
 

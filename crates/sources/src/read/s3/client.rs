@@ -8,9 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use object_store::{
-    path::{Path, PathPart},
-};
+use object_store::path::{Path, PathPart};
 use rotamax_base::{Error, Result, address::S3};
 use tokio::{runtime::Runtime, task::JoinHandle};
 
@@ -55,7 +53,8 @@ impl Client {
 
     /// Returns the store to which the next attempt at a request goes.
     pub fn store(&self) -> Arc<dyn Store> {
-        let (mut store, region) = (self.store.lock().expect("no thread panicked"), self.region.get());
+        let (mut store, region) =
+            (self.store.lock().expect("no thread panicked"), self.region.get());
         if store.1 != region
             && let Ok(moved) = settings::connect(&self.name, &self.region)
         {

@@ -163,7 +163,8 @@ impl Bucket {
     /// Looks for a table's log in each folder above this one, as far as the credentials allow.
     fn table_above(&self, folder: &str) -> Result<Option<(String, Lakehouse)>> {
         let ends = folder.rmatch_indices('/').map(|(slash, _)| slash + 1).chain([0]);
-        let folders = Vec::from_iter(ends.filter(|&end| end < folder.len()).map(|it| &folder[..it]));
+        let folders =
+            Vec::from_iter(ends.filter(|&end| end < folder.len()).map(|it| &folder[..it]));
         for above in self.possible_tables(&folders)? {
             let address = format!("{}{above}", self.address);
             let has_log = |kind| Ok(self.has_log(above, kind)? == Some(true));

@@ -8,10 +8,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use futures::{TryStreamExt, stream::BoxStream};
-use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStore,
-    list::PaginatedListOptions,
-};
+use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, list::PaginatedListOptions};
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{

@@ -7,9 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
-use object_store::{
-    list::PaginatedListOptions,
-};
+use object_store::list::PaginatedListOptions;
 
 use super::{
     answers::listed_key,
@@ -192,15 +190,18 @@ fn guesses(prefix_bytes: usize, first: &str, last: &str) -> Vec<String> {
     let letters = last.bytes().enumerate().take(common.max(prefix_bytes + 1)).skip(prefix_bytes);
     let places = letters.rev().filter(|(_, letter)| letter.is_ascii_alphanumeric());
     // Names may count in hexadecimal, if their letters allow that.
-    let is_hexadecimal =
-        last.bytes().skip(common).take(8).any(|it| (b'a'..=b'f').contains(&it));
+    let is_hexadecimal = last.bytes().skip(common).take(8).any(|it| (b'a'..=b'f').contains(&it));
     let after = |(place, letter): (usize, u8)| {
         let is_alike = move |other: &u8| match letter {
-            b'0'..=b'9' => other.is_ascii_digit() || (is_hexadecimal && (b'a'..=b'f').contains(other)),
+            b'0'..=b'9' => {
+                other.is_ascii_digit() || (is_hexadecimal && (b'a'..=b'f').contains(other))
+            }
             b'A'..=b'Z' => other.is_ascii_uppercase(),
             _ => true,
         };
-        (letter + 1..=b'z').filter(is_alike).map(move |it| format!("{}{}", &last[..place], it as char))
+        (letter + 1..=b'z')
+            .filter(is_alike)
+            .map(move |it| format!("{}{}", &last[..place], it as char))
     };
     places.take(MOST_PLACES).flat_map(after).collect()
 }
@@ -323,7 +324,8 @@ mod tests {
     #[test]
     fn every_key_is_found_whatever_the_store_makes_of_guesses() {
         use Store::{FoldersFirst, IgnoresOffsets, Orderly, RefusesOffsets};
-        for (name, count) in NAMES.into_iter().flat_map(|it| [(it, 1000), (it, 1001), (it, 23_456)]) {
+        for (name, count) in NAMES.into_iter().flat_map(|it| [(it, 1000), (it, 1001), (it, 23_456)])
+        {
             let keys = named(count, name);
             for store in [Orderly, IgnoresOffsets, RefusesOffsets, FoldersFirst] {
                 assert!(listed(&keys, store, Wanted::Data).0 == keys, "{store:?}: {}", keys[0]);

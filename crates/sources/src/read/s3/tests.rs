@@ -6,10 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use object_store::{
-    ObjectMeta, RetryConfig,
-    aws::AmazonS3Builder,
-};
+use object_store::{ObjectMeta, RetryConfig, aws::AmazonS3Builder};
 use rotamax_base::{ErrorKind, Result};
 
 use super::{
@@ -69,7 +66,10 @@ fn bucket_at(endpoint: String) -> Arc<Client> {
         .with_bucket_name("data")
         .with_endpoint(endpoint)
         .with_allow_http(true)
-        .with_http_connector(CheckingConnector { authorities: Vec::new(), region: Default::default() })
+        .with_http_connector(CheckingConnector {
+            authorities: Vec::new(),
+            region: Default::default(),
+        })
         .with_skip_signature(true)
         .with_proxy_url("http://127.0.0.1:1")
         .with_proxy_excludes("127.0.0.1")

@@ -12,7 +12,7 @@ use rotamax_features::Catalogue;
 use rotamax_model::{LoadedModel, MAX_TABLE_BLOCKS, ScoreTable, TableBuilder, TableSize};
 use rotamax_planner::FETCHED_MODEL_BYTES;
 use rotamax_wire::{Failure, FencingToken, HoldModels, Located, ModelObjects};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{StepContext, fetch_header, groups, total_bytes};
 use crate::memory::{GrowingPermit, Need};
@@ -20,28 +20,48 @@ use crate::memory::{GrowingPermit, Need};
 /// The class blocks of one table take at most this much as they are stored.
 const TABLE_STORED_BYTES: u64 = 128 << 20;
 
-/// The models of one [`HoldModels`] step. There are none until they have all been loaded.
-type Holder = watch::Sender<Vec<Arc<LoadedModel>>>;
+/// What one [`HoldModels`] step shares with its job's parts.
+struct Holder {
+    /// There are none until they have all been loaded.
+    models: watch::Sender<Vec<Arc<LoadedModel>>>,
+    /// One for each of the node's threads. A further part may be waiting for its bucket meanwhile.
+    turns: Arc<Semaphore>,
+}
 
 /// Finds the models that each step holds, by its fencing token.
-#[derive(Default)]
-pub(crate) struct HeldModels(Mutex<BTreeMap<FencingToken, Weak<Holder>>>);
+pub(crate) struct HeldModels {
+    holders: Mutex<BTreeMap<FencingToken, Weak<Holder>>>,
+    threads: u32,
+}
 
 impl HeldModels {
+    pub fn new(threads: u32) -> Self {
+        Self { holders: Mutex::default(), threads }
+    }
+
     /// A part may ask for the models before their step has begun.
     fn holder(&self, token: FencingToken) -> Arc<Holder> {
-        let mut all = self.0.lock().unwrap();
+        let mut all = self.holders.lock().unwrap();
         all.retain(|_, holder| holder.strong_count() > 0);
-        let holder = all.get(&token).and_then(Weak::upgrade).unwrap_or_default();
+        let holder = all.get(&token).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let turns = Arc::new(Semaphore::new(self.threads as usize));
+            Arc::new(Holder { models: Default::default(), turns })
+        });
         all.insert(token, Arc::downgrade(&holder));
         holder
     }
 
-    /// Waits for a step's models. If that step fails, the leader releases the caller's too.
-    pub(super) async fn wait_for(&self, token: FencingToken) -> Vec<Arc<LoadedModel>> {
+    /// Waits for a step's models, and for a turn to score with them. If that step fails, the leader releases the
+    /// caller's too.
+    pub(super) async fn wait_for(
+        &self,
+        token: FencingToken,
+    ) -> (Vec<Arc<LoadedModel>>, OwnedSemaphorePermit) {
         let holder = self.holder(token);
-        let mut models = holder.subscribe();
-        models.wait_for(|it| !it.is_empty()).await.expect("the sender is held here").clone()
+        let mut models = holder.models.subscribe();
+        let models =
+            models.wait_for(|it| !it.is_empty()).await.expect("its sender is held").clone();
+        (models, holder.turns.clone().acquire_owned().await.expect("it is never closed"))
     }
 }
 
@@ -56,7 +76,7 @@ pub(in crate::ingester) async fn hold(
         let loaded = load(cx, model, &ledger).await;
         models.push(Arc::new(loaded.map_err(|it| cx.permit.take_shortage().unwrap_or(it))?));
     }
-    holder.send_replace(models);
+    holder.models.send_replace(models);
     std::future::pending().await
 }
 

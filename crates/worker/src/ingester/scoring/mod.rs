@@ -12,7 +12,7 @@ use rotamax_model::{
     AnswerFolder, AnswerTable, Draft, PartScoring, PartSummary, ScoringWork, Tally, Wanted,
 };
 use rotamax_planner::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, VALIDATION_GROUP_BYTES};
-use rotamax_sources::{Origin, Piece, queue_pieces};
+use rotamax_sources::{Origin, Piece, is_s3_address, queue_pieces};
 use rotamax_wire::{
     AnswerPlace, CheckAnswers, CheckOutside, Destination, Failure, FolderAction, Located,
     MergeTallies, MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StagedFile,
@@ -152,10 +152,17 @@ async fn score_rows(
     let mut fixed_bytes = SCORING_READER_BYTES
         + step.working_bytes
         + table.as_ref().map_or(0, |_| AnswerTable::MEMORY_BYTES);
-    let (mut models, mut streamed) = (Vec::new(), &[][..]);
+    if is_s3_address(&step.pieces[0].name) {
+        let (machine, mut pieces) = (cx.ingester.machine.clone(), step.pieces.clone());
+        queue_pieces(&mut pieces, &cx.read_ahead());
+        let fetch = move || pieces[0].fetch_ahead(&|name| machine.readable(name));
+        cx.read(Some(&step.pieces[0].name), fetch).await?;
+    }
+    let (mut models, mut streamed, mut _turn) = (Vec::new(), &[][..], None);
     match &step.models {
         PartModels::Held(token) => {
-            let held = cx.ingester.held_models.wait_for(*token).await;
+            let (held, turn) = cx.ingester.held_models.wait_for(*token).await;
+            _turn = Some(turn);
             models.extend(held.into_iter().map(|it| (it.catalogue.clone(), Some(it))));
         }
         PartModels::Streamed(objects) => {
@@ -195,7 +202,11 @@ fn id_columns(request: &rotamax_wire::ScoringRequest) -> Vec<String> {
 }
 
 /// Reads the user's files, as far as clients may have this node read them.
-fn reader_of(cx: &StepContext<'_>, pieces: &[Piece], catalogue: Arc<Catalogue>) -> RowReader<'static> {
+fn reader_of(
+    cx: &StepContext<'_>,
+    pieces: &[Piece],
+    catalogue: Arc<Catalogue>,
+) -> RowReader<'static> {
     let (machine, reading) = (cx.ingester.machine.clone(), cx.reading.clone());
     let (copies, mut pieces) = (cx.copies.clone(), pieces.to_vec());
     queue_pieces(&mut pieces, &cx.read_ahead());
