@@ -96,7 +96,9 @@ class Proxy:
 
     def serve(self, listener: socket.socket) -> None:
         async def serve() -> None:
-            await (await asyncio.start_server(self.relay, sock=listener, backlog=1024)).serve_forever()
+            await (
+                await asyncio.start_server(self.relay, sock=listener, backlog=1024)
+            ).serve_forever()
 
         asyncio.run(serve())
 

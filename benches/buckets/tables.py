@@ -54,7 +54,9 @@ def make(folder: Path) -> None:
     values = random.normal(size=(CLASSES, 100))[labels] + 2 * random.normal(size=(ROWS, 100))
     values = values.astype(np.float32)
     numbers = {f"x{column}": values[:, column] for column in range(30)}
-    pq.write_table(pa.table({"label": listings["label"]} | numbers), folder / "numbers/rows.parquet")
+    pq.write_table(
+        pa.table({"label": listings["label"]} | numbers), folder / "numbers/rows.parquet"
+    )
     vectors = pa.FixedSizeListArray.from_arrays(values.ravel(), 100)
     table = pa.table({"label": listings["label"], "vector": vectors})
     pq.write_table(table, folder / "vectors/rows.parquet", row_group_size=ROWS // 2)

@@ -9,6 +9,7 @@ import socket
 import threading
 import time
 import uuid
+from collections import Counter
 from email.utils import formatdate
 from pathlib import Path
 from urllib.parse import parse_qsl, unquote, urlsplit
@@ -229,3 +230,29 @@ class _Request(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, *_):
         pass
+
+
+class Traffic:
+    """A `fault` that delays each request a little, and counts them."""
+
+    def __init__(self):
+        self.lock, self.waiting = threading.Lock(), Counter()
+        self.requests, self.most_at_once, self.fetched_bytes = Counter(), Counter(), 0
+
+    def __call__(self, request):
+        verb = "LIST" if "list-type" in request.query else request.command
+        with self.lock:
+            self.requests[verb] += 1
+            self.waiting[verb] += 1
+            self.most_at_once[verb] = max(self.most_at_once[verb], self.waiting[verb])
+        time.sleep(0.1)
+        answer = request.apply()
+        with self.lock:
+            self.waiting[verb] -= 1
+            self.fetched_bytes += len(answer[1]) * (verb == "GET")
+        return answer
+
+
+def count_traffic(store):
+    store.fault = Traffic()
+    return store.fault
