@@ -35,8 +35,9 @@ for folder in ("csv", "unnamed", "parquet", "packed"):
         job = ask(*command, f"s3://shop/{folder}/", *options)
         requests, at_once = traffic.requests.total(), traffic.most_at_once["GET"]
         found.append(f"{command[0]} {folder}: {requests} requests, {at_once} at once")
-        # A node that is slow may have its files taken over, which fetches those again.
-        most = FILES * (1.1 if command[0] == "train" else 3)
+        # The first 256 files whose names give no format are looked at when they are listed. A node
+        # that is slow may have its files taken over, which fetches those again.
+        most = FILES * (1.1 if command[0] == "train" else 2) + 256 * (folder == "unnamed")
         if job["fingerprint"] != expected or requests > most or at_once < 8:
             bug(found[-1])
 right("; ".join(found))
