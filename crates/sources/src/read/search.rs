@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeMap};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileAccess, ReadAhead, any_file};
+use crate::{FileAccess, ReadAhead, any_file, read::s3::Room};
 
 /// The memory of a listed file, beside [`TEXT_COPIES`] copies of its texts. It covers the lists
 /// through which the file passes, and the pieces into which it is then cut.
@@ -44,6 +44,16 @@ pub struct Search<'a> {
     held_bytes: Cell<u64>,
     /// The number of the files so far, and what they take in a list that is sent.
     sent: Cell<(u64, u64)>,
+}
+
+impl Room for Search<'_> {
+    fn hold_key(&self, bytes: usize) -> Result<()> {
+        self.hold_item(bytes)
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.ahead.window_bytes()
+    }
 }
 
 impl<'a> Search<'a> {

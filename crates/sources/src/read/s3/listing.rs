@@ -8,12 +8,9 @@ use super::{
     client::{Client, path_of, resolve},
     failure::{Cause, Failure},
     object::{describe, version_of},
-    pages::{self, Listed, Page, Start, Wanted},
+    pages::{self, AnyRoom, Listed, Page, Room, Start, Wanted},
 };
-use crate::{
-    read::{lakehouse::Lakehouse, search::Search},
-    support::file_name::is_bookkeeping,
-};
+use crate::{read::lakehouse::Lakehouse, support::file_name::is_bookkeeping};
 
 /// The data that an address names.
 #[derive(Default)]
@@ -44,10 +41,10 @@ pub fn has_log(folder: &str, kind: Lakehouse) -> Result<Option<bool>> {
 
 /// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
 /// ends in a slash, or if it has no bytes of its own and there is something under it.
-pub fn list(address: &str, search: &Search) -> Result<Listing> {
+pub fn list(address: &str, room: &dyn Room) -> Result<Listing> {
     let (name, client, key) = resolve(address)?;
     let bucket = Bucket { address: format!("{S3}{name}/"), client };
-    bucket.objects_at(key, search).map_err(|error| error.at(address))
+    bucket.objects_at(key, room).map_err(|error| error.at(address))
 }
 
 /// Returns those of these folders, which are in one bucket and end in a slash, that may have a table's log.
@@ -62,8 +59,8 @@ pub fn possible_tables<'a>(folders: &[&'a str]) -> Result<Vec<&'a str>> {
 
 /// Lists every key that starts as `address` does and goes on with something greater than `after`, without that
 /// start. A store that cannot list is bad input.
-pub fn keys_starting(address: &str, after: &str, search: &Search) -> Result<Vec<Found>> {
-    rests_of_keys(address, after, search).map_err(|failure| match failure.cause {
+pub fn keys_starting(address: &str, after: &str, room: &dyn Room) -> Result<Vec<Found>> {
+    rests_of_keys(address, after, room).map_err(|failure| match failure.cause {
         Cause::Faulty => Error::bad_input(failure.error),
         _ => failure.error,
     })
@@ -71,14 +68,14 @@ pub fn keys_starting(address: &str, after: &str, search: &Search) -> Result<Vec<
 
 /// Lists every key under `folder`, which ends in a slash, without that prefix.
 pub(super) fn every_key(folder: &str) -> Result<Vec<String>> {
-    let objects = rests_of_keys(folder, "", &Search::new(Default::default()))?;
+    let objects = rests_of_keys(folder, "", &AnyRoom)?;
     Ok(objects.into_iter().map(|(name, _)| name).collect())
 }
 
-fn rests_of_keys(address: &str, after: &str, search: &Search) -> Result<Vec<Found>, Failure> {
+fn rests_of_keys(address: &str, after: &str, room: &dyn Room) -> Result<Vec<Found>, Failure> {
     let (_, client, prefix) = resolve(address).map_err(not_of_the_store)?;
     let after = if after.is_empty() { String::new() } else { format!("{prefix}{after}") };
-    let objects = pages::list(&client, prefix, Wanted::After(&after), search)?;
+    let objects = pages::list(&client, prefix, Wanted::After(&after), room)?;
     let rest = |(key, listed): Found| Some((key.strip_prefix(prefix)?.to_owned(), listed));
     Ok(objects.into_iter().filter_map(rest).collect())
 }
@@ -94,9 +91,9 @@ struct Bucket {
 }
 
 impl Bucket {
-    fn objects_at(&self, key: &str, search: &Search) -> Result<Listing> {
+    fn objects_at(&self, key: &str, room: &dyn Room) -> Result<Listing> {
         if key.is_empty() || key.ends_with('/') {
-            return self.data_among(key, self.all_under(key, search)?);
+            return self.data_among(key, self.all_under(key, room)?);
         }
         let named = match describe(&self.client, key) {
             Ok(object) => {
@@ -114,7 +111,7 @@ impl Bucket {
             Err(failure) => return Err(failure.error),
         };
         let folder = format!("{key}/");
-        let objects = self.all_under(&folder, search)?;
+        let objects = self.all_under(&folder, room)?;
         if objects.is_empty() {
             Ok(Listing { objects: named?, ..Listing::default() })
         } else {
@@ -223,7 +220,7 @@ impl Bucket {
         Ok(found)
     }
 
-    fn all_under(&self, folder: &str, search: &Search) -> Result<Vec<Found>, Failure> {
-        Ok(pages::list(&self.client, folder, Wanted::Data, search)?.into_iter().collect())
+    fn all_under(&self, folder: &str, room: &dyn Room) -> Result<Vec<Found>, Failure> {
+        Ok(pages::list(&self.client, folder, Wanted::Data, room)?.into_iter().collect())
     }
 }

@@ -23,7 +23,7 @@ pub use self::{
     fetch::Fetch,
     listing::{Listing, has_log, keys_starting, list, possible_tables},
     object::{FULL_REQUEST_BYTES, Object},
-    pages::Listed,
+    pages::{Listed, Room},
 };
 
 /// Whether `name` is in S3, and not a local path.

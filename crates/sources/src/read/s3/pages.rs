@@ -15,10 +15,31 @@ use super::{
     failure::{Cause, Failure},
     object::version_of,
 };
-use crate::read::{lakehouse::Lakehouse, search::Search, version::FileVersion};
+use crate::read::{lakehouse::Lakehouse, version::FileVersion};
 
 /// What a page takes while it is received and parsed.
 const PAGE_BYTES: u64 = 1 << 20;
+
+/// The memory of one listing.
+pub trait Room {
+    /// Makes room for a key of this length.
+    fn hold_key(&self, bytes: usize) -> rotamax_base::Result<()>;
+    /// How much the pages that are on their way may take.
+    fn spare_bytes(&self) -> u64;
+}
+
+/// For a listing of rotamax's own files, which takes a few pages at a time and keeps any number of keys.
+pub(super) struct AnyRoom;
+
+impl Room for AnyRoom {
+    fn hold_key(&self, _: usize) -> rotamax_base::Result<()> {
+        Ok(())
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        4 * PAGE_BYTES
+    }
+}
 
 /// What a listing says about an object.
 #[derive(Clone, Copy)]
@@ -122,7 +143,7 @@ impl Runs<'_> {
         &mut self,
         run: Run,
         page: Option<Page>,
-        search: &Search,
+        room: &dyn Room,
     ) -> rotamax_base::Result<(Option<Run>, Vec<String>)> {
         let after = if let Start::After(key) = run.start() { Some(key) } else { None };
         let is_orderly = |page: &Page| {
@@ -143,7 +164,7 @@ impl Runs<'_> {
         for (key, listed) in objects {
             let is_wanted = !matches!(self.wanted, Wanted::After(after) if *key <= *after);
             if is_wanted && !self.objects.contains_key(&key) {
-                search.hold_item(key.len())?;
+                room.hold_key(key.len())?;
                 self.objects.insert(key, listed);
             }
         }
@@ -211,7 +232,7 @@ pub(super) fn list(
     client: &Arc<Client>,
     prefix: &str,
     wanted: Wanted,
-    search: &Search,
+    room: &dyn Room,
 ) -> Result<BTreeMap<String, Listed>, Failure> {
     let ask_for = |runs: &[Run]| {
         let starts = Vec::from_iter(runs.iter().map(Run::start));
@@ -231,7 +252,7 @@ pub(super) fn list(
         }
         Ok(pages)
     };
-    list_with(ask_for, prefix, wanted, search)
+    list_with(ask_for, prefix, wanted, room)
 }
 
 /// `ask_for` returns the next page of each run. Only a leap or a guess may get none.
@@ -239,9 +260,9 @@ fn list_with(
     mut ask_for: impl FnMut(&[Run]) -> Result<Vec<Option<Page>>, Failure>,
     prefix: &str,
     wanted: Wanted,
-    search: &Search,
+    room: &dyn Room,
 ) -> Result<BTreeMap<String, Listed>, Failure> {
-    let most_runs = (search.ahead.window_bytes() / PAGE_BYTES) as usize;
+    let most_runs = (room.spare_bytes() / PAGE_BYTES) as usize;
     let (objects, covered) = Default::default();
     let mut state =
         Runs { prefix, wanted, objects, covered, is_orderly: true, guesses_left: most_runs };
@@ -252,7 +273,7 @@ fn list_with(
     while !runs.is_empty() {
         let (pages, mut keys) = (ask_for(&runs)?, Vec::new());
         for (run, page) in std::mem::take(&mut runs).into_iter().zip(pages) {
-            let taken = state.take(run, page, search);
+            let taken = state.take(run, page, room);
             let (next, more) = taken.map_err(|error| Failure { error, cause: Cause::Other })?;
             runs.extend(next);
             keys.extend(more);
@@ -302,7 +323,7 @@ mod tests {
             (rounds, pages) = (rounds + 1, pages + runs.len());
             Ok(runs.iter().map(page).collect())
         };
-        let found = list_with(ask_for, "rows/", wanted, &Search::new(Default::default()));
+        let found = list_with(ask_for, "rows/", wanted, &crate::Search::new(Default::default()));
         (found.ok().unwrap().into_keys().collect(), rounds, pages)
     }
 

@@ -106,7 +106,7 @@ fn list_with_cut_answers(whole_one_in: usize) -> Result<Vec<String>> {
 }
 
 fn list(address: &str) -> rotamax_base::Result<super::Listing> {
-    super::list(address, &crate::Search::new(Default::default()))
+    super::list(address, &pages::AnyRoom)
 }
 
 #[test]
