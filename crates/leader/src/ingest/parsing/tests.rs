@@ -162,5 +162,7 @@ fn a_second_reading_leaves_each_object_to_the_node_that_has_fetched_it() {
     first.pieces.iter_mut().zip(&readers).for_each(|(it, reader)| it.reader = reader.clone());
     let mut second = first.restarted_with(cx.cluster, first.options().clone());
     second.parse_all(cx).unwrap();
-    assert_eq!(Vec::from_iter(second.pieces.iter().map(|it| it.reader.clone())), readers);
+    // A node has places for two steps, so its third piece waits although others are free.
+    let expected = [Some(2), Some(2), Some(0), Some(1), None, Some(0)].map(|it| it.map(node));
+    assert_eq!(Vec::from_iter(second.pieces.iter().map(|it| it.reader.clone())), expected);
 }
