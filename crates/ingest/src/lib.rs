@@ -55,6 +55,7 @@ mod summary;
 mod summary_builder;
 mod suspects;
 mod table;
+mod term_table;
 mod vector_norms;
 mod vectors;
 mod warnings;
@@ -72,9 +73,12 @@ pub use pipeline::{IngestOptions, Spill, Step, ingest, ingest_rows};
 pub use rows_hash::RowsHash;
 pub use sample::rows_per_sampled_row;
 pub use scatter::{Run, Scatterer};
-pub use shard::{count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes};
+pub use shard::{
+    CountPlan, count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes,
+};
 pub use size::{PieceSize, SHORT_NAME_BYTES};
 pub use sketch::{LABEL_BYTES, SummarySketch, numbering_memory_bytes};
 pub use spill_store::SpillStore;
 pub use summary::{FeatureChoice, Summary};
+pub use term_table::{TableLimits, TermTable};
 pub use warnings::ReadReport;

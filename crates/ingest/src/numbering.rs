@@ -25,6 +25,7 @@ use crate::{
     dense::{self, TrendFeature},
     kept_ranks::{Feature, KeptRanks, RankFinder},
     parent::Parent,
+    term_table::{TableHead, TermTable, runs_and_keys},
     vectors::VectorSummary,
 };
 use rotamax_features::{
@@ -43,6 +44,8 @@ pub struct Numbering {
     pub(crate) stats: DataStats,
     pub(crate) groups: Option<FeatureGroups>,
     pub(crate) term_rule: TermRule,
+    /// The [`TermTable`] has this many of the first features.
+    pub(crate) table_terms: u32,
     /// Each [`Limit::absence`], with the index of its column, which is its name. The feature `text is present`
     /// has 0, whose name is empty.
     pub(crate) absences: Vec<(u32, u64)>,
@@ -132,6 +135,10 @@ pub struct Numbered {
     pub terms_per_kib: u64,
     /// The input of the next step, which scatters the rows.
     pub numbering: Numbering,
+    /// The stored [`TermTable`]. It is empty if the rows have numbered features.
+    pub term_table: Vec<u8>,
+    /// The most memory that reading that table takes.
+    pub term_table_memory_bytes: u64,
     /// The warnings and the bad rows, which the user should see.
     pub report: ReadReport,
 }
@@ -221,6 +228,7 @@ impl Counts {
     /// The approximate memory that numbering the features takes, including these counts.
     pub fn memory_bytes(&self) -> u64 {
         let histograms: usize = self.shards.iter().map(|it| 128 * it.histogram.len()).sum();
+        let keys: usize = self.shards.iter().map(|it| 40 * it.first_keys.len()).sum();
         let row_sets: usize = self.shards.iter().map(|it| it.row_set.memory_bytes()).sum();
         let terms = self.shards.iter().map(ShardSummary::kept_terms);
         let kept_terms: usize = terms.clone().sum();
@@ -229,7 +237,7 @@ impl Counts {
         let indices = if search == 0 { 0 } else { 22 * at_once };
         let (labels, summary_bytes) = (self.summary.labels.len(), self.summary.memory_bytes());
         crate::numbering_memory_bytes(labels as u64, (summary_bytes + row_sets) as u64)
-            + (histograms + indices + search) as u64
+            + (histograms + keys + indices + search) as u64
     }
 
     /// Whether the data exceeds any of the bounds that the user has declared.
@@ -734,6 +742,8 @@ impl NumberedFeatures {
         options.indexed_width =
             if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
         let row_set = counts.row_set();
+        let (runs, keys) =
+            runs_and_keys(&chosen.shards, counts.shards.iter().map(|it| &it.first_keys[..]));
         let row_sample =
             if counts.parent.is_none() { counts.summary.row_sample } else { Default::default() };
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
@@ -756,10 +766,15 @@ impl NumberedFeatures {
             // A number column's place among the features is not its place among the ranks.
             kept.sort_unstable_by_key(|ranks| ranks.first_rank);
         }
+        let (rule, features) = (header.options.term_rule(), stats.shape.features);
+        let term_table = groups.clone().map_or_else(Vec::new, |groups| {
+            TermTable::to_bytes(&TableHead { groups, rule, features, runs }, &keys)
+        });
         let numbering = Numbering {
             stats,
             groups,
-            term_rule: header.options.term_rule(),
+            term_rule: rule,
+            table_terms: keys.len() as u32,
             absences,
             shards: chosen.shards,
         };
@@ -770,6 +785,8 @@ impl NumberedFeatures {
             row_spread,
             terms_per_kib,
             numbering,
+            term_table_memory_bytes: TermTable::memory_bytes(term_table.len(), keys.len()),
+            term_table,
             report,
         })
     }

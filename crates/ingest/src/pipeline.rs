@@ -16,9 +16,9 @@ use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 
 use crate::{
-    Bounds, Chunk, Counts, ExcessSearch, FeatureChoice, Numbered, Numbering, ParentReader, Parser,
-    ReadReport, Run, Scatterer, Summary, assemble, assemble_page, bucket_count, check_row_count,
-    count_terms, counting_memory_bytes,
+    Bounds, Chunk, CountPlan, Counts, ExcessSearch, FeatureChoice, Numbered, Numbering,
+    ParentReader, Parser, ReadReport, Run, Scatterer, Summary, assemble, assemble_page,
+    bucket_count, check_row_count, count_terms, counting_memory_bytes,
 };
 use crate::{
     dataset::{Block, Dataset, Location},
@@ -438,6 +438,7 @@ impl<'a> Ingest<'a> {
         let to_fit = all_bytes.div_ceil((self.working_bytes / self.threads as u64).max(1));
         let shards = to_fit.max((TASKS_OF_A_THREAD * self.threads) as u64).min((*buckets).into());
         let first_bucket = |shard: u32| (u64::from(shard) * u64::from(*buckets) / shards) as u32;
+        let plan = CountPlan { rows, buckets: *buckets, table: Default::default() };
         self.each(None, all_bytes / shards, 0..shards as u32, |shard| {
             let buckets = first_bucket(shard)..first_bucket(shard + 1);
             let lists = parsed.chunks().map(|it| store.sections(&it.term_list, buckets.clone()));
@@ -445,7 +446,7 @@ impl<'a> Ingest<'a> {
             store.put(count_terms(
                 &Vec::from_iter(lists.iter().map(|list| list.all())),
                 read,
-                rows,
+                plan,
             )?)
         })
     }

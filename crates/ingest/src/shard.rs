@@ -24,6 +24,7 @@ use super::{
     radix,
     sections::SectionWriter,
     table::Table,
+    term_table::TableLimits,
 };
 use rotamax_features::Featuriser;
 use rotamax_sources::ReadOptions;
@@ -85,6 +86,19 @@ pub(crate) struct ShardSummary {
     pub occurrences: BTreeMap<u16, u64>,
     pub copies: CopyCounts,
     pub row_set: RowSetSketch,
+    /// The keys of its first ranks, for the [`crate::TermTable`].
+    pub first_keys: Vec<[u8; 8]>,
+}
+
+/// What a shard must know of the whole data set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountPlan {
+    /// How many rows all the chunks have together.
+    pub rows: u64,
+    /// How many buckets all the shards have together.
+    pub buckets: u32,
+    /// Which terms the nodes' table may have.
+    pub table: TableLimits,
 }
 
 impl ShardSummary {
@@ -242,11 +256,11 @@ pub fn term_list_bytes(listed_terms: u64) -> u64 {
 }
 
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for
-/// every chunk in order, and for the shard's buckets in order. The chunks have `all_rows` together.
+/// every chunk in order, and for the shard's buckets in order.
 pub fn count_terms(
     term_lists: &[Vec<&[u8]>],
     options: &ReadOptions,
-    all_rows: u64,
+    plan: CountPlan,
 ) -> Result<Vec<u8>> {
     let number_groups = Featuriser::new(options).number_groups();
     let least_rows = |group| {
@@ -282,7 +296,7 @@ pub fn count_terms(
                  too many to count; use shorter n-grams",
             ));
         }
-        if all_rows >= RowSetSketch::FEWEST_ROWS {
+        if plan.rows >= RowSetSketch::FEWEST_ROWS {
             summary.row_set.extend(&mut counter.row_keys);
         }
         let mut distinct_rows = std::mem::take(&mut counter.witness_counts);
@@ -321,6 +335,12 @@ pub fn count_terms(
     };
     let equal_terms = order.chunk_by(|a, b| kind(a) == kind(b));
     summary.histogram = equal_terms.map(describe).collect();
+    let share = term_lists.first().map_or(0, Vec::len) as f64 / f64::from(plan.buckets);
+    let for_table =
+        order.iter().map(total).take((f64::from(plan.table.most_terms) * share) as usize);
+    let for_table = for_table
+        .take_while(|total| total.rows >= plan.table.least_rows && total.term.group() != NUMBERED);
+    summary.first_keys = for_table.map(|total| total.term.hash().to_le_bytes()).collect();
     let mut ranks = vec![Rank::DROPPED; summary.distinct_terms as usize];
     (0..).zip(&order).for_each(|(rank, it)| ranks[total(it).serial as usize] = rank);
     let numbered = order.iter().map(total).filter(|total| total.term.group() == NUMBERED);

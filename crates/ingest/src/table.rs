@@ -100,6 +100,23 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
         }
     }
 
+    /// The value of a key that has no further bits, and that no other entry has.
+    #[inline(always)]
+    pub fn get(&self, key: u64) -> Option<V> {
+        let (mut line, lines) = (self.line_of(key), self.slots.as_chunks::<LINE>().0);
+        loop {
+            let slots = lines.get(line)?;
+            let fitting = slots.iter().rfold(0, |bits, slot| 2 * bits + u32::from(slot.key == key));
+            if fitting != 0 {
+                let slot = &slots[fitting.trailing_zeros() as usize % LINE];
+                return (!slot.is_free()).then_some(slot.value);
+            } else if slots[LINE - 1].is_free() {
+                return None;
+            }
+            line = (line + 1) & (lines.len() - 1);
+        }
+    }
+
     /// Moves the slots that are in use to the front, in order, and returns them. Call
     /// [`clear`](Self::clear) before the table is used again.
     pub fn take_used(&mut self) -> &[Slot<V>] {

@@ -10,8 +10,8 @@ use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
 use rotamax_features::Catalogue;
 use rotamax_ingest::{
-    Chunk, Counts, FeatureChoice, Numbered, ParentReader, Parser, Run, Scatterer, Summary,
-    assemble, assemble_page, bucket_count, count_terms, sections::section,
+    Chunk, CountPlan, Counts, FeatureChoice, Numbered, ParentReader, Parser, Run, Scatterer,
+    Summary, assemble, assemble_page, bucket_count, count_terms, sections::section,
 };
 use rotamax_kernel::mix;
 use rotamax_model::{EncoderCheck, Inheritance, Partial, Query, ScoreTable};
@@ -506,7 +506,11 @@ fn ingest(
         count_terms(
             &lists.collect::<Result<Vec<_>>>()?,
             options,
-            chunks.iter().map(|it| it.rows).sum(),
+            CountPlan {
+                rows: chunks.iter().map(|it| it.rows).sum(),
+                buckets: bucket_count(0),
+                table: Default::default(),
+            },
         )?,
         chunks.len() as u32,
     );

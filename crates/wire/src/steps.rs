@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use rotamax_algorithm::{Branch, Layout, Shape};
 use rotamax_base::{Digest, request_enum};
-use rotamax_ingest::{Bounds, PieceSize, ReadReport};
+use rotamax_ingest::{Bounds, CountPlan, PieceSize, ReadReport};
 use rotamax_model::Metrics;
 use rotamax_sources::{Part, Piece, ReadOptions, Survey};
 use serde::{Deserialize, Serialize};
@@ -197,8 +197,8 @@ pub struct CountTerms {
     pub buckets: Range<u32>,
     /// The term lists of all the chunks, in the order of their rows.
     pub term_lists: Sources,
-    /// How many rows the chunks have together.
-    pub rows: u64,
+    /// What it must know of the whole data set.
+    pub plan: CountPlan,
     /// The options that the rows were read with.
     pub options: ReadOptions,
     /// Where to save the result.
@@ -258,6 +258,10 @@ pub struct NumberedData {
     pub numbering: Object,
     /// See [`rotamax_ingest::Numbering::unpacked_bytes`].
     pub numbering_bytes: u64,
+    /// See [`rotamax_ingest::Numbered::term_table`].
+    pub term_table: Object,
+    /// The most memory that reading it takes.
+    pub term_table_memory_bytes: u64,
     /// The size of the data.
     pub shape: Shape,
     /// How many columns are rescaled. Each adds a few bytes to every class block.
@@ -278,8 +282,8 @@ pub struct NumberedData {
 
 impl NumberedData {
     /// The objects that later steps read.
-    pub fn objects(&self) -> [&Object; 4] {
-        [&self.header, &self.stats, &self.row_stats, &self.numbering]
+    pub fn objects(&self) -> [&Object; 5] {
+        [&self.header, &self.stats, &self.row_stats, &self.numbering, &self.term_table]
     }
 }
 

@@ -34,6 +34,7 @@ pub use self::{
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
     repeats::RepeatMerger,
+    word_runs::run_key,
 };
 pub(crate) use self::{
     text_cost::{TextCost, cost_with},

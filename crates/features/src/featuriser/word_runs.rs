@@ -84,8 +84,7 @@ pub(super) fn add_counting_keys(
         let start = keys.len();
         keys.extend_from_within(first + earlier_words..first + words);
         for run in 0..words - earlier_words {
-            let (key, check) =
-                folded_product(keys[shorter + run] ^ SALTS[2], keys[start + run] ^ SALTS[3]);
+            let (key, check) = join_keys(keys[shorter + run], keys[start + run]);
             let of_parts =
                 chained(places[shorter - first + run].check, places[earlier_words + run].check);
             (keys[start + run], places[start - first + run].check) =
@@ -103,6 +102,18 @@ pub(super) fn counting_key(term: &[u8], seed: u64) -> (u64, u16) {
     add_places(&starts, words, 0, &mut places);
     add_counting_keys(&mut term.to_vec(), &starts, words, seed, (&mut keys, &mut places));
     (keys[keys.len() - 1], places[keys.len() - 1].check)
+}
+
+/// The [counting key](crate::Featuriser::counting_key) of a run of words, from that of all but its last word,
+/// and that of its last.
+#[inline(always)]
+pub fn run_key(start: u64, last_word: u64) -> u64 {
+    join_keys(start, last_word).0
+}
+
+#[inline(always)]
+fn join_keys(start: u64, last_word: u64) -> (u64, u16) {
+    folded_product(start ^ SALTS[2], last_word ^ SALTS[3])
 }
 
 /// Digits of pi.

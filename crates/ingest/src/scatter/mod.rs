@@ -4,7 +4,10 @@
 //! The names of the features travel in the same way. The first chunk that has a term sends its name
 //! to the catalogue's page for it, so the names of dropped terms never leave their chunks.
 
+#[cfg(test)]
+mod coding_tests;
 mod replies;
+#[expect(dead_code, reason = "runs do not have coded rows yet")]
 mod text_rows;
 
 use foldhash::HashMap;
@@ -132,11 +135,7 @@ impl Scatterer {
             (self.numbering.stats(), std::mem::take(&mut replies.shuffle_keys));
         let classes = self.find_classes(chunk, &shuffle_keys)?;
         let occurrences = chunk.occurrences();
-        let mut text_rows = self
-            .numbering
-            .groups
-            .as_ref()
-            .map(|it| TextRows::new(it, self.numbering.term_rule, &occurrences));
+        let mut text_rows = TextRows::new(&self.numbering, &occurrences);
         let (mut records, mut row) = (chunk.records, PaddedRow::default());
         let (mut features, mut values, mut vector, mut steps) = (vec![], vec![], vec![], vec![]);
         let mut bytes =

@@ -1,5 +1,7 @@
 //! Gives a chunk's rows of text, or of a table, their features and values. The values are those that
 //! [`FeatureGroups::weigh`] gives a query, but for the order of the additions.
+//!
+//! It can also code a row, for a [`crate::TermTable`] to give it the same features and values later.
 
 use rotamax_algorithm::{PaddedRow, varint};
 use rotamax_base::Result;
@@ -8,19 +10,27 @@ use rotamax_kernel::prefetch;
 use rotamax_sources::{TermRule, record::damaged};
 
 use super::replies::{LocalFeature, Replies, foreign_rows};
+use crate::{
+    Numbering,
+    term_table::{
+        TextShape, Weighing,
+        tags::{DROPPED, TagWriter, wide_bytes},
+    },
+};
 
 /// The features of terms are prefetched this many occurrences ahead.
 const AHEAD: usize = 48;
 
-/// How the terms of one group become values.
-#[derive(Clone, Copy)]
-enum Weighing {
-    /// They are brought to unit length. A term has up to this many words.
-    Text {
-        longest_run: usize,
-    },
-    Category,
-    Number,
+/// A text of more terms than this is not coded, so that expanding a row takes little memory.
+const MOST_CODED_TERMS: usize = 4096;
+
+/// The result of [`TextRows::code`].
+pub(super) struct CodedRow {
+    pub weight: f32,
+    /// See [`rotamax_algorithm::Row::group`].
+    pub group: u32,
+    /// How many non-zeros the row has, or `None` if it has not been coded.
+    pub nonzeros: Option<usize>,
 }
 
 /// Takes a chunk's rows in order.
@@ -33,20 +43,152 @@ pub(super) struct TextRows<'a> {
     occurrences: &'a [u32],
     /// The local number and the factor of each repeat in one text.
     repeats: Vec<(u32, f32)>,
+    tags: TagWriter,
+    /// The least that a non-zero takes in an example block.
+    nonzero_bytes: usize,
+    /// The features of the text that is being coded, and the place of each repeated one with its repeats.
+    features: Vec<u32>,
+    repeated: Vec<(usize, f32)>,
 }
 
 impl<'a> TextRows<'a> {
-    pub fn new(groups: &'a FeatureGroups, rule: TermRule, occurrences: &'a [u32]) -> Self {
-        let weighing = |group| match groups.bins(group) {
-            0 if groups.is_text(group) => {
-                Weighing::Text { longest_run: groups.longest_run(group) as usize }
+    /// Returns `None` if the rows have numbered features.
+    pub fn new(numbering: &'a Numbering, occurrences: &'a [u32]) -> Option<Self> {
+        let (groups, features) = (numbering.groups.as_ref()?, numbering.stats().shape.features);
+        Some(Self {
+            groups,
+            rule: numbering.term_rule,
+            weighings: Weighing::of_all(groups),
+            occurrences,
+            repeats: Vec::new(),
+            tags: TagWriter::new(features, numbering.table_terms),
+            nonzero_bytes: wide_bytes(features) + 1,
+            features: Vec::new(),
+            repeated: Vec::new(),
+        })
+    }
+
+    /// Takes the next row's record like [`take`](Self::take), and appends its coded form to `out`, unless that
+    /// would be larger than its non-zeros. Those are appended to `row` in that case, or if the caller `wants_row`.
+    #[inline(always)]
+    pub fn code(
+        &mut self,
+        records: &mut &[u8],
+        replies: &mut Replies,
+        out: &mut Vec<u8>,
+        row: &mut PaddedRow,
+        wants_row: bool,
+    ) -> Result<CodedRow> {
+        let (before, start) = ((*records, self.occurrences), out.len());
+        let (weight, group) = take_head(records)?;
+        let nonzeros = self.code_groups(records, replies, out)?;
+        let nonzeros = nonzeros.filter(|count| out.len() - start <= self.nonzero_bytes * count);
+        if nonzeros.is_none() {
+            out.truncate(start);
+        }
+        if wants_row || nonzeros.is_none() {
+            (*records, self.occurrences) = before;
+            self.take(records, replies, row)?;
+        }
+        Ok(CodedRow { weight, group, nonzeros })
+    }
+
+    /// Returns the row's number of non-zeros, or gives up at a text that is too long.
+    #[inline(always)]
+    fn code_groups(
+        &mut self,
+        records: &mut &[u8],
+        replies: &mut Replies,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<usize>> {
+        let mut nonzeros = 0;
+        for group in 0..self.weighings.len() {
+            let length = varint::take(records).ok_or_else(damaged)? as u32 as usize;
+            varint::write(out, length as u64);
+            match self.weighings[group].0 {
+                _ if length == 0 => {}
+                Weighing::Text { longest_run } => {
+                    let shape = TextShape::new(length, longest_run, self.rule);
+                    if shape.terms > MOST_CODED_TERMS {
+                        return Ok(None);
+                    }
+                    nonzeros += self.code_text(shape, replies, out)?;
+                }
+                Weighing::Category => {
+                    let LocalFeature { number, factor } = self.take_category(replies)?;
+                    let (is_kept, is_damped) = (factor != 0.0, factor != 1.0);
+                    let code = 2 * u64::from(number) + 1 + u64::from(is_damped);
+                    varint::write(out, code * u64::from(is_kept));
+                    if is_kept && is_damped {
+                        out.extend_from_slice(&factor.to_le_bytes());
+                    }
+                    nonzeros += usize::from(is_kept);
+                }
+                Weighing::Number => {
+                    let number = take_number(records)?;
+                    out.extend_from_slice(&number.to_le_bytes());
+                    nonzeros += self.groups.nonzeros_of_number(group as u16, number).count();
+                }
             }
-            0 => Weighing::Category,
-            _ => Weighing::Number,
-        };
-        let with_terms = (0..groups.len() as u16).filter(|&group| !groups.is_vector(group));
-        let weighings = with_terms.map(|group| (weighing(group), groups.scale(group))).collect();
-        Self { groups, rule, weighings, occurrences, repeats: Vec::new() }
+        }
+        Ok(Some(nonzeros))
+    }
+
+    /// Returns the text's number of non-zeros.
+    #[inline(always)]
+    fn code_text(
+        &mut self,
+        shape: TextShape,
+        replies: &mut Replies,
+        out: &mut Vec<u8>,
+    ) -> Result<usize> {
+        let (occurrences, mut signs) = (self.take_occurrences(shape.terms, replies)?, 0);
+        self.features.resize(shape.terms, 0);
+        for (feature, &occurrence) in self.features.iter_mut().zip(occurrences) {
+            let LocalFeature { number, factor } =
+                *replies.features.get(occurrence as usize / 2).ok_or_else(foreign_rows)?;
+            *feature = number | DROPPED * u32::from(factor.to_bits() == 0);
+            signs |= factor.to_bits();
+        }
+        if signs >> 31 == 1 {
+            supply_names(occurrences, shape, replies)?;
+        }
+        let nonzeros = self.tags.write(shape, (&mut self.features, occurrences), out);
+        if self.rule == TermRule::Plain {
+            self.code_repeats(occurrences, &mut replies.features, out);
+        }
+        Ok(nonzeros)
+    }
+
+    /// Appends the places of a text's repeated terms. Their names must have been supplied, because their
+    /// factors are negative meanwhile, and count their repeats.
+    #[inline(always)]
+    fn code_repeats(&mut self, occurrences: &[u32], table: &mut [LocalFeature], out: &mut Vec<u8>) {
+        self.repeats.clear();
+        self.repeated.clear();
+        for term in occurrences.iter().filter(|&it| it % 2 == 1).map(|it| it / 2) {
+            let factor = &mut table[term as usize].factor;
+            if *factor > 0.0 {
+                self.repeats.push((term, std::mem::replace(factor, -1.0)));
+            } else if *factor < 0.0 {
+                *factor -= 1.0;
+            }
+        }
+        for (place, &occurrence) in occurrences.iter().enumerate() {
+            if self.repeated.len() == self.repeats.len() {
+                break;
+            }
+            let factor = table[occurrence as usize / 2].factor;
+            if (factor < 0.0) & (occurrence % 2 == 0) {
+                self.repeated.push((place, -factor));
+            }
+        }
+        self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor = factor);
+        varint::write(out, self.repeated.len() as u64);
+        for &(place, repeats) in &self.repeated {
+            varint::write(out, place as u64);
+            varint::write(out, repeats as u64);
+        }
     }
 
     /// Takes the next row's record, up to its vectors. It appends the non-zeros to `row`, and returns
@@ -58,31 +200,36 @@ impl<'a> TextRows<'a> {
         replies: &mut Replies,
         row: &mut PaddedRow,
     ) -> Result<(f32, u32)> {
-        let head = varint::take(records).ok_or_else(damaged)?;
+        let head = take_head(records)?;
         for group in 0..self.weighings.len() {
             let length = varint::take(records).ok_or_else(damaged)? as u32 as usize;
             match self.weighings[group] {
                 _ if length == 0 => {}
                 (Weighing::Text { longest_run }, scale) => {
-                    self.add_text(length, longest_run, scale, replies, row)?;
+                    let shape = TextShape::new(length, longest_run, self.rule);
+                    self.add_text(shape, scale, replies, row)?;
                 }
                 (Weighing::Category, scale) => {
-                    let term = self.take_occurrences(1, replies)?[0] as usize / 2;
-                    let feature = replies.features.get(term).ok_or_else(foreign_rows)?;
+                    let feature = self.take_category(replies)?;
                     if feature.factor != 0.0 {
                         row.push(feature.number, feature.factor * scale);
                     }
                 }
                 (Weighing::Number, _) => {
-                    let number =
-                        bytemuck::pod_read_unaligned(records.split_off(..4).ok_or_else(damaged)?);
+                    let number = take_number(records)?;
                     for (place, value) in self.groups.nonzeros_of_number(group as u16, number) {
                         row.push(replies.first_bins[group] + place, value);
                     }
                 }
             }
         }
-        Ok((f32::from_bits(head as u32 ^ 1_f32.to_bits()), (head >> 32) as u32))
+        Ok(head)
+    }
+
+    #[inline(always)]
+    fn take_category(&mut self, replies: &Replies) -> Result<LocalFeature> {
+        let term = self.take_occurrences(1, replies)?[0] as usize / 2;
+        replies.features.get(term).copied().ok_or_else(foreign_rows)
     }
 
     #[inline(always)]
@@ -93,20 +240,16 @@ impl<'a> TextRows<'a> {
         self.occurrences.split_off(..count).ok_or_else(damaged)
     }
 
-    /// Appends the terms of a text that has this many `words`, or runs of characters.
+    /// Appends the terms of a text.
     #[inline(always)]
     fn add_text(
         &mut self,
-        words: usize,
-        longest_run: usize,
+        shape: TextShape,
         scale: f32,
         replies: &mut Replies,
         row: &mut PaddedRow,
     ) -> Result<()> {
-        // The terms of the text's start and end follow the runs, and have names of their own.
-        let ends = 2 * usize::from(self.rule == TermRule::Fine && longest_run > 1);
-        let longest_run = longest_run.min(words);
-        let count = longest_run * (2 * words + 1 - longest_run) / 2 + ends;
+        let count = shape.terms;
         let (occurrences, table) =
             (self.take_occurrences(count, replies)?, &mut replies.features[..]);
 
@@ -128,15 +271,20 @@ impl<'a> TextRows<'a> {
         self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor = factor);
         row.keep_scaled(kept, scale / squares.sqrt());
 
-        for end in occurrences[count - ends..].iter().map(|&it| it as usize / 2) {
-            replies.supply_name(end, [end].into_iter())?;
-        }
-        if has_negative {
-            supply_names(&occurrences[..count - ends], words, replies)
-        } else {
-            Ok(())
-        }
+        if has_negative { supply_names(occurrences, shape, replies) } else { Ok(()) }
     }
+}
+
+/// Takes a record's sample weight and its [group](rotamax_algorithm::Row::group).
+#[inline(always)]
+fn take_head(records: &mut &[u8]) -> Result<(f32, u32)> {
+    let head = varint::take(records).ok_or_else(damaged)?;
+    Ok((f32::from_bits(head as u32 ^ 1_f32.to_bits()), (head >> 32) as u32))
+}
+
+#[inline(always)]
+fn take_number(records: &mut &[u8]) -> Result<f32> {
+    records.split_off(..4).map(bytemuck::pod_read_unaligned).ok_or_else(damaged)
 }
 
 /// Writes the feature and the size of the factor of each term that is neither a repeat nor dropped.
@@ -165,13 +313,14 @@ fn gather(
 
 /// Supplies the names of those of a text's terms that need it.
 #[inline(never)]
-fn supply_names(mut occurrences: &[u32], words: usize, replies: &mut Replies) -> Result<()> {
-    let (words, term_of) = (&occurrences[..words], |&occurrence: &u32| occurrence as usize / 2);
-    for length in 1..=words.len() {
-        let Some(runs) = occurrences.split_off(..words.len() + 1 - length) else { break };
+fn supply_names(mut occurrences: &[u32], shape: TextShape, replies: &mut Replies) -> Result<()> {
+    let (words, term_of) = (&occurrences[..shape.words], |&it: &u32| it as usize / 2);
+    for length in 1..=shape.longest_run {
+        let runs = occurrences.split_off(..words.len() + 1 - length).expect("they were counted");
         for (run, its_words) in runs.iter().zip(words.windows(length)) {
             replies.supply_name(term_of(run), its_words.iter().map(term_of))?;
         }
     }
-    Ok(())
+    // The terms of the text's start and end have names of their own.
+    occurrences.iter().map(term_of).try_for_each(|end| replies.supply_name(end, [end].into_iter()))
 }

@@ -116,6 +116,11 @@ impl rotamax_sources::MemoryLimit for AtMost {
 
 /// How many buckets the tests that run the steps themselves deal the terms into.
 const BUCKETS: u32 = 6;
+const PLAN: rotamax_ingest::CountPlan = rotamax_ingest::CountPlan {
+    rows: u64::MAX,
+    buckets: BUCKETS,
+    table: rotamax_ingest::TableLimits { least_rows: 3, most_terms: 1000 },
+};
 
 /// What the steps after parsing make.
 struct Steps {
@@ -132,7 +137,7 @@ impl Steps {
             let lists = chunks
                 .iter()
                 .map(|chunk| buckets.clone().map(|it| section(&chunk.term_list, it)).collect());
-            count_terms(&lists.collect::<Result<Vec<_>>>()?, read, u64::MAX)
+            count_terms(&lists.collect::<Result<Vec<_>>>()?, read, PLAN)
         };
         let shards = vec![count(0..1)?, count(1..3)?, count(3..BUCKETS)?];
         let counts = Counts::new(summary, sections_of(&shards, chunks.len() as u32)?, read)?;

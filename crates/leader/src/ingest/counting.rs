@@ -198,7 +198,7 @@ impl Counting {
             let step = CountTerms {
                 term_lists: self.term_lists.sources(cx.cluster, &on.node, buckets.start),
                 buckets,
-                rows: parsing.rows(),
+                plan: parsing.count_plan(),
                 options: parsing.options().clone(),
                 to: cx.cluster.destination(&on.node, bytes, copies, durability),
             };
@@ -236,7 +236,8 @@ impl Counting {
         }
         if let Some(NumberingResult::Done(data, _)) = self.result() {
             // The copies that were spread to other nodes are kept too.
-            desired.add([&data.numbering, &data.row_stats], DesiredReplicas::KEPT);
+            desired
+                .add([&data.numbering, &data.row_stats, &data.term_table], DesiredReplicas::KEPT);
             desired.add(data.objects(), DesiredReplicas::urgently(replicas));
         }
     }

@@ -44,8 +44,8 @@ pub(super) async fn merge_summaries(
 pub(super) async fn count(cx: &StepContext<'_>, step: &CountTerms) -> Result<Object, Failure> {
     let working_bytes = |indexes: &Indexes| counting_memory_bytes(indexes.section_bytes().sum());
     let lists = cx.gather(&step.term_lists, step.buckets.clone(), working_bytes).await?;
-    let (options, rows) = (step.options.clone(), step.rows);
-    let ranks = cx.compute(move || count_terms(&lists.by_source(), &options, rows)).await?;
+    let (options, plan) = (step.options.clone(), step.plan);
+    let ranks = cx.compute(move || count_terms(&lists.by_source(), &options, plan)).await?;
     cx.save(ranks, &step.to).await
 }
 
@@ -94,7 +94,15 @@ async fn save_numbered(
     to: &Destination,
 ) -> Result<NumberedData, Failure> {
     let Numbered {
-        header, page_bytes, most_page_bytes, row_spread, terms_per_kib, numbering, ..
+        header,
+        page_bytes,
+        most_page_bytes,
+        row_spread,
+        terms_per_kib,
+        numbering,
+        term_table,
+        term_table_memory_bytes,
+        ..
     } = numbered;
     let (shape, scaled_columns) = (header.stats().shape, header.stats().scaled_columns() as u32);
     let traits = rotamax_algorithm::DataTraits::of(header.stats());
@@ -119,11 +127,12 @@ async fn save_numbered(
     let ([header, stats, row_stats, numbering], digests, sizes) = cx.compute(encode).await;
     let ((digest, prediction_digest, unlimited_digest), (numbering_bytes, sampler)) =
         (digests, sizes);
-    let (header, stats, row_stats, numbering) = futures::try_join!(
+    let (header, stats, row_stats, numbering, term_table) = futures::try_join!(
         cx.save(header, to),
         cx.save(stats, to),
         cx.save(row_stats, to),
-        cx.save(numbering, to)
+        cx.save(numbering, to),
+        cx.save(term_table, to)
     )?;
     let order = OrderNeeds {
         ranges: sampler.ranges(),
@@ -141,6 +150,8 @@ async fn save_numbered(
         row_stats,
         numbering,
         numbering_bytes,
+        term_table,
+        term_table_memory_bytes,
         shape,
         scaled_columns,
         traits,

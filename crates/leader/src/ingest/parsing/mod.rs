@@ -15,7 +15,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
-use rotamax_ingest::{PieceSize, RowsHash, bucket_count};
+use rotamax_ingest::{CountPlan, PieceSize, RowsHash, TableLimits, bucket_count};
 use rotamax_planner::CHUNK_MEMORY_FACTOR;
 use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{
@@ -225,6 +225,12 @@ impl Parsing {
     /// How many sections a term list has.
     pub fn buckets(&self) -> u32 {
         self.buckets
+    }
+
+    /// What every shard is told. It follows from the plan, so a shard that is counted again gives the same bytes.
+    pub fn count_plan(&self) -> CountPlan {
+        let table = TableLimits::new(self.plan.cutting.nodes, self.plan.chunk_bytes);
+        CountPlan { rows: self.rows(), buckets: self.buckets, table }
     }
 
     /// Whether the pieces are on the nodes' own machines.
