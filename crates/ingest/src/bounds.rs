@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Parser, Summary,
-    chunk::{ListedTerm, NUMBERED},
-    sections::section,
+    chunk::{BucketReader, NUMBERED},
 };
 use rotamax_sources::{LabelHash, RawRow, ReadOptions, label_hash};
 
@@ -102,16 +101,13 @@ impl ExcessSearch {
         let mut rows_by_term: BTreeMap<u64, u64> = BTreeMap::new();
         let mut common_terms = self.common_terms;
         for list in term_lists.iter().filter(|_| self.bounds.features.is_some()) {
-            for bucket in 0..buckets {
-                for term in ListedTerm::all_in(section(list, bucket)?)?.0 {
-                    let before = || self.rows_by_term.get(&term.key()).copied().unwrap_or(0);
-                    let rows = rows_by_term.entry(term.key()).or_insert_with(before);
-                    let least_rows = self.options.least_rows(term.group() != NUMBERED);
-                    common_terms +=
-                        u64::from((*rows + 1..=*rows + term.rows()).contains(&least_rows));
-                    *rows += term.rows();
-                }
-            }
+            BucketReader::visit_terms(list, buckets, |term| {
+                let before = || self.rows_by_term.get(&term.key()).copied().unwrap_or(0);
+                let rows = rows_by_term.entry(term.key()).or_insert_with(before);
+                let least_rows = self.options.least_rows(term.group() != NUMBERED);
+                common_terms += u64::from((*rows + 1..=*rows + term.rows()).contains(&least_rows));
+                *rows += term.rows();
+            })?;
         }
         let labels = summary.labels.keys().map(|label| label_hash(label.as_bytes()));
         let new_labels = Vec::from_iter(labels.filter(|label| !self.labels.contains(label)));

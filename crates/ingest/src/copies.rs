@@ -12,19 +12,18 @@ use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
 use rotamax_algorithm::{CopyKind, shuffle_key};
-use rotamax_kernel::scale_hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{radix, rows_hash::RowHash};
 
-/// An entry of a term list that stands for some equal rows. It has the size of a term's entry.
+/// An entry of a term list that stands for some equal rows.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C, packed)]
 pub(crate) struct ListedRows {
     hash: u64,
-    /// [`Self::MARK`], and 30 more bits of the hash. With 64 bits alone, one data set in ten of two
+    /// 30 more bits of the hash. With 64 bits alone, one data set in ten of two
     /// billion rows would have two different rows that pass for copies.
-    marked_check: u32,
+    check_or_note: u32,
     /// How many rows it stands for. A chunk that has more of them has several entries.
     pub copies: u8,
     /// It is zero unless the entry is a [note](Self::note).
@@ -41,24 +40,17 @@ pub(crate) enum TermNote {
 }
 
 impl ListedRows {
-    /// The top two bits of the word in which a term's entry has its group. No group has these.
-    const MARK: u32 = 0b10 << 30;
     const CHECK_BITS: u32 = u32::MAX >> 2;
     /// A [note](Self::note) has its number in these bits, and the next is set if that names a witness.
     pub const NOTE_BITS: u32 = u32::MAX >> 3;
     const IS_WITNESS: u32 = Self::NOTE_BITS + 1;
-
-    /// Whether an entry of a term list is one of these, and not a term's.
-    pub fn is_marked(self) -> bool {
-        self.marked_check & !Self::CHECK_BITS == Self::MARK
-    }
 
     /// The entries that say that a parent model had this many `rows` with a term.
     pub fn of_earlier_rows((hash, check): (u64, u16), rows: u64) -> impl Iterator<Item = Self> {
         let most = u64::from(Self::NOTE_BITS);
         (0..rows).step_by(most as usize).map(move |done| Self {
             hash,
-            marked_check: Self::MARK | (rows - done).min(most) as u32,
+            check_or_note: (rows - done).min(most) as u32,
             copies: 0,
             term_check: check,
         })
@@ -66,15 +58,15 @@ impl ListedRows {
 
     /// The entry that says that the row with these bits of a hash has a term.
     pub fn of_witness((hash, term_check): (u64, u16), row: u32) -> Self {
-        Self { hash, marked_check: Self::MARK | Self::IS_WITNESS | row, copies: 0, term_check }
+        Self { hash, check_or_note: Self::IS_WITNESS | row, copies: 0, term_check }
     }
 
     /// An entry of no copies stands for no rows, but is a note on a term of the same list. This returns that
     /// term's hash and check, and the note.
     #[inline]
     pub fn note(self) -> Option<((u64, u16), TermNote)> {
-        let number = self.marked_check & Self::NOTE_BITS;
-        let note = match self.marked_check & Self::IS_WITNESS {
+        let number = self.check_or_note & Self::NOTE_BITS;
+        let note = match self.check_or_note & Self::IS_WITNESS {
             0 => TermNote::EarlierRows(number),
             _ => TermNote::Witness(number),
         };
@@ -83,12 +75,7 @@ impl ListedRows {
 
     /// What all copies of the row have in common, and no other row has.
     pub fn identity(self) -> (u64, u32) {
-        (self.hash, self.marked_check)
-    }
-
-    /// The bucket that lists it. A higher hash never has a lower bucket.
-    pub fn bucket(self, buckets: u32) -> usize {
-        scale_hash(self.hash, buckets.into()) as usize
+        (self.hash, self.check_or_note)
     }
 }
 
@@ -118,17 +105,17 @@ pub(crate) type RowHashes = Vec<(u64, u32, u32)>;
 #[inline]
 pub(crate) fn push(rows: &mut RowHashes, hash: RowHash) {
     let (hash, check) = hash.halves();
-    rows.push((hash, ListedRows::MARK | check as u32 & ListedRows::CHECK_BITS, rows.len() as u32));
+    rows.push((hash, check as u32 & ListedRows::CHECK_BITS, rows.len() as u32));
 }
 
-/// Takes all the rows, and returns their entries in the order of the buckets, and the rows in the
+/// Takes all the rows, and returns their entries in the order of their hashes, and the rows in the
 /// order of those entries.
 pub(crate) fn list(rows: &mut RowHashes) -> (Vec<ListedRows>, Vec<HashedRow>) {
     radix::sort(rows, |row| (row.0 >> 40) as u32);
     let equal_rows = rows.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
     let entry = |equal: &[(u64, u32, u32)]| {
-        let (hash, marked_check, _) = equal[0];
-        ListedRows { hash, marked_check, copies: equal.len() as u8, term_check: 0 }
+        let (hash, check_or_note, _) = equal[0];
+        ListedRows { hash, check_or_note, copies: equal.len() as u8, term_check: 0 }
     };
     let mut entries = Vec::with_capacity(rows.len());
     entries.extend(equal_rows.flat_map(|equal| equal.chunks(u8::MAX.into())).map(entry));

@@ -50,6 +50,7 @@ pub mod sections;
 mod shard;
 mod size;
 mod sketch;
+mod sparse_numbers;
 mod spill_store;
 mod summary;
 mod summary_builder;
@@ -63,7 +64,7 @@ mod weights;
 
 pub use assemble::{assemble, assemble_page, check_row_count};
 pub use bounds::{Bounds, ExcessSearch};
-pub use chunk::{Chunk, bucket_count};
+pub use chunk::{Chunk, bucket_count, listed_entries};
 pub use dataset::Dataset;
 pub use estimate::LeastSize;
 pub use numbering::{Counts, Numbered, NumberedFeatures, Numbering};
@@ -74,7 +75,8 @@ pub use rows_hash::RowsHash;
 pub use sample::rows_per_sampled_row;
 pub use scatter::{Run, Scatterer};
 pub use shard::{
-    CountPlan, count_terms, counting_memory_bytes, listed_terms, rank_bytes, term_list_bytes,
+    CountPlan, count_terms, counting_memory_bytes, least_term_list_bytes, rank_bytes,
+    term_list_bytes,
 };
 pub use size::{PieceSize, SHORT_NAME_BYTES};
 pub use sketch::{LABEL_BYTES, SummarySketch, numbering_memory_bytes};

@@ -370,6 +370,12 @@ impl Counts {
             if count == 0 {
                 continue;
             }
+            if first_rank.saturating_add(count) > self.shards[shard].replied_ranks {
+                return Err(Error::bad_input(
+                    "far more of the commonest terms have similar hashes than chance can explain; \
+                     raise --max-features",
+                ));
+            }
             let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, documents));
             let first = Feature { number: chosen.features, group, factor };
             chosen.shards[shard].push(KeptRanks { first_rank, count, first });

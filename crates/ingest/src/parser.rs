@@ -168,7 +168,7 @@ impl<'a> Parser<'a> {
             }
             let hash = RowHash::of(&self.row);
             self.summary.prefetch(hash);
-            self.chunk.prefetch(&self.row, 0);
+            self.chunk.prefetch(&self.row);
             self.rows_hash.add(hash);
             self.add_previous_row(held_back.take())?;
 

@@ -215,6 +215,14 @@ struct ParsedPiece {
 struct StoredChunk {
     bytes: Item,
     term_list: Item,
+    entries: u64,
+}
+
+impl StoredChunk {
+    fn new(chunk: Chunk, store: &SpillStore) -> Result<Self> {
+        let Chunk { bytes, term_list, entries, .. } = chunk;
+        Ok(Self { bytes: store.put(bytes)?, term_list: store.put(term_list)?, entries })
+    }
 }
 
 impl Parsed {
@@ -352,8 +360,7 @@ impl<'a> Ingest<'a> {
             let (mut parser, mut chunks) =
                 ((input.open)(piece, read, Some(limit.clone()))?, vec![]);
             while let Some(chunk) = parser.next_chunk(self.chunk_bytes, buckets)? {
-                let (bytes, term_list) = (store.put(chunk.bytes)?, store.put(chunk.term_list)?);
-                chunks.push(StoredChunk { bytes, term_list });
+                chunks.push(StoredChunk::new(chunk, &store)?);
             }
             let summary = parser.finish();
             let stored = (!self.options.bounds.is_empty()).then(|| store.put(summary.to_bytes()));
@@ -403,10 +410,7 @@ impl<'a> Ingest<'a> {
         to: &mut Parsed,
     ) -> Result<Summary> {
         let (mut reader, mut chunks) = (ParentReader::new(parent.header().clone(), read)?, vec![]);
-        let store = |chunk: Chunk| {
-            let (bytes, term_list) = (to.store.put(chunk.bytes)?, to.store.put(chunk.term_list)?);
-            Ok(StoredChunk { bytes, term_list })
-        };
+        let store = |chunk| StoredChunk::new(chunk, &to.store);
         parent.visit_pages(&mut |page| {
             reader.read(page, (self.chunk_bytes, to.buckets), |chunk| chunks.push(store(chunk)))
         })?;
@@ -434,7 +438,8 @@ impl<'a> Ingest<'a> {
     fn count(&self, parsed: &Parsed, read: &ReadOptions, rows: u64) -> Result<Vec<Item>> {
         let Parsed { store, buckets, .. } = parsed;
         let list_bytes: u64 = parsed.chunks().map(|chunk| chunk.term_list.len() as u64).sum();
-        let all_bytes = list_bytes + counting_memory_bytes(list_bytes);
+        let entries = parsed.chunks().map(|chunk| chunk.entries).sum();
+        let all_bytes = list_bytes + counting_memory_bytes(entries);
         let to_fit = all_bytes.div_ceil((self.working_bytes / self.threads as u64).max(1));
         let shards = to_fit.max((TASKS_OF_A_THREAD * self.threads) as u64).min((*buckets).into());
         let first_bucket = |shard: u32| (u64::from(shard) * u64::from(*buckets) / shards) as u32;

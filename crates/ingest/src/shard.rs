@@ -2,10 +2,11 @@
 //!
 //! A *shard* is a range of buckets. It reads those sections of every chunk's term list, drops the
 //! rare terms, and ranks the others, commonest first. Its result has one section for each chunk,
-//! with the rank of each term that the chunk listed, then one with a [`ShardSummary`], and lastly
+//! with its replies to the chunk's entries, then one with a [`ShardSummary`], and lastly
 //! one with the index and the largest value of each of its numbered features, by rank.
 //!
-//! To an entry that stands for rows, the reply is the number of their copies that were listed before.
+//! A chunk's section has two lists of [sparse numbers](crate::sparse_numbers). The first has a [`Rank`] for each
+//! term. The second has, for each entry that stands for rows, the number of their copies that were listed before.
 //!
 //! The summary is a histogram, so it stays small however many terms there are. The summaries of
 //! all shards are enough to turn any shard's rank into a feature number: see [`crate::Numbering`].
@@ -19,51 +20,42 @@ use rotamax_kernel::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chunk::{ListedTerm, Magnitude, NUMBERED},
+    chunk::{
+        BucketReader, LARGE_ENTRY_BYTES, LEAST_ENTRY_BYTES, ListedTerm, Magnitude, NUMBERED,
+        listed_entries,
+    },
     copies::{CopyCounts, ListedRows, TermNote},
     radix,
     sections::SectionWriter,
+    sparse_numbers,
     table::Table,
     term_table::TableLimits,
 };
 use rotamax_features::Featuriser;
 use rotamax_sources::ReadOptions;
 
-/// A shard's reply to one chunk about one of its terms. It has the term's rank among the shard's
-/// terms, and one flag.
+/// A shard's reply to one chunk about one of its terms. It is zero if the term cannot be kept. Otherwise it has
+/// one more than the term's rank among the shard's terms, above one flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Rank(u32);
+pub(crate) struct Rank(pub u32);
 
 impl Rank {
-    /// This bit is set in the reply to the first chunk that has the term.
-    const IS_FIRST: u32 = 1 << 31;
-    /// Stands in place of the rank of a term that is too rare to keep.
-    const DROPPED: u32 = Self::IS_FIRST - 1;
+    /// A shard has fewer distinct terms than this.
+    const MOST_TERMS: u32 = u32::MAX / 2;
 
-    /// The replies in one section of a shard's result.
-    pub fn all_in(section: &[u8]) -> impl ExactSizeIterator<Item = Self> {
-        section.as_chunks().0.iter().map(|&bytes| Self(u32::from_le_bytes(bytes)))
-    }
-
-    /// For an entry that stands for rows, the copy number of the first. See [`crate::copies`].
-    pub fn first_copy_number(self) -> u32 {
-        self.0
-    }
-
-    /// How many of the shard's terms come before this one. If it is too rare to keep, this is more
-    /// than there are.
+    /// How many of the shard's terms come before this one.
     pub fn get(self) -> u32 {
-        self.0 & !Self::IS_FIRST
+        (self.0 / 2).saturating_sub(1)
     }
 
     /// Whether no earlier chunk has the term, so that this chunk must supply its name.
     pub fn is_first_occurrence(self) -> bool {
-        self.0 & Self::IS_FIRST != 0
+        self.0 % 2 == 1
     }
 }
 
 /// Terms with consecutive ranks that are in one group and in equally many rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EqualTerms {
     pub rows: u64,
     /// How many of those rows are a parent model's.
@@ -79,6 +71,9 @@ pub(crate) struct EqualTerms {
 pub(crate) struct ShardSummary {
     /// The terms that were not dropped, in order of rank.
     pub histogram: Vec<EqualTerms>,
+    /// The replies give only this many of those ranks. The other terms are [too rare](fewest_ranked_rows) for
+    /// `--max-features`.
+    pub replied_ranks: u32,
     /// The number of distinct terms, including those that were dropped.
     pub distinct_terms: u64,
     /// For each group, how many times a row has one of its terms, including the terms that were
@@ -150,7 +145,7 @@ impl BucketCounter {
     /// The slots of this many entries are prefetched together.
     const ENTRIES_AT_ONCE: usize = 64;
 
-    /// Appends each term's serial number to `reply`. The bucket's first term has `first_serial`.
+    /// Appends twice each term's serial number to `reply`, plus 1 if it is new. The bucket's first term has `first_serial`.
     fn add_terms(&mut self, listed: &[ListedTerm], first_serial: u32, reply: &mut Vec<u32>) {
         for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
             let (mut terms, start) = (self.terms, reply.len());
@@ -169,11 +164,11 @@ impl BucketCounter {
                 terms += new as usize;
                 slot.value |= check << 32 | u64::from(new * terms as u32);
                 prefetch(totals.as_ptr().wrapping_add(slot.value as u32 as usize - 1), 1);
-                (first_serial + slot.value as u32 - 1) | (new * Rank::IS_FIRST)
+                (first_serial + slot.value as u32 - 1) << 1 | new
             }));
             for (term, serial) in listed.iter().zip(&reply[start..]) {
-                let total =
-                    &mut totals[(serial.wrapping_sub(first_serial) & !Rank::IS_FIRST) as usize];
+                let total = &mut totals
+                    [((serial / 2).wrapping_sub(first_serial) & Rank::MOST_TERMS) as usize];
                 total.rows += term.rows();
                 total.largest = total.largest.max(term.largest());
             }
@@ -186,10 +181,10 @@ impl BucketCounter {
         for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
             self.copies.reserve(self.row_keys.len() + listed.len());
             listed.iter().for_each(|entry| self.copies.prefetch(entry.identity().0));
-            reply.extend(listed.iter().map(|entry| {
+            reply.extend(listed.iter().filter_map(|entry| {
                 if let Some((term, note)) = entry.note() {
                     self.add_note(term, note);
-                    return 0;
+                    return None;
                 }
                 let (hash, check) = entry.identity();
                 let slot = self.copies.find_by(hash, |value| value >> 32 == u64::from(check));
@@ -199,7 +194,7 @@ impl BucketCounter {
                 // Numbers that wrap are still the same ones in any order.
                 slot.value =
                     u64::from(check) << 32 | u64::from(copies.wrapping_add(entry.copies.into()));
-                copies
+                Some(copies)
             }));
         }
     }
@@ -232,27 +227,25 @@ impl BucketCounter {
     }
 }
 
-/// The most memory that [`count_terms`] takes in addition to an input of `input_bytes` bytes. It is
+/// The most memory that [`count_terms`] takes in addition to an input that has this many entries. It is
 /// reached if every term is kept although only one chunk has it.
-pub fn counting_memory_bytes(input_bytes: u64) -> u64 {
-    let terms = input_bytes / size_of::<ListedTerm>() as u64;
-    terms * (size_of::<Total>() as u64 + 24) + (192 << 10)
+pub fn counting_memory_bytes(entries: u64) -> u64 {
+    entries * (size_of::<Total>() as u64 + 24) + (192 << 10)
 }
 
-/// The approximate total size of the results of all shards, if the term lists take
-/// `term_list_bytes` bytes.
-pub fn rank_bytes(term_list_bytes: u64) -> u64 {
-    listed_terms(term_list_bytes) * size_of::<Rank>() as u64
+/// About the most that the results of all shards take, if the term lists have this many entries.
+pub fn rank_bytes(entries: u64) -> u64 {
+    entries * size_of::<Rank>() as u64
 }
 
-/// The most entries that term lists of this size have.
-pub fn listed_terms(term_list_bytes: u64) -> u64 {
-    term_list_bytes / size_of::<ListedTerm>() as u64
+/// About the most that term lists take which have this many entries.
+pub fn term_list_bytes(entries: u64) -> u64 {
+    entries * LARGE_ENTRY_BYTES
 }
 
-/// The size of term lists that have this many entries.
-pub fn term_list_bytes(listed_terms: u64) -> u64 {
-    listed_terms * size_of::<ListedTerm>() as u64
+/// The least that they take.
+pub fn least_term_list_bytes(entries: u64) -> u64 {
+    entries * LEAST_ENTRY_BYTES
 }
 
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for
@@ -268,29 +261,28 @@ pub fn count_terms(
     };
     let least_rows = Vec::from_iter((0..=NUMBERED).map(least_rows));
     let least_rows = |total: &Total| least_rows[usize::from(total.term.group())];
-    let length = |list: &Vec<&[u8]>| list.iter().map(|section| section.len()).sum::<usize>();
-    let reply_for = |list| Vec::with_capacity(length(list) / size_of::<ListedTerm>());
-    // Until the ranks are known, a reply holds the term's serial number in place of its rank.
-    let mut replies: Vec<Vec<u32>> = term_lists.iter().map(reply_for).collect();
+    let entries = |list: &[&[u8]]| list.iter().map(|it| listed_entries(it)).sum::<u64>() as usize;
+    // Until the ranks are known, the reply to a term holds its serial number in place of its rank.
+    let mut replies = Vec::from_iter(
+        term_lists.iter().map(|list| [Vec::with_capacity(entries(list)), Vec::new()]),
+    );
     let (mut summary, mut kept) = (ShardSummary::default(), Vec::new());
 
-    // How many terms each section has before its rows.
-    let mut term_counts = Vec::new();
+    let mut reader = BucketReader::default();
     // One bucket is counted at a time, so that its table stays in the cache.
     let (mut counter, mut occurrences) =
         (BucketCounter::default(), vec![0; usize::from(NUMBERED) + 1]);
     for bucket in 0..term_lists.first().map_or(0, Vec::len) {
-        for (chunk, reply) in replies.iter_mut().enumerate() {
+        for (chunk, [to_terms, to_rows]) in replies.iter_mut().enumerate() {
             if let Some(next) = term_lists.get(chunk + 1) {
                 prefetch(next[bucket].as_ptr(), next[bucket].len().min(32 << 10));
             }
-            let (terms, rows) = ListedTerm::all_in(term_lists[chunk][bucket])?;
-            counter.add_terms(terms, summary.distinct_terms as u32, reply);
-            term_counts.push(terms.len() as u32);
-            counter.add_rows(rows, reply, &mut summary.copies);
+            let (terms, rows) = reader.read(term_lists[chunk][bucket])?;
+            counter.add_terms(terms, summary.distinct_terms as u32, to_terms);
+            counter.add_rows(rows, to_rows, &mut summary.copies);
         }
         summary.distinct_terms += counter.terms as u64;
-        if summary.distinct_terms >= Rank::DROPPED.into() {
+        if summary.distinct_terms >= Rank::MOST_TERMS.into() {
             return Err(Error::bad_input(
                 "one shard of the vocabulary has over 2 billion distinct terms, which are \
                  too many to count; use shorter n-grams",
@@ -316,9 +308,25 @@ pub fn count_terms(
         kept.extend_from_slice(&totals[..count]);
     }
     let earlier_rows = std::mem::take(&mut counter.earlier_rows);
-    drop(counter);
+    drop((counter, reader));
     summary.occurrences = (0..).zip(occurrences).filter(|&(_, rows)| rows > 0).collect();
 
+    let share = term_lists.first().map_or(0, Vec::len) as f64 / f64::from(plan.buckets);
+    let is_text = kept.first().is_some_and(|it| it.term.group() != NUMBERED);
+    // A parent's terms are kept with fewer rows than others, so their ranks say less.
+    let most_terms = if earlier_rows.is_empty() { options.most_terms(is_text) } else { u64::MAX };
+    let fewest_rows = fewest_ranked_rows(&kept, most_terms as f64 * share);
+    let mut unranked = BTreeMap::new();
+    if fewest_rows > 0 {
+        kept.retain(|total @ &Total { term, rows, .. }| {
+            let is_ranked = rows >= fewest_rows || number_groups.contains(&term.group());
+            if !is_ranked {
+                let none = EqualTerms { rows, group: term.group(), ..EqualTerms::default() };
+                unranked.entry(frequency(total)).or_insert(none).terms += 1;
+            }
+            is_ranked
+        });
+    }
     let mut order = ranked(&kept);
     let total = |&(_, place): &(u32, u32)| &kept[place as usize];
     let earlier = |it: &(u32, u32)| earlier_rows.get(&total(it).serial).copied().unwrap_or(0);
@@ -334,37 +342,47 @@ pub fn count_terms(
         page_bytes: equal.iter().map(|it| total(it).term.page_bytes()).sum(),
     };
     let equal_terms = order.chunk_by(|a, b| kind(a) == kind(b));
-    summary.histogram = equal_terms.map(describe).collect();
-    let share = term_lists.first().map_or(0, Vec::len) as f64 / f64::from(plan.buckets);
+    summary.histogram = equal_terms.map(describe).chain(unranked.into_values()).collect();
+    summary.replied_ranks = order.len() as u32;
     let for_table =
         order.iter().map(total).take((f64::from(plan.table.most_terms) * share) as usize);
     let for_table = for_table
         .take_while(|total| total.rows >= plan.table.least_rows && total.term.group() != NUMBERED);
     summary.first_keys = for_table.map(|total| total.term.hash().to_le_bytes()).collect();
-    let mut ranks = vec![Rank::DROPPED; summary.distinct_terms as usize];
-    (0..).zip(&order).for_each(|(rank, it)| ranks[total(it).serial as usize] = rank);
+    let mut ranks = vec![0_u32; summary.distinct_terms as usize];
+    (1..).zip(&order).for_each(|(rank, it)| ranks[total(it).serial as usize] = 2 * rank);
     let numbered = order.iter().map(total).filter(|total| total.term.group() == NUMBERED);
     let indices: Indices = numbered.map(|total| (total.term.key(), total.largest)).unzip();
     drop((kept, order));
     let indices = postcard::to_stdvec(&indices).expect("numbers are plain data");
-    let reply_bytes: usize = replies.iter().map(|reply| size_of_val(&reply[..])).sum();
+    let reply_bytes: usize = replies.iter().flatten().map(|it| 16 + it.len() * 33 / 8).sum();
     let summary = postcard::to_stdvec(&summary).expect("a summary is plain data");
     let mut result =
         SectionWriter::new(replies.len() as u32 + 2, reply_bytes + summary.len() + indices.len());
-    for (chunk, (mut reply, list)) in (0..).zip(replies.into_iter().zip(term_lists)) {
-        let mut start = 0;
-        for (bucket, section) in list.iter().enumerate() {
-            let terms = term_counts[bucket * term_lists.len() + chunk as usize] as usize;
-            for serial in &mut reply[start..start + terms] {
-                *serial = ranks[(*serial & !Rank::IS_FIRST) as usize] | (*serial & Rank::IS_FIRST);
-            }
-            start += section.len() / size_of::<ListedTerm>();
+    for (chunk, [mut to_terms, mut to_rows]) in (0..).zip(replies) {
+        for reply in &mut to_terms {
+            let rank = ranks[*reply as usize / 2];
+            *reply = rank | (*reply & u32::from(rank != 0));
         }
-        result.section(chunk).extend_from_slice(bytemuck::cast_slice(&reply));
+        sparse_numbers::write(&mut to_terms, result.section(chunk));
+        sparse_numbers::write(&mut to_rows, result.section(chunk));
     }
     result.section(term_lists.len() as u32).extend(summary);
     result.section(term_lists.len() as u32 + 1).extend(indices);
     Ok(result.finish())
+}
+
+/// A term with fewer rows than this needs no rank, if the shard's `share` of `--max-features` is this many terms.
+///
+/// Most terms of a large data set are such, and a reply to them then takes one bit. Terms fall into the shards by
+/// their hashes, so the chance that one has this many more of the commonest than its share is under 1e-80.
+fn fewest_ranked_rows(kept: &[Total], share: f64) -> u64 {
+    let most_ranks = (1.25 * share + 1024.0) as usize;
+    if most_ranks >= kept.len() {
+        return 0;
+    }
+    let mut rows = Vec::from_iter(kept.iter().map(|total| Reverse(total.rows)));
+    rows.select_nth_unstable(most_ranks).1.0
 }
 
 fn frequency(total: &Total) -> (Reverse<u64>, u16) {

@@ -129,6 +129,26 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
         &slots[..used]
     }
 
+    /// Like [`take_used`](Self::take_used), in the order of a `prefix` of the keys. They are nearly in that order
+    /// already, and take under half of the table, so they are sorted into the other half.
+    pub fn take_sorted(&mut self, prefix: impl Fn(u64) -> u16) -> &[Slot<V>] {
+        let count = self.take_used().len();
+        let (used, sorted) = self.slots.split_at_mut(count);
+        if count < 1 << 12 {
+            used.sort_by_key(|slot| prefix(slot.key));
+            return used;
+        }
+        let (mut starts, mut before) = (vec![0_u32; 1 << 16], 0);
+        used.iter().for_each(|slot| starts[usize::from(prefix(slot.key))] += 1);
+        starts.iter_mut().for_each(|start| before += std::mem::replace(start, before));
+        for slot in &*used {
+            let next = &mut starts[usize::from(prefix(slot.key))];
+            sorted[*next as usize] = *slot;
+            *next += 1;
+        }
+        &sorted[..count]
+    }
+
     /// Removes all keys, and keeps the table's size.
     pub fn clear(&mut self) {
         self.slots.fill(Slot::default());
@@ -147,6 +167,13 @@ impl<const ROTATION: u32> Table<u64, ROTATION> {
 pub(crate) struct Finder<'a, const ROTATION: u32>(&'a mut [[Slot<u64>; LINE]]);
 
 impl<const ROTATION: u32> Finder<'_, ROTATION> {
+    /// Like [`Table::prefetch`].
+    #[inline(always)]
+    pub fn prefetch(&self, key: u64) {
+        let line = scale_hash(key.rotate_left(ROTATION), self.0.len() as u64) as usize;
+        prefetch(self.0.as_ptr().wrapping_add(line), 1);
+    }
+
     /// Like [`Table::find_by`], for keys whose further bits nearly always agree.
     #[inline(always)]
     pub fn find(&mut self, key: u64, has_rest: impl Fn(u64) -> bool) -> &mut Slot<u64> {

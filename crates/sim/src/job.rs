@@ -563,6 +563,7 @@ fn measure(
         let stored = |chunk: &Chunk| StoredChunk {
             rows: Object::of(&chunk.bytes),
             term_list: Object::of(&chunk.term_list),
+            entries: chunk.entries,
             unpacked_bytes: chunk.unpacked_bytes,
         };
         let summary = StoredSummary {

@@ -96,7 +96,7 @@ impl Measured {
             summary_bytes,
             chunks: chunks().count() as u64,
             largest_chunk_bytes: chunk_bytes().max().unwrap_or(0),
-            rank_bytes: rank_bytes(chunks().map(|chunk| chunk.term_list.bytes).sum())
+            rank_bytes: rank_bytes(chunks().map(|chunk| chunk.entries).sum())
                 + RowSetSketch::bytes_for(pieces.clone().map(|parsed| parsed.rows).sum()),
             ..Self::default()
         }

@@ -161,6 +161,8 @@ pub struct StoredChunk {
     pub rows: Object,
     /// The terms that occur in those rows, which [`CountTerms`] reads.
     pub term_list: Object,
+    /// How many entries that list has.
+    pub entries: u64,
     /// See [`rotamax_ingest::Chunk::unpacked_bytes`].
     pub unpacked_bytes: u64,
 }

@@ -8,10 +8,11 @@ use rotamax_sources::{RawRow, ReadOptions, Terms, record};
 
 use super::{
     dictionary::{
-        ABOUT_BYTES, Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES, TERMS_AT_ONCE,
+        ABOUT_BYTES, Dictionary, MOST_ROWS, MOST_TERMS, NAME_HEADER_BYTES, TERMS_AHEAD,
+        TERMS_AT_ONCE,
     },
     reader::{Chunk, Footer, pack},
-    term_list::ListedTerm,
+    term_list::{LARGE_ENTRY_BYTES, ListedTerm, prefix_of},
     witnesses::Witnesses,
 };
 use crate::{
@@ -45,11 +46,11 @@ impl ChunkBuilder {
         Self { witnesses: Witnesses::new(options), ..Self::default() }
     }
 
-    /// Prefetches the slots of the row's next terms from `start` on, so that other work can go on
+    /// Prefetches the slots of the row's first terms, so that other work can go on
     /// meanwhile.
     #[inline]
-    pub fn prefetch(&self, row: &RawRow, start: usize) {
-        let (table, keys) = (&self.dictionary.table, row.keys[start..].iter().take(TERMS_AT_ONCE));
+    pub fn prefetch(&self, row: &RawRow) {
+        let (table, keys) = (&self.dictionary.table, row.keys.iter().take(TERMS_AHEAD));
         match row.is_text() {
             true => keys.for_each(|&key| table.prefetch(key)),
             false => keys.for_each(|&key| table.prefetch(mix(key))),
@@ -94,17 +95,19 @@ impl ChunkBuilder {
                 None => size_of::<u64>() * range.len(),
             };
             self.make_room_for_terms(range.len(), name_bytes, &ask)?;
-            self.prefetch(row, range.end);
             distinct += self.dictionary.add(row, range, self.rows.len(), &mut self.occurrences);
         }
         match &row.text {
             Some(terms) => {
                 write_text_record(&mut self.records, row, terms);
                 // A number column has only one term, so its occurrences say nothing.
-                self.occurrences.truncate(first + count - terms.numbers.len());
+                let end = first + count - terms.numbers.len();
+                self.dictionary.count(&self.occurrences[end..]);
+                self.occurrences.truncate(end);
             }
             None => {
                 let local_numbers = &mut self.occurrences[first..];
+                self.dictionary.count(local_numbers);
                 local_numbers.iter_mut().for_each(|occurrence| *occurrence /= 2);
                 let tag = if row.group == 0 { &[][..] } else { &row.group.to_le_bytes() };
                 record::write(&mut self.records, tag, row.weight, local_numbers, &row.values);
@@ -138,7 +141,7 @@ impl ChunkBuilder {
             let Dictionary { table, about, names, .. } = &mut self.dictionary;
             table.reserve(terms);
             about.reserve_exact(entries - about.len());
-            about.resize(entries, (0, 0, 0));
+            about.resize(entries, Default::default());
             names.reserve(name_bytes);
         }
         Ok(())
@@ -176,7 +179,9 @@ impl ChunkBuilder {
     /// The approximate memory that the builder and its chunk take together, if it is finished now.
     pub fn finished_bytes(&self) -> usize {
         let Dictionary { terms, names, .. } = &self.dictionary;
-        let term_bytes = size_of::<ListedTerm>() + 2 * size_of::<u32>();
+        // The terms of one bucket, which is at most an eighth of them, are also held in full.
+        let term_bytes =
+            LARGE_ENTRY_BYTES as usize + 2 * size_of::<u32>() + size_of::<ListedTerm>() / 4;
         let row_bytes = 2 * (size_of::<ListedRows>() + size_of::<HashedRow>() + size_of::<u64>());
         let entry_bytes = term_bytes * terms + row_bytes * self.rows.len();
         self.memory_bytes()
@@ -191,17 +196,23 @@ impl ChunkBuilder {
         let rows = Some(self.rows.len() as u64).filter(|&rows| rows > 0)?;
         let unpacked_bytes = self.unpacked_bytes();
         let (mut entries, hashed_rows) = copies::list(&mut self.rows);
-        entries.extend(self.witnesses.take());
+        let copies = Vec::from_iter(entries.iter().map(|entry| entry.copies));
+        if self.witnesses.len() > 0 {
+            entries.extend(self.witnesses.take());
+            entries.sort_by_key(|entry| prefix_of(entry.identity().0));
+        }
+        self.dictionary.count(&self.occurrences);
         let (term_list, local_numbers) = self.dictionary.list(&entries, buckets);
         let Dictionary { terms, names, .. } = &self.dictionary;
         let footer = Footer {
             rows,
             occurrences: self.occurrences.len() as u64,
-            entries: local_numbers.len() as u64,
+            row_entries: copies.len() as u64,
             terms: *terms as u64,
             name_bytes: names.len() as u64,
         };
         let last_parts = [
+            &copies[..],
             cast_slice(&self.label_keys),
             cast_slice(&hashed_rows),
             &names[..],
@@ -226,6 +237,7 @@ impl ChunkBuilder {
             unpacked_bytes: unpacked_bytes.max(bytes.len()) as u64,
             bytes,
             term_list,
+            entries: (local_numbers.len() + entries.len()) as u64,
         })
     }
 }
@@ -261,52 +273,49 @@ mod tests {
     use super::*;
     use crate::{
         chunk::{
-            reader::{ChunkReader, Entry},
-            term_list::bucket_of,
+            reader::ChunkReader,
+            term_list::{BucketReader, bucket_of},
         },
         sections::section,
     };
     use rotamax_features::index_name;
 
     proptest! {
-            #[test]
-            fn the_term_list_counts_every_term_once_and_leads_to_its_name(
-                rows in prop::collection::vec(
-                    prop::collection::btree_set(prop_oneof![0..300_u64, any::<u64>()], 0..40), 1..60),
-                buckets in 1..20_u32,
-            ) {
-                let (mut builder, mut expected) = (ChunkBuilder::default(), BTreeMap::new());
-                let add = |builder: &mut ChunkBuilder, row| builder.add(&row, 0, RowHash::of(&row), |_| Ok(())).unwrap();
-                add(&mut builder, RawRow::from_pairs("of an earlier chunk", [(7, 100.0)]).unwrap());
-                builder.finish(buckets);
-                for (keys, row) in rows.iter().map(BTreeSet::iter).zip(0..) {
-                    let power = |key| 0.5_f32.powi((mix(key ^ row) % 40) as i32);
-                    let pairs = keys.clone().map(|&key| (key, -1.5 * power(key)));
-                    add(&mut builder, RawRow::from_pairs("a", pairs).unwrap());
-                    for &key in keys {
-                        let (rows, largest) = expected.entry(key).or_insert((0, 0.0));
-                        (*rows, *largest) = (*rows + 1, f64::max(*largest, power(key).into()));
-                    }
+        #[test]
+        fn the_term_list_counts_every_term_once_and_leads_to_its_name(
+            rows in prop::collection::vec(
+                prop::collection::btree_set(prop_oneof![0..300_u64, any::<u64>()], 0..40), 1..60),
+            buckets in 1..20_u32,
+        ) {
+            let (mut builder, mut expected) = (ChunkBuilder::default(), BTreeMap::new());
+            let add = |builder: &mut ChunkBuilder, row| builder.add(&row, 0, RowHash::of(&row), |_| Ok(())).unwrap();
+            add(&mut builder, RawRow::from_pairs("of an earlier chunk", [(7, 100.0)]).unwrap());
+            builder.finish(buckets);
+            for (keys, row) in rows.iter().map(BTreeSet::iter).zip(0..) {
+                let power = |key| 0.5_f32.powi((mix(key ^ row) % 40) as i32);
+                let pairs = keys.clone().map(|&key| (key, -1.5 * power(key)));
+                add(&mut builder, RawRow::from_pairs("a", pairs).unwrap());
+                for &key in keys {
+                    let (rows, largest) = expected.entry(key).or_insert((0, 0.0));
+                    (*rows, *largest) = (*rows + 1, f64::max(*largest, power(key).into()));
                 }
-                let chunk = builder.finish(buckets).unwrap();
-                let reader = ChunkReader::new(&chunk.bytes).unwrap();
-                let mut local_numbers = reader.entries().filter_map(|entry| match entry {
-                    Entry::Term(local_number) => Some(local_number),
-                    Entry::Rows(_) => None,
-                });
-                let names = reader.names().unwrap();
-    let mut listed = BTreeMap::new();
-                for bucket in 0..buckets {
-                    for term in ListedTerm::all_in(section(&chunk.term_list, bucket).unwrap()).unwrap().0 {
-                        prop_assert_eq!(bucket_of(term.hash(), buckets), bucket as usize);
-                        let name = names.get(local_numbers.next().unwrap()).unwrap();
-                        let key_bytes = term.key().to_le_bytes();
-                        prop_assert_eq!(name, index_name(&key_bytes));
-                        let counted = (term.rows(), term.largest().get());
-                        prop_assert_eq!(listed.insert(term.key(), counted), None);
-                    }
-                }
-                prop_assert_eq!(listed, expected);
             }
+            let chunk = builder.finish(buckets).unwrap();
+            let reader = ChunkReader::new(&chunk.bytes).unwrap();
+            let mut local_numbers = reader.local_numbers().into_iter().map(|it| it as usize);
+            let names = reader.names().unwrap();
+            let mut listed = BTreeMap::new();
+            for bucket in 0..buckets {
+                for term in BucketReader::default().read(section(&chunk.term_list, bucket).unwrap()).unwrap().0 {
+                    prop_assert_eq!(bucket_of(term.hash(), buckets), bucket);
+                    let name = names.get(local_numbers.next().unwrap()).unwrap();
+                    let key_bytes = term.key().to_le_bytes();
+                    prop_assert_eq!(name, index_name(&key_bytes));
+                    let counted = (term.rows(), term.largest().get());
+                    prop_assert_eq!(listed.insert(term.key(), counted), None);
+                }
+            }
+            prop_assert_eq!(listed, expected);
         }
+    }
 }

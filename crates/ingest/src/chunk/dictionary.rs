@@ -7,14 +7,23 @@ use rotamax_features::{index_name, write_name};
 use rotamax_kernel::mix;
 use rotamax_sources::RawRow;
 
-use super::term_list::{ListedTerm, Magnitude, NUMBERED, bucket_of};
-use crate::{copies::ListedRows, sections::SectionWriter, table::Table};
+use super::term_list::{self, ListedTerm, Magnitude, NUMBERED, prefix_of};
+use crate::{
+    copies::ListedRows,
+    table::{Slot, Table},
+};
 
-/// A term's value in the hash table has, from the lowest bits up, the number of rows that have the
-/// term, the last of those rows, and the term's local number. The first two take this many bits each.
+/// A term's value in the hash table has, from the lowest bits up, the last row that has the term, its local
+/// number, and its check. So finding a term reads only one cache line.
 const ROW_BITS: u32 = 18;
+const CHECK_SHIFT: u32 = 48;
 pub(super) const MOST_ROWS: usize = (1 << ROW_BITS) - 1;
-pub(super) const MOST_TERMS: usize = 1 << (64 - 2 * ROW_BITS);
+pub(super) const MOST_TERMS: usize = 1 << 28;
+
+#[inline(always)]
+fn local_number(value: u64) -> usize {
+    (value >> ROW_BITS) as usize % MOST_TERMS
+}
 
 /// The most bytes that a stored name takes in addition to its text.
 pub(super) const NAME_HEADER_BYTES: usize = 10;
@@ -23,16 +32,25 @@ pub(super) const NAME_HEADER_BYTES: usize = 10;
 /// that the dictionary does not grow for those that turn out to be repeats.
 pub(crate) const TERMS_AT_ONCE: usize = 256;
 
-type About = (u16, u8, u16);
+/// A term's slot is prefetched this many terms ahead. If many more are asked for at once, the processor ignores some.
+pub(super) const TERMS_AHEAD: usize = 24;
+
+/// What a [`ListedTerm`] has beside its hash and its check.
+#[derive(Clone, Copy, Default)]
+pub(super) struct About {
+    rows: u32,
+    group: u16,
+    size: u8,
+}
+
 pub(super) const ABOUT_BYTES: usize = size_of::<About>();
 
-/// Gives each term its local number, and counts the rows that have it.
+/// Gives each term its local number, and lists the terms.
 #[derive(Default)]
 pub(super) struct Dictionary {
     pub table: Table<u64>,
     pub terms: usize,
-    /// For each local number, the term's group, and the `size` and the `check` of its [`ListedTerm`]. Its owner keeps
-    /// it longer than there are terms, so that an entry can be written before it is known to be new.
+    /// It has an entry for each local number. Its owner keeps it at least that long.
     pub about: Vec<About>,
     /// The name of each term that is not a run of words, after the step from the last such term's
     /// local number to its own.
@@ -53,7 +71,7 @@ impl Default for FirstPlaces {
 }
 
 impl Dictionary {
-    /// Counts some terms of the chunk's row with this number, which counts from 1. There must be room
+    /// Finds some terms of the chunk's row with this number, which counts from 1. There must be room
     /// for all of them to be new. Returns how many the row has not had before.
     ///
     /// It appends an *occurrence* for each term. That is twice its local number, plus 1 if the row
@@ -70,101 +88,94 @@ impl Dictionary {
         let (start, keys) = (occurrences.len(), &row.keys[range.clone()]);
         occurrences.resize(start + keys.len(), 0);
         let (added, first_new) = (&mut occurrences[start..], self.terms);
+        let later = row.keys.get(range.start + TERMS_AHEAD..).unwrap_or_default();
         match &row.text {
             Some(text) => {
                 let checks = text.places[range.clone()].iter().map(|place| place.check);
-                self.count(keys.iter().copied().zip(checks), row_number, added);
+                self.find(
+                    keys.iter().copied().zip(checks),
+                    later.iter().copied(),
+                    row_number,
+                    added,
+                );
             }
-            None => self.count(keys.iter().map(|&key| (mix(key), 0)), row_number, added),
+            None => {
+                let later = later.iter().map(|&key| mix(key));
+                self.find(keys.iter().map(|&key| (mix(key), 0)), later, row_number, added);
+            }
         }
         let Self { about, names, last_named, name_bytes, first_places, .. } = self;
         for (term, about) in (first_new..).zip(&mut about[first_new..self.terms]) {
             let at = range.start + usize::from(first_places.0[term % TERMS_AT_ONCE]);
             if let Some(text) = &row.text {
                 let place = text.places[at];
-                *about = (place.group, ListedTerm::size_of_name(place.bytes), place.check);
+                let size = ListedTerm::size_of_name(place.bytes);
+                *about = About { rows: 0, group: place.group, size };
                 *name_bytes += place.bytes as usize;
                 if !place.is_run {
                     add_name(names, last_named, term, text.name(place));
                 }
             } else {
                 let index = row.keys[at].to_le_bytes();
-                (*about, *name_bytes) = ((NUMBERED, 0, 0), *name_bytes + index_name(&index).len());
+                *about = About { rows: 0, group: NUMBERED, size: 0 };
+                *name_bytes += index_name(&index).len();
                 add_name(names, last_named, term, index_name(&index));
             }
         }
         if !row.is_text() {
             for (&occurrence, &value) in added.iter().zip(&row.values[range]) {
-                let (_, largest, _) = &mut about[occurrence as usize / 2];
+                let largest = &mut about[occurrence as usize / 2].size;
                 *largest = Magnitude::of(value).0.max(*largest);
             }
         }
         keys.len() - added.iter().map(|occurrence| occurrence % 2).sum::<u32>() as usize
     }
 
-    /// Counts the terms that have these hashes and checks, numbers the new ones, and writes their occurrences. No
-    /// processor can predict which terms are new, so the loop has no branch on that.
+    /// Finds the terms that have these hashes and checks, numbers the new ones, and writes their occurrences. No
+    /// processor can predict which terms are new, so the loop has no branch on that. For each term it prefetches the
+    /// slot of one of the `later` hashes.
     #[inline(never)]
-    fn count(
+    fn find(
         &mut self,
         hashes: impl Iterator<Item = (u64, u16)>,
+        mut later: impl Iterator<Item = u64>,
         row_number: usize,
         occurrences: &mut [u32],
     ) {
-        const LAST_ROW: u64 = (MOST_ROWS as u64) << ROW_BITS;
-        let (mut finder, mut terms) = (self.table.finder(), self.terms);
-        let about = &mut self.about[..];
-        let this_row = (row_number as u64) << ROW_BITS;
+        const LAST_ROW: u64 = MOST_ROWS as u64;
+        let (mut finder, mut terms, this_row) =
+            (self.table.finder(), self.terms, row_number as u64);
         for (place, (occurrence, (hash, check))) in occurrences.iter_mut().zip(hashes).enumerate() {
-            let slot =
-                finder.find(hash, |value| about[(value >> (2 * ROW_BITS)) as usize].2 == check);
-            about[terms].2 = check;
+            finder.prefetch(later.next().unwrap_or(hash));
+            let slot = finder.find(hash, |value| value >> CHECK_SHIFT == u64::from(check));
             let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
-            let value = select_unpredictable(is_new, (terms as u64) << (2 * ROW_BITS), slot.value);
-            slot.value = (value & !LAST_ROW | this_row) + u64::from(!is_repeat);
-            *occurrence = 2 * (value >> (2 * ROW_BITS)) as u32 + u32::from(is_repeat);
+            let new = u64::from(check) << CHECK_SHIFT | (terms as u64) << ROW_BITS;
+            let value = select_unpredictable(is_new, new, slot.value);
+            slot.value = value & !LAST_ROW | this_row;
+            *occurrence = 2 * local_number(value) as u32 + u32::from(is_repeat);
             self.first_places.0[terms % TERMS_AT_ONCE] = place as u8;
             terms += usize::from(is_new);
         }
         self.terms = terms;
     }
 
-    /// Returns the term list with the entries of `rows` in it, and a number for each entry. That is
-    /// twice a term's local number, or else 1 more than twice the entry's number of rows.
+    /// Counts the rows of these occurrences. Each that [`add`](Self::add) has given must come here once. Many
+    /// at a time are quickest, because their cache misses then overlap.
+    #[inline]
+    pub fn count(&mut self, occurrences: &[u32]) {
+        occurrences.iter().for_each(|&it| self.about[it as usize / 2].rows += 1 - it % 2);
+    }
+
+    /// Returns the term list with the entries of `rows` in it, and the local number of each of its terms.
     /// This destroys the hash table, so call [`clear`](Self::clear) next.
     pub fn list(&mut self, rows: &[ListedRows], buckets: u32) -> (Vec<u8>, Vec<u32>) {
-        let used = self.table.take_used();
-        let mut lengths = vec![0; buckets as usize];
-        used.iter().for_each(|slot| lengths[bucket_of(slot.key, buckets)] += 1);
-        rows.iter().for_each(|entry| lengths[entry.bucket(buckets)] += 1);
-
-        let (count, entry_bytes) = (self.terms + rows.len(), size_of::<ListedTerm>());
-        let (mut list, mut next_free) = (SectionWriter::new(buckets, count * entry_bytes), vec![]);
-        let mut entries_before = 0;
-        for (bucket, length) in (0..).zip(lengths) {
-            let bytes = list.section(bucket);
-            bytes.resize(bytes.len() + length * entry_bytes, 0);
-            next_free.push(entries_before);
-            entries_before += length;
-        }
-        let (mut list, mut local_numbers) = (list.finish(), vec![0; count]);
-        let index_bytes = list.len() - count * entry_bytes;
-        let entries: &mut [ListedTerm] = bytemuck::cast_slice_mut(&mut list[index_bytes..]);
-        for slot in used {
-            let (term, rows) = (slot.value >> (2 * ROW_BITS), slot.value & MOST_ROWS as u64);
-            let (group, size, check) = self.about[term as usize];
-            let free = &mut next_free[bucket_of(slot.key, buckets)];
-            entries[*free] = ListedTerm::new((slot.key, check), group, rows as u32, size);
-            local_numbers[*free] = 2 * term as u32;
-            *free += 1;
-        }
-        for &entry in rows {
-            let free = &mut next_free[entry.bucket(buckets)];
-            entries[*free] = bytemuck::cast(entry);
-            local_numbers[*free] = 2 * u32::from(entry.copies) + 1;
-            *free += 1;
-        }
-        (list, local_numbers)
+        let (slots, about) = (self.table.take_sorted(prefix_of), &self.about);
+        let describe = |slot: &Slot<u64>| {
+            let About { rows, group, size } = about[local_number(slot.value)];
+            ListedTerm::new((slot.key, (slot.value >> CHECK_SHIFT) as u16), group, rows, size)
+        };
+        let list = term_list::write((slots, rows), buckets, |slot| slot.key, describe);
+        (list, slots.iter().map(|slot| local_number(slot.value) as u32).collect())
     }
 
     /// Removes all terms. The table keeps its size, since the next chunk will probably need as

@@ -7,9 +7,9 @@ use rotamax_features::write_name;
 use super::{
     dictionary::MOST_TERMS,
     reader::{Chunk, Footer, pack},
-    term_list::{ListedTerm, NUMBERED, bucket_of},
+    term_list::{self, ListedTerm, NUMBERED, prefix_of},
 };
-use crate::{copies::ListedRows, sections::SectionWriter};
+use crate::copies::ListedRows;
 
 /// The memory that a term takes beside its name, in the builder and in its chunk.
 pub(crate) const KNOWN_TERM_BYTES: usize = 128;
@@ -42,28 +42,19 @@ impl KnownTermsBuilder {
     pub fn finish(&mut self, buckets: u32) -> Option<Chunk> {
         let unpacked_bytes = Some(self.memory_bytes() as u64 / 2).filter(|&it| it > 0)?;
         let Self { terms, names } = std::mem::take(self);
-        let bucket = |&term: &u32| bucket_of(terms[term as usize].0.hash(), buckets) as u32;
-        let mut order = Vec::from_iter(0..terms.len() as u32);
-        order.sort_by_key(bucket);
-        let mut list = SectionWriter::new(buckets, 2 * terms.len() * size_of::<ListedTerm>());
-        let mut local_numbers = Vec::new();
-        for numbers in order.chunk_by(|a, b| bucket(a) == bucket(b)) {
-            let section = list.section(bucket(&numbers[0]));
-            for &number in numbers {
-                section.extend_from_slice(bytes_of(&terms[number as usize].0));
-                local_numbers.push(2 * number);
-            }
-            for (term, rows) in numbers.iter().map(|&it| terms[it as usize]) {
-                for note in ListedRows::of_earlier_rows((term.hash(), term.check()), rows) {
-                    section.extend_from_slice(bytes_of(&note));
-                    local_numbers.push(1);
-                }
-            }
-        }
+        let term = |&number: &u32| terms[number as usize].0;
+        let mut local_numbers = Vec::from_iter(0..terms.len() as u32);
+        local_numbers.sort_by_key(|number| prefix_of(term(number).hash()));
+        let notes = local_numbers.iter().map(|&it| terms[it as usize]).flat_map(|(term, rows)| {
+            ListedRows::of_earlier_rows((term.hash(), term.check()), rows)
+        });
+        let notes = Vec::from_iter(notes);
+        let term_list =
+            term_list::write((&local_numbers, &notes), buckets, |it| term(it).hash(), term);
         let footer = Footer {
             rows: 0,
             occurrences: 0,
-            entries: local_numbers.len() as u64,
+            row_entries: 0,
             terms: terms.len() as u64,
             name_bytes: names.len() as u64,
         };
@@ -71,6 +62,7 @@ impl KnownTermsBuilder {
         pack(&local_numbers, footer.width(), &mut bytes);
         bytes.extend(names.iter().chain(bytes_of(&footer)));
         let unpacked_bytes = unpacked_bytes.max(bytes.len() as u64);
-        Some(Chunk { rows: 0, bytes, unpacked_bytes, term_list: list.finish() })
+        let entries = (terms.len() + notes.len()) as u64;
+        Some(Chunk { rows: 0, bytes, unpacked_bytes, term_list, entries })
     }
 }

@@ -7,8 +7,10 @@
 //! chunk are:
 //!
 //! ```text
-//! records | occurrences | local numbers, in the order of the term list | labels' keys | hashed rows | names | footer
+//! records | occurrences | local numbers | copies | labels' keys | hashed rows | names | footer
 //! ```
+//!
+//! The local numbers, the copies and the hashed rows are in the order of the term list.
 //!
 //! A row of numbered features is a [`rotamax_sources::Record`] of local numbers. The record of a row of
 //! text has only its weight, then its [`rotamax_sources::Terms::lengths`], each followed by its number
@@ -27,7 +29,12 @@ pub(crate) use self::known::{KNOWN_TERM_BYTES, KnownTermsBuilder};
 pub(crate) use self::{
     builder::ChunkBuilder,
     dictionary::TERMS_AT_ONCE,
-    reader::{ChunkNames, ChunkReader, Entry},
-    term_list::{ListedTerm, Magnitude, NUMBERED},
+    reader::{ChunkNames, ChunkReader},
+    term_list::{
+        BucketReader, LARGE_ENTRY_BYTES, LEAST_ENTRY_BYTES, ListedTerm, Magnitude, NUMBERED,
+    },
 };
-pub use self::{reader::Chunk, term_list::bucket_count};
+pub use self::{
+    reader::Chunk,
+    term_list::{bucket_count, listed_entries},
+};

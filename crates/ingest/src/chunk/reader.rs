@@ -6,8 +6,8 @@ use rotamax_base::Result;
 use rotamax_features::take_name;
 use rotamax_sources::record;
 
-use super::term_list::ListedTerm;
-use crate::{copies::HashedRow, sections::section};
+use super::term_list::BucketReader;
+use crate::copies::HashedRow;
 
 /// Some consecutive rows that have been parsed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,14 +22,19 @@ pub struct Chunk {
     /// How many rows have each term, for [`crate::count_terms`]. It has one section for each
     /// bucket.
     pub term_list: Vec<u8>,
+    /// How many entries that list has.
+    pub entries: u64,
 }
 
 impl Chunk {
     /// The most that its terms' names take which are longer than `short_bytes`.
     pub fn long_name_bytes(&self, short_bytes: u64, buckets: u32) -> u64 {
-        let terms_in = |bucket| section(&self.term_list, bucket).and_then(ListedTerm::all_in);
-        let terms = (0..buckets).flat_map(|it| terms_in(it).expect("it has just been made").0);
-        terms.map(|term| term.page_bytes() - 1).filter(|&bytes| bytes > short_bytes).sum()
+        let mut long_bytes = 0;
+        let visited = BucketReader::visit_terms(&self.term_list, buckets, |term| {
+            long_bytes += Some(term.page_bytes() - 1).filter(|&it| it > short_bytes).unwrap_or(0);
+        });
+        visited.expect("it has just been made");
+        long_bytes
     }
 }
 
@@ -39,14 +44,14 @@ impl Chunk {
 pub(super) struct Footer {
     pub rows: u64,
     pub occurrences: u64,
-    /// The entries of the term list.
-    pub entries: u64,
+    /// The entries of the term list that stand for rows.
+    pub row_entries: u64,
     pub terms: u64,
     pub name_bytes: u64,
 }
 
 impl Footer {
-    /// The bytes of one occurrence, or of the number of one entry.
+    /// The bytes of one occurrence, or of one local number.
     pub fn width(self) -> usize {
         (2 * self.terms.clamp(1 << 8, 1 << 30) - 1).ilog2() as usize / 8 + 1
     }
@@ -76,15 +81,6 @@ fn unpack(bytes: &[u8], width: usize) -> Vec<u32> {
     numbers
 }
 
-/// What an entry of a chunk's term list stands for.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Entry {
-    /// The term with this local number.
-    Term(usize),
-    /// This many equal rows, which are the next of the [`ChunkReader::hashed_rows`].
-    Rows(usize),
-}
-
 /// Reads a chunk's [`bytes`](Chunk::bytes).
 pub(crate) struct ChunkReader<'a> {
     pub records: &'a [u8],
@@ -94,6 +90,8 @@ pub(crate) struct ChunkReader<'a> {
     pub label_keys: &'a [[u8; 8]],
     /// The rows' hashes, in the order of their entries in the term list.
     pub hashed_rows: &'a [HashedRow],
+    /// For each of those entries, how many equal rows it stands for.
+    pub copies: &'a [u8],
     /// The number of distinct terms.
     pub terms: usize,
     local_numbers: &'a [u8],
@@ -111,20 +109,18 @@ impl<'a> ChunkReader<'a> {
             names: take_last(footer.name_bytes, 1)?,
             hashed_rows: cast_slice(take_last(footer.rows, size_of::<HashedRow>())?),
             label_keys: take_last(footer.rows, 8)?.as_chunks().0,
-            local_numbers: take_last(footer.entries, footer.width())?,
+            copies: take_last(footer.row_entries, 1)?,
+            local_numbers: take_last(footer.terms, footer.width())?,
             occurrences: take_last(footer.occurrences, footer.width())?,
             width: footer.width(),
             records: bytes,
-            terms: footer.terms.min(footer.entries) as usize,
+            terms: footer.terms as usize,
         })
     }
 
-    /// What each entry of the chunk's term list stands for.
-    pub fn entries(&self) -> impl ExactSizeIterator<Item = Entry> + use<'a> {
-        unpack(self.local_numbers, self.width).into_iter().map(|number| match number % 2 {
-            0 => Entry::Term(number as usize / 2),
-            _ => Entry::Rows(number as usize / 2),
-        })
+    /// The local number of each term of the chunk's term list.
+    pub fn local_numbers(&self) -> Vec<u32> {
+        unpack(self.local_numbers, self.width)
     }
 
     /// The terms of all the rows of text. Each is twice its local number, plus 1 if its row has had the

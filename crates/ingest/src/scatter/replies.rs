@@ -7,9 +7,10 @@ use rotamax_features::Pages;
 
 use crate::{
     Numbering,
-    chunk::{ChunkNames, ChunkReader, Entry},
+    chunk::{ChunkNames, ChunkReader},
     kept_ranks::RankFinder,
     shard::Rank,
+    sparse_numbers::SparseNumbers,
 };
 
 pub(crate) fn foreign_rows() -> Error {
@@ -48,63 +49,78 @@ impl<'a> Replies<'a> {
         shards: &[RankFinder],
         numbering: &Numbering,
     ) -> Result<Self> {
-        let (mut entries, mut rows) = (chunk.entries(), chunk.hashed_rows);
-        let count: usize = ranks.iter().map(|section| Rank::all_in(section).len()).sum();
-        if ranks.len() != shards.len() || count != entries.len() {
+        if ranks.len() != shards.len() {
             return Err(foreign_rows());
         }
         let (paging, groups) = (Pages::new(numbering.stats().shape.features), &numbering.groups);
         let mut replies = Self {
-            shuffle_keys: vec![0; rows.len()],
+            shuffle_keys: vec![0; chunk.hashed_rows.len()],
             features: vec![LocalFeature::default(); chunk.terms],
             first_bins: vec![0; groups.as_ref().map_or(0, |groups| groups.len())],
             names: chunk.names()?,
             paging,
             pages: vec![Vec::new(); paging.count() as usize],
         };
-        let has_no_rows = rows.is_empty();
+        let has_no_rows = chunk.hashed_rows.is_empty();
         // The groups of texts come first.
         let texts = groups
             .iter()
             .flat_map(|it| (0..it.len() as u16).filter(|&group| it.is_text(group)))
             .count();
-        for (shard, section) in shards.iter().zip(ranks) {
-            shard.prefetch_for(Rank::all_in(section).len());
-            for (rank, entry) in Rank::all_in(section).zip(&mut entries) {
-                let term = match entry {
-                    Entry::Term(term) => term,
-                    Entry::Rows(count) => {
-                        for (row, copy) in
-                            rows.split_off(..count).ok_or_else(foreign_rows)?.iter().zip(0..)
-                        {
-                            *replies
-                                .shuffle_keys
-                                .get_mut(row.position())
-                                .ok_or_else(foreign_rows)? =
-                                row.shuffle_key(rank.first_copy_number().wrapping_add(copy));
+        let (all_numbers, mut first_copies) = (chunk.local_numbers(), vec![0; chunk.copies.len()]);
+        let (mut local_numbers, mut copies_left) = (&all_numbers[..], &mut first_copies[..]);
+        for (shard, mut section) in shards.iter().zip(ranks.iter().copied()) {
+            let mut take = || SparseNumbers::take(&mut section).ok_or_else(foreign_rows);
+            let (to_terms, to_rows) = (take()?, take()?);
+            let copies = copies_left.split_off_mut(..to_rows.count).ok_or_else(foreign_rows)?;
+            to_rows.try_for_each(|place, earlier| {
+                copies.get_mut(place).map(|it| *it = earlier).ok_or_else(foreign_rows)
+            })?;
+            let terms = local_numbers.split_off(..to_terms.count).ok_or_else(foreign_rows)?;
+            shard.prefetch_for(terms.len());
+            to_terms.try_for_each(
+                #[inline(always)]
+                |place, rank| -> Result<()> {
+                    let (term, rank) =
+                        (*terms.get(place).ok_or_else(foreign_rows)? as usize, Rank(rank));
+                    let feature = shard.feature(rank.get());
+                    let sign = u32::from(rank.is_first_occurrence()) << 31;
+                    let local = replies.features.get_mut(term).ok_or_else(foreign_rows)?;
+                    *local = LocalFeature {
+                        number: feature.number,
+                        factor: f32::from_bits(feature.factor.to_bits() | sign) + 0.0,
+                    };
+                    if (usize::from(feature.group) >= texts || has_no_rows) && feature.factor != 0.0
+                    {
+                        if let Some(groups) = groups {
+                            replies.first_bins[usize::from(feature.group)] = feature.number;
+                            let name = replies.names.get(term)?;
+                            local.factor *= groups
+                                .damping(feature.group, || groups.term_key(feature.group, name));
                         }
-                        continue;
+                        replies.supply_name(term, [term].into_iter())?;
                     }
-                };
-                let feature = shard.feature(rank.get());
-                let sign = u32::from(rank.is_first_occurrence()) << 31;
-                let local = replies.features.get_mut(term).ok_or_else(foreign_rows)?;
-                *local = LocalFeature {
-                    number: feature.number,
-                    factor: f32::from_bits(feature.factor.to_bits() | sign) + 0.0,
-                };
-                if (usize::from(feature.group) >= texts || has_no_rows) && feature.factor != 0.0 {
-                    if let Some(groups) = groups {
-                        replies.first_bins[usize::from(feature.group)] = feature.number;
-                        let name = replies.names.get(term)?;
-                        local.factor *=
-                            groups.damping(feature.group, || groups.term_key(feature.group, name));
-                    }
-                    replies.supply_name(term, [term].into_iter())?;
-                }
+                    Ok(())
+                },
+            )?;
+        }
+        if !local_numbers.is_empty() || !copies_left.is_empty() {
+            return Err(foreign_rows());
+        }
+        replies.number_copies(chunk, &first_copies).ok_or_else(foreign_rows)?;
+        Ok(replies)
+    }
+
+    /// Gives each row its shuffle key. `first_copies` has the copy number of the first row of each entry.
+    fn number_copies(&mut self, chunk: &ChunkReader, first_copies: &[u32]) -> Option<()> {
+        let mut rows = chunk.hashed_rows;
+        for (&count, first) in chunk.copies.iter().zip(first_copies) {
+            for (row, copy) in rows.split_off(..count.into())?.iter().zip(0..) {
+                *self.shuffle_keys.get_mut(row.position())? =
+                    row.shuffle_key(first.wrapping_add(copy));
             }
         }
-        Ok(replies)
+        Some(())
     }
 
     /// Sends a term's name to its page, if the chunk has still to do so. The name is those of `words`,

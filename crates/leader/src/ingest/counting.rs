@@ -24,8 +24,8 @@ use crate::{
     repair::{DesiredObjects, DesiredReplicas},
 };
 
-/// A shard is worth a task of its own if its sections of the term lists take this much.
-const LEAST_SHARD_BYTES: u64 = 1 << 20;
+/// A shard is worth a task of its own if its sections of the term lists have this many entries.
+const LEAST_SHARD_ENTRIES: u64 = 70_000;
 /// Even tiny data is cut into this many shards, so that small jobs take the same paths as large ones.
 const FEWEST_SHARDS: u64 = 2;
 /// The numbering grows with the shards, and every node needs it. So there are about this many at most,
@@ -170,15 +170,14 @@ impl Counting {
     }
 
     fn start_shards(&mut self, cx: &mut Context, parsing: &Parsing) {
-        let list_bytes: u64 = parsing.chunks().map(|chunk| chunk.term_list.bytes).sum();
+        let lists = ListSize::of(parsing);
         if self.shards.is_empty() {
-            self.has_shards(shard_count(cx.cluster, parsing.buckets(), list_bytes));
+            self.has_shards(shard_count(cx.cluster, parsing.buckets(), lists));
         }
         let count = self.shards.len();
         let buckets_of = |shard| even_share(parsing.buckets(), shard, count);
-        let bytes_of =
-            |shard| list_bytes / u64::from(parsing.buckets()) * buckets_of(shard).len() as u64;
-        let unit = |shard| Unit { end: buckets_of(shard).end, bytes: bytes_of(shard) };
+        let size_of = |shard| lists.share(buckets_of(shard).len() as u32, parsing.buckets());
+        let unit = |shard| Unit { end: buckets_of(shard).end, bytes: size_of(shard).bytes };
         let readers = self.shards.iter().filter(|slot| slot.is_idle()).count();
         let units = || (0..count).map(unit).collect();
         cx.making_way(readers < count, |cx| self.term_lists.open(cx, readers, units));
@@ -186,15 +185,14 @@ impl Counting {
         let needs_two = is_large(cx.cluster) || !cx.cluster.members.has_disk_to_spare();
         let durability = scratch_durability(cx.cluster);
         for (shard, slot) in self.shards.iter_mut().enumerate() {
-            let (buckets, bytes) = (buckets_of(shard), bytes_of(shard));
+            let (buckets, size) = (buckets_of(shard), size_of(shard));
             if !slot.is_idle() || !self.term_lists.can_read(buckets.start) {
                 continue;
             }
-            let Some(on) = cx.steps.pick_at(cx.cluster, (shard, count), shard_memory_bytes(bytes))
-            else {
+            let Some(on) = cx.steps.pick_at(cx.cluster, (shard, count), size.memory_bytes()) else {
                 return;
             };
-            let (bytes, copies) = (rank_bytes(bytes), 1 + u8::from(needs_two));
+            let (bytes, copies) = (rank_bytes(size.entries), 1 + u8::from(needs_two));
             let step = CountTerms {
                 term_lists: self.term_lists.sources(cx.cluster, &on.node, buckets.start),
                 buckets,
@@ -255,7 +253,7 @@ fn units_of_ranks(parsing: &Parsing, shards: u64) -> Vec<Unit> {
     let (mut units, mut end) = (Vec::new(), 0);
     for parsed in parsing.outputs() {
         end += parsed.chunks.len() as u32;
-        let bytes = rank_bytes(parsed.chunks.iter().map(|chunk| chunk.term_list.bytes).sum());
+        let bytes = rank_bytes(parsed.chunks.iter().map(|chunk| chunk.entries).sum());
         units.push(Unit { end, bytes });
     }
     let bytes = units.iter().map(|unit| unit.bytes).sum::<u64>().min(shards * HISTOGRAM_BYTES);
@@ -263,15 +261,34 @@ fn units_of_ranks(parsing: &Parsing, shards: u64) -> Vec<Unit> {
     units
 }
 
-/// The memory for a shard whose sections of the term lists take about this much.
-fn shard_memory_bytes(input_bytes: u64) -> u64 {
-    let input_bytes = input_bytes + input_bytes / 16;
-    input_bytes + counting_memory_bytes(input_bytes)
+/// How large some sections of the term lists are together.
+#[derive(Clone, Copy)]
+struct ListSize {
+    bytes: u64,
+    entries: u64,
+}
+
+impl ListSize {
+    fn of(parsing: &Parsing) -> Self {
+        let bytes = parsing.chunks().map(|chunk| chunk.term_list.bytes).sum();
+        Self { bytes, entries: parsing.chunks().map(|chunk| chunk.entries).sum() }
+    }
+
+    /// The expected size of this many of `all_buckets`.
+    fn share(self, buckets: u32, all_buckets: u32) -> Self {
+        let share = |all: u64| all / u64::from(all_buckets) * u64::from(buckets);
+        Self { bytes: share(self.bytes), entries: share(self.entries) }
+    }
+
+    /// The memory for a shard that is expected to read this much.
+    fn memory_bytes(self) -> u64 {
+        self.bytes + self.bytes / 16 + counting_memory_bytes(self.entries + self.entries / 16)
+    }
 }
 
 /// There is one shard for each thread that may count, or more if those would not fit in the memory
 /// that the nodes have free, or their results on a disk.
-fn shard_count(cluster: &Cluster, buckets: u32, list_bytes: u64) -> usize {
+fn shard_count(cluster: &Cluster, buckets: u32, lists: ListSize) -> usize {
     let members =
         || cluster.members.up().filter(|it| !cluster.members.is_full_time_leader(it.name()));
     let threads: u64 = members().map(|member| u64::from(member.spec.threads)).sum();
@@ -280,11 +297,11 @@ fn shard_count(cluster: &Cluster, buckets: u32, list_bytes: u64) -> usize {
         let share = cluster.tasks.free_memory_bytes(member) / u64::from(member.spec.threads + 2);
         share.max(side_bytes(member.spec.memory_bytes))
     });
-    let to_fit = shard_memory_bytes(list_bytes).div_ceil(task_bytes.min().unwrap_or(u64::MAX));
-    let to_fit = to_fit.max(rank_bytes(list_bytes).div_ceil(4 * part_bytes(cluster)));
+    let to_fit = lists.memory_bytes().div_ceil(task_bytes.min().unwrap_or(u64::MAX));
+    let to_fit = to_fit.max(rank_bytes(lists.entries).div_ceil(4 * part_bytes(cluster)));
     let nodes = members().filter(|it| !cluster.members.lags(it)).count().max(1) as u64;
     let most = USUAL_MOST_SHARDS.next_multiple_of(nodes);
-    let for_speed = threads.min(list_bytes / LEAST_SHARD_BYTES).clamp(FEWEST_SHARDS, most);
+    let for_speed = threads.min(lists.entries / LEAST_SHARD_ENTRIES).clamp(FEWEST_SHARDS, most);
     // Each node gets equally many.
     let to_fit = if to_fit > most { to_fit.next_multiple_of(nodes) } else { to_fit };
     for_speed.max(to_fit).min(buckets.into()) as usize

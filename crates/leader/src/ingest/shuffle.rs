@@ -332,8 +332,8 @@ fn largest_chunk_bytes(parsed: &Parsed) -> u64 {
 /// For how many chunks a step reads the ranks together, which takes two calls to every node. Its memory
 /// covers two, and is raised for more if its node has plenty.
 fn chunks_at_once(cluster: &Cluster, parsed: &Parsed, on: &mut Picked) -> u32 {
-    let list_bytes = parsed.chunks.iter().map(|chunk| chunk.term_list.bytes).max().unwrap_or(0);
-    let each_bytes = rank_bytes(list_bytes).max(1);
+    let entries = parsed.chunks.iter().map(|chunk| chunk.entries).max().unwrap_or(0);
+    let each_bytes = rank_bytes(entries).max(1);
     let more = (largest_chunk_bytes(parsed) / each_bytes)
         .min(parsed.chunks.len().saturating_sub(2) as u64);
     if cluster.tasks.free_memory_bytes(&cluster.members[&on.node]) < 3 * on.memory_bytes {

@@ -161,7 +161,7 @@ impl Sizing {
             measured.parsed_bytes += piece.chunk_bytes + list_bytes + summary_bytes;
             measured.summary_bytes += summary_bytes;
             measured.chunks += piece.chunk_bytes.div_ceil(measured.chunk_limit_bytes.max(1));
-            measured.rank_bytes += rank_bytes(list_bytes);
+            measured.rank_bytes += rank_bytes(piece.listed_terms);
         }
         Some(LargestSize {
             shape,

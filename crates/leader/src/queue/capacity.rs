@@ -199,7 +199,7 @@ pub(super) fn reservations_fit(jobs: &Jobs, cluster: &Cluster) -> bool {
 /// Whether the nodes' `--disk` clearly has space for the counts of data of these sizes. If they could
 /// not be saved all the same, the cause was in the file systems.
 pub(super) fn has_space_for_counts(cluster: &Cluster, measured: Measured) -> bool {
-    // The term lists take about four times as much as the ranks, which have two copies.
+    // The term lists take up to four times as much as the ranks, which have two copies.
     let bytes = measured.summary_bytes + 6 * measured.rank_bytes;
     cluster.members.disks().have_free(2 * bytes, 3 * measured.header_bytes)
 }

@@ -5,6 +5,7 @@ use rotamax_algorithm::{DataStats, Sampler};
 use rotamax_base::{Error, Result};
 use rotamax_ingest::{
     Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
+    listed_entries,
 };
 use rotamax_wire::{
     CountTerms, Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
@@ -42,8 +43,14 @@ pub(super) async fn merge_summaries(
 
 /// Counts the terms of one term shard over all the chunks, and saves their ranks.
 pub(super) async fn count(cx: &StepContext<'_>, step: &CountTerms) -> Result<Object, Failure> {
-    let working_bytes = |indexes: &Indexes| counting_memory_bytes(indexes.section_bytes().sum());
-    let lists = cx.gather(&step.term_lists, step.buckets.clone(), working_bytes).await?;
+    let mut list_bytes = 0;
+    let note_size = |indexes: &Indexes| {
+        list_bytes = indexes.memory_bytes();
+        0
+    };
+    let lists = cx.gather(&step.term_lists, step.buckets.clone(), note_size).await?;
+    let sections = (0..step.buckets.len()).flat_map(|place| lists.sections(place));
+    cx.reserve(list_bytes + counting_memory_bytes(sections.map(listed_entries).sum()))?;
     let (options, plan) = (step.options.clone(), step.plan);
     let ranks = cx.compute(move || count_terms(&lists.by_source(), &options, plan)).await?;
     cx.save(ranks, &step.to).await
@@ -171,7 +178,7 @@ pub(super) async fn find_excess(
 ) -> Result<Excess, Failure> {
     let (mut search, buckets) = (ExcessSearch::new(step.bounds, &step.options), step.buckets);
     for (piece, (summary, term_lists)) in (0..).zip(&step.pieces) {
-        let piece_bytes = 8 * (stored_bytes(summary) + stored_bytes(term_lists));
+        let piece_bytes = 8 * stored_bytes(summary) + 13 * stored_bytes(term_lists);
         cx.reserve(2 * search.memory_bytes() + piece_bytes)?;
         let (summary, lists) =
             futures::try_join!(cx.fetch_many(summary), cx.fetch_many(term_lists))?;

@@ -9,7 +9,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_features::CatalogueHeader;
 use rotamax_ingest::{
     Chunk, ExcessSearch, FeatureChoice, ParentReader, Parser, PieceSize, RowsHash,
-    SHORT_NAME_BYTES, Summary, listed_terms,
+    SHORT_NAME_BYTES, Summary,
 };
 use rotamax_sources::{
     Holding, OpenFile, OwnCopies, Piece, ReadingThread, StoredBytes, is_out_of_sight,
@@ -208,7 +208,7 @@ async fn reply(
     }
     let measure = move || {
         let size = PieceSize {
-            listed_terms: listed_terms(chunks.iter().map(|chunk| chunk.term_list.bytes).sum()),
+            listed_terms: chunks.iter().map(|chunk| chunk.entries).sum(),
             chunk_bytes: chunks.iter().map(|chunk| chunk.rows.bytes).sum(),
             row_bytes: chunks.iter().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0),
             ..size
@@ -250,14 +250,14 @@ async fn save_chunk(
     chunk: Chunk,
     step: &Parse,
 ) -> Result<StoredChunk, Failure> {
-    let Chunk { bytes, term_list, unpacked_bytes, .. } = chunk;
+    let Chunk { bytes, term_list, entries, unpacked_bytes, .. } = chunk;
     let save_if = async |is_kept, bytes: Vec<u8>| match is_kept {
         true => cx.save(bytes, &step.to).await,
         false => Ok(cx.compute(move || Object::of(&bytes)).await),
     };
     let term_list = save_if(step.keep != Keep::Nothing, term_list).await?;
     let rows = save_if(step.keep == Keep::Everything, bytes).await?;
-    Ok(StoredChunk { rows, term_list, unpacked_bytes })
+    Ok(StoredChunk { rows, term_list, entries, unpacked_bytes })
 }
 
 impl Parsing {

@@ -81,7 +81,7 @@ pub(super) struct Parsing {
     /// The first piece that has not been parsed.
     first_unparsed: usize,
     plan: ReadingPlan,
-    /// A hash of all in the plan that decides the chunks.
+    /// A hash of all in the plan that decides the chunks and the counts.
     plan_digest: Digest,
     /// The sessions that have been given the plan.
     plan_keepers: BTreeSet<SessionId>,
@@ -131,7 +131,12 @@ impl Parsing {
             summaries: SummaryTree::new(pieces.len()),
             buckets: bucket_count(pieces.iter().map(Input::bytes).sum()),
             pieces: pieces.into_iter().map(state).collect(),
-            plan_digest: digest_of(&(plan.pieces, plan.chunk_bytes, &plan.options)),
+            plan_digest: digest_of(&(
+                plan.pieces,
+                plan.chunk_bytes,
+                &plan.options,
+                plan.cutting.nodes,
+            )),
             plan,
             plan_keepers: BTreeSet::new(),
             digest: OnceCell::new(),

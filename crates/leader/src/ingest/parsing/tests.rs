@@ -22,7 +22,10 @@ fn parsed(chunks: usize, was_touched: bool) -> Parsed {
     let summary =
         StoredSummary { parts: vec![object()], memory_bytes: 100, sketch: Default::default() };
     let chunks =
-        vec![StoredChunk { rows: object(), term_list: object(), unpacked_bytes: 0 }; chunks];
+        vec![
+            StoredChunk { rows: object(), term_list: object(), entries: 0, unpacked_bytes: 0 };
+            chunks
+        ];
     let rows_hash = RowsHash::default();
     Parsed { chunks, rows: 0, rows_hash, summary, was_touched, limits: None }
 }
