@@ -64,7 +64,7 @@ mod weights;
 
 pub use assemble::{assemble, assemble_page, check_row_count};
 pub use bounds::{Bounds, ExcessSearch};
-pub use chunk::{Chunk, bucket_count, listed_entries};
+pub use chunk::{Chunk, bucket_count};
 pub use dataset::Dataset;
 pub use estimate::LeastSize;
 pub use numbering::{Counts, Numbered, NumberedFeatures, Numbering};
@@ -76,7 +76,7 @@ pub use sample::rows_per_sampled_row;
 pub use scatter::{Run, Scatterer};
 pub use shard::{
     CountPlan, count_terms, counting_memory_bytes, least_term_list_bytes, rank_bytes,
-    term_list_bytes,
+    term_list_bytes, usual_counting_memory_bytes,
 };
 pub use size::{PieceSize, SHORT_NAME_BYTES};
 pub use sketch::{LABEL_BYTES, SummarySketch, numbering_memory_bytes};

@@ -452,6 +452,7 @@ impl<'a> Ingest<'a> {
                 &Vec::from_iter(lists.iter().map(|list| list.all())),
                 read,
                 plan,
+                |_| Ok(()),
             )?)
         })
     }

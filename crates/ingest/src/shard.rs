@@ -230,7 +230,18 @@ impl BucketCounter {
 /// The most memory that [`count_terms`] takes in addition to an input that has this many entries. It is
 /// reached if every term is kept although only one chunk has it.
 pub fn counting_memory_bytes(entries: u64) -> u64 {
-    entries * (size_of::<Total>() as u64 + 24) + (192 << 10)
+    memory_bytes(entries, entries)
+}
+
+/// What it takes if a quarter of the entries become kept terms, which is more than in large data sets.
+pub fn usual_counting_memory_bytes(entries: u64) -> u64 {
+    memory_bytes(entries, entries / 4)
+}
+
+/// An entry takes its reply in two forms, and perhaps a rank. A term that is held takes its total and its place
+/// in a table or an order.
+fn memory_bytes(entries: u64, held_terms: u64) -> u64 {
+    12 * entries + (size_of::<Total>() as u64 + 12) * held_terms + (192 << 10)
 }
 
 /// About the most that the results of all shards take, if the term lists have this many entries.
@@ -249,11 +260,13 @@ pub fn least_term_list_bytes(entries: u64) -> u64 {
 }
 
 /// Counts one shard's terms. `term_lists[chunk][bucket]` is a section of a chunk's term list, for
-/// every chunk in order, and for the shard's buckets in order.
+/// every chunk in order, and for the shard's buckets in order. Before it takes more memory, `ask` must grant
+/// all that it then takes beside the lists.
 pub fn count_terms(
     term_lists: &[Vec<&[u8]>],
     options: &ReadOptions,
     plan: CountPlan,
+    ask: impl Fn(u64) -> Result<()>,
 ) -> Result<Vec<u8>> {
     let number_groups = Featuriser::new(options).number_groups();
     let least_rows = |group| {
@@ -262,6 +275,8 @@ pub fn count_terms(
     let least_rows = Vec::from_iter((0..=NUMBERED).map(least_rows));
     let least_rows = |total: &Total| least_rows[usize::from(total.term.group())];
     let entries = |list: &[&[u8]]| list.iter().map(|it| listed_entries(it)).sum::<u64>() as usize;
+    let all_entries = term_lists.iter().map(|list| entries(list) as u64).sum();
+    ask(memory_bytes(all_entries, 0))?;
     // Until the ranks are known, the reply to a term holds its serial number in place of its rank.
     let mut replies = Vec::from_iter(
         term_lists.iter().map(|list| [Vec::with_capacity(entries(list)), Vec::new()]),
@@ -273,6 +288,8 @@ pub fn count_terms(
     let (mut counter, mut occurrences) =
         (BucketCounter::default(), vec![0; usize::from(NUMBERED) + 1]);
     for bucket in 0..term_lists.first().map_or(0, Vec::len) {
+        let its_entries: u64 = term_lists.iter().map(|list| listed_entries(list[bucket])).sum();
+        ask(memory_bytes(all_entries, all_entries.min(kept.len() as u64 + 3 * its_entries)))?;
         for (chunk, [to_terms, to_rows]) in replies.iter_mut().enumerate() {
             if let Some(next) = term_lists.get(chunk + 1) {
                 prefetch(next[bucket].as_ptr(), next[bucket].len().min(32 << 10));

@@ -11,6 +11,8 @@ use rotamax_wire::{Measured, ShuffleSizes};
 pub struct IngestScale {
     /// A step calls up to this many nodes, even if it wants little from each.
     pub most_peers: usize,
+    /// A node's term lists are fetched during parsing whenever each other node would get more than this.
+    pub least_fetched_bytes: u64,
     /// Example blocks are indexed as they arrive if each node has this much of the data.
     pub least_preloaded_bytes: u64,
     /// They are then also assembled on each node that keeps them, if the nodes have this many threads. With
@@ -24,6 +26,7 @@ impl IngestScale {
     /// That of real nodes.
     pub const REAL: Self = Self {
         most_peers: 64,
+        least_fetched_bytes: 256 << 10,
         least_preloaded_bytes: 32 << 20,
         least_mirroring_threads: 4,
         least_branch_classes: 8192,
@@ -31,6 +34,7 @@ impl IngestScale {
     /// With this the simulator's tiny clusters and jobs take those paths too.
     pub const MINIATURE: Self = Self {
         most_peers: 1,
+        least_fetched_bytes: 0,
         least_preloaded_bytes: 0,
         least_mirroring_threads: 1,
         least_branch_classes: 1,

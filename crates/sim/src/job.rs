@@ -511,6 +511,7 @@ fn ingest(
                 buckets: bucket_count(0),
                 table: Default::default(),
             },
+            |_| Ok(()),
         )?,
         chunks.len() as u32,
     );

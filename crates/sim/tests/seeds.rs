@@ -38,6 +38,7 @@ fn the_first_seeds_keep_every_promise() {
         "ingest: adoptions",
         "ingest: receipts checked",
         "ingest: steps Regroup begun",
+        "ingest: shards counted from fetched lists",
         "drains: finished",
         "drains: unfinished",
         "drains: checked for last copies",

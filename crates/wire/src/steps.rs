@@ -25,6 +25,7 @@ request_enum! {
         SurveyFiles -> Survey,
         Parse -> Parsed,
         MergeSummaries -> StoredSummary,
+        FetchTermLists -> (),
         CountTerms -> Object,
         NumberFeatures -> NumberingResult,
         FindExcess -> Excess,
@@ -189,6 +190,15 @@ pub struct MergeSummaries {
     pub part_bytes: u64,
     /// Where to save the result.
     pub to: Destination,
+}
+
+/// Read some sections of some term lists, and keep them in spare memory for [`CountTerms`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchTermLists {
+    /// The sections.
+    pub buckets: Range<u32>,
+    /// The lists. Their positions mean nothing.
+    pub waves: Vec<Arc<[SourcesAt]>>,
 }
 
 /// Count and rank the terms of one term shard. The object that it saves has a section of ranks for

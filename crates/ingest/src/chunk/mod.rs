@@ -32,9 +32,7 @@ pub(crate) use self::{
     reader::{ChunkNames, ChunkReader},
     term_list::{
         BucketReader, LARGE_ENTRY_BYTES, LEAST_ENTRY_BYTES, ListedTerm, Magnitude, NUMBERED,
+        listed_entries,
     },
 };
-pub use self::{
-    reader::Chunk,
-    term_list::{bucket_count, listed_entries},
-};
+pub use self::{reader::Chunk, term_list::bucket_count};

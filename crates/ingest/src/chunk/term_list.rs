@@ -242,7 +242,7 @@ impl BucketWriter {
 }
 
 /// How many entries one section of a term list has.
-pub fn listed_entries(mut section: &[u8]) -> u64 {
+pub(crate) fn listed_entries(mut section: &[u8]) -> u64 {
     let most = section.len() as u64 / LEAST_ENTRY_BYTES;
     let mut count = || varint::take(&mut section).unwrap_or(0);
     count().saturating_add(count()).min(most)

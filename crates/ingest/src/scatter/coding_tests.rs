@@ -46,7 +46,8 @@ fn check(rows: u64, options: serde_json::Value, table_limits: TableLimits) -> (f
     let chunk = parser.next_chunk(usize::MAX, 2).unwrap().unwrap();
     let plan = CountPlan { rows, buckets: 2, table: table_limits };
     let shards = [0, 1].map(|bucket| {
-        count_terms(&[vec![section(&chunk.term_list, bucket).unwrap()]], &options, plan).unwrap()
+        count_terms(&[vec![section(&chunk.term_list, bucket).unwrap()]], &options, plan, |_| Ok(()))
+            .unwrap()
     });
     let sections = |number| shards.each_ref().map(|shard| section(shard, number).unwrap());
     let features = Counts::new(parser.finish(), sections(1), &options).unwrap().number_features();

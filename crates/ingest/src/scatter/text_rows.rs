@@ -147,7 +147,7 @@ impl<'a> TextRows<'a> {
         for (feature, &occurrence) in self.features.iter_mut().zip(occurrences) {
             let LocalFeature { number, factor } =
                 *replies.features.get(occurrence as usize / 2).ok_or_else(foreign_rows)?;
-            *feature = number | DROPPED * u32::from(factor.to_bits() == 0);
+            *feature = number | (DROPPED * u32::from(factor.to_bits() == 0));
             signs |= factor.to_bits();
         }
         if signs >> 31 == 1 {

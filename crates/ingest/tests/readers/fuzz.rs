@@ -97,7 +97,7 @@ proptest! {
             damaged.merge(summary.clone());
             let _ = number(damaged, histograms.clone());
         }
-        let _ = count_terms(&[vec![&edited(section(&chunk.term_list, 1)?, &edits)]], &options, crate::PLAN);
+        let _ = count_terms(&[vec![&edited(section(&chunk.term_list, 1)?, &edits)]], &options, crate::PLAN, |_| Ok(()));
         let (histogram, first_ranks) = (edited(histograms[2], &edits), edited(ranks[2], &edits));
         let _ = number(summary, vec![histograms[0], histograms[1], &histogram]);
         if let Ok(damaged) = Numbering::from_bytes(&edited(&numbering, &edits)) {

@@ -137,7 +137,7 @@ impl Steps {
             let lists = chunks
                 .iter()
                 .map(|chunk| buckets.clone().map(|it| section(&chunk.term_list, it)).collect());
-            count_terms(&lists.collect::<Result<Vec<_>>>()?, read, PLAN)
+            count_terms(&lists.collect::<Result<Vec<_>>>()?, read, PLAN, |_| Ok(()))
         };
         let shards = vec![count(0..1)?, count(1..3)?, count(3..BUCKETS)?];
         let counts = Counts::new(summary, sections_of(&shards, chunks.len() as u32)?, read)?;

@@ -4,8 +4,10 @@
 //! everything again. While the disks have room to spare, the term lists are kept, and a result that
 //! is lost is counted again from its sections of them. Otherwise each result has two copies.
 
+use std::{collections::BTreeSet, ops::Range};
+
 use rotamax_base::Result;
-use rotamax_ingest::{counting_memory_bytes, rank_bytes};
+use rotamax_ingest::{counting_memory_bytes, rank_bytes, usual_counting_memory_bytes};
 use rotamax_planner::side_bytes;
 use rotamax_wire::{
     CountTerms, Durability, NumberFeatures, NumberingResult, Object, Sources, StepName,
@@ -15,9 +17,10 @@ use super::{
     Context,
     advice::TooLarge,
     exchange::{Exchange, Unit},
+    list_fetching::ListFetching,
     parsing::{Parsing, Product},
     reach::{has_at_hand, is_large},
-    steps::{Slot, even_share, part_bytes, scratch_durability},
+    steps::{Picked, Slot, even_share, is_spared, part_bytes, scratch_durability},
 };
 use crate::{
     cluster::Cluster,
@@ -39,6 +42,7 @@ const HISTOGRAM_BYTES: u64 = 16 << 10;
 pub(super) struct Counting {
     /// Each has an equal share of the buckets. They are chosen once every piece has been parsed.
     shards: Vec<Slot<CountTerms>>,
+    fetching: ListFetching,
     term_lists: Exchange,
     ranks: Exchange,
     numbering: Slot<NumberFeatures>,
@@ -48,6 +52,7 @@ impl Counting {
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
     pub fn collect(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
         let mut has_lists = None;
+        self.fetching.advance(cx.cluster, parsing);
         for slot in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
             // Reading through a slow link is quicker than parsing everything again.
@@ -59,7 +64,8 @@ impl Counting {
                         && !*has_lists.get_or_insert_with(|| replicas.has_all(lists)))
             });
         }
-        if self.is_counted() {
+        // A node that has fetched most of its sections gains nothing by a grid.
+        if self.is_counted() || self.fetching.homes().len() > 0 {
             self.term_lists.close();
         }
         self.term_lists.collect(cx)?;
@@ -169,40 +175,80 @@ impl Counting {
             && standing.lets_readers_start(cx.cluster))
     }
 
-    fn start_shards(&mut self, cx: &mut Context, parsing: &Parsing) {
-        let lists = ListSize::of(parsing);
+    /// Cuts the terms into shards, unless they have been cut.
+    fn cut(&mut self, cluster: &Cluster, parsing: &Parsing) -> ShardCut {
+        let (lists, buckets) = (ListSize::of(parsing), parsing.buckets());
         if self.shards.is_empty() {
-            self.has_shards(shard_count(cx.cluster, parsing.buckets(), lists));
+            // No shard may reach into two homes' bands.
+            let count = shard_count(cluster, buckets, lists);
+            let count = count.next_multiple_of(self.fetching.homes().len().max(1));
+            self.has_shards(count.min(buckets as usize));
         }
-        let count = self.shards.len();
-        let buckets_of = |shard| even_share(parsing.buckets(), shard, count);
-        let size_of = |shard| lists.share(buckets_of(shard).len() as u32, parsing.buckets());
-        let unit = |shard| Unit { end: buckets_of(shard).end, bytes: size_of(shard).bytes };
-        let readers = self.shards.iter().filter(|slot| slot.is_idle()).count();
-        let units = || (0..count).map(unit).collect();
-        cx.making_way(readers < count, |cx| self.term_lists.open(cx, readers, units));
+        ShardCut { lists, buckets, shards: self.shards.len() }
+    }
+
+    fn start_shards(&mut self, cx: &mut Context, parsing: &Parsing) {
+        let cut = self.cut(cx.cluster, parsing);
+        let mut idle = Vec::from_iter((0..cut.shards).filter(|&it| self.shards[it].is_idle()));
+        let unit = |shard| Unit { end: cut.buckets_of(shard).end, bytes: cut.size_of(shard).bytes };
+        let units = || (0..cut.shards).map(unit).collect();
+        cx.making_way(idle.len() < cut.shards, |cx| self.term_lists.open(cx, idle.len(), units));
+        idle.retain(|&shard| self.term_lists.can_read(cut.buckets_of(shard).start));
+        if self.fetching.homes().len() > 0 && !idle.is_empty() {
+            self.start_at_homes(cx, parsing, cut, &mut idle);
+        }
+        for shard in idle {
+            let bytes = cut.size_of(shard).usual_memory_bytes();
+            let Some(on) = cx.steps.pick_at(cx.cluster, (shard, cut.shards), bytes) else { return };
+            self.start_shard(cx, parsing, cut, (shard, on));
+        }
+    }
+
+    /// Starts the `idle` shards whose homes are free, and leaves in the list those that should run elsewhere.
+    /// A shard waits for a sound home that is counting others, until half of all the shards have ended.
+    fn start_at_homes(
+        &mut self,
+        cx: &mut Context,
+        parsing: &Parsing,
+        cut: ShardCut,
+        idle: &mut Vec<usize>,
+    ) {
+        let homes = Vec::from_iter(self.fetching.homes().cloned());
+        let home_of = |shard: usize| &homes[shard * homes.len() / cut.shards];
+        idle.retain(|&shard| {
+            let bytes = cut.size_of(shard).usual_memory_bytes();
+            let picked = cx.steps.try_node(cx.cluster, home_of(shard), bytes);
+            picked.map(|on| self.start_shard(cx, parsing, cut, (shard, on))).is_none()
+        });
+        if 2 * self.shards.iter().flat_map(Slot::output).count() < cut.shards {
+            let (members, tasks) = (&cx.cluster.members, self.shards.iter().flat_map(Slot::task));
+            let busy = tasks.filter_map(|task| members.node_of(cx.cluster.tasks.running_in(task)?));
+            let busy = BTreeSet::from_iter(busy.filter(|it| !is_spared(cx.cluster, &members[*it])));
+            idle.retain(|&shard| !busy.contains(home_of(shard)));
+        }
+    }
+
+    fn start_shard(
+        &mut self,
+        cx: &mut Context,
+        parsing: &Parsing,
+        cut: ShardCut,
+        (shard, on): (usize, Picked),
+    ) {
+        let (cluster, node) = (&mut *cx.cluster, &on.node);
         // In a large cluster some node is nearly always away, and all scattering would wait for it.
-        let needs_two = is_large(cx.cluster) || !cx.cluster.members.has_disk_to_spare();
-        let durability = scratch_durability(cx.cluster);
-        for (shard, slot) in self.shards.iter_mut().enumerate() {
-            let (buckets, size) = (buckets_of(shard), size_of(shard));
-            if !slot.is_idle() || !self.term_lists.can_read(buckets.start) {
-                continue;
-            }
-            let Some(on) = cx.steps.pick_at(cx.cluster, (shard, count), size.memory_bytes()) else {
-                return;
-            };
-            let (bytes, copies) = (rank_bytes(size.entries), 1 + u8::from(needs_two));
-            let step = CountTerms {
-                term_lists: self.term_lists.sources(cx.cluster, &on.node, buckets.start),
-                buckets,
-                plan: parsing.count_plan(),
-                options: parsing.options().clone(),
-                to: cx.cluster.destination(&on.node, bytes, copies, durability),
-            };
-            let name = StepName::of::<CountTerms>(parsing.digest(), shard, count);
-            cx.steps.start_named(cx.cluster, slot, on, step, Some(name));
-        }
+        let copies = 1 + u8::from(is_large(cluster) || !cluster.members.has_disk_to_spare());
+        let (buckets, bytes) = (cut.buckets_of(shard), rank_bytes(cut.size_of(shard).entries));
+        let durability = scratch_durability(cluster);
+        let step = CountTerms {
+            term_lists: self.term_lists.sources(cluster, node, buckets.start),
+            buckets,
+            plan: parsing.count_plan(),
+            options: parsing.options().clone(),
+            to: cluster.destination(node, bytes, copies, durability),
+        };
+        let name = StepName::of::<CountTerms>(parsing.digest(), shard, cut.shards);
+        cx.steps.start_named(cluster, &mut self.shards[shard], on, step, Some(name));
     }
 
     /// Adds its outputs, and the inputs that it still needs, to the objects that must be kept.
@@ -261,6 +307,26 @@ fn units_of_ranks(parsing: &Parsing, shards: u64) -> Vec<Unit> {
     units
 }
 
+/// How the terms are cut into shards.
+#[derive(Clone, Copy)]
+struct ShardCut {
+    lists: ListSize,
+    buckets: u32,
+    shards: usize,
+}
+
+impl ShardCut {
+    fn buckets_of(self, shard: usize) -> Range<u32> {
+        even_share(self.buckets, shard, self.shards)
+    }
+
+    /// The expected size of a shard's sections.
+    fn size_of(self, shard: usize) -> ListSize {
+        let share = |all: u64| all / u64::from(self.buckets) * self.buckets_of(shard).len() as u64;
+        ListSize { bytes: share(self.lists.bytes), entries: share(self.lists.entries) }
+    }
+}
+
 /// How large some sections of the term lists are together.
 #[derive(Clone, Copy)]
 struct ListSize {
@@ -274,14 +340,13 @@ impl ListSize {
         Self { bytes, entries: parsing.chunks().map(|chunk| chunk.entries).sum() }
     }
 
-    /// The expected size of this many of `all_buckets`.
-    fn share(self, buckets: u32, all_buckets: u32) -> Self {
-        let share = |all: u64| all / u64::from(all_buckets) * u64::from(buckets);
-        Self { bytes: share(self.bytes), entries: share(self.entries) }
+    /// The memory that such a shard is given at first. Any more would drive the parsed rows out to the disk.
+    fn usual_memory_bytes(self) -> u64 {
+        self.bytes + self.bytes / 16 + usual_counting_memory_bytes(self.entries)
     }
 
-    /// The memory for a shard that is expected to read this much.
-    fn memory_bytes(self) -> u64 {
+    /// The most memory for a shard that is expected to read this much.
+    fn most_memory_bytes(self) -> u64 {
         self.bytes + self.bytes / 16 + counting_memory_bytes(self.entries + self.entries / 16)
     }
 }
@@ -297,7 +362,7 @@ fn shard_count(cluster: &Cluster, buckets: u32, lists: ListSize) -> usize {
         let share = cluster.tasks.free_memory_bytes(member) / u64::from(member.spec.threads + 2);
         share.max(side_bytes(member.spec.memory_bytes))
     });
-    let to_fit = lists.memory_bytes().div_ceil(task_bytes.min().unwrap_or(u64::MAX));
+    let to_fit = lists.most_memory_bytes().div_ceil(task_bytes.min().unwrap_or(u64::MAX));
     let to_fit = to_fit.max(rank_bytes(lists.entries).div_ceil(4 * part_bytes(cluster)));
     let nodes = members().filter(|it| !cluster.members.lags(it)).count().max(1) as u64;
     let most = USUAL_MOST_SHARDS.next_multiple_of(nodes);

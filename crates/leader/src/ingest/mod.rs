@@ -31,6 +31,7 @@ mod exchange;
 mod homes;
 mod inherit;
 mod input;
+mod list_fetching;
 mod listing;
 mod mirrors;
 mod order;

@@ -83,6 +83,8 @@ struct Net {
     slow_links: BTreeMap<usize, (u64, Duration)>,
     /// The caller and the server of every connection that there has been.
     calls: BTreeSet<[usize; 2]>,
+    /// All that has been sent.
+    sent_bytes: u64,
 }
 
 thread_local! {
@@ -209,6 +211,11 @@ pub fn nodes_called_by(node: usize) -> usize {
     NET.with_borrow(|net| net.calls.range([node, 0]..[node + 1, 0]).count())
 }
 
+/// Returns how much has been sent so far, over all the connections.
+pub fn sent_bytes() -> u64 {
+    NET.with_borrow(|net| net.sent_bytes)
+}
+
 pub(crate) fn address(node: usize) -> String {
     format!("node{node}:1")
 }
@@ -331,6 +338,7 @@ impl Socket {
     }
 
     fn send(&self, mut bytes: Vec<u8>) {
+        NET.with_borrow_mut(|net| net.sent_bytes += bytes.len() as u64);
         let (fault_rates, arrival) = (FaultRates::now(), now() + latency());
         trace::trace(arrival.as_nanos() as u64 ^ (bytes.len() as u64) << 44);
         self.with(|connection| {

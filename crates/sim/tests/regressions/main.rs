@@ -12,6 +12,7 @@ mod churn;
 mod clocks;
 mod connections;
 mod copysets;
+mod counting;
 mod crowds;
 mod damaged_inputs;
 mod damaged_records;

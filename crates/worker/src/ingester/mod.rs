@@ -2,8 +2,10 @@
 //!
 //! The computations are pure functions in `rotamax-ingest`, `rotamax-algorithm` and `rotamax-model`.
 //! The steps here read their inputs, take memory for them, and save their outputs. In a job's
-//! order, they are in `listing`, `parse`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
+//! order, they are in `listing`, `parse`, `counting`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
 
+mod counting;
+mod fetched_lists;
 mod gathered;
 mod inherit;
 mod listing;
@@ -144,7 +146,8 @@ impl Ingester {
             IngestStep::MergeSummaries(it) => {
                 output_of(it, numbering::merge_summaries(cx, it)).await
             }
-            IngestStep::CountTerms(it) => output_of(it, numbering::count(cx, it)).await,
+            IngestStep::FetchTermLists(it) => output_of(it, counting::fetch(cx, it)).await,
+            IngestStep::CountTerms(it) => output_of(it, counting::count(cx, it)).await,
             IngestStep::NumberFeatures(it) => output_of(it, numbering::number(cx, it)).await,
             IngestStep::FindExcess(it) => output_of(it, numbering::find_excess(cx, it)).await,
             IngestStep::Scatter(it) => output_of(it, shuffle::scatter(cx, it)).await,

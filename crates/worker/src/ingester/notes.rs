@@ -2,7 +2,8 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Mutex, MutexGuard},
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use rotamax_base::{Digest, Error, JobScope, Result, job_memory::as_metadata};
@@ -11,12 +12,17 @@ use rotamax_wire::{
     StepName, StepOutput,
 };
 
-use crate::reports::Reports;
+use super::fetched_lists::FetchedLists;
+use crate::{
+    memory::{Evictable, Permitted},
+    reports::Reports,
+};
 
 #[derive(Default)]
 struct JobNotes {
     /// The lists of sources, by their numbers. Each has the hash and the node of each position.
     source_lists: BTreeMap<u64, BTreeMap<u32, (Digest, Peer)>>,
+    fetched_lists: Vec<Arc<Evictable<FetchedLists>>>,
     plan: Option<Box<ReadingPlan>>,
     receipts: Vec<Receipt>,
     /// The receipts of listings, which may be long, in the compact form of a message.
@@ -43,7 +49,7 @@ impl JobNotes {
     }
 }
 
-/// The lists of sources last for one session. The plans and the receipts last until a leader says that
+/// The lists of sources and the fetched term lists last for one session. The plans and the receipts last until a leader says that
 /// their job's ingest has ended.
 #[derive(Default)]
 pub(crate) struct IngestNotes {
@@ -97,6 +103,7 @@ impl IngestNotes {
         self.set_leaving(false, reports);
         self.jobs().retain(|&job, notes| {
             notes.source_lists.clear();
+            notes.fetched_lists.clear();
             notes.remembered().for_each(|it| reports.send(Report::Remembered(job, it)));
             notes.plan.is_some() || !notes.receipts.is_empty() || !notes.listings.is_empty()
         });
@@ -111,6 +118,27 @@ impl IngestNotes {
                 heir.send(Report::HandedOn(job, Remembered::Receipt(Box::new(receipt.clone()))));
             }
         });
+    }
+
+    /// Keeps term lists of the current job until they have been counted.
+    pub(super) fn keep_lists(&self, lists: Arc<Evictable<FetchedLists>>) {
+        if let Some(notes) = self.jobs().get_mut(&current_job()) {
+            as_metadata(|| notes.fetched_lists.push(lists));
+        }
+    }
+
+    /// Returns the current job's fetched term lists that have these `buckets`, for a shard to count. It forgets
+    /// those that no other shard needs.
+    pub(super) fn take_lists(&self, buckets: &Range<u32>) -> Vec<Arc<Permitted<FetchedLists>>> {
+        let (mut jobs, mut taken) = (self.jobs(), Vec::new());
+        for notes in jobs.get_mut(&current_job()).into_iter() {
+            notes.fetched_lists.retain(|lists| {
+                let Some(lists) = lists.get() else { return false };
+                taken.extend(lists.give(buckets).then(|| lists.clone()));
+                lists.is_wanted()
+            });
+        }
+        taken
     }
 
     /// Returns the sources of one of the current job's lists whose positions are wanted, grouped by

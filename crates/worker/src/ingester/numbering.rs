@@ -1,15 +1,11 @@
-//! The steps of ingest between parsing and the shuffle: merging summaries, counting terms, and
-//! numbering the features.
+//! The steps of ingest between parsing and the shuffle: merging summaries and numbering the features.
 
 use rotamax_algorithm::{DataStats, Sampler};
 use rotamax_base::{Error, Result};
-use rotamax_ingest::{
-    Counts, ExcessSearch, FeatureChoice, Numbered, Summary, count_terms, counting_memory_bytes,
-    listed_entries,
-};
+use rotamax_ingest::{Counts, ExcessSearch, FeatureChoice, Numbered, Summary};
 use rotamax_wire::{
-    CountTerms, Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
-    NumberedData, NumberingResult, Object, OrderNeeds, Sources, StoredSummary,
+    Destination, Excess, Failure, FindExcess, Located, MergeSummaries, NumberFeatures,
+    NumberedData, NumberingResult, OrderNeeds, Sources, StoredSummary,
 };
 
 use super::{StepContext, read_summary, sources::Indexes};
@@ -39,21 +35,6 @@ pub(super) async fn merge_summaries(
         total = cx.compute(merge).await;
     }
     cx.save_summary(total, step.part_bytes, &step.to).await
-}
-
-/// Counts the terms of one term shard over all the chunks, and saves their ranks.
-pub(super) async fn count(cx: &StepContext<'_>, step: &CountTerms) -> Result<Object, Failure> {
-    let mut list_bytes = 0;
-    let note_size = |indexes: &Indexes| {
-        list_bytes = indexes.memory_bytes();
-        0
-    };
-    let lists = cx.gather(&step.term_lists, step.buckets.clone(), note_size).await?;
-    let sections = (0..step.buckets.len()).flat_map(|place| lists.sections(place));
-    cx.reserve(list_bytes + counting_memory_bytes(sections.map(listed_entries).sum()))?;
-    let (options, plan) = (step.options.clone(), step.plan);
-    let ranks = cx.compute(move || count_terms(&lists.by_source(), &options, plan)).await?;
-    cx.save(ranks, &step.to).await
 }
 
 /// Numbers the features from the shards' counts. It stops early if the data must be read again with

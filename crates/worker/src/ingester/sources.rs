@@ -61,6 +61,8 @@ pub(super) struct SourceReader<'a> {
     token: FencingToken,
     sources: &'a Sources,
     reports: &'a Reports,
+    /// The positions that the step has no need to read.
+    skipped: BTreeSet<u32>,
     /// The time and the bytes of the reads from other nodes that have ended in this pass.
     ended: Mutex<(Duration, u64)>,
 }
@@ -73,7 +75,19 @@ impl<'a> SourceReader<'a> {
         sources: &'a Sources,
         reports: &'a Reports,
     ) -> Self {
-        Self { ingester, token, sources, reports, ended: Mutex::default() }
+        Self {
+            ingester,
+            token,
+            sources,
+            reports,
+            skipped: BTreeSet::new(),
+            ended: Mutex::default(),
+        }
+    }
+
+    /// Leaves out the sources at these positions. They must not have been regrouped.
+    pub fn skipping(self, skipped: BTreeSet<u32>) -> Self {
+        Self { skipped, ..self }
     }
 
     /// Finds where these sections lie in every source.
@@ -169,7 +183,8 @@ impl<'a> SourceReader<'a> {
         let timeout = MOST_TIMEOUTS_OF_WAITING * timeouts.failure_timeout;
         let (mut deadline, mut results) = (runtime.now() + timeout, Vec::new());
         let is_wanted = |at| sources.band_start.is_some() || sources.positions.contains(&at);
-        let mut nodes = notes.sources(sources.list, is_wanted)?;
+        let mut nodes =
+            notes.sources(sources.list, |at| is_wanted(at) && !self.skipped.contains(&at))?;
         loop {
             let attempt = |at: SourcesAt| async {
                 let turn = turns.acquire().await;

@@ -1,11 +1,15 @@
 //! The example blocks that a node has in memory, and the order in which it gives them up.
 
-use std::{collections::BTreeMap, ops::Deref, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Deref,
+    sync::{Arc, Weak},
+};
 
 use rotamax_algorithm::Examples;
 use rotamax_base::{Buffer, Digest};
 
-use super::MemoryPermit;
+use super::{MemoryPermit, evictable::Evict};
 
 /// An example block in memory. It outlives its slice until the memory is needed, so that a node
 /// need not load it again after a change of leader, a lost connection or a new cut of the data.
@@ -44,6 +48,8 @@ impl Deref for Original {
 pub(super) struct BlockCache {
     blocks: BTreeMap<CachedBlockKey, Arc<CachedBlock>>,
     originals: BTreeMap<Digest, Arc<Original>>,
+    /// Other values, which go before any block does.
+    evictables: Vec<Weak<dyn Evict>>,
     /// The schedule of the block that was last added or looked for. A node trains one job at a time.
     present_schedule: Digest,
 }
@@ -82,14 +88,32 @@ impl BlockCache {
         self.originals.insert(digest, Arc::new(Original { bytes, _permit: permit }));
     }
 
-    /// Like [`Self::evict_one`], but evicts nothing while a slice is using any of the blocks.
+    pub fn add_evictable(&mut self, evictable: Weak<dyn Evict>) {
+        if self.evictables.len() == self.evictables.capacity() {
+            self.evictables.retain(|it| it.strong_count() > 0);
+        }
+        self.evictables.push(evictable);
+    }
+
+    /// Evicts one of the values that are not blocks, and returns whether there was one.
+    pub fn evict_one_value(&mut self) -> bool {
+        let evicted =
+            self.evictables.iter().rposition(|it| it.upgrade().is_some_and(|it| it.evict()));
+        evicted.map(|place| self.evictables.remove(place)).is_some()
+    }
+
+    /// Like [`Self::evict_one`], but evicts only blocks, and none while a slice is using any.
     pub fn evict_one_if_idle(&mut self) -> bool {
-        self.blocks.values().all(is_idle) && self.evict_one()
+        self.blocks.values().all(is_idle) && self.evict_one_block()
     }
 
     /// Evicts what is least likely to be missed, and returns whether there was anything to evict.
     /// The present job's blocks go last, because it can train on from those.
     pub fn evict_one(&mut self) -> bool {
+        self.evict_one_value() || self.evict_one_block()
+    }
+
+    fn evict_one_block(&mut self) -> bool {
         self.evict_one_of_an_earlier_job()
             || self.originals.extract_if(.., |_, it| is_idle(it)).next().is_some()
             || self.blocks.extract_if(.., |_, it| is_idle(it)).next().is_some()

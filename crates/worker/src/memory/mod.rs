@@ -1,6 +1,7 @@
 //! The node's memory budget. Code that allocates anything large takes a memory permit first.
 
 mod block_cache;
+mod evictable;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +18,10 @@ use rotamax_wire::Failure;
 use tokio::sync::Notify;
 
 use self::block_cache::BlockCache;
-pub(crate) use self::block_cache::{CachedBlock, CachedBlockKey, Original};
+pub(crate) use self::{
+    block_cache::{CachedBlock, CachedBlockKey, Original},
+    evictable::{Evictable, Permitted},
+};
 
 /// Holds memory that it can give back by writing to the disk.
 pub(crate) trait Spiller: Send + Sync {
@@ -118,9 +122,30 @@ impl Memory {
     /// Takes memory that nothing else wants now. The permit must go to the [`Spiller`].
     pub fn spillable_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
         self.spiller()?;
+        loop {
+            match self.cache_permit(bytes) {
+                None if self.cached_blocks.lock().unwrap().evict_one_value() => {}
+                permit => return permit,
+            }
+        }
+    }
+
+    /// Likewise, for an [evictable](Self::evictable) value. It does not displace another.
+    pub fn cache_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
         let cache = || self.cached_blocks.lock().unwrap();
         while !self.has_to_spare(bytes) && !self.is_wanted() && cache().evict_one_if_idle() {}
         self.spare_permit(bytes)
+    }
+
+    /// Keeps a value for as long as the result exists, unless its memory is wanted sooner.
+    pub fn evictable<T: Send + Sync + 'static>(
+        &self,
+        value: T,
+        permit: MemoryPermit,
+    ) -> Arc<Evictable<T>> {
+        let evictable = Arc::new(Evictable::new(value, permit));
+        self.cached_blocks.lock().unwrap().add_evictable(Arc::downgrade(&evictable) as _);
+        evictable
     }
 
     /// Whether nothing else wants this much memory now. A margin saves most tasks that start or grow from

@@ -24,7 +24,7 @@ use crate::{cluster::Cluster, repair::DesiredObjects};
 /// Connecting to a node and calling it costs about as much as moving this many bytes.
 const BYTES_WORTH_A_CONNECTION: u64 = 512 << 10;
 /// However much they exchange, nodes do not call more than this many times their usual number of peers.
-const MOST_PEERS_FACTOR: usize = 4;
+pub(super) const MOST_PEERS_FACTOR: usize = 4;
 
 #[derive(Default)]
 enum Route {

@@ -288,6 +288,11 @@ impl Parsing {
         self.pieces.iter().flat_map(|state| state.slot.output())
     }
 
+    /// The output of this piece, if it has been parsed.
+    pub fn output(&self, piece: usize) -> Option<&Parsed> {
+        self.pieces[piece].slot.output()
+    }
+
     /// How many rows the pieces have that have been parsed at some time.
     pub fn rows(&self) -> u64 {
         self.pieces.iter().filter_map(|state| Some(state.rows?.0)).sum()
