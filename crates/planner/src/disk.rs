@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use rotamax_algorithm::{ClassOrder, Normalizer, Sampler};
 use rotamax_base::Failpoint;
-use rotamax_ingest::{least_term_list_bytes, rank_bytes};
+use rotamax_ingest::least_term_list_bytes;
 use rotamax_wire::NodeSpec;
 
 use crate::{Needs, slice_budget_bytes};
@@ -151,7 +151,7 @@ impl Needs {
         let growth = (runs as f64 / chunk_bytes.max(1) as f64).max(2.0);
         let spare = nodes.saturating_sub(1) * (growth * measured.largest_chunk_bytes as f64) as u64;
         // The term lists make way for the runs.
-        let lists = least_term_list_bytes(measured.rank_bytes / rank_bytes(1));
+        let lists = least_term_list_bytes(measured.listed_entries());
         let scattering = one_copy(measured.parsed_bytes + runs.saturating_sub(lists) + spare);
         if self.may_read_again() {
             // The runs may all be on a machine that must keep every example block too.

@@ -79,6 +79,16 @@ pub struct Measured {
     pub stored_bytes: Option<u64>,
 }
 
+/// The shards give the keys of at most one term for this many entries of the term lists.
+pub const ENTRIES_FOR_A_KEY: u64 = 16;
+
+/// The most that the shards make of all of a data set's `entries`. A reply has two bits beside its rank, and
+/// there are fewer ranks than entries.
+fn all_rank_bytes(entries: u64) -> u64 {
+    let bits = u64::from(u64::BITS - entries.leading_zeros()) + 2 + 64 / ENTRIES_FOR_A_KEY;
+    rank_bytes(entries).min(entries * bits / 8)
+}
+
 impl Measured {
     /// Works out what follows from the parsed pieces. The other fields are left at 0.
     pub fn of_pieces<'a>(pieces: impl Iterator<Item = &'a Parsed> + Clone) -> Self {
@@ -96,10 +106,16 @@ impl Measured {
             summary_bytes,
             chunks: chunks().count() as u64,
             largest_chunk_bytes: chunk_bytes().max().unwrap_or(0),
-            rank_bytes: rank_bytes(chunks().map(|chunk| chunk.entries).sum())
+            rank_bytes: all_rank_bytes(chunks().map(|chunk| chunk.entries).sum())
                 + RowSetSketch::bytes_for(pieces.clone().map(|parsed| parsed.rows).sum()),
             ..Self::default()
         }
+    }
+
+    /// About how many entries the term lists have, going by the size of their ranks.
+    pub fn listed_entries(&self) -> u64 {
+        let fits = |&entries: &u64| all_rank_bytes(entries) <= self.rank_bytes;
+        (0..56).rfold(0, |entries, bit| Some(entries | 1 << bit).filter(fits).unwrap_or(entries))
     }
 
     /// Adds the sizes of the catalogue's header, of all its pages, and of the statistics.

@@ -199,8 +199,9 @@ pub(super) fn reservations_fit(jobs: &Jobs, cluster: &Cluster) -> bool {
 /// Whether the nodes' `--disk` clearly has space for the counts of data of these sizes. If they could
 /// not be saved all the same, the cause was in the file systems.
 pub(super) fn has_space_for_counts(cluster: &Cluster, measured: Measured) -> bool {
-    // The term lists take up to four times as much as the ranks, which have two copies.
-    let bytes = measured.summary_bytes + 6 * measured.rank_bytes;
+    // The ranks have two copies.
+    let list_bytes = rotamax_ingest::term_list_bytes(measured.listed_entries());
+    let bytes = measured.summary_bytes + list_bytes + 2 * measured.rank_bytes;
     cluster.members.disks().have_free(2 * bytes, 3 * measured.header_bytes)
 }
 

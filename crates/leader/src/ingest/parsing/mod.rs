@@ -19,8 +19,8 @@ use rotamax_ingest::{CountPlan, PieceSize, RowsHash, TableLimits, bucket_count};
 use rotamax_planner::CHUNK_MEMORY_FACTOR;
 use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{
-    IngestNote, Keep, Located, Measured, NodeName, Object, Parse, Parsed, ReadingPlan, StepName,
-    StoredChunk, StoredSummary,
+    ENTRIES_FOR_A_KEY, IngestNote, Keep, Located, Measured, NodeName, Object, Parse, Parsed,
+    ReadingPlan, StepName, StoredChunk, StoredSummary,
 };
 
 pub(super) use self::paces::NODES_FOR_A_LAGGARD;
@@ -234,7 +234,9 @@ impl Parsing {
 
     /// What every shard is told. It follows from the plan, so a shard that is counted again gives the same bytes.
     pub fn count_plan(&self) -> CountPlan {
-        let table = TableLimits::new(self.plan.cutting.nodes, self.plan.chunk_bytes);
+        let mut table = TableLimits::new(self.plan.cutting.nodes, self.plan.chunk_bytes);
+        let entries: u64 = self.chunks().map(|chunk| chunk.entries).sum();
+        table.most_terms = (entries / ENTRIES_FOR_A_KEY).min(table.most_terms.into()) as u32;
         CountPlan { rows: self.rows(), buckets: self.buckets, table }
     }
 
