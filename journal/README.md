@@ -61,6 +61,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [where-the-time-goes.md](where-the-time-goes.md) | What each machine does in each phase of the full job, against the limit, and why the last ones are last. |
 | [large-weights.md](large-weights.md) | A million classes and 43 GB of weights train on nodes of 4 GiB, but a scoring job is slow with them. |
 | [leader-load.md](leader-load.md) | How many stages a leader can order on real machines, and how the planner's constants were fitted |
+| [counting.md](counting.md) | Term lists and replies are packed, and the lists leave during parsing. Only the commonest terms are in a table on every node. |
 | [ingest-at-scale.md](ingest-at-scale.md) | Where the time goes between a large job's submission and the start of its training. |
 | [text-on-clusters.md](text-on-clusters.md) | How much faster a cluster is than one machine on raw text, and why it is not faster still. |
 | [vocabulary.md](vocabulary.md) | Terms are counted in shards, so that no node has to hold the whole vocabulary. |
