@@ -57,6 +57,12 @@ WORKLOADS = {
             "--label-column category --text-column title --text-column description --ngrams 2 "
             "--category-column brand --number-column price --vector-column embedding",
         ),
+        Workload(
+            "matching",
+            1_000_000_000,
+            "--listings --whole --classes 3000000",
+            "--label-column category --text-column title --ngrams 2 --vector-column embedding",
+        ),
         Workload("kernel", None, None, "--ngrams 2"),
         Workload("full", 400_000_000, "--features 3000000 --classes 80000 --nnz 60", "--epochs 10"),
         Workload("fleet", 20_000_000, "--features 100000 --classes 80000", "--epochs 3"),
