@@ -307,14 +307,20 @@ fn screens(
     if !summary.has_neighbours() || class_blocks <= 2 * near {
         return screens;
     }
-    let mut classes = Vec::from_iter(0..positions.len());
-    classes.sort_unstable_by_key(|&class| positions[class]);
+    let mut classes = Vec::from_iter(positions.iter().copied().zip(0_u32..));
+    classes.sort_unstable();
     let (mut last_listed, mut shares) = (vec![None; class_blocks], vec![0.0; class_blocks]);
-    for class in classes {
-        let position = positions[class];
-        shares[position as usize / LANES] += priors[class];
-        for &other in summary.neighbours_of(class).iter().take(near).chain([&(class as u32)]) {
-            let block = positions[other as usize] as usize / LANES;
+    let mut blocks = Vec::new();
+    for classes in classes.chunks(LANES) {
+        // These reads miss the cache. In a loop of their own they overlap.
+        blocks.clear();
+        for &(position, class) in classes {
+            shares[position as usize / LANES] += priors[class as usize];
+            let others = summary.neighbours_of(class as usize)[..near].iter();
+            let places = others.map(|&other| positions[other as usize]).chain([position]);
+            blocks.extend(places.map(|place| (place as usize / LANES, position)));
+        }
+        for &(block, position) in &blocks {
             let last = last_listed[block].replace(position);
             if last != Some(position) {
                 varint::write(

@@ -12,7 +12,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
+use rotamax_algorithm::{ClassOrder, DataStats, Sampler, Shape};
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
 
 use crate::{
@@ -499,7 +499,7 @@ impl<'a> Ingest<'a> {
                 let section = Run::first_sample_section(shape) + range;
                 runs.join(section, |sections| sampler.profiles(range, sections))
             })?;
-        let is_parallel = self.has_room_to_order_in_parallel(&sampler, shape.classes)?;
+        let is_parallel = self.has_room_to_order_in_parallel(&sampler, shape)?;
         let make_order = || ClassOrder::from_profiles(&stats, profiles, is_parallel);
         let make_catalogue = || -> Result<_> {
             let pages =
@@ -556,8 +556,8 @@ impl<'a> Ingest<'a> {
 
     /// Whether there is enough memory to order the classes on all threads. It fails if there is not
     /// enough even for one.
-    fn has_room_to_order_in_parallel(&self, sampler: &Sampler, classes: u32) -> Result<bool> {
-        let needed_bytes = sampler.order_memory_bytes();
+    fn has_room_to_order_in_parallel(&self, sampler: &Sampler, shape: Shape) -> Result<bool> {
+        let (needed_bytes, classes) = (sampler.order_memory_bytes(), shape.classes);
         if needed_bytes > self.working_bytes.max(THREAD_BYTES) {
             return Err(Error::no_capacity(format!(
                 "grouping the {classes} classes needs {} of memory, and ingest has {} to work in; \
@@ -566,8 +566,8 @@ impl<'a> Ingest<'a> {
                 ByteSize(self.working_bytes)
             )));
         }
-        Ok(needed_bytes.saturating_mul(rayon::current_num_threads() as u64)
-            < self.working_bytes / 2)
+        let threads = rayon::current_num_threads() as u64;
+        Ok(needed_bytes + Sampler::further_order_bytes(shape, threads) < self.working_bytes / 2)
     }
 
     /// Runs `work` on each task, with as many at once as there is memory for if each takes

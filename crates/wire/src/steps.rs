@@ -419,7 +419,7 @@ pub struct OrderClasses {
     pub profiles: Vec<Located>,
     /// How much of the work it does.
     pub part: OrderPart,
-    /// How many threads it may use. Each takes [`OrderNeeds::order_memory_bytes`] at most.
+    /// How many threads it may use.
     pub threads: u32,
     /// Where to save the order.
     pub to: Destination,

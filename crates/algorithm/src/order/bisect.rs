@@ -105,34 +105,49 @@ fn halve<'a, 'b>(
         true => members.len().div_ceil(LANES).div_ceil(2) * LANES,
         false => members.len().next_power_of_two() / 2,
     };
-    let features = keep_shared_features(members, features);
+    let features = keep_shared_features(members, features, parallel);
     split(members, left, Centroids::new(features), seed, parallel);
     (members.split_at_mut(left).into(), features)
+}
+
+/// Which of 32 features are in one profile or more, and in two or more.
+#[derive(Clone, Copy, Default)]
+struct Word {
+    seen: u32,
+    shared: u32,
+    shared_before: u32,
+}
+
+/// The word that has an entry's feature, and its bit there.
+fn place(entry: &Entry) -> (usize, u32) {
+    (unpack(entry).0 as usize / 32, 1 << (unpack(entry).0 % 32))
 }
 
 /// Removes the features that only one member has, since they make no two members similar, and
 /// renumbers the others from 0. Returns how many are left. So a small group has short profiles, and
 /// centroids that fit in the processor's cache.
-fn keep_shared_features(members: &mut [Member], features: usize) -> usize {
-    /// Which of 32 features are in one profile or more, and in two or more.
-    #[derive(Clone, Copy, Default)]
-    struct Word {
-        seen: u32,
-        shared: u32,
-        shared_before: u32,
-    }
-    let mut words = vec![Word::default(); features.div_ceil(32)];
-    let place = |entry: &Entry| (unpack(entry).0 as usize / 32, 1_u32 << (unpack(entry).0 % 32));
-    for (word, bit) in members.iter().flat_map(|member| member.profile.iter().map(place)) {
-        words[word].shared |= words[word].seen & bit;
-        words[word].seen |= bit;
-    }
+fn keep_shared_features(members: &mut [Member], features: usize, parallel: bool) -> usize {
+    let parallel = parallel && members.len() >= PARALLEL_SPLIT_FROM;
+    let mut words = if parallel {
+        let share = members.len().div_ceil(rayon::current_num_threads()).max(PARALLEL_SPLIT_FROM);
+        let join = |mut ours: Vec<Word>, theirs: Vec<Word>| {
+            for (ours, theirs) in ours.iter_mut().zip(theirs) {
+                ours.shared |= theirs.shared | ours.seen & theirs.seen;
+                ours.seen |= theirs.seen;
+            }
+            ours
+        };
+        let words = members.par_chunks(share).map(|members| find_shared(members, features));
+        words.reduce_with(join).expect("there are members")
+    } else {
+        find_shared(members, features)
+    };
     let mut all_shared = 0;
     for word in &mut words {
         word.shared_before = all_shared;
         all_shared += word.shared.count_ones();
     }
-    for Member { profile, .. } in members {
+    let renumber = |Member { profile, .. }: &mut Member| {
         let mut kept = 0;
         for index in 0..profile.len() {
             let (word, bit) = place(&profile[index]);
@@ -143,8 +158,21 @@ fn keep_shared_features(members: &mut [Member], features: usize) -> usize {
             kept += usize::from(shared & bit != 0);
         }
         *profile = &mut std::mem::take(profile)[..kept];
+    };
+    match parallel {
+        true => members.par_iter_mut().with_min_len(PARALLEL_FROM).for_each(renumber),
+        false => members.iter_mut().for_each(renumber),
     }
     all_shared as usize
+}
+
+fn find_shared(members: &[Member], features: usize) -> Vec<Word> {
+    let mut words = vec![Word::default(); features.div_ceil(32)];
+    for (word, bit) in members.iter().flat_map(|member| member.profile.iter().map(place)) {
+        words[word].shared |= words[word].seen & bit;
+        words[word].seen |= bit;
+    }
+    words
 }
 
 /// Splits a group in two, and moves the `left` members of the left side to the front. On each side
@@ -255,6 +283,21 @@ impl Centroids {
 #[cfg(test)]
 mod tests {
     use super::{super::sample::pack, *};
+
+    #[test]
+    fn many_classes_get_the_same_order_on_any_number_of_threads() {
+        let order_on = |threads| {
+            let entry = |class, at: u32| {
+                pack((at * 9000 + (mix(class ^ u64::from(at) << 32) % 9000) as u32, 0.5))
+            };
+            let classes = 0..3 * PARALLEL_SPLIT_FROM as u64;
+            let mut profiles = Vec::from_iter(classes.map(|it| [0, 1, 2].map(|at| entry(it, at))));
+            let profiles = profiles.iter_mut().map(|it| &mut it[..]).collect();
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+            pool.install(|| order(profiles, 27_000, Branch::WHOLE, threads > 1))
+        };
+        assert_eq!(order_on(1), order_on(3));
+    }
 
     #[test]
     fn the_branches_end_to_end_are_the_whole_order() {

@@ -12,6 +12,7 @@
 //! The order depends on the data alone, not on a job's options or seed.
 
 mod bisect;
+mod neighbours;
 mod probes;
 mod sample;
 mod vectors;

@@ -8,7 +8,10 @@ use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{mix, scale_hash};
 
-use super::vectors::{SampledColumn, VectorSampling, summarise, to_steps};
+use super::{
+    neighbours,
+    vectors::{SampledColumn, VectorSampling, summarise, to_steps},
+};
 use crate::{
     DataStats, RowVector, Shape, VectorBasis,
     matrix::{self, most_dense_features},
@@ -209,11 +212,7 @@ impl Sampler {
 
     /// The most that [`Self::order_memory_bytes`] can be for data of this shape.
     pub fn most_order_memory_bytes(shape: Shape) -> u64 {
-        let (classes, mean_nonzeros) =
-            (u64::from(shape.classes), Self::row_length_and_rows_wanted(shape).0);
-        let in_full_profiles = classes * u64::from(Self::features_kept(shape));
-        let entries = in_full_profiles.min(shape.rows.saturating_mul(mean_nonzeros));
-        order_memory_bytes(entries, shape)
+        order_memory_bytes(most_entries(shape), shape)
     }
 
     /// The most that [`Self::sample_bytes`] can be for data of this shape.
@@ -264,6 +263,17 @@ impl Sampler {
         let features = |rows: &u64| (rows * self.mean_nonzeros).min(self.features_kept as u64);
         let entries: u64 = self.class_rows.iter().map(features).sum();
         order_memory_bytes(entries, self.shape)
+    }
+
+    /// The most that ordering the classes of data of this shape takes on this many `threads`, beyond
+    /// [`Self::order_memory_bytes`]. The threads share the profiles, and split groups that have no
+    /// class in common, so all their centroids together have no more sums than half the entries.
+    pub fn further_order_bytes(shape: Shape, threads: u64) -> u64 {
+        let (features, further) = (u64::from(shape.features), threads.saturating_sub(1));
+        let pairs = most_entries(shape) / 2;
+        // A thread may hold one table of shared features while it makes another.
+        further * (2 * features * 3 / 8 + neighbours::SEARCH_BYTES)
+            + 8 * (further * features).min(pairs)
     }
 
     /// Whether the row with this [`crate::shuffle_key`] is in the sample.
@@ -338,19 +348,24 @@ impl Sampler {
         let damaged = || Error::damaged("a sample of the data belongs to another data set");
         let classes = self.range_starts[range as usize]..self.range_starts[range as usize + 1];
         let sections = Vec::from_iter(sections);
-        let mut rows_by_class = Vec::from_iter(classes.clone().map(|_| Vec::new()));
+        let mut records = Vec::new();
         for mut bytes in sections.iter().map(AsRef::as_ref) {
             while !bytes.is_empty() {
                 let row = Record::take(&mut bytes)?;
-                let place = row.class.wrapping_sub(classes.start) as usize;
-                rows_by_class.get_mut(place).ok_or_else(damaged)?.push(row);
+                records.push(classes.contains(&row.class).then_some(row).ok_or_else(damaged)?);
             }
         }
+        records.sort_by_key(|row| row.class);
 
+        // A range may have thousands of classes, so the lists of one serve the next.
         let (mut sums, mut largest, mut profiles) = (HashMap::default(), Vec::new(), Vec::new());
-        for (class, rows) in classes.zip(rows_by_class) {
-            let (mut vectors, mut rows): (Vec<_>, Vec<_>) =
-                rows.into_iter().partition(|it| it.nonzeros == VECTOR);
+        let (mut records, mut vectors, mut rows) = (records.into_iter().peekable(), vec![], vec![]);
+        for class in classes {
+            vectors.clear();
+            rows.clear();
+            while let Some(it) = records.next_if(|it| it.class == class) {
+                if it.nonzeros == VECTOR { &mut vectors } else { &mut rows }.push(it);
+            }
             // Copies would pass for rows that lie close to their class's mean.
             vectors.sort_by_cached_key(Record::key);
             vectors.dedup_by_key(|it| it.entries);
@@ -425,6 +440,12 @@ impl Sampler {
         }
         Ok(lengths)
     }
+}
+
+/// The most entries that the profiles of data of this shape have in all.
+fn most_entries(shape: Shape) -> u64 {
+    let in_full_profiles = u64::from(shape.classes) * u64::from(Sampler::features_kept(shape));
+    in_full_profiles.min(shape.rows.saturating_mul(Sampler::row_length_and_rows_wanted(shape).0))
 }
 
 /// The memory needed to order classes whose profiles have `entries` entries in total. That is the

@@ -6,9 +6,10 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use rotamax_kernel::{ByteMatrix, ByteRows, LANES, Whitener, ln};
+use rotamax_kernel::{ByteRows, LANES, Whitener, ln};
 use serde::{Deserialize, Serialize};
 
+use super::neighbours::{self, NEIGHBOURS, OrderedMeans, Scale};
 use crate::{
     DataStats, Shape, VectorBasis,
     matrix::{self, most_dense_columns, most_dense_features},
@@ -35,17 +36,8 @@ const MOST_LEAK: f64 = 0.2;
 const MEAN_NUMBERS: u64 = 1 << 23;
 const FEWEST_NUMBERS_OF_A_MEAN: u64 = 48;
 
-/// Each class has this many neighbours, if there are more than twice as many class blocks.
-const NEIGHBOURS: usize = 32;
-
-/// See [`MeansOfABlock`]. This is the bonus for each unit of the logarithm of a class's rows.
+/// The bonus of a class's [`Scale`], for each unit of the logarithm of its rows.
 const CLOSENESS_BY_SIZE: f32 = 0.025;
-
-/// A class's neighbours are sought in at most this many class blocks, those nearest in the order.
-const SEARCHED_BLOCKS: usize = 4096;
-
-/// The neighbours of this many classes are sought together.
-const CLASSES_AT_A_TIME: usize = 64;
 
 /// How much of the vector columns is sampled, for data of one shape.
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,13 +74,12 @@ impl VectorSampling {
         if length == 0 {
             return 0;
         }
-        let searched = classes.div_ceil(LANES as u64).min(SEARCHED_BLOCKS as u64);
         residuals * (u64::from(length) + 48)
             + Whitener::fitting_bytes(length, residuals.min(1024))
             + classes * (8 * sampling.mean_length + 120 + 24 * u64::from(most_dense_columns(shape)))
             + classes.min(512) * (5 * u64::from(length) + 4096)
             + 2 * VectorSummary::most_bytes(shape)
-            + 8 * searched * CLASSES_AT_A_TIME as u64
+            + neighbours::SEARCH_BYTES
     }
 }
 
@@ -247,29 +238,22 @@ impl ClassMeans {
                 neighbours: Vec::new(),
             };
         }
-        let blocks = Vec::from_iter(order.chunks(LANES).map(|classes| {
-            let (mut units, mut bonuses) = ([0.0; LANES], [0.0; LANES]);
-            for (lane, &class) in classes.iter().enumerate() {
-                let rows = stats.classes[class as usize].rows.max(1);
-                units[lane] = self.units[class as usize];
-                // Adding 2 makes every closeness positive, so that its bits can be compared.
-                bonuses[lane] = 2.0 + CLOSENESS_BY_SIZE * ln(rows as f64) as f32;
-            }
-            MeansOfABlock { matrix: ByteMatrix::of_rows(&self.rows_of(classes), 0), units, bonuses }
-        }));
-        let search = |(number, classes): (usize, &[u32])| {
-            let own = number * CLASSES_AT_A_TIME / LANES;
-            let end = (own + SEARCHED_BLOCKS / 2).max(SEARCHED_BLOCKS).min(blocks.len());
-            let start = end.saturating_sub(SEARCHED_BLOCKS);
-            self.nearest(classes, &blocks[start..end], &order[start * LANES..])
+        let scale = |&class: &u32| {
+            let rows = stats.classes[class as usize].rows.max(1);
+            // Adding 2 makes every closeness positive, so that its bits can be compared.
+            let bonus = 2.0 + CLOSENESS_BY_SIZE * ln(rows as f64) as f32;
+            Scale { unit: self.units[class as usize], bonus }
         };
+        let means = OrderedMeans::new(self.rows_of(order), order.iter().map(scale).collect());
+        let (blocks, search) = (0..order.len().div_ceil(LANES), |it| means.nearest(it));
         let found: Vec<Vec<u32>> = match parallel {
-            true => order.par_chunks(CLASSES_AT_A_TIME).enumerate().map(search).collect(),
-            false => order.chunks(CLASSES_AT_A_TIME).enumerate().map(search).collect(),
+            true => blocks.into_par_iter().map(search).collect(),
+            false => blocks.map(search).collect(),
         };
         let mut neighbours = vec![0; order.len() * NEIGHBOURS];
         for (&class, found) in order.iter().zip(found.iter().flat_map(|it| it.chunks(NEIGHBOURS))) {
-            neighbours[class as usize * NEIGHBOURS..][..NEIGHBOURS].copy_from_slice(found);
+            let own = neighbours[class as usize * NEIGHBOURS..].iter_mut().zip(found);
+            own.for_each(|(neighbour, &place)| *neighbour = order[place as usize]);
         }
         VectorSummary {
             whitener: self.whitener,
@@ -279,45 +263,6 @@ impl ClassMeans {
             neighbours,
         }
     }
-
-    /// For each of `classes`, the closest class of each of the [`NEIGHBOURS`] closest `blocks`.
-    /// `members` are the classes of those blocks.
-    fn nearest(&self, classes: &[u32], blocks: &[MeansOfABlock], members: &[u32]) -> Vec<u32> {
-        let rows = self.rows_of(classes);
-        // Each key has the negated closeness in its upper half, and the member in its lower.
-        let mut keys = vec![0_u64; classes.len() * blocks.len()];
-        for (number, block) in blocks.iter().enumerate() {
-            block.matrix.multiply(
-                &rows,
-                #[inline(always)]
-                |row, products| {
-                    let (unit, mut best) = (self.units[classes[row] as usize], 0);
-                    for (lane, product) in products.iter().enumerate() {
-                        let closeness = product * unit * block.units[lane] + block.bonuses[lane];
-                        best = best.max(closeness.to_bits() as i32 & -(LANES as i32) | lane as i32);
-                    }
-                    let member = number * LANES + best as usize % LANES;
-                    keys[row * blocks.len() + number] =
-                        u64::from(!best as u32) << 32 | member as u64;
-                },
-            );
-        }
-        let mut nearest = Vec::with_capacity(classes.len() * NEIGHBOURS);
-        for keys in keys.chunks_mut(blocks.len()) {
-            let closest = keys.select_nth_unstable(NEIGHBOURS).0;
-            closest.sort_unstable();
-            nearest.extend(closest.iter().map(|&key| members[key as u32 as usize]));
-        }
-        nearest
-    }
-}
-
-/// The means of one class block's classes. A class's *closeness* to another is the cosine of their
-/// means plus its bonus, because a larger class has more mass in every row.
-struct MeansOfABlock {
-    matrix: ByteMatrix,
-    units: [f32; LANES],
-    bonuses: [f32; LANES],
 }
 
 /// Whitening draws the very rows that it was fitted to towards their classes' means, so that even noise

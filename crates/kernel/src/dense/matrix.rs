@@ -1,5 +1,7 @@
 //! The two sides of a product of bytes.
 
+use std::ops::Range;
+
 use bytemuck::Zeroable;
 
 use crate::{
@@ -73,7 +75,7 @@ impl ByteMatrix {
     /// The matrix that meets these `places` of a row, which must start at a multiple of 4. Zeros
     /// stand for whatever `lanes` lacks.
     pub(super) fn new(
-        places: std::ops::Range<usize>,
+        places: Range<usize>,
         lanes: impl Iterator<Item = impl Iterator<Item = i8>>,
     ) -> Self {
         assert!(places.start.is_multiple_of(4));
@@ -89,13 +91,25 @@ impl ByteMatrix {
     /// Calls `visit` with each row's number and its exact dot product with each lane, in order.
     #[inline(always)]
     pub fn multiply(&self, rows: &ByteRows, visit: impl FnMut(usize, &[f32; LANES])) {
-        Kernel::fastest().dispatch(Product { matrix: self, rows, visit });
+        self.multiply_some(rows, 0..rows.count(), visit);
+    }
+
+    /// Like [`Self::multiply`], for the rows that have these `numbers`.
+    #[inline(always)]
+    pub fn multiply_some(
+        &self,
+        rows: &ByteRows,
+        numbers: Range<usize>,
+        visit: impl FnMut(usize, &[f32; LANES]),
+    ) {
+        Kernel::fastest().dispatch(Product { matrix: self, rows, numbers, visit });
     }
 }
 
 struct Product<'a, F> {
     matrix: &'a ByteMatrix,
     rows: &'a ByteRows,
+    numbers: Range<usize>,
     visit: F,
 }
 
@@ -105,15 +119,14 @@ impl<F: FnMut(usize, &[f32; LANES])> Routine for Product<'_, F> {
     #[inline(always)]
     fn run<S: Simd>(mut self) {
         let Self { matrix, rows, .. } = self;
-        let (offsets, count) = (S::offsets(&matrix.quads), rows.count());
-        for first in (0..count).step_by(ROWS_AT_ONCE) {
+        let (offsets, count) = (S::offsets(&matrix.quads), self.numbers.end);
+        for first in self.numbers.clone().step_by(ROWS_AT_ONCE) {
             let mut left = [&rows.quads[..]; ROWS_AT_ONCE];
             for (row, quads) in (first..).zip(&mut left) {
                 *quads = &quads[row.min(count - 1) * rows.quads_of_a_row + matrix.first_quad..];
             }
-            for (row, products) in
-                (first..count).zip(S::products::<1>(left, &matrix.quads, &offsets, |_, _| ()))
-            {
+            let products = S::products::<1>(left, &matrix.quads, &offsets, |_, _| ());
+            for (row, products) in (first..count).zip(&products) {
                 (self.visit)(row, &products.to_array());
             }
         }
@@ -139,7 +152,7 @@ mod tests {
             for kernel in Kernel::available() {
                 let mut found = Vec::new();
                 let visit = |_, products: &[f32; LANES]| found.push(*products);
-                kernel.dispatch(Product { matrix: &matrix, rows: &rows, visit });
+                kernel.dispatch(Product { matrix: &matrix, rows: &rows, numbers: 0..43, visit });
                 let dot = |a, b| -> i32 {
                     (0..length).map(|i| i32::from(number(a, i)) * i32::from(number(b, i))).sum()
                 };

@@ -4,7 +4,7 @@
 //! turn those sections into the classes' profiles, and one more turns the profiles into the order. If
 //! there are many classes, other nodes first order one branch of them each.
 
-use rotamax_algorithm::{Branch, ClassOrder};
+use rotamax_algorithm::{Branch, ClassOrder, Sampler};
 use rotamax_base::{Digest, Result};
 use rotamax_ingest::Run;
 use rotamax_planner::STATS_MEMORY_FACTOR;
@@ -201,14 +201,16 @@ fn start_order(
     part: OrderPart,
 ) {
     let (Context { cluster, steps, submission, .. }, data) = (cx, runs.data);
-    let thread_bytes = data.order.order_memory_bytes;
-    let Some(mut on) = steps.pick_any(cluster, thread_bytes) else { return };
+    let least_bytes = data.order.order_memory_bytes;
+    let Some(mut on) = steps.pick_any(cluster, least_bytes) else { return };
     // Training cannot begin without the order, so it gets a node's threads if they have room.
     let member = &cluster.members[&on.node];
-    let to_fit = cluster.tasks.free_memory_bytes(member) / 2 / thread_bytes.max(1);
-    let worthwhile = data.shape.classes / CLASSES_OF_A_THREAD;
-    let threads = to_fit.min(member.spec.threads.min(worthwhile).into()).max(1) as u32;
-    on.memory_bytes = u64::from(threads) * thread_bytes;
+    let bytes_on =
+        |threads: u32| least_bytes + Sampler::further_order_bytes(data.shape, threads.into());
+    let fits = |&threads: &u32| bytes_on(threads) <= cluster.tasks.free_memory_bytes(member) / 2;
+    let worthwhile = member.spec.threads.min(data.shape.classes / CLASSES_OF_A_THREAD);
+    let threads = (2..=worthwhile).rfind(fits).unwrap_or(1);
+    on.memory_bytes = bytes_on(threads);
     let order_bytes =
         12 * u64::from(data.shape.classes) + ClassOrder::most_vector_bytes(data.shape);
     let (index, parts, to) = match part {
