@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// The fewest, the wanted and the most rows to hold out. See [`HoldOut::new`].
 const FEWEST_HELD_OUT_ROWS: u64 = 32;
-const WANTED_HELD_OUT_ROWS: u64 = 2048;
+pub(crate) const WANTED_HELD_OUT_ROWS: u64 = 2048;
 const MOST_HELD_OUT_ROWS: u64 = 8192;
 
 /// See [`HoldOut::share_of_few`].

@@ -4,10 +4,16 @@ use foldhash::HashMap;
 use rotamax_kernel::{BlendRow, hash_words, mix};
 
 use super::Schedule;
-use crate::{ExampleBlock, Row, recipe::FEWEST_ROWS_TO_SPARE_ONE, row_groups};
+use crate::{
+    ExampleBlock, Row, hold_out::WANTED_HELD_OUT_ROWS, recipe::FEWEST_ROWS_TO_SPARE_ONE, row_groups,
+};
 
 /// No row counts as more than this many in the fit, so that a few heavy ones cannot decide it.
 const MOST_WEIGHT: f32 = 12.0;
+
+/// Every class block scores every measured row. A job of very many classes measures fewer rows, to stay
+/// near this many scorings. See `journal/millions-of-classes.md`.
+const MOST_MEASUREMENTS: u64 = 1 << 27;
 
 /// Goes through the rows of one example block.
 pub(super) struct HeldOutRows<'a> {
@@ -46,7 +52,10 @@ impl<'a> HeldOutRows<'a> {
             if are_variants { recurrence.of_subjects } else { recurrence.of_rows };
         let keys = groups.map(|it| it.keys);
         let copies = copies.filter(|_| keys.is_some()).unwrap_or(1.0);
-        let most_measured = layout.blend_rows(block.rows() as u64) as usize;
+        let affordable =
+            (MOST_MEASUREMENTS / u64::from(layout.class_blocks())).max(WANTED_HELD_OUT_ROWS);
+        let affordable = affordable.div_ceil(layout.shape.example_blocks.into());
+        let most_measured = layout.blend_rows(block.rows() as u64).min(affordable) as usize;
         Self {
             schedule,
             seed_of_rows: hash_words(&[*seed, index.into()]),
