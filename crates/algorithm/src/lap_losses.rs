@@ -4,9 +4,9 @@
 //! later epochs pass them on. Two numbers for each part follow them: its [`score_size`] in that epoch,
 //! and in the latest. Until its lap is finished, a class block carries the sums after its weights.
 
-use rotamax_kernel::{CandidateLosses, exp, ln};
+use rotamax_kernel::{CandidateLosses, exp, ln, prefetch};
 
-use crate::{ClassBlock, Examples, Normalizers, Shape, blend, class_block::Header};
+use crate::{ClassBlock, Examples, Normalizer, Normalizers, Shape, blend, class_block::Header};
 
 /// The fixed-point representation of a loss of 1.
 const LOSS_ONE: f64 = (1 << 20) as f64;
@@ -23,6 +23,12 @@ pub(crate) fn score_size(losses: impl Iterator<Item = f32>) -> f32 {
         ln(against.max(exp(-LARGEST_LOG_ODDS))).abs()
     };
     losses.take(SIZED_ROWS).map(of_row).sum::<f64>() as f32
+}
+
+/// The normalizers that hold an example block's losses.
+fn measured<'a>(shape: Shape, rows: &Examples, normalizers: &'a Normalizers) -> &'a [Normalizer] {
+    let rest = &normalizers.values()[rows.first_blend_normalizer()..];
+    &rest[..rest.len().min(LapLosses::count(shape))]
 }
 
 /// Each candidate's loss in each direction. They are integers, so the order of the rows does not matter.
@@ -42,9 +48,14 @@ impl LapLosses {
 
     /// Adds the losses that the last epoch has left in an example block's `normalizers`.
     pub fn add_measured(&mut self, shape: Shape, rows: &Examples, normalizers: &Normalizers) {
-        let losses = normalizers.values()[rows.first_blend_normalizer()..].iter();
-        let losses = losses.map(|loss| (f64::from(loss.log_total()) * LOSS_ONE + 0.5) as u64);
-        self.add(losses.take(Self::count(shape)));
+        let losses = measured(shape, rows, normalizers).iter();
+        self.add(losses.map(|loss| (f64::from(loss.log_total()) * LOSS_ONE + 0.5) as u64));
+    }
+
+    /// Prefetches what [`Self::add_measured`] reads.
+    pub fn prefetch_measured(shape: Shape, rows: &Examples, normalizers: &Normalizers) {
+        let losses = measured(shape, rows, normalizers);
+        prefetch(losses.as_ptr(), losses.len());
     }
 
     /// Adds the sums that a block carries.

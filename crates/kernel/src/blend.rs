@@ -12,6 +12,7 @@ use crate::{
     calibration::{SCALES, scale_at},
     hash::uniform_pair,
     mass::MASS_LIMIT,
+    prefetch,
     simd::{Routine, Simd, Vector, one_at},
     terms::Terms,
     tile::log_sum_exp,
@@ -232,9 +233,15 @@ impl Routine for BlendTile<'_> {
 
     #[inline(always)]
     fn run<S: Simd>(mut self) {
+        let (rows, blend_rows) = (self.rows.view(), self.rows.blend_rows());
+        for &BlendRow { row, .. } in blend_rows {
+            rows.prefetch_head(row.into());
+            prefetch(&self.normalizers.values()[usize::from(row)], 1);
+        }
         for weights in &mut *self.columns {
             weights.round::<S>();
         }
+        blend_rows.iter().for_each(|it| rows.prefetch_nonzeros(it.row.into()));
         let prior = S::from_array(&self.log_priors.0).add(S::splat(self.log_classes));
         let columns = vec![None; self.columns.len()];
         let (mut scores, mut terms) =
@@ -242,9 +249,9 @@ impl Routine for BlendTile<'_> {
         let sums = Blend::sums_of_a_row(self.blends.len(), self.columns.len());
         let firsts = (self.rows.first_blend_normalizer()..).step_by(sums);
         let scales = scales_and_levels(self.log_classes);
-        for (first, &BlendRow { row, .. }) in firsts.zip(self.rows.blend_rows()) {
+        for (first, &BlendRow { row, .. }) in firsts.zip(blend_rows) {
             self.score(row, &mut terms, &mut scores);
-            self.record((first, self.rows.view().head(row as usize).target), &scores, &scales);
+            self.record((first, rows.head(row as usize).target), &scores, &scales);
         }
     }
 }

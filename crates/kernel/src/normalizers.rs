@@ -1,9 +1,9 @@
 //! An example block's normalizers in the form that a tile reads.
 
-use bytemuck::{Pod, Zeroable, cast_slice_mut};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use rotamax_base::{Arena, ArenaArray};
 
-use crate::{Examples, LANES, Normalizer, elementary::fast_ln, prefetch};
+use crate::{Examples, LANES, Normalizer, elementary::fast_ln};
 
 /// A row's *level* is `hint − ln Z + LEVEL_ORIGIN` in fixed point, where this stands for 1.
 pub(crate) const LEVEL_STEPS: f32 = 4.0;
@@ -19,6 +19,8 @@ pub struct Normalizers {
     pub(crate) keys: ArenaArray<Keys>,
     /// For each of those vectors, the [`highest_key`], padded likewise.
     pub(crate) highest_keys: ArenaArray<Keys>,
+    /// The [`highest_key`] of all rows.
+    pub(crate) highest_key: u16,
 }
 
 impl Normalizers {
@@ -49,15 +51,10 @@ impl Normalizers {
         }
         let mut highest_keys = arena.zeroed::<Keys>(keys.len().div_ceil(LANES));
         for (highest, run) in cast_slice_mut(&mut highest_keys).iter_mut().zip(keys.iter()) {
-            *highest = highest_key(run);
+            *highest = highest_key(&run.0);
         }
-        Self { values: arena.copy_of(values), rows: rows.len(), keys, highest_keys }
-    }
-
-    /// Prefetches what screening reads in every tile.
-    #[inline(always)]
-    pub(crate) fn prefetch_summary(&self) {
-        prefetch(self.highest_keys.as_ptr(), self.highest_keys.len());
+        let highest_key = highest_key(cast_slice(&highest_keys));
+        Self { values: arena.copy_of(values), rows: rows.len(), keys, highest_keys, highest_key }
     }
 
     /// The normalizer of each row, in order.
@@ -83,7 +80,7 @@ fn screening_key(relative_size: u8, normalizer: Normalizer, weight: f32) -> u16 
 pub(crate) struct Keys(pub [u16; LANES]);
 
 /// A key that gives at least as high a level as any of `keys`, whatever the hint.
-fn highest_key(Keys(keys): &Keys) -> u16 {
+fn highest_key(keys: &[u16]) -> u16 {
     let highest = |bits: u16| keys.iter().fold(0, |highest, key| highest.max(key & bits));
     highest(0xff00) | highest(0xff)
 }

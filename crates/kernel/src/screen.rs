@@ -27,8 +27,8 @@ use crate::{
     index::{InvertedIndex, LIST_CHUNK, List},
     nonzero_lanes,
     normalizers::{Keys, LEVEL_ORIGIN, LEVEL_STEPS},
-    prefetch,
-    simd::{Simd, Vector, list_all_set_bits, list_set_bits},
+    prefetch, set_bits,
+    simd::{Simd, Vector, list_set_bits},
 };
 
 /// The number of buckets, which lets one vector hold a number for each.
@@ -274,11 +274,12 @@ impl Hints {
         }
     }
 
-    /// Clears the runs that have a hint. `positions` is working memory.
+    /// Clears the runs that have a hint, which must all be in these `sections`. `positions` is working memory.
     #[inline(always)]
-    fn clear<S: Simd>(&mut self, positions: &mut [u16]) {
+    fn clear<S: Simd>(&mut self, sections: u64, positions: &mut [u16]) {
         let mut count = 0;
-        for (section, highest) in self.highest_by_run.as_chunks_mut().0.iter_mut().enumerate() {
+        for section in set_bits(sections) {
+            let highest = &mut self.highest_by_run.as_chunks_mut().0[section];
             let hinted = nonzero_lanes(must_cast_ref::<[u16; LANES], _>(highest));
             count += list_set_bits::<S>(hinted, section, &mut positions[count..]);
             *highest = [0; LANES];
@@ -337,7 +338,7 @@ impl Screen {
     pub fn add_hints<S: Simd>(
         &mut self,
         rows: &Rows,
-        weights: &WeightTable,
+        weights: &mut WeightTable,
         state: &ScreenState,
         work: &mut Work,
     ) {
@@ -348,16 +349,11 @@ impl Screen {
             if index.is_empty() {
                 continue;
             }
-            let features = weights.slots().feature_by_slot().chunks(MAX_ROWS);
-            for (peaks, features) in weights.peaks(sign).chunks(MAX_ROWS / LANES).zip(features) {
-                let (mut count, mut found) = (0, 0);
-                for (first, peaks) in (0..).step_by(64).zip(peaks.chunks(64)) {
-                    let mut strong = [0; 64];
-                    for (strong, peaks) in strong.iter_mut().zip(peaks) {
-                        *strong = S::lanes_above(peaks, least_peak);
-                    }
-                    count += list_all_set_bits::<S>(&strong, first, &mut self.positions[count..]);
-                }
+            for first in (0..weights.slots().len()).step_by(MAX_ROWS) {
+                let memory = (&mut self.runs[..], &mut self.positions[..]);
+                let count = weights.list_peaks_over::<S>((sign, least_peak), first, memory);
+                let features = &weights.slots().feature_by_slot()[first..];
+                let (peaks, mut found) = (&weights.peaks(sign)[first / LANES..], 0);
                 work.lists += count as u64;
                 let slots = &mut self.positions[..count];
                 for &slot in slots.iter().take(ENTRIES_AHEAD) {
@@ -398,7 +394,7 @@ impl Screen {
         (own_rows, normalizers): (&[u16], &Normalizers),
         (state, rule): (&ScreenState, &ScreenRule),
         intercepts: &[f32; LANES],
-        (mut draw, step): (u32, f32),
+        (first_draw, step): (u32, f32),
         chosen: &mut Vec<Choice>,
     ) -> [f32; BUCKETS] {
         let probabilities = state.probabilities::<S>(rule, step);
@@ -406,8 +402,7 @@ impl Screen {
             (LEVEL_ORIGIN - BUCKET_OF_FULL_MASS - log_sum_exp::<S>(intercepts)) * LEVEL_STEPS;
         let level_of_bucket_zero = offset.clamp(-10_000.0, 10_000.0) as i16;
         let Hints { by_row: hints, highest_by_run } = &*self.hints;
-        let bucket_of = |row: u16, key: u16| {
-            let level = level(hints[usize::from(row)], key);
+        let bucket_of = |level: i16| {
             ((level - level_of_bucket_zero) / LEVEL_STEPS as i16).clamp(0, BUCKETS as i16 - 1) as u8
         };
         let boosts = probabilities.map(|probability| CERTAIN / f32::from(probability));
@@ -416,10 +411,21 @@ impl Screen {
         // The keys are in main memory. In most runs, not even a row with the highest hint and the
         // highest key would be chosen, so their keys need not be read.
         let (keys, mut count) = (&normalizers.keys[..], 0);
-        let highest = highest_by_run.as_chunks().0.iter().zip(&*normalizers.highest_keys);
-        for (section, (hints, keys)) in highest.enumerate() {
-            let limits = draw_limits::<S>(&mut draw, &probabilities, level_of_bucket_zero);
-            let mut excess = levels(hints, keys);
+        // With very many class blocks, most sections have no hint and no low enough draw at all.
+        let unhinted = probabilities[usize::from(bucket_of(level(0, normalizers.highest_key)))];
+        let (highest_by_run, mut sections) = (highest_by_run.as_chunks().0, 0_u64);
+        for (section, hints) in highest_by_run[..normalizers.highest_keys.len()].iter().enumerate()
+        {
+            let runs = may_draw_under::<S>(draw_of_section(first_draw, section), unhinted)
+                | nonzero_lanes(must_cast_ref::<[u16; LANES], _>(hints))
+                | self.marks.runs_by_section[section];
+            sections |= u64::from(runs != 0) << section;
+        }
+        set_bits(sections).for_each(|it| prefetch(&normalizers.highest_keys[it], 1));
+        for section in set_bits(sections) {
+            let draw = draw_of_section(first_draw, section);
+            let limits = draw_limits::<S>(draw, &probabilities, level_of_bucket_zero);
+            let mut excess = levels(&highest_by_run[section], &normalizers.highest_keys[section]);
             excess
                 .iter_mut()
                 .zip(limits)
@@ -447,30 +453,51 @@ impl Screen {
         let count = self.positions[..count].partition_point(|&row| usize::from(row) < all_rows);
         chosen.extend(self.positions[..count].iter().map(|&row| {
             let key = keys[usize::from(row) / LANES].0[usize::from(row) % LANES];
-            Choice { row, bucket: bucket_of(row, key) }
+            Choice { row, bucket: bucket_of(level(hints[usize::from(row)], key)) }
         }));
-        self.hints.clear::<S>(&mut self.runs);
+        self.hints.clear::<S>(sections, &mut self.runs);
         boosts
     }
 }
 
-/// Makes the next 32 draws. Returns for each the level that a row must exceed to be in a bucket
+/// The draw that lies this many `steps` after another. Steps of the golden ratio spread the draws evenly.
+#[inline(always)]
+fn draw_after(draw: u32, steps: usize) -> u32 {
+    draw.wrapping_add(0x9e37_79b9_u32.wrapping_mul(steps as u32))
+}
+
+/// The draw that those of a section's runs follow.
+#[inline(always)]
+fn draw_of_section(first_draw: u32, section: usize) -> u32 {
+    draw_after(first_draw, section * LANES)
+}
+
+/// Returns a mask that has at least those of the 32 draws after `draw` that are under `probability`.
+/// It adds only the upper halves, and allows for a carry.
+#[inline(always)]
+fn may_draw_under<S: Simd>(draw: u32, probability: i16) -> u32 {
+    let (start, mut uppers) = (((draw >> 16) as i16).wrapping_add(i16::MIN + 1), [0; LANES]);
+    for (lane, upper) in uppers.iter_mut().enumerate() {
+        *upper = start.wrapping_add((draw_after(0, lane + 1) >> 16) as i16);
+    }
+    let limit = 2 * i32::from(probability) + 2 + i32::from(i16::MIN);
+    !S::lanes_above(&uppers, limit.min(i16::MAX.into()) as i16)
+}
+
+/// Makes the 32 draws after `draw`. Returns for each the level that a row must exceed to be in a bucket
 /// whose probability is above the draw.
 #[inline(always)]
 fn draw_limits<S: Simd>(
-    draw: &mut u32,
+    draw: u32,
     probabilities: &[i16; BUCKETS],
     level_of_bucket_zero: i16,
 ) -> [i16; LANES] {
     let mut uniforms = [0; LANES];
-    // Steps of the golden ratio spread the draws evenly.
-    let draw_after = |steps: usize| draw.wrapping_add(0x9e37_79b9_u32.wrapping_mul(steps as u32));
     for (lane, uniform) in uniforms.iter_mut().enumerate() {
         // This is `draw · CERTAIN / 2^32` in 32 bits, since `CERTAIN` is `2^15 − 1`.
-        let draw = draw_after(lane + 1);
+        let draw = draw_after(draw, lane + 1);
         *uniform = ((draw >> 17) - u32::from((draw << 15) < draw)) as i16;
     }
-    *draw = draw_after(LANES);
     let missed_buckets = S::count_up_to(probabilities, &uniforms);
     let mut limits = [0; LANES];
     for (limit, missed) in limits.iter_mut().zip(missed_buckets) {
@@ -503,4 +530,27 @@ fn log_sum_exp<S: Simd>(values: &[f32; LANES]) -> f32 {
     let largest = S::from_array(values).largest();
     let sum = S::from_array(values).add(S::splat(-largest)).exp().sum();
     largest + fast_ln(sum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{mix, simd::Portable};
+
+    #[test]
+    fn no_run_that_could_be_drawn_is_passed_over() {
+        for probability in [1, 2, 100, 16_384, i16::MAX - 1, i16::MAX] {
+            let mut passed_over = 0;
+            for draw in (0..100_000).map(|it| mix(it) as u32) {
+                let limits = draw_limits::<Portable>(draw, &[probability; BUCKETS], 0);
+                let (missed, kept) = (
+                    Portable::lanes_above(&limits, 0),
+                    may_draw_under::<Portable>(draw, probability),
+                );
+                assert_eq!(missed | kept, u32::MAX, "{draw} {probability}");
+                passed_over += u32::from(kept == 0);
+            }
+            assert!(probability > 100 || passed_over > 85_000, "{passed_over}");
+        }
+    }
 }

@@ -181,7 +181,6 @@ impl Routine for Tile<'_> {
         let rows = &self.rows.view();
         let mut work = Work::default();
         rows.prefetch_own_rows(self.classes.index);
-        self.normalizers.prefetch_summary();
         self.weights.prepare::<S>(self.rule.least_unit, self.key);
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
@@ -233,9 +232,9 @@ impl Tile<'_> {
             return [1.0; LANES];
         };
         let (screen, state) = (&mut self.scratch.screen, &*self.screen_state);
+        screen.add_hints::<S>(rows, self.weights, state, work);
         let own_rows = rows.own_rows(self.classes.index);
         prefetch(own_rows.as_ptr(), 1);
-        screen.add_hints::<S>(rows, self.weights, state, work);
         screen.choose::<S>(
             (own_rows, self.normalizers),
             (state, rule),

@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The number of arrays that an example block has for its vectors.
-pub(crate) const VECTOR_ARRAYS: usize = 6;
+pub(crate) const VECTOR_ARRAYS: usize = 7;
 
 /// How many quads a row of this many numbers takes. Zeros fill it up to what a product handles at
 /// once.
@@ -61,6 +61,23 @@ pub(crate) struct ColumnPlace {
     first_normalizer: u32,
 }
 
+/// Which of one class block's classes have rows with a vector. With millions of classes, few do.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct PresentClasses {
+    lanes: u32,
+    /// The place of the first of them in [`VectorRows::class_starts`].
+    first: u32,
+}
+
+impl PresentClasses {
+    /// The place in [`VectorRows::class_starts`] of the present class at this position.
+    #[inline(always)]
+    fn place_of(self, position: usize) -> usize {
+        (self.first + (self.lanes & ((1 << (position % LANES)) - 1)).count_ones()) as usize
+    }
+}
+
 /// A view of one column's vectors in an [`crate::Examples`].
 #[derive(Clone, Copy)]
 pub(crate) struct VectorRows<'a> {
@@ -69,7 +86,10 @@ pub(crate) struct VectorRows<'a> {
     quads: &'a [Quad],
     /// The rows that have a vector, grouped by the position of their true class.
     rows_by_class: &'a [u16],
-    /// Where each position's rows start in `rows_by_class`, and where the last one's end.
+    /// One for each class block.
+    present_classes: &'a [PresentClasses],
+    /// Where the rows of each present class start in `rows_by_class`, and where the last one's end. The
+    /// other columns' are here too.
     class_starts: &'a [u32],
     /// Where the column's normalizers start among the example block's.
     pub first_normalizer: usize,
@@ -79,7 +99,7 @@ impl<'a> VectorRows<'a> {
     /// Finds a column in the [`VectorRowsBuilder::arrays`].
     #[inline(always)]
     pub fn new(arrays: [&'a [u8]; VECTOR_ARRAYS], column: usize) -> Self {
-        let [places, _, heads, quads, rows_by_class, class_starts] = arrays;
+        let [places, _, heads, quads, rows_by_class, present_classes, class_starts] = arrays;
         let places: &[ColumnPlace] = cast_slice(places);
         let own =
             |all: &'a [u8]| &all[all.len() / places.len() * column..][..all.len() / places.len()];
@@ -88,7 +108,8 @@ impl<'a> VectorRows<'a> {
             quads_of_a_row: places[column].quads_of_a_row as usize,
             quads: &cast_slice(quads)[places[column].first_quad as usize..],
             rows_by_class: cast_slice(own(rows_by_class)),
-            class_starts: cast_slice(own(class_starts)),
+            present_classes: cast_slice(own(present_classes)),
+            class_starts: cast_slice(class_starts),
             first_normalizer: places[column].first_normalizer as usize,
         }
     }
@@ -107,15 +128,29 @@ impl<'a> VectorRows<'a> {
         prefetch(self.quads.as_ptr().wrapping_add(row * self.quads_of_a_row), 1);
     }
 
+    /// Lists in `present` those of the `positions` whose classes have rows with a vector, and
+    /// prefetches what [`Self::rows_of_class`] reads for them.
     #[inline(always)]
-    pub fn prefetch_class(&self, position: u32) {
-        prefetch(self.class_starts.as_ptr().wrapping_add(position as usize), 1);
+    pub fn find_present<'b>(&self, positions: &[u32], present: &'b mut [u32]) -> &'b [u32] {
+        let mut count = 0;
+        for &position in positions {
+            present[count] = position;
+            let lanes = self.present_classes[position as usize / LANES].lanes;
+            count += (lanes >> (position as usize % LANES) & 1) as usize;
+        }
+        present[..count].iter().for_each(|&it| prefetch(&self.class_starts[self.place_of(it)], 1));
+        &present[..count]
     }
 
-    /// The rows that have a vector, and whose true class is at this position.
+    #[inline(always)]
+    fn place_of(&self, position: u32) -> usize {
+        self.present_classes[position as usize / LANES].place_of(position as usize)
+    }
+
+    /// The rows that have a vector, and whose true class is at this position. There must be some.
     #[inline(always)]
     pub fn rows_of_class(&self, position: u32) -> &'a [u16] {
-        let starts = &self.class_starts[position as usize..];
+        let starts = &self.class_starts[self.place_of(position)..];
         &self.rows_by_class[starts[0] as usize..starts[1] as usize]
     }
 }
@@ -141,6 +176,7 @@ pub struct VectorRowsBuilder {
     heads: Vec<VectorHead>,
     quads: Vec<Quad>,
     rows_by_class: Vec<u16>,
+    present_classes: Vec<PresentClasses>,
     class_starts: Vec<u32>,
     blend_rows: Vec<BlendRow>,
     /// How many normalizers the example block has beyond one for each row.
@@ -171,7 +207,8 @@ impl VectorRowsBuilder {
     pub fn max_bytes((length, columns): (u32, u32), class_blocks: u32, rows: u64) -> u64 {
         let quads = quads_of(length as usize) + (columns as usize - 1) * quads_of(1);
         let of_a_column = rows * (size_of::<VectorHead>() as u64 + 2)
-            + 4 * (u64::from(class_blocks) * LANES as u64 + 1)
+            + u64::from(class_blocks) * size_of::<PresentClasses>() as u64
+            + 4 * (rows.min(u64::from(class_blocks) * LANES as u64) + 1)
             + size_of::<ColumnPlace>() as u64;
         rows * 4 * quads as u64 + u64::from(columns) * of_a_column
     }
@@ -206,22 +243,30 @@ impl VectorRowsBuilder {
         class_blocks: u32,
     ) {
         assert_eq!(self.heads.len(), targets.len() * self.places.len(), "a row lacks a column");
-        let positions = class_blocks as usize * LANES + 1;
-        self.class_starts = vec![0; positions * self.places.len()];
+        self.present_classes = vec![Default::default(); class_blocks as usize * self.places.len()];
         self.rows_by_class = vec![0; self.heads.len()];
-        for (column, starts) in self.class_starts.chunks_mut(positions).enumerate() {
+        for (column, present) in self.present_classes.chunks_mut(class_blocks as usize).enumerate()
+        {
             let heads = &mut self.heads[column * self.rows..];
             for (head, (target, position)) in heads.iter_mut().zip(targets.clone()) {
                 head.target = target;
-                starts[position] += u32::from(head.is_present());
+                present[position / LANES].lanes |=
+                    u32::from(head.is_present()) << (position % LANES);
             }
-            (1..positions).for_each(|position| starts[position] += starts[position - 1]);
-            for (row, (_, position)) in targets.clone().enumerate().rev() {
-                if heads[row].is_present() {
-                    let start = &mut starts[position];
-                    *start -= 1;
-                    self.rows_by_class[column * self.rows + *start as usize] = row as u16;
-                }
+            let starts = &mut self.class_starts;
+            let (first_place, mut end) = (starts.len(), starts.len() as u32);
+            for classes in &mut *present {
+                (classes.first, end) = (end, end + classes.lanes.count_ones());
+            }
+            starts.resize(end as usize + 1, 0);
+            let with_vectors =
+                targets.clone().enumerate().filter(|&(row, _)| heads[row].is_present());
+            let places = with_vectors.map(|(row, (_, at))| (row, present[at / LANES].place_of(at)));
+            places.clone().for_each(|(_, place)| starts[place] += 1);
+            (first_place + 1..starts.len()).for_each(|place| starts[place] += starts[place - 1]);
+            for (row, place) in places.rev() {
+                starts[place] -= 1;
+                self.rows_by_class[column * self.rows + starts[place] as usize] = row as u16;
             }
         }
     }
@@ -233,6 +278,7 @@ impl VectorRowsBuilder {
             cast_slice(&self.heads),
             cast_slice(&self.quads),
             cast_slice(&self.rows_by_class),
+            cast_slice(&self.present_classes),
             cast_slice(&self.class_starts),
         ]
     }

@@ -1,11 +1,13 @@
 //! A class block's weights while a thread is training them.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use rotamax_base::Buffer;
 
 use crate::{
-    LANES, WeightRow, mix, nonzero_lanes, prefetch,
-    simd::{Portable, Simd, list_all_set_bits},
+    LANES, MAX_ROWS, WeightRow, mix, nonzero_lanes, prefetch,
+    simd::{Portable, Simd, list_all_set_bits, list_set_bits},
     slots::{FullSlots, Slots, SparseSlots},
 };
 
@@ -31,6 +33,9 @@ pub struct WeightTable {
     rows: Buffer,
     /// Each slot's [`WeightRow::peaks`], padded to whole vectors.
     peaks: [Vec<[i16; LANES]>; 2],
+    /// For each vector of `peaks`, a number that none of them exceeds. Most tiles want few of a large
+    /// block's features, and these let them pass over the rest.
+    peak_bounds: [Vec<[i16; LANES]>; 2],
     /// A bit for each slot whose row has changed since its peaks were worked out.
     changed: Vec<u64>,
     /// Working memory for listing those slots, which would take long to zero in every tile.
@@ -62,6 +67,7 @@ impl WeightTable {
             slots,
             rows: Buffer::zeroed(rows * size_of::<WeightRow>()),
             peaks: [(); 2].map(|()| vec![[0; LANES]; rows.div_ceil(LANES)]),
+            peak_bounds: [(); 2].map(|()| vec![[i16::MAX; LANES]; rows.div_ceil(LANES * LANES)]),
             changed: vec![0; rows.div_ceil(64)],
             places: vec![0; SLOTS_AT_ONCE],
             largest_new_weight: 0,
@@ -93,6 +99,9 @@ impl WeightTable {
                 for peaks in &mut self.peaks {
                     peaks[..used.div_ceil(LANES)].fill([0; LANES]);
                 }
+                for bounds in &mut self.peak_bounds {
+                    bounds[..used.div_ceil(LANES * LANES)].fill([i16::MAX; LANES]);
+                }
             }
             Slots::Full(slots) => {
                 let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
@@ -120,6 +129,10 @@ impl WeightTable {
             Slots::Sparse(_) if first - 1 + rows.len() > self.max_features => return false,
             Slots::Sparse(slots) => {
                 slots.add_all(features);
+                // The later slots have not been scanned since the table was cleared.
+                for bounds in &mut self.peak_bounds {
+                    bounds.as_flattened_mut()[(first - 1) / LANES] = i16::MAX;
+                }
                 let new = cast_slice_mut(&mut self.rows)[first..].iter_mut().zip(rows);
                 let [ups, downs] =
                     self.peaks.each_mut().map(|it| &mut it.as_flattened_mut()[first..]);
@@ -223,6 +236,7 @@ impl WeightTable {
         }
         let rows: &[WeightRow] = cast_slice(&self.rows);
         let [ups, downs] = self.peaks.each_mut().map(|peaks| peaks.as_flattened_mut());
+        let mut bounds = self.peak_bounds.each_mut().map(|bounds| bounds.as_flattened_mut());
         let mut largest = std::mem::take(&mut self.largest_new_weight);
         let changed: &mut [u32] =
             cast_slice_mut(&mut self.changed[..self.slots.len().div_ceil(64)]);
@@ -238,6 +252,9 @@ impl WeightTable {
                 largest = largest.max(up).max(down);
                 let is_hinted = i16::from(self.slots.feature(slot as u32) < self.hinted_features);
                 [ups[slot], downs[slot]] = [up * is_hinted, down * is_hinted];
+                for (bounds, peak) in bounds.iter_mut().zip([ups[slot], downs[slot]]) {
+                    bounds[slot / LANES] = bounds[slot / LANES].max(peak);
+                }
             }
         }
         largest
@@ -266,6 +283,33 @@ impl WeightTable {
     #[inline(always)]
     pub(crate) fn peaks(&self, sign: usize) -> &[[i16; LANES]] {
         &self.peaks[sign][..self.slots.len().div_ceil(LANES)]
+    }
+
+    /// Lists in `slots` those whose [peak](Self::peaks) is over `least`, and returns how many they are.
+    /// It looks only at the [`MAX_ROWS`] slots from `first`, and numbers them from there. `vectors` is working memory.
+    #[inline(always)]
+    pub(crate) fn list_peaks_over<S: Simd>(
+        &mut self,
+        (sign, least): (usize, i16),
+        first: usize,
+        (vectors, slots): (&mut [u16], &mut [u16]),
+    ) -> usize {
+        let peaks = &self.peaks[sign][first / LANES..];
+        let used = (self.slots.len() - first).min(MAX_ROWS).div_ceil(LANES);
+        let bounds = &mut self.peak_bounds[sign][first / (LANES * LANES)..][..used.div_ceil(LANES)];
+        let mut candidates = 0;
+        for (number, bounds) in bounds.iter().enumerate() {
+            let in_use = u32::MAX >> ((number + 1) * LANES).saturating_sub(used);
+            let may_pass = S::lanes_above(bounds, least) & in_use;
+            candidates += list_set_bits::<S>(may_pass, number, &mut vectors[candidates..]);
+        }
+        let (bounds, mut count) = (bounds.as_flattened_mut(), 0);
+        for vector in vectors[..candidates].iter().map(|&it| usize::from(it)) {
+            let over = S::lanes_above(&peaks[vector], least);
+            bounds[vector] = select_unpredictable(over == 0, least, bounds[vector]);
+            count += list_set_bits::<S>(over, vector, &mut slots[count..]);
+        }
+        count
     }
 
     /// All rows, and the bits in which the caller must mark each slot that it changes.

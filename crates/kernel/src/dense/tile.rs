@@ -78,6 +78,8 @@ pub struct VectorScreen<'a> {
 pub struct VectorScratch {
     /// A bit for each row that is certain to be scored.
     marks: Vec<u32>,
+    /// The near classes that the example block has rows of.
+    near: Vec<u32>,
     certain: Vec<u16>,
     thinned: Vec<u16>,
     drawn: Vec<u16>,
@@ -85,13 +87,19 @@ pub struct VectorScratch {
 
 impl VectorScratch {
     /// The memory that a `VectorScratch` takes, rounded up.
-    pub const MEMORY_BYTES: u64 = 7 * MAX_ROWS as u64;
+    pub const MEMORY_BYTES: u64 = 11 * MAX_ROWS as u64;
 }
 
 impl Default for VectorScratch {
     fn default() -> Self {
         let rows = || vec![0; MAX_ROWS + LANES];
-        Self { marks: vec![0; MAX_ROWS / LANES], certain: rows(), thinned: rows(), drawn: rows() }
+        Self {
+            marks: vec![0; MAX_ROWS / LANES],
+            near: vec![0; MAX_ROWS + 1],
+            certain: rows(),
+            thinned: rows(),
+            drawn: rows(),
+        }
     }
 }
 
@@ -107,14 +115,14 @@ impl VectorScratch {
         let count = rows.heads.len();
         let marks = &mut self.marks[..count.div_ceil(LANES).next_multiple_of(LANES)];
         marks.fill(0);
-        // Each pass makes one of the two dependent reads from main memory, and prefetches the next.
-        screen.near_classes.iter().for_each(|&class| rows.prefetch_class(class));
-        screen.near_classes.iter().for_each(|&it| prefetch(rows.rows_of_class(it).as_ptr(), 1));
-        let own = screen.near_classes.iter().filter(|&class| class / LANES as u32 == class_block);
+        // Each pass makes one of the dependent reads from main memory, and prefetches the next.
+        let near = rows.find_present(screen.near_classes, &mut self.near);
+        near.iter().for_each(|&it| prefetch(rows.rows_of_class(it).as_ptr(), 1));
+        let own = near.iter().filter(|&class| class / LANES as u32 == class_block);
         let affordable =
             || THINNING * own.clone().map(|&it| rows.rows_of_class(it).len()).sum::<usize>();
         let (mut large, mut large_count) = ([0; THINNED_FROM], 0);
-        for &class in screen.near_classes {
+        for &class in near {
             let of_class = rows.rows_of_class(class);
             if of_class.len() > THINNED_FROM.max(count / THINNED_FROM)
                 && of_class.len() > affordable()

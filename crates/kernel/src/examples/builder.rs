@@ -131,6 +131,7 @@ impl ExamplesBuilder {
                 vectors[3],
                 vectors[4],
                 vectors[5],
+                vectors[6],
             ],
         )
     }

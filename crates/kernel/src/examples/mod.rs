@@ -42,6 +42,9 @@ struct Header {
 #[derive(Clone, Debug)]
 pub struct Examples {
     buffer: Buffer,
+    /// A copy of the buffer's start. Those of all example blocks share a few sets of the cache, because
+    /// each is at the start of a huge page.
+    header: Header,
 }
 
 impl Examples {
@@ -58,7 +61,7 @@ impl Examples {
         for ([start, end], array) in header.arrays.into_iter().zip(arrays) {
             buffer[start as usize..end as usize].copy_from_slice(array);
         }
-        Self { buffer }
+        Self { buffer, header }
     }
 
     /// Takes back, without a copy, the bytes that [`Self::as_bytes`] gave in the same build. Only
@@ -70,9 +73,9 @@ impl Examples {
         };
         let is_sound =
             |header: &Header| header.feature_bits < 31 && header.arrays.iter().all(is_inside);
-        match buffer.get(..size_of::<Header>()).map(bytemuck::from_bytes).is_some_and(is_sound) {
-            true => Ok(Self { buffer }),
-            false => Err(Error::damaged("an example block is damaged")),
+        match buffer.get(..size_of::<Header>()).map(bytemuck::pod_read_unaligned).filter(is_sound) {
+            Some(header) => Ok(Self { buffer, header }),
+            None => Err(Error::damaged("an example block is damaged")),
         }
     }
 
@@ -105,13 +108,13 @@ impl Examples {
 
     /// The number of the example block.
     pub fn index(&self) -> u32 {
-        self.header().number
+        self.header.number
     }
 
     /// The number of normalizers, and of partial sums, that the example block has. Each of the
     /// model's [parts](crate::Blend) has one for each row, and those of the blend follow.
     pub fn rows(&self) -> usize {
-        self.header().normalizers as usize
+        self.header.normalizers as usize
     }
 
     /// Where the normalizers of the blend start.
@@ -148,7 +151,7 @@ impl Examples {
     /// Finds the arrays in the buffer. A tile does this once.
     #[inline(always)]
     pub(crate) fn view(&self) -> Rows<'_> {
-        let Header { feature_bits, typical_value, .. } = *self.header();
+        let Header { feature_bits, typical_value, .. } = self.header;
         let index = |first: usize| InvertedIndex {
             directory: self.array(first),
             lists: self.array(first + 1),
@@ -170,13 +173,8 @@ impl Examples {
     }
 
     #[inline(always)]
-    fn header(&self) -> &Header {
-        bytemuck::from_bytes(&self.buffer[..size_of::<Header>()])
-    }
-
-    #[inline(always)]
     fn array<T: Pod>(&self, number: usize) -> &[T] {
-        let [start, end] = self.header().arrays[number];
+        let [start, end] = self.header.arrays[number];
         cast_slice(&self.buffer[start as usize..end as usize])
     }
 }
