@@ -10,6 +10,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -133,7 +134,7 @@ impl Committed {
 pub(crate) struct CommittedEpochs {
     /// A warm start's first weights. This is empty unless epoch 1 is being run and every one of
     /// these blocks has a copy.
-    pub inherited: Vec<SavedBlock>,
+    pub inherited: Arc<[SavedBlock]>,
     /// The committed epochs in order, starting with epoch 1.
     pub epochs: Vec<Committed>,
     /// For each epoch that a client is reading, the time until which its weights must stay.

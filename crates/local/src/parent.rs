@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_algorithm::{
     ClassBlock, Config, DataStats, DataTraits, ExampleBlock, Findings, InheritedColumns, Novelty,
-    Schedule, TrialPlan, Trials,
+    ParentBlock, Schedule, TrialPlan, Trials,
 };
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::FeatureMatcher;
@@ -120,6 +120,7 @@ impl Parent {
         &self,
         config: &Config,
         (stats, sample): (&DataStats, &[Arc<ExampleBlock>]),
+        blocks: &[ParentBlock],
     ) -> Result<Novelty> {
         let provenance = &self.folder.manifest().provenance;
         // No earlier schedule has anything that a child uses.
@@ -128,8 +129,10 @@ impl Parent {
         let mut novelty =
             self.inheritance.novelty((config, stats), (&schedule, provenance.epoch))?;
         if let Some(mut check) = EncoderCheck::new((stats, sample), &self.inheritance, &novelty) {
-            for index in 0..self.folder.manifest().class_blocks.len() as u32 {
-                check.add(&self.inheritance, &self.folder.block(index)?)?;
+            for (index, block) in (0..).zip(blocks) {
+                if check.needs(block) {
+                    check.add(&self.inheritance, &self.folder.block(index)?)?;
+                }
             }
             check.finish(config, &mut novelty)?;
         }
@@ -168,7 +171,8 @@ pub(crate) fn make_schedule(
     let config = &trials.config;
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
-    let novelty = parent.map_or(Ok(Novelty::ALL), |it| it.novelty(config, (stats, &sample)))?;
+    let novelty =
+        parent.map_or(Ok(Novelty::ALL), |it| it.novelty(config, (stats, &sample), &blocks))?;
     trials.findings.dropped_parent =
         Schedule::reason_to_drop((config, stats, data.class_order()), &blocks, &novelty);
     let mut schedule =

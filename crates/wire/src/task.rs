@@ -177,8 +177,9 @@ pub struct Inherit {
     pub class_blocks: Range<u32>,
     /// The model whose weights are copied.
     pub parent: ParentModel,
-    /// For each of `class_blocks`, the parent's block that had its classes, if one did.
-    pub parent_blocks: Vec<Option<Located>>,
+    /// For each of the first `class_blocks`, the parent's block that had its classes. The rest have new classes.
+    #[serde(with = "crate::located_list")]
+    pub parent_blocks: Vec<Located>,
     /// Where to save the class blocks. They are dealt out to these in turn.
     pub to: Vec<Destination>,
 }

@@ -51,6 +51,7 @@ impl CatalogueHeader {
         let spelling = |it: &Self| (it.options.untyped_cells, it.options.uncomposed_text);
         let is_respelt = spelling(self) != spelling(parent);
         let mut parent_classes = HashMap::default();
+        parent_classes.reserve(parent.labels().len());
         let renamed = parent.labels().iter().zip(0..).filter_map(|(label, class)| {
             Some((label_hash(self.options.label_map.new_name(label)?.as_bytes()), class))
         });

@@ -3,7 +3,7 @@
 //! Only the parent is recorded. The first weights follow from it, so they are made whenever the
 //! first epoch is to be run and they are not there: at the start, under a new leader, and for a rebuild.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use rotamax_base::Result;
 use rotamax_planner::{Needs, StepMemory};
@@ -22,6 +22,9 @@ use crate::{
 /// these lists have at most this many entries in all, because the leader holds them all at once.
 const MAX_LISTED_PARTS: usize = 8192;
 
+/// Converting a byte of weights takes about as long as reading this many of both catalogues.
+const WORK_OF_A_STORED_BYTE: u64 = 2;
+
 /// Drives the steps that make a warm start's first weights.
 pub(crate) struct Inheriting {
     steps: StepScheduler,
@@ -30,16 +33,27 @@ pub(crate) struct Inheriting {
     block_bytes: u64,
     memory: StepMemory,
     shares: Vec<Share>,
+    /// All the shares' blocks, while none is missing.
+    whole: Option<Arc<[SavedBlock]>>,
+    /// The [count of losses](crate::replicas::Replicas::losses) when the blocks' copies were last looked up.
+    checked_losses: u64,
 }
 
 /// The class blocks that one step makes.
 struct Share {
     class_blocks: Range<u32>,
-    /// For each of them, the parent's block that had its classes, if one did.
-    parent_blocks: Vec<Option<Object>>,
+    /// See [`Inherit::parent_blocks`].
+    parent_blocks: Vec<Object>,
     slot: Slot<Inherit>,
     /// The blocks that the step has made. The list is emptied if one of them is lost.
     made: Vec<SavedBlock>,
+}
+
+impl Share {
+    /// Whether its step must be started.
+    fn is_due(&self) -> bool {
+        self.slot.is_idle() && self.made.is_empty()
+    }
 }
 
 impl Inheriting {
@@ -54,9 +68,9 @@ impl Inheriting {
     ) -> Self {
         let layout = needs.footprint.layout();
         let class_blocks = layout.class_blocks();
-        // Each step reads both catalogues, so it is given at least as many bytes of weights.
-        let worthwhile =
-            Object::total_bytes(&parent.blocks) / Object::total_bytes(&parent.catalogue).max(1);
+        // Each step reads both catalogues, so it is given at least as much work on the weights.
+        let work = WORK_OF_A_STORED_BYTE * Object::total_bytes(&parent.blocks);
+        let worthwhile = work / Object::total_bytes(&parent.catalogue).max(1);
         let most = MAX_LISTED_PARTS / (data.catalogue.len() + parent.catalogue.len());
         let steps = worthwhile.min(cluster.members.up_count().min(most) as u64).max(1);
         let each = class_blocks.div_ceil(steps as u32);
@@ -65,7 +79,7 @@ impl Inheriting {
             |block: u32| parent_blocks.get(block as usize).map(|&it| parent.blocks[it as usize]);
         let share = |start: u32| Share {
             class_blocks: range(start),
-            parent_blocks: range(start).map(parent_of).collect(),
+            parent_blocks: range(start).map_while(parent_of).collect(),
             slot: Slot::default(),
             made: Vec::new(),
         };
@@ -77,6 +91,8 @@ impl Inheriting {
             memory: needs.steps,
             block_bytes: layout.blocks().iter().map(|it| it.max_stored_bytes).max().unwrap_or(0),
             shares: (0..class_blocks).step_by(each as usize).map(share).collect(),
+            whole: None,
+            checked_losses: 0,
         }
     }
 
@@ -88,25 +104,31 @@ impl Inheriting {
         submission: &Submission,
         data: &DataRecord,
         parent: &ParentRecord,
-    ) -> Result<Option<Vec<SavedBlock>>> {
+    ) -> Result<Option<Arc<[SavedBlock]>>> {
+        let losses = cluster.replicas.losses();
+        let may_be_lost = std::mem::replace(&mut self.checked_losses, losses) != losses;
         for Share { slot, made, .. } in &mut self.shares {
             let writer = slot.task().map(|task| task.token);
             self.steps.collect(cluster, slot)?;
             if let Some((objects, writer)) = slot.take_output().zip(writer) {
                 *made = objects.into_iter().map(|object| SavedBlock { object, writer }).collect();
+            } else if !may_be_lost {
+                continue;
             }
             if !made.iter().all(|block| cluster.replicas.has(&block.object)) {
-                made.clear();
+                (*made, self.whole) = Default::default();
             }
         }
         if self.shares.iter().all(|share| !share.made.is_empty()) {
-            return Ok(Some(self.made().copied().collect()));
+            self.whole = self.whole.take().or_else(|| Some(self.made().copied().collect()));
+            return Ok(self.whole.clone());
         }
-        if parent
-            .objects()
-            .chain(&data.catalogue)
-            .chain([&self.schedule])
-            .all(|it| cluster.replicas.has(it))
+        if self.shares.iter().any(Share::is_due)
+            && parent
+                .objects()
+                .chain(&data.catalogue)
+                .chain([&self.schedule])
+                .all(|it| cluster.replicas.has(it))
         {
             self.start_steps(cluster, submission, data, parent);
         }
@@ -121,21 +143,17 @@ impl Inheriting {
         parent: &ParentRecord,
     ) {
         let (block_bytes, memory_bytes) = (self.block_bytes, self.memory.inheriting_bytes);
-        for Share { class_blocks, parent_blocks, slot, made } in &mut self.shares {
-            if !slot.is_idle() || !made.is_empty() {
-                continue;
-            }
+        for Share { class_blocks, parent_blocks, slot, .. } in
+            self.shares.iter_mut().filter(|it| it.is_due())
+        {
             let Some(on) = self.steps.pick_any(cluster, memory_bytes) else { return };
-            let size = |parent: &Option<Object>| parent.map_or(block_bytes, |it| it.bytes);
-            let sizes = Vec::from_iter(parent_blocks.iter().map(size));
+            let mut sizes = Vec::from_iter(parent_blocks.iter().map(|it| it.bytes));
+            sizes.resize(class_blocks.len(), block_bytes);
             let step = Inherit {
                 schedule: cluster.locate(self.schedule),
                 class_blocks: class_blocks.clone(),
                 parent: locate_parent(cluster, submission, data, parent, self.memory),
-                parent_blocks: parent_blocks
-                    .iter()
-                    .map(|it| Some(cluster.locate((*it)?)))
-                    .collect(),
+                parent_blocks: cluster.locate_all(parent_blocks),
                 to: cluster.destinations(
                     &on.node,
                     &sizes,
@@ -189,7 +207,7 @@ pub(super) fn locate_parent(
 #[cfg(test)]
 mod tests {
     use rotamax_algorithm::{Config, Shape};
-    use rotamax_wire::{Command, IngestStep, StoredCopy, Task, record::Progress};
+    use rotamax_wire::{Command, IngestStep, Located, StoredCopy, Task, record::Progress};
 
     use super::*;
     use crate::{
@@ -240,8 +258,19 @@ mod tests {
         let (parent, steps) = (parent(2), steps_of(&parent(2)));
         assert_eq!(steps.len(), 200);
         let told = steps.iter().flat_map(|step| &step.parent_blocks);
-        let expected = parent.blocks[..900].iter().rev().copied().map(Some).chain([None; 100]);
-        assert!(told.map(|it| it.as_ref().map(|it| it.object)).eq(expected));
+        assert!(told.map(|it| &it.object).eq(parent.blocks[..900].iter().rev()));
+        assert!(steps.iter().all(|it| it.parent_blocks.len() == if it.class_blocks.start < 900 { 5 } else { 0 }));
+    }
+
+    /// Admission allows a list of blocks no more than this.
+    #[test]
+    fn a_step_spells_out_each_storage_node_only_once() {
+        let bytes = |list: &[Located]| {
+            let step = Inherit { parent_blocks: list.to_vec(), ..steps_of(&parent(2)).remove(0) };
+            postcard::to_stdvec(&step).unwrap().len()
+        };
+        let all = Vec::from_iter(steps_of(&parent(2)).into_iter().flat_map(|it| it.parent_blocks));
+        assert!(bytes(&all) - bytes(&[]) < 40 * all.len());
     }
 
     #[test]

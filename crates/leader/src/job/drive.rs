@@ -90,7 +90,7 @@ impl Job {
         self.release_nodes(cluster);
         self.work.rebuilding = Rebuilding::default();
         self.scoring.iter_mut().for_each(|it| it.driver = Default::default());
-        self.committed_epochs.inherited.clear();
+        self.committed_epochs.inherited = Default::default();
         match self.work.phase {
             Phase::Deferred { .. } if self.is_active() => {}
             _ if self.is_active() => self.work.phase = Phase::Waiting,
@@ -322,7 +322,7 @@ impl Job {
     }
 
     fn advance_inheritance(&mut self, cluster: &mut Cluster) -> Result<()> {
-        self.committed_epochs.inherited.clear();
+        self.committed_epochs.inherited = Default::default();
         let (Some(laps), Some(parent), Some(schedule)) =
             (self.work.laps(), &self.parent, self.schedule)
         else {

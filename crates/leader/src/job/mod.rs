@@ -186,7 +186,7 @@ impl Job {
         let readers = Readers::restored(&progress.readers, cluster.now);
         let listed = epochs.iter().filter(|committed| committed.is_listed());
         let committed_epochs = CommittedEpochs {
-            inherited: Vec::new(),
+            inherited: Default::default(),
             // Read pins are not recorded, so a client might be reading any of these.
             read_pins: listed.map(|it| (it.view.epoch, pinned_until)).collect(),
             epochs,

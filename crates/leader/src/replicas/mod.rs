@@ -223,6 +223,7 @@ impl Replicas {
 
     /// Forgets every copy, and stops those that are being made. The nodes stay up.
     pub fn clear(&mut self) {
+        self.losses += 1;
         self.by_object.clear();
         self.transfers.clear();
         self.short_since.clear();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use rotamax_algorithm::{
-    Config, DataStats, DropReason, ExampleBlock, Novelty, Row, Shape, TrialPlan,
+    Config, DataStats, DropReason, ExampleBlock, Novelty, ParentBlock, Row, Shape, TrialPlan,
 };
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{exp, ln};
@@ -23,7 +23,7 @@ const SHARE_OF_SCORES: f64 = 0.5;
 /// They must do worse than no scores by this many standard errors.
 const STANDARD_ERRORS: f64 = 3.0;
 
-/// Give it all of the parent's class blocks in order, and then call [`Self::finish`].
+/// Give it those of the parent's class blocks that it [needs](Self::needs) in order, and then call [`Self::finish`].
 pub struct EncoderCheck {
     /// For each pair, the first row's vectors less the second's. It is zero where either lacks one.
     differences: Vec<Vec<f32>>,
@@ -63,6 +63,11 @@ impl EncoderCheck {
     /// The most memory that a check of data of this shape takes.
     pub fn most_memory_bytes(shape: Shape) -> u64 {
         2 * TrialPlan::ROWS_FOR_A_PARENT.min(shape.rows) * u64::from(shape.vector_features)
+    }
+
+    /// Whether any of the rows has one of this block's classes.
+    pub fn needs(&self, block: &ParentBlock) -> bool {
+        block.classes.iter().any(|class| self.pairs_of_class.contains_key(class))
     }
 
     /// Takes the parent's next class block.

@@ -231,11 +231,12 @@ fn row_changes(
     let key = |header: &CatalogueHeader, class: u32| {
         header.stats().classes[class as usize].label_key as u32
     };
-    let mut by_key = Vec::from_iter(0..child_classes.len() as u32);
-    by_key.sort_unstable_by_key(|&class| (key(parent, class), class));
+    let mut by_key =
+        Vec::from_iter((0..child_classes.len() as u32).map(|it| (key(parent, it), it)));
+    by_key.sort_unstable();
     let class_of = |label: u32| {
-        let place = by_key.partition_point(|&class| key(parent, class) < label);
-        by_key.get(place).map(|&class| class as usize)
+        let place = by_key.partition_point(|&(key, _)| key < label);
+        by_key.get(place).map(|&(_, class)| class as usize)
     };
     let renamed =
         |label| class_of(label).and_then(|it| child_classes[it]).map_or(label, |it| key(child, it));

@@ -1,14 +1,15 @@
 //! The steps of a warm start, which match the parent model to the new job and make the class blocks
-//! of epoch 0. They hold only a few pages of a catalogue, or one class block of each model, in
+//! of epoch 0. They hold only a few pages of a catalogue, or a few class blocks of each model, in
 //! memory at a time.
 
-use std::sync::Arc;
+use std::{iter::repeat, ops::Range, sync::Arc};
 
 use futures::{StreamExt, stream};
 use rotamax_algorithm::{
-    ClassBlock, Config, DataStats, ExampleBlock, InheritedColumns, Novelty, ParentBlock, Schedule,
+    ClassBlock, Config, DataStats, ExampleBlock, InheritedColumns, Layout, Novelty, ParentBlock,
+    Schedule,
 };
-use rotamax_base::Error;
+use rotamax_base::{Buffer, Error};
 use rotamax_features::{CatalogueHeader, FeatureMatcher, IndexShares, catalogue_digest};
 use rotamax_model::{EncoderCheck, Inheritance};
 use rotamax_planner::PAGES_AT_ONCE;
@@ -16,6 +17,11 @@ use rotamax_sources::ModelColumns;
 use rotamax_wire::{Destination, Failure, Inherit, Located, ModelHeader, Object, ParentModel};
 
 use super::StepContext;
+
+/// A step makes at most this many class blocks at a time, from at most so many bytes of the parent's.
+/// Each round waits for the network twice, and for a disk.
+const BLOCKS_AT_ONCE: usize = 384;
+const PARENT_BYTES_AT_ONCE: u64 = 16 << 20;
 
 /// Describes the parent's class blocks for the child's [`Schedule::new`]. If the child may inherit
 /// columns or limits, this also returns the correspondence that gives them.
@@ -52,7 +58,7 @@ pub(super) async fn read_parent(
         }
         let block =
             |(classes, bytes): (Vec<u32>, _)| inheritance.parent_block(&classes, bytes, &scales);
-        let blocks = classes.into_iter().zip(sizes).map(block).collect();
+        let blocks = Vec::from_iter(classes.into_iter().zip(sizes).map(block));
         Ok((blocks, novelty, inheritance))
     };
     let (described, novelty, inheritance) = cx.compute(describe).await?;
@@ -67,7 +73,8 @@ pub(super) async fn read_parent(
     };
     let (check, mut inheritance, mut novelty) = cx.compute(begin).await?;
     if let Some(mut check) = check {
-        for block in blocks {
+        let needed = blocks.iter().zip(&described).filter(|(_, it)| check.needs(it));
+        for block in Vec::from_iter(needed.map(|(block, _)| block)) {
             cx.reserve(held_bytes + block.object.bytes)?;
             let block = ClassBlock::from_buffer(cx.fetch(block).await?)?;
             let add = move || check.add(&inheritance, &block).map(|()| (check, inheritance));
@@ -87,7 +94,7 @@ pub(super) async fn save_model_header(
     columns: Option<&ModelColumns>,
     to: &Destination,
 ) -> Result<Option<ModelHeader>, Failure> {
-    let (_, [child, parent]) = match_classes(cx, model).await?;
+    let [child, parent] = read_headers(cx, model).await?;
     let lacks_names = child.lacks_names_of(&parent);
     let has_own_options = model.child_options.same_indices
         || columns.is_some()
@@ -157,23 +164,67 @@ pub(super) async fn inherit(cx: &StepContext<'_>, step: &Inherit) -> Result<Vec<
     let schedule = cx.fetch_schedule(&step.schedule).await?;
     let held_bytes = (schedule.memory_bytes() + inheritance.memory_bytes()) as u64;
     let (schedule, inheritance) = (Arc::new(schedule), Arc::new(inheritance));
-    let mut saved = Vec::new();
-    for (index, stored) in step.class_blocks.clone().zip(&step.parent_blocks) {
+    let (mut saved, mut unread) = (Vec::new(), &step.parent_blocks[..]);
+    while saved.len() < step.class_blocks.len() {
+        let unmade = step.class_blocks.start + saved.len() as u32..step.class_blocks.end;
+        let (round, round_bytes) = plan_round(cx, held_bytes, (schedule.layout(), unmade), unread);
+        let held_bytes = held_bytes + round_bytes;
+        cx.reserve(held_bytes)?;
+        let parents =
+            unread.split_off(..round.len().min(unread.len())).expect("there are that many");
+        let parents = cx.fetch_many(parents).await?;
+        let parents = parents.into_iter().map(ClassBlock::from_buffer);
+        let parents = parents.collect::<Result<Vec<_>, _>>()?;
+        let most_rows = parents.iter().map(ClassBlock::features_used).max();
+        cx.reserve(held_bytes + most_rows.map_or(0, Inheritance::working_bytes))?;
+
         let (schedule, inheritance) = (schedule.clone(), inheritance.clone());
-        let block = match stored {
-            None => cx.compute(move || schedule.initial_block(index)).await,
-            Some(stored) => {
-                let held_bytes = held_bytes + stored.object.bytes;
-                cx.reserve(held_bytes)?;
-                let parent = ClassBlock::from_buffer(cx.fetch(stored).await?)?;
-                cx.reserve(held_bytes + Inheritance::working_bytes(parent.features_used()))?;
-                cx.compute(move || inheritance.inherit(&schedule, index, &parent)).await?
-            }
+        let make = move || -> Result<Vec<Arc<Buffer>>, Error> {
+            let mut parents = parents.into_iter();
+            let make_one = |index| {
+                let block = match parents.next() {
+                    Some(parent) => inheritance.inherit(&schedule, index, &parent)?,
+                    None => schedule.initial_block(index),
+                };
+                Ok(Arc::new(block.into_buffer()))
+            };
+            round.map(make_one).collect()
         };
-        saved
-            .push(cx.save_block(block.into_buffer(), &step.to[saved.len() % step.to.len()]).await?);
+        let (blocks, mut to) = (cx.compute(make).await?, step.to.clone());
+        to.rotate_left(saved.len() % step.to.len());
+        saved.extend(cx.ingester.peers.save_many(&blocks, &to, cx.token).await?);
     }
     Ok(saved)
+}
+
+/// Chooses which of the `unmade` blocks are made together, given the `parents` of the first of them. Also returns
+/// the memory for those blocks and their parents. A node that has none to spare makes one at a time.
+fn plan_round(
+    cx: &StepContext<'_>,
+    held_bytes: u64,
+    (layout, unmade): (&Layout, Range<u32>),
+    parents: &[Located],
+) -> (Range<u32>, u64) {
+    let sizes = || parents.iter().map(|it| it.object.bytes).chain(repeat(0));
+    let (mut read_bytes, mut bytes, mut largest, mut rounds) = (0, 0, 0, Vec::new());
+    for (index, parent_bytes) in unmade.clone().zip(sizes()).take(BLOCKS_AT_ONCE) {
+        (read_bytes, largest) = (read_bytes + parent_bytes, largest.max(parent_bytes));
+        if read_bytes > PARENT_BYTES_AT_ONCE {
+            break;
+        }
+        // Blocks are copied once as they are fetched or saved in batches.
+        bytes += 2 * (parent_bytes + layout.block(index).max_stored_bytes);
+        // A stored row takes at least three bytes.
+        rounds.push((index + 1, bytes, Inheritance::working_bytes(largest as u32 / 3)));
+    }
+    let fits = |&(_, bytes, working_bytes): &(u32, u64, u64)| {
+        cx.ingester.memory.has_to_spare(bytes + working_bytes)
+            && cx.reserve(held_bytes + bytes + working_bytes).is_ok()
+    };
+    match rounds.into_iter().skip(1).rfind(fits) {
+        Some((end, bytes, _)) => (unmade.start..end, bytes),
+        None => (unmade.start..unmade.start + 1, sizes().take(1).sum()),
+    }
 }
 
 /// Matches the child's classes to the parent's. It also returns the headers of the child's
@@ -182,6 +233,15 @@ pub(super) async fn match_classes(
     cx: &StepContext<'_>,
     parent: &ParentModel,
 ) -> Result<(Inheritance, [CatalogueHeader; 2]), Failure> {
+    let [child, parent] = read_headers(cx, parent).await?;
+    cx.compute(move || Ok((Inheritance::of_classes(&child, &parent)?, [child, parent]))).await
+}
+
+/// Returns the headers of the child's catalogue and of the parent's.
+async fn read_headers(
+    cx: &StepContext<'_>,
+    parent: &ParentModel,
+) -> Result<[CatalogueHeader; 2], Failure> {
     cx.reserve(parent.headers_bytes)?;
     let has_limits = !parent.ignores_limits;
     let options = parent.child_options;
@@ -195,7 +255,7 @@ pub(super) async fn match_classes(
         let parent = CatalogueHeader::from_bytes(&parent)?.keeping_limits(has_limits);
         child.check_numbered_table(&parent, options)?;
         child.start_from(&parent, options);
-        Ok((Inheritance::of_classes(&child, &parent)?, [child, parent]))
+        Ok([child, parent])
     };
     cx.compute(parse).await
 }
