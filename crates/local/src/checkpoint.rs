@@ -198,9 +198,7 @@ impl<'a> Checkpoint<'a> {
             progress.identity.data_hash,
             &serde_json::to_vec(&progress).expect("its keys are strings"),
         )?;
-        each(state.workers, self.schedule.layout().class_blocks() as usize, |_, index| {
-            writer.write_block(&*(state.block)(index as u32)?).map(drop)
-        })?;
+        state.write_blocks(&writer)?;
         writer.commit(&Vec::from_iter(epochs.iter().map(|epoch| epoch.loss)))?;
         self.progress = progress;
         Ok(())
@@ -280,4 +278,16 @@ pub(crate) struct EpochState<'a> {
     pub model_bytes: u64,
     /// How many threads may each hold a class block at the same time.
     pub workers: usize,
+}
+
+impl EpochState<'_> {
+    /// Gives every class block to `writer`.
+    pub fn write_blocks(&self, writer: &ModelWriter) -> Result<()> {
+        let runs = writer.runs_of_blocks();
+        each(self.workers, runs.len(), |_, run| {
+            runs[run]
+                .clone()
+                .try_for_each(|index| writer.write_block(&*(self.block)(index)?).map(drop))
+        })
+    }
 }

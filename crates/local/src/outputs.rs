@@ -173,19 +173,19 @@ impl<'a> Outputs<'a> {
         sibling: Option<&Path>,
         state: &EpochState,
     ) -> Result<Digest> {
-        let (catalogue, data_hash) = (&self.catalogue, self.data.hash());
-        let writer = ModelWriter::create(path, self.config, self.schedule, catalogue, data_hash)?
-            .with_sources(&self.data.report().sources);
         let history = self.checkpoint.as_ref().expect("a job that saves models has a checkpoint");
-        let (epochs, block) = (self.epoch() as usize, state.block);
-        let class_blocks = self.schedule.layout().class_blocks() as usize;
-        each(state.workers, epochs + class_blocks, |_, task| match task.checked_sub(epochs) {
-            Some(class_block) => writer.write_block(&*block(class_block as u32)?).map(drop),
-            None => {
-                let epoch = task as u32 + 1;
+        let epochs = self.epoch() as usize;
+        let write_the_rest = |writer: &ModelWriter| {
+            state.write_blocks(writer)?;
+            each(state.workers, epochs, |_, number| {
+                let epoch = number as u32 + 1;
                 writer.link_normalizers(epoch, history.normalizer_file(epoch), sibling)
-            }
-        })?;
+            })
+        };
+        let (model, data_hash) = ((self.schedule, &*self.catalogue), self.data.hash());
+        let writer =
+            ModelWriter::create_while(path, self.config, model, data_hash, write_the_rest)?
+                .with_sources(&self.data.report().sources);
         let losses = Vec::from_iter(self.epochs.iter().map(|epoch| epoch.loss).chain([state.loss]));
         Ok(writer.commit(&losses)?.provenance.fingerprint)
     }

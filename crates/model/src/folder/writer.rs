@@ -2,6 +2,7 @@
 
 use std::{
     io::{Read, Seek, SeekFrom},
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -81,18 +82,32 @@ impl ModelWriter {
         catalogue: &Catalogue,
         data_hash: Digest,
     ) -> Result<Self> {
+        Self::create_while(destination, config, (schedule, catalogue), data_hash, |_| Ok(()))
+    }
+
+    /// Like [`Self::create`], and runs `meanwhile` while the catalogue is being written, which can use only a
+    /// few of the current rayon pool's threads.
+    pub fn create_while(
+        destination: &Path,
+        config: &Config,
+        (schedule, catalogue): (&Schedule, &Catalogue),
+        data_hash: Digest,
+        meanwhile: impl FnOnce(&Self) -> Result<()> + Send,
+    ) -> Result<Self> {
         let staging = Staging::begin(destination, Durability::Synced)?;
-        let (written, catalogue_digest) = rayon::join(
-            || write_descriptions(&staging, || schedule.to_bytes(), catalogue),
-            || {
-                let mut file = staging.create(CATALOGUE)?;
-                file.write(&catalogue.header().to_bytes())?;
-                catalogue.visit_pages(&mut |page| file.write(page))?;
-                file.finish().map(|_| catalogue.prediction_digest())
-            },
+        let writer =
+            Self::new(staging, config, schedule, Some(catalogue.prediction_digest()), data_hash);
+        let write_catalogue = || {
+            let mut file = writer.staging.create(CATALOGUE)?;
+            file.write(&catalogue.header().to_bytes())?;
+            catalogue.visit_pages(&mut |page| file.write(page))?;
+            file.finish().map(drop)
+        };
+        let (described, (written, done)) = rayon::join(
+            || write_descriptions(&writer.staging, || schedule.to_bytes(), catalogue),
+            || rayon::join(write_catalogue, || meanwhile(&writer)),
         );
-        written?;
-        Ok(Self::new(staging, config, schedule, Some(catalogue_digest?), data_hash))
+        described.and(written).and(done).map(|()| writer)
     }
 
     /// Records where the training rows were read.
@@ -152,8 +167,13 @@ impl ModelWriter {
         }
     }
 
-    /// Takes a finished block, and returns its digest. Each block must be given once. It is fastest
-    /// if each thread gives consecutive blocks.
+    /// The class blocks of each file. Writing is fastest if one thread gives each run, in order.
+    pub fn runs_of_blocks(&self) -> Vec<Range<u32>> {
+        let (count, each) = (self.classes.len() as u32, self.blocks_per_file);
+        (0..count).step_by(each as usize).map(|first| first..count.min(first + each)).collect()
+    }
+
+    /// Takes a finished block, and returns its digest. Each block must be given once.
     pub fn write_block(&self, block: &ClassBlock) -> Result<Digest> {
         let index = block.index();
         let belongs = self.classes.get(index as usize).is_some_and(|own| own == block.classes())
