@@ -341,7 +341,7 @@ fn a_model_of_a_hundred_epochs_on_a_thousand_nodes_is_described_briefly() {
     let mut leader = leader_of_two(records(100, 1000));
     let response = ask(&mut leader, GetModel { job: 1, epoch: None }).unwrap();
     let bytes = postcard::to_stdvec(&response).unwrap().len();
-    assert!(bytes < 20_000, "every query would fetch {bytes} bytes, and a frame takes 8 MiB");
+    assert!(bytes < 20_000, "every query would fetch {bytes} bytes, and a frame takes 16 MiB");
 }
 
 #[test]
@@ -401,7 +401,7 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
     assert_eq!(submit(1, 80_000), None);
     assert!(submit(2, 80_000).unwrap().contains("in etcd"));
     assert_eq!(submit(3, 10), None);
-    assert!(submit(4, 100_000).unwrap().contains("a message may have"));
+    assert!(submit(4, 200_000).unwrap().contains("a message may have"));
 }
 
 /// Job 1, which has committed this many epochs of 4,000 class blocks and is done.
@@ -464,7 +464,7 @@ fn a_new_leader_accepts_a_refused_job_that_has_given_up_its_data() {
     let cluster = ClusterRecord { next_job: 2, ..ClusterRecord::new(0) };
     etcd.insert(Key::Cluster, serde_json::to_vec(&cluster).unwrap());
     let mut leader = leader_of_two(etcd.clone());
-    let second = Submission { key: 1, source: Source::SameAs(1), ..submission(100_000) };
+    let second = Submission { key: 1, source: Source::SameAs(1), ..submission(200_000) };
     tell_and_record(&mut leader, [submit(second)], &mut etcd);
     assert!(!etcd.contains_key(&Key::Job(2, JobKey::Data)));
     let mut successor = leader_of_two(etcd);
@@ -598,7 +598,7 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
     let jobs = ask(&mut leader, ListJobs).unwrap();
     assert_eq!(jobs[0].epochs.last().unwrap().epoch, 20_000);
     let bytes = postcard::to_stdvec(&jobs).unwrap().len();
-    assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 8 MiB", jobs.len());
+    assert!(bytes < 1 << 20, "{} jobs take {bytes} bytes, and a frame takes 16 MiB", jobs.len());
 }
 
 fn submit(submission: Submission) -> Event {

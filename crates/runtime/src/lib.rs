@@ -24,6 +24,6 @@ pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict
 pub use framing::{
     Connection, Duplex, Frame, Handshake, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES,
     PROGRESS_INTERVAL, Receiver, SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES,
-    check_message_size, undecodable,
+    check_message_size, encoded_bytes, undecodable,
 };
 pub use runtime::{Runtime, STACK_BYTES, Spawned, WorkTime};

@@ -13,8 +13,9 @@ use crate::{
     WriteBatch, WriteObject,
 };
 
-/// The most bytes in one message, other than the objects that follow it.
-pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// The most bytes in one message, other than the objects that follow it. It can list the blocks of
+/// ten million classes.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A reader is told of at most this many nodes that have an object.
 pub const MAX_STORAGE_NODES: usize = 4;
 /// The most objects in a [`WriteBatch`].
@@ -45,7 +46,7 @@ const REPLICAS: RangeInclusive<u8> = 2..=5;
 const MAX_REPLICAS_PER_SLICE: u32 = 4096;
 const MAX_LOCAL_PARTS: u32 = 1 << 20;
 /// The most objects that one read or one query may name.
-const MAX_OBJECTS_PER_REQUEST: usize = 1 << 17;
+const MAX_OBJECTS_PER_REQUEST: usize = 1 << 19;
 
 impl Request {
     /// Refuses a request in which any field that a client can set is out of bounds.

@@ -41,7 +41,7 @@ mod tests {
     struct List(#[serde(with = "super")] Vec<Located>);
 
     #[test]
-    fn the_blocks_of_five_million_classes_on_a_thousand_nodes_fit_in_one_message() {
+    fn the_blocks_of_ten_million_classes_on_a_thousand_nodes_fit_in_one_message() {
         let peer = |n| Peer {
             name: format!("node-{n}").into(),
             address: format!("node-{n}.training.example.com:7470").into(),
@@ -51,7 +51,7 @@ mod tests {
             object: Object { bytes: 1 << 30, ..Object::of(&n.to_le_bytes()) },
             storage_nodes: peers[n % 990..][..MAX_STORAGE_NODES].to_vec(),
         };
-        let list = List((0..5_000_000 / 32).map(block).collect());
+        let list = List((0..10_000_000 / 32).map(block).collect());
         let sent = postcard::to_stdvec(&list).unwrap();
         assert!(sent.len() < MAX_MESSAGE_BYTES / 8 * 7, "{} bytes", sent.len());
         let received: List = postcard::from_bytes(&sent).unwrap();

@@ -80,8 +80,8 @@ fn plan_and_submit_agree_on_the_memory_that_numbering_very_many_classes_takes() 
 #[test]
 fn plan_and_submit_agree_on_how_many_blocks_a_message_can_list() {
     let cluster = Cluster::start(TINY, 2, "--memory 4GiB --disk 1TiB");
-    for classes in [100_000, 190_000, 198_000, 202_000, 210_000, 300_000] {
-        let size = format!("--rows 400000 --features 500 --classes {classes} --block-width 1");
+    for classes in [200_000, 380_000, 396_000, 404_000, 420_000, 600_000] {
+        let size = format!("--rows 800000 --features 500 --classes {classes} --block-width 1");
         let lines =
             [format!("plan {size} --nodes 2 --memory 4GiB"), format!("submit absent {size}")];
         let [planned, submitted] = lines.map(|line| {
@@ -89,7 +89,7 @@ fn plan_and_submit_agree_on_how_many_blocks_a_message_can_list() {
             String::from_utf8_lossy(&said).contains("a message may have")
         });
         assert_eq!(planned, submitted, "{classes} classes");
-        assert_eq!(submitted, classes > 200_000);
+        assert_eq!(submitted, classes > 400_000);
     }
 }
 

@@ -10,7 +10,7 @@ use rotamax_wire::{AuditAction, AuditEvent, limits::MAX_MESSAGE_BYTES};
 /// At most this many events are kept, because every new leader reads them all.
 const MAX_EVENTS: usize = 20_000;
 /// They may also take only this much, however long the names in them are.
-const MAX_BYTES: usize = MAX_MESSAGE_BYTES / 8 * 7;
+const MAX_BYTES: usize = MAX_MESSAGE_BYTES / 16 * 7;
 
 /// A user's latest events of one kind are kept, up to this many, even if the log must not grow.
 const FEW_EVENTS: usize = 32;

@@ -23,7 +23,7 @@ pub use self::{
 use crate::Runtime;
 
 /// The limit on the encoded size of one message.
-pub const MAX_FRAME_BYTES: usize = 8 << 20;
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The size of a piece of bulk bytes. Both ends must cut the bytes at the same places.
 pub const PIECE_BYTES: usize = 128 << 10;
 const CHECKSUM_BYTES: usize = 4;
@@ -158,7 +158,8 @@ pub fn check_message_size(message: &impl Serialize) -> Result<()> {
     check_length(encoded_bytes(message)?)
 }
 
-fn encoded_bytes(message: &impl Serialize) -> Result<usize> {
+/// The length that a message has when it is sent.
+pub fn encoded_bytes(message: &impl Serialize) -> Result<usize> {
     let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
     size.map_err(Error::bad_input)
 }

@@ -6,23 +6,25 @@ use std::sync::{
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
-use rotamax_runtime::{MAX_FRAME_BYTES, check_message_size};
+use rotamax_runtime::encoded_bytes;
 use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with, note_if_unmounted};
 use rotamax_wire::{Failure, ListParts, SurveyFiles};
 
 use super::{StepContext, parse::unreadable};
 use crate::memory::Need;
 
+/// The most that the list of a job's files takes in a message.
+const MOST_LIST_BYTES: u64 = 8 << 20;
 /// A listing only estimates its size. It is stopped at this much, and a shorter one is measured at its end.
-const HOPELESS_LIST_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
+const HOPELESS_LIST_BYTES: u64 = 2 * MOST_LIST_BYTES;
 
 /// Lists the files under the job's paths.
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
-    with_parts(cx, step, ErrorKind::BadInput, |parts| match check_message_size(&parts) {
-        Ok(()) => Ok(parts),
-        Err(error) => Err(Error::bad_input(format!(
-            "the list of the {} files is too long to send ({error}). Join them into fewer files, or \
-             give them shorter paths",
+    with_parts(cx, step, ErrorKind::BadInput, |parts| match encoded_bytes(&parts)? as u64 {
+        ..=MOST_LIST_BYTES => Ok(parts),
+        bytes => Err(Error::bad_input(format!(
+            "the list of the {} files is too long to send ({bytes} bytes; the limit is \
+             {MOST_LIST_BYTES}). Join them into fewer files, or give them shorter paths",
             parts.len()
         ))),
     })
