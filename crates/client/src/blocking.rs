@@ -185,6 +185,10 @@ impl Scorer for ClusterModel {
         self.model.schedule.penalty()
     }
 
+    fn batch_bytes(&self) -> usize {
+        self.model.ample_batch_bytes()
+    }
+
     fn blocks(&self, scratch: &Path) -> Result<Blocks<'_>> {
         Ok(self.cluster.run(self.model.spool_blocks(scratch))?.finish())
     }

@@ -18,7 +18,7 @@ use futures::{
 use rotamax_base::{Error, Result};
 use rotamax_model::{Partial, Query, row_bytes};
 use rotamax_runtime::STEP_BYTES;
-use rotamax_wire::{BATCH_BYTES, ModelView, NodeName, Peer, Score, ScoreWork, Scores};
+use rotamax_wire::{MOST_ANSWER_BYTES, ModelView, NodeName, Peer, Score, ScoreWork, Scores};
 
 use crate::{Client, Model, StoredModel, read_pin::blame};
 
@@ -45,8 +45,14 @@ impl Model {
     /// of scoring the model on one machine.
     pub async fn score(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
         let top = top.min(self.catalogue.shape().classes);
-        let scoring: Vec<_> = batches(queries, top).map(|it| self.score_batch(it, top)).collect();
+        let batches = batches(queries, top, self.read_pin.view().batch_bytes as usize);
+        let scoring: Vec<_> = batches.map(|it| self.score_batch(it, top)).collect();
         stream::iter(scoring).buffered(PARALLEL_BATCHES).try_concat().await
+    }
+
+    /// The memory of the queries and answers with which one call of [`Self::score`] keeps the nodes busy.
+    pub fn ample_batch_bytes(&self) -> usize {
+        2 * PARALLEL_BATCHES * self.read_pin.view().batch_bytes as usize
     }
 
     async fn score_batch(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
@@ -91,12 +97,13 @@ fn not_exactly_once() -> Error {
 }
 
 /// Cuts the queries into batches that fit in the memory which every node keeps free for queries.
-fn batches(mut queries: &[Query], top: u32) -> impl Iterator<Item = &[Query]> {
+fn batches(mut queries: &[Query], top: u32, most_bytes: usize) -> impl Iterator<Item = &[Query]> {
+    let most_rows = MOST_ANSWER_BYTES / row_bytes(0, top);
     std::iter::from_fn(move || {
         let mut bytes = 0;
-        let fitting = queries.iter().take_while(|query| {
+        let fitting = queries.iter().take(most_rows).take_while(|query| {
             bytes += row_bytes(query.nonzeros.len(), top);
-            bytes <= BATCH_BYTES
+            bytes <= most_bytes
         });
         queries.split_off(..fitting.count().max(1))
     })

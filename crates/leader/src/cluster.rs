@@ -398,6 +398,12 @@ impl Cluster {
         (0..count).map(|first| self.destination(near, share(first), copies, durability)).collect()
     }
 
+    /// The size of a query for which every node has room.
+    pub fn query_batch_bytes(&self) -> u64 {
+        let smallest = self.members.iter().map(|it| it.spec.memory_bytes).min();
+        rotamax_planner::query_batch_bytes(smallest.unwrap_or(0))
+    }
+
     /// Counts a save against the disks that it will try first, so that later ones avoid them if
     /// they are nearly full.
     fn expect_save(&mut self, to: Destination, bytes: u64) -> Destination {

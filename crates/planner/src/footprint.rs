@@ -65,6 +65,12 @@ pub fn side_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 16).max(8 << 20)
 }
 
+/// The most that the rows and answers of one query to such a node should take. A node reads all its share of
+/// the model for each query, so large ones are cheaper.
+pub fn query_batch_bytes(memory_bytes: u64) -> u64 {
+    (side_bytes(memory_bytes) / 12).clamp(2 << 20, 32 << 20)
+}
+
 /// The most that a node gives to holding a slice and running its stages.
 pub fn slice_budget_bytes(memory_bytes: u64) -> u64 {
     task_budget_bytes(memory_bytes).saturating_sub(side_bytes(memory_bytes))

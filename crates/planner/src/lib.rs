@@ -28,8 +28,8 @@ pub use cost::{
 pub use disk::{Reservation, capacity_bytes};
 pub use footprint::{
     Footprint, HARMLESS_ROW_SPREAD, SPREADS_OF_EXCESS, SliceBudget, allocator_slack_bytes,
-    memory_for_slices, memory_for_task, process_bytes, side_bytes, slice_budget_bytes,
-    task_budget_bytes,
+    memory_for_slices, memory_for_task, process_bytes, query_batch_bytes, side_bytes,
+    slice_budget_bytes, task_budget_bytes,
 };
 pub use ingest::{IngestScale, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes};
 pub use messages::check_messages;

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Object;
 
-/// The most memory that one request's rows and answers may take, as [`rotamax_model::row_bytes`]
-/// counts them, unless there is only one row. Every node keeps this much free beside its slices.
-pub const BATCH_BYTES: usize = 2 << 20;
+/// The most memory that one request's answers may take, as [`rotamax_model::row_bytes`] counts them,
+/// unless there is only one row. The reply then fits in a message.
+pub const MOST_ANSWER_BYTES: usize = 10 << 20;
 
 /// Asks a node to read some class blocks on its disk, and to score queries against them.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -213,6 +213,9 @@ pub struct ModelView {
     pub packed_files: Vec<Located>,
     /// The running loss of each epoch, from the first up to this one.
     pub losses: Vec<f64>,
+    /// The most memory that one query's rows and answers may take, as [`rotamax_model::row_bytes`] counts
+    /// them, unless there is only one row. Every node keeps room for that beside its slices.
+    pub batch_bytes: u64,
 }
 
 /// The state of the cluster, as `rotamax cluster status` shows it.

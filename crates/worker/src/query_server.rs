@@ -1,22 +1,26 @@
 //! Answers clients' queries from the class blocks on this disk.
 //!
 //! Queries have threads of their own, half as many as training has, so they never queue behind a
-//! lap and never take more than half the processor. A large batch gives up its thread after a few
-//! class blocks, so a single row does not queue behind that either.
+//! lap. A large batch may use them all, but gives each up after a few class blocks. One more thread
+//! is for small queries alone, so a single row does not queue behind a batch either.
 //!
 //! A client decides how slowly its rows arrive. So until they have, a query holds little more than
 //! the memory that is set aside for queries, and each user has only a share of that. If it is
 //! slow while others wait for memory, it gives way.
 
-use std::{cell::RefCell, sync::Arc};
+use std::{
+    cell::RefCell,
+    sync::{Arc, Mutex},
+};
 
+use futures::future::try_join_all;
 use rotamax_algorithm::{BlockStream, LANES, STREAM_PIECE_BYTES};
 use rotamax_base::{Buffer, ByteSize, Error, Failpoint, Result};
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
-use rotamax_planner::side_bytes;
+use rotamax_planner::{query_batch_bytes, side_bytes};
 use rotamax_runtime::{Responder, Runtime};
-use rotamax_wire::{BATCH_BYTES, Object, Score, ScoreWork, Scores};
-use tokio::sync::Semaphore;
+use rotamax_wire::{MOST_ANSWER_BYTES, Object, Score, ScoreWork, Scores};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     call::{Served, wait_for},
@@ -32,25 +36,31 @@ const BLOCKS_PER_TURN: usize = 32;
 const BYTES_PER_TURN: u64 = 1 << 20;
 /// A non-zero takes at least this much on the wire, and at most 2.5 times as much once it is read.
 const NONZERO_WIRE_BYTES: u64 = 5;
-/// The most that the rows and answers of a batch may take. A row is a little longer on the wire than
-/// a client counts it.
-const MAX_BATCH_BYTES: u64 = BATCH_BYTES as u64 / 4 * 5;
+/// A thread's tables take at most this, unless one row needs more. It is enough for two million features.
+const MOST_TABLE_BYTES: u64 = 256 << 20;
 /// Queries that need at most this much memory have shares of their own, so that a single row does
 /// not wait for a batch.
 const SMALL_QUERY_BYTES: u64 = 1 << 20;
 
-/// One request's state. It moves to whichever thread is doing the work, and so does its memory.
+/// One request's rows and memory. The threads that work on it share it, so the memory stays taken
+/// until the last has stopped.
 struct Scoring {
     work: ScoreWork,
-    /// The queries as they arrived, until the first turn reads them.
-    sent: Option<Buffer>,
     selections: Vec<Selection>,
-    scores: Scores,
     permit: MemoryPermit,
-    share: Share,
     memory: Arc<Memory>,
+    /// The memory for the rows and for one set of answers, of which the second is a part.
     rows_bytes: u64,
+    answers_bytes: u64,
+    /// The memory for one thread's tables.
     table_bytes: u64,
+}
+
+/// The answers from the class blocks that one thread at a time has scored.
+struct Lane {
+    scores: Scores,
+    /// The first lane has the request's own memory. Others run only while the node has more to spare.
+    further_memory: Option<MemoryPermit>,
 }
 
 /// Scores the rows of each query against the class blocks that it names. The client adds up the
@@ -61,23 +71,35 @@ pub(crate) struct QueryServer {
     store: Arc<ObjectStore>,
     /// The memory that the node has beside its slice.
     side_bytes: u64,
+    /// The most that the rows and answers of a batch may take.
+    most_batch_bytes: u64,
+    /// How many threads may score one batch.
+    threads: usize,
     small_queries: Shares,
     large_queries: Shares,
     /// Has one permit for each thread that may be scoring.
     scorers: Arc<Semaphore>,
+    /// Has one more, which only small queries take.
+    spare_scorer: Arc<Semaphore>,
 }
 
 impl QueryServer {
     pub fn new(shared: &Shared, store: &Arc<ObjectStore>) -> Self {
         let side_bytes = side_bytes(shared.spec.memory_bytes);
+        let threads = shared.spec.threads.div_ceil(2) as usize;
         Self {
             runtime: shared.runtime.clone(),
             memory: shared.memory.clone(),
             store: store.clone(),
             side_bytes,
+            // A row is a little longer on the wire than a client counts it.
+            most_batch_bytes: (query_batch_bytes(shared.spec.memory_bytes) / 4 * 5)
+                .max(side_bytes / 5),
+            threads,
             small_queries: Shares::new(&shared.runtime, side_bytes / 2, 3),
             large_queries: Shares::new(&shared.runtime, side_bytes / 2, 3),
-            scorers: Arc::new(Semaphore::new(shared.spec.threads.div_ceil(2) as usize)),
+            scorers: Arc::new(Semaphore::new(threads)),
+            spare_scorer: Arc::new(Semaphore::new(1)),
         }
     }
 
@@ -91,63 +113,55 @@ impl QueryServer {
         assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
         let Score { blocks, work } = request;
         let reserve = self.reserve_memory(work, blocks.len(), user);
-        let mut scoring = wait_for(&mut connection, reserve).await?;
+        let ((scoring, share), mut sent) = (wait_for(&mut connection, reserve).await?, None);
         let receive = async {
             connection.go_ahead().await?;
             if let ScoreWork::Queries { bytes, .. } = work {
-                let sent = scoring.sent.insert(Buffer::zeroed(bytes as usize));
-                connection.receive_from_client(sent).await?;
+                connection.receive_from_client(sent.insert(Buffer::zeroed(bytes as usize))).await?;
             }
             Ok(())
         };
-        scoring.share.unless_wanted_or(|| self.memory.is_wanted(), receive).await?;
-        let mut scoring = wait_for(&mut connection, self.score_blocks(scoring, &blocks)).await?;
-        // A very long row's table is given back first, because the reply may be read slowly.
-        scoring.selections.clear();
-        scoring.permit.shrink_to(scoring.rows_bytes);
-        let scores = std::mem::take(&mut scoring.scores);
+        share.unless_wanted_or(|| self.memory.is_wanted(), receive).await?;
+        let score = self.score_blocks(scoring, sent, &blocks);
+        let (scores, _permit) = wait_for(&mut connection, score).await?;
         let send = async { Ok(connection.reply(Ok(scores)).await?) };
-        scoring.share.unless_wanted_or(|| self.memory.is_wanted(), send).await
+        share.unless_wanted_or(|| self.memory.is_wanted(), send).await
     }
 
     /// Takes all of a request's memory at once, so that two requests cannot wait for each other's.
     /// Only a very long row needs more later.
-    async fn reserve_memory(&self, work: ScoreWork, blocks: usize, user: &str) -> Result<Scoring> {
-        let (rows_bytes, nonzeros) = match work {
+    async fn reserve_memory(
+        &self,
+        work: ScoreWork,
+        blocks: usize,
+        user: &str,
+    ) -> Result<(Scoring, Share)> {
+        let (answers_bytes, sent_bytes) = match work {
             ScoreWork::SquaredNorms => (0, 0),
             ScoreWork::Queries { rows, top, bytes } => {
                 let top = top.min(u32::try_from(blocks * LANES).unwrap_or(u32::MAX));
                 let answers = u64::from(rows).saturating_mul(row_bytes(0, top) as u64);
                 self.check_size(rows, answers, bytes)?;
-                (answers + 3 * bytes, bytes / NONZERO_WIRE_BYTES)
+                (answers, bytes)
             }
         };
-        let side_bytes = self.side_bytes;
-        let every_feature = Selection::memory_bytes(nonzeros.min(side_bytes) as usize) as u64;
-        // A table of twice the least size that will do can be shared by several blocks.
-        let table_bytes = (2 * every_feature).min(side_bytes / 3);
+        let (side_bytes, rows_bytes) = (self.side_bytes, answers_bytes + 3 * sent_bytes);
+        let table_bytes = ample_table_bytes(sent_bytes / NONZERO_WIRE_BYTES);
+        let table_bytes = table_bytes.min(side_bytes / 3).min(MOST_TABLE_BYTES);
         let bytes = rows_bytes + table_bytes;
         let shares =
             if bytes <= SMALL_QUERY_BYTES { &self.small_queries } else { &self.large_queries };
         let share = shares.take(user, bytes).await;
-        let bytes = bytes.min(side_bytes.max(5 * MAX_BATCH_BYTES));
+        let bytes = bytes.min(side_bytes.max(5 * self.most_batch_bytes));
         let permit = match share.is_privileged() {
             true => self.memory.permit(bytes).await,
             false => self.memory.permit_patiently(bytes).await,
         };
         let (permit, memory) = (permit.map_err(|failure| failure.error)?, self.memory.clone());
-        let (sent, selections, scores) = Default::default();
-        Ok(Scoring {
-            work,
-            sent,
-            selections,
-            scores,
-            permit,
-            share,
-            memory,
-            rows_bytes,
-            table_bytes,
-        })
+        let selections = Vec::new();
+        let scoring =
+            Scoring { work, selections, permit, memory, rows_bytes, answers_bytes, table_bytes };
+        Ok((scoring, share))
     }
 
     /// Refuses a batch that the client should have cut, and a row that could never be scored. A
@@ -155,7 +169,10 @@ impl QueryServer {
     fn check_size(&self, rows: u32, answers_bytes: u64, sent_bytes: u64) -> Result<()> {
         let (bytes, most) = match rows {
             1 => (sent_bytes, self.side_bytes),
-            _ => (answers_bytes.saturating_add(sent_bytes), MAX_BATCH_BYTES),
+            _ if answers_bytes > MOST_ANSWER_BYTES as u64 => {
+                (answers_bytes, MOST_ANSWER_BYTES as u64)
+            }
+            _ => (answers_bytes.saturating_add(sent_bytes), self.most_batch_bytes),
         };
         if bytes <= most {
             return Ok(());
@@ -168,18 +185,81 @@ impl QueryServer {
         )))
     }
 
-    async fn score_blocks(&self, mut scoring: Scoring, mut blocks: &[Object]) -> Result<Scoring> {
-        while !blocks.is_empty() {
-            let turn = self.scorers.clone().acquire_owned().await;
-            let (store, blocks) = (self.store.clone(), next_turn(&mut blocks).to_vec());
-            let score = move || {
+    /// Returns the answers, and the memory that they take.
+    async fn score_blocks(
+        &self,
+        mut scoring: Scoring,
+        sent: Option<Buffer>,
+        blocks: &[Object],
+    ) -> Result<(Scores, MemoryPermit)> {
+        if let (Some(sent), ScoreWork::Queries { rows, .. }) = (sent, scoring.work) {
+            let turn = self.take_turn(&scoring).await;
+            let select = move || {
                 let _turn = turn;
-                scoring.add(&store, &blocks).map(|()| scoring)
+                scoring.select(sent, rows).map(|()| scoring)
             };
-            scoring = self.runtime.blocking(score).await?;
+            scoring = self.runtime.blocking(select).await?;
         }
-        Ok(scoring)
+        let (mut unscored, mut turns) = (blocks, 0);
+        while turns < self.threads && !next_turn(&mut unscored).is_empty() {
+            turns += 1;
+        }
+        let further = (1..turns).map_while(|_| scoring.memory_for_a_lane()).map(Some);
+        let lanes = Vec::from_iter([None].into_iter().chain(further));
+        let (scoring, unscored) = (Arc::new(scoring), Mutex::new(blocks));
+        let run = |further_memory| {
+            self.run_lane(&scoring, Lane { scores: Scores::default(), further_memory }, &unscored)
+        };
+        let mut total = Scores::default();
+        for lane in try_join_all(lanes.into_iter().map(run)).await? {
+            total.merge(lane.scores);
+        }
+        // The tables' memory is given back first, because the reply may be read slowly.
+        let Scoring { mut permit, rows_bytes, .. } =
+            Arc::into_inner(scoring).expect("every turn has ended");
+        permit.shrink_to(rows_bytes);
+        Ok((total, permit))
     }
+
+    /// Takes turns until no blocks are left, or until the lane's further memory is wanted.
+    async fn run_lane(
+        &self,
+        scoring: &Arc<Scoring>,
+        mut lane: Lane,
+        unscored: &Mutex<&[Object]>,
+    ) -> Result<Lane> {
+        while !(lane.further_memory.is_some() && self.memory.is_wanted()) {
+            let blocks = next_turn(&mut unscored.lock().unwrap()).to_vec();
+            if blocks.is_empty() {
+                break;
+            }
+            let turn = self.take_turn(scoring).await;
+            let (store, scoring) = (self.store.clone(), scoring.clone());
+            let score = move || {
+                let added = scoring.add(&store, &blocks, &mut lane.scores);
+                drop((scoring, turn));
+                added.map(|()| lane)
+            };
+            lane = self.runtime.blocking(score).await?;
+        }
+        lane.further_memory.iter_mut().for_each(|it| it.shrink_to(scoring.answers_bytes));
+        Ok(lane)
+    }
+
+    async fn take_turn(&self, scoring: &Scoring) -> OwnedSemaphorePermit {
+        let is_small = scoring.rows_bytes + scoring.table_bytes <= SMALL_QUERY_BYTES;
+        let turn = tokio::select! {
+            biased;
+            turn = self.scorers.clone().acquire_owned() => turn,
+            turn = self.spare_scorer.clone().acquire_owned(), if is_small => turn,
+        };
+        turn.expect("the semaphores are never closed")
+    }
+}
+
+/// A table of twice the least size that will do for this many non-zeros can be shared by several blocks.
+fn ample_table_bytes(nonzeros: u64) -> u64 {
+    2 * Selection::memory_bytes(nonzeros as usize) as u64
 }
 
 /// Takes one turn's blocks from the front of the list.
@@ -214,7 +294,8 @@ fn open_block(
 }
 
 impl Scoring {
-    fn add(&mut self, store: &Arc<ObjectStore>, blocks: &[Object]) -> Result<()> {
+    /// Adds the share of these blocks to `scores`.
+    fn add(&self, store: &Arc<ObjectStore>, blocks: &[Object], scores: &mut Scores) -> Result<()> {
         // Any uploaded object can be named as a block, and may claim any number of columns. The
         // table's memory allows for a front of one piece.
         let (memory, fronts) = (self.memory.clone(), RefCell::new(Vec::new()));
@@ -231,31 +312,47 @@ impl Scoring {
         };
         let ScoreWork::Queries { rows, top, .. } = self.work else {
             for block in streams() {
-                self.scores.squared_norms.push(streamed_squared_norm(block?)?);
+                scores.squared_norms.push(streamed_squared_norm(block?)?);
             }
             return Ok(());
         };
-        if let Some(sent) = self.sent.take() {
-            let grown = self.permit.grow_to(self.rows_bytes + self.table_bytes);
-            grown.map_err(|failure| failure.error)?;
-            self.select(decode(sent, rows)?)?;
-            self.scores.partials = vec![Partial::new(top); rows as usize];
-        }
-        let mut partials = &mut self.scores.partials[..];
+        scores.partials.resize(rows as usize, Partial::new(top));
+        let mut partials = &mut scores.partials[..];
         self.selections.iter().try_for_each(|selection| {
             let own = partials.split_off_mut(..selection.queries()).expect("one for each query");
             selection.score(streams(), own)
         })
     }
 
-    fn select(&mut self, queries: Vec<Query>) -> Result<()> {
+    /// Reads the rows that were `sent`, and cuts them into selections whose tables fit.
+    fn select(&mut self, sent: Buffer, rows: u32) -> Result<()> {
+        let grown = self.permit.grow_to(self.rows_bytes + self.table_bytes);
+        grown.map_err(|failure| failure.error)?;
+        let queries = decode(sent, rows)?;
+        let lengths = queries.iter().map(|query| query.nonzeros.len());
+        // Each selection reads every block, so they are as few as the node has memory to spare for.
+        let whole_bytes = Selection::memory_bytes(lengths.clone().sum()) as u64;
+        let wanted = (0..).map(|halvings| whole_bytes.min(MOST_TABLE_BYTES) >> halvings);
+        let mut wanted = wanted.take_while(|&bytes| bytes > self.table_bytes);
+        if let Some(bytes) = wanted.find(|&bytes| self.memory.has_to_spare(2 * bytes))
+            && self.permit.grow_to(self.rows_bytes + bytes).is_ok()
+        {
+            self.table_bytes = bytes;
+        }
         // One row is never cut, so a very long one needs a larger table than was set aside.
-        let longest = queries.iter().map(|query| query.nonzeros.len()).max().unwrap_or(0);
-        let least_bytes = self.rows_bytes + Selection::memory_bytes(longest) as u64;
-        let grown = self.permit.grow_to(least_bytes);
+        let longest = lengths.max().unwrap_or(0);
+        let least_bytes = Selection::memory_bytes(longest) as u64;
+        let grown = self.permit.grow_to(self.rows_bytes + least_bytes);
         grown.map_err(|failure| failure.error.at(format!("a row has {longest} non-zeros")))?;
         self.selections = Selection::cut(queries, self.table_bytes as usize);
+        self.table_bytes = self.table_bytes.max(least_bytes);
         Ok(())
+    }
+
+    /// Takes the memory for one more thread's answers and tables, if nothing else wants it.
+    fn memory_for_a_lane(&self) -> Option<MemoryPermit> {
+        let bytes = self.answers_bytes + self.table_bytes;
+        self.memory.has_to_spare(bytes).then(|| self.memory.try_permit(bytes))?
     }
 }
 
@@ -285,7 +382,9 @@ mod tests {
         for index in 0..2 {
             blocks.push(node.put(schedule.initial_block(index).as_bytes()).await.object);
         }
-        let server = Arc::new(QueryServer::new(&node.shared, &node.store));
+        let (scorers, server) =
+            (Arc::new(Semaphore::new(3)), QueryServer::new(&node.shared, &node.store));
+        let server = Arc::new(QueryServer { threads: 3, scorers, ..server });
         world.listen("a", move |connection, request| {
             let (Request::Score(it), server) = (request, server.clone()) else { unreachable!() };
             async move { server.serve(Responder::new(connection, &it), it, "ann").await }.boxed()
@@ -314,6 +413,20 @@ mod tests {
             assert_ne!(bytes(&parts), whole);
             parts.merge(ask(&node, &blocks[1..], 2).await.unwrap());
             assert_eq!((bytes(&parts), parts.partials.len()), (whole, 2));
+        });
+    }
+
+    #[test]
+    fn several_threads_give_the_answer_that_one_gives_when_memory_is_short() {
+        World::run(async |world| {
+            let (node, blocks) = start(world).await;
+            let blocks = blocks.repeat(2 * BLOCKS_PER_TURN);
+            let (memory, together) = (&node.shared.memory, ask(&node, &blocks, 2).await.unwrap());
+            // There are four turns, and each counts the four classes once.
+            assert_eq!(together.partials[0].classes_seen(), 16);
+            let mut taken = Vec::from_iter(std::iter::from_fn(|| memory.try_permit(1 << 20)));
+            taken.truncate(taken.len() - 2);
+            assert_eq!(ask(&node, &blocks, 2).await.unwrap().partials, together.partials);
         });
     }
 

@@ -72,6 +72,7 @@ impl Job {
             blocks: cluster.locate_all(&parent.blocks),
             packed_files: cluster.locate_all(&parent.packed_files),
             losses: origin.losses,
+            batch_bytes: cluster.query_batch_bytes(),
         })
     }
 }

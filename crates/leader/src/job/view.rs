@@ -296,6 +296,7 @@ impl Job {
             schedule: cluster.locate(*schedule),
             blocks: committed.blocks.iter().map(|block| cluster.locate(block.object)).collect(),
             losses: past.iter().map(|past| past.view.loss).collect(),
+            batch_bytes: cluster.query_batch_bytes(),
         };
         committed_epochs
             .read_pins

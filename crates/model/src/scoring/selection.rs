@@ -99,8 +99,7 @@ impl Selection {
         let count_before = |end| self.features.partition_point(|&feature| feature < end) as u32;
         let first = builder.add_classes(front, count_before);
         let is_selected = |feature: u32| {
-            let passed = self.features[place.get()..].iter().take_while(|&&f| f < feature).count();
-            place.set(place.get() + passed);
+            place.set(place.get() + count_below(&self.features[place.get()..], feature));
             self.features.get(place.get()) == Some(&feature)
         };
         let add = |row: FeatureWeights| {
@@ -110,10 +109,34 @@ impl Selection {
     }
 }
 
+/// How many of some rising features are below this one. It takes time by the logarithm of that count,
+/// because a large batch has far more features than a block has.
+#[inline]
+fn count_below(features: &[u32], feature: u32) -> usize {
+    let mut end = 1;
+    while features.get(end - 1).is_some_and(|&it| it < feature) {
+        end *= 2;
+    }
+    end / 2 + features[end / 2..features.len().min(end - 1)].partition_point(|&it| it < feature)
+}
+
 /// Reads a whole block, and returns its index and the same bits as its
 /// [`squared_norm`](super::BlockSummary::squared_norm).
 pub fn streamed_squared_norm(block: BlockStream<impl ReadAt>) -> Result<(u32, f64)> {
     let mut squares = Squares::default();
     let front = block.visit_rows(|_| true, |row| with_row(row, LANES, |row| squares.add(row)))?;
     Ok((front.index(), squares.total()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_features_below_one_are_counted_in_a_list_of_any_length() {
+        for (length, feature) in (0..40).flat_map(|it| (0..90).map(move |feature| (it, feature))) {
+            let features = Vec::from_iter((0..length).map(|it| 2 * it + 1));
+            assert_eq!(count_below(&features, feature), length.min(feature / 2) as usize);
+        }
+    }
 }
