@@ -96,3 +96,9 @@ there, calm and under faults, and what it costs in core-seconds.
 
 Both gave eed6dcd0f7f7, which was not compared with `train`'s or with another cluster's. The calm run cost 29,000 core-seconds, which is 2.6 times the median of a slightly later build on 64 machines.
 An epoch's arithmetic took 4 s. A lap's hops bind, so 1,000 machines would probably cost nearly twice as much, and miss the target of three times.
+
+## 1,000 machines, with release 0.10.0
+
+The question stands. Does the full job give the bits of 64 machines on 1,000 one-core machines, with 448 MiB for each node, calm and with a slow machine, kills and a partition?
+Does it cost at most twice their core-seconds, and take at most 1.3 times as long under the faults? Before that, 1,000 nodes on 40 machines must show that this release still admits the job and keeps to that memory,
+since one machine has too little memory for them.
