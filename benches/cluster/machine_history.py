@@ -5,10 +5,10 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
 from datetime import datetime
-from itertools import pairwise, starmap
+from itertools import pairwise, repeat, starmap
 from pathlib import Path
+from typing import NamedTuple
 
 import stages
 import usage
@@ -24,8 +24,7 @@ LINK_BURST_SECONDS = 3
 READERS = 8
 
 
-@dataclass
-class Span:
+class Span(NamedTuple):
     """A task, a stage or a hand-off, in seconds from the job's submission."""
 
     kind: str
@@ -69,8 +68,10 @@ def overlap(a: tuple[float, float], b: tuple[float, float]) -> float:
 
 
 def busiest_link(samples: list[dict]) -> str:
+    """The interface that carried most in its quieter direction. A tunnel's may have only one."""
     first, last = samples[0]["links"], samples[-1]["links"]
-    return max(sorted(first.keys() - {"lo"}) or ["lo"], key=lambda it: last[it][1] - first[it][1])
+    names = sorted(first.keys() - {"lo"}) or ["lo"]
+    return max(names, key=lambda it: min(b - a for a, b in zip(first[it], last[it], strict=True)))
 
 
 def working_times(spans: list[Span]) -> list[tuple[float, float]]:
@@ -123,11 +124,15 @@ def logged_spans(node: str, log: str) -> Iterator[tuple[str, Span]]:
             yield node, Span(kind, event.time - sum(event.fields[it] for it in fields), event.time)
 
 
-def read_pack(path: Path) -> tuple[list[str], list[dict], list[tuple[str, Span]]]:
-    """A machine's nodes, its samples, and the spans in its logs."""
+def read_pack(path: Path, zero: float, seconds: float) -> tuple[list[str], list[dict], dict]:
+    """A machine's nodes, and its samples and each node's spans in the `seconds` after `zero`."""
     samples, logs = usage.unpack(path)
-    nodes = sorted(logs.keys() - {"etcd"})
-    return nodes, samples, [it for node in nodes for it in logged_spans(node, logs[node])]
+    nodes, spans = sorted(logs.keys() - {"etcd"}), defaultdict(list)
+    for node in nodes:
+        log = usage.lines_between(logs[node], zero, zero + seconds)
+        for runner, span in logged_spans(node, log):
+            spans[runner].append(Span(span.kind, span.start - zero, span.end - zero))
+    return nodes, [it for it in samples if -5 < it["time"] - zero < seconds + 5], spans
 
 
 def read_histories(packs: list[Path], record: dict) -> list[MachineHistory]:
@@ -135,11 +140,10 @@ def read_histories(packs: list[Path], record: dict) -> list[MachineHistory]:
     zero, seconds = record["submitted_at"], record["seconds"]
     machines, spans = [], defaultdict(list)
     with ProcessPoolExecutor(READERS) as pool:
-        for nodes, samples, logged in pool.map(read_pack, packs):
-            machines.append((nodes, [it for it in samples if -5 < it["time"] - zero < seconds + 5]))
-            for node, span in logged:
-                if span.start >= zero and span.end <= zero + seconds:
-                    spans[node].append(Span(span.kind, span.start - zero, span.end - zero))
+        for nodes, samples, logged in pool.map(read_pack, packs, repeat(zero), repeat(seconds)):
+            machines.append((nodes, samples))
+            for node, its in logged.items():
+                spans[node] += its
     return [
         MachineHistory(nodes[0], samples, [it for node in nodes for it in spans[node]], zero)
         for nodes, samples in machines

@@ -5,6 +5,7 @@ README.md explains the tables.
 """
 
 import argparse
+import gc
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -151,6 +152,8 @@ def main() -> None:
     parser.add_argument("packs", nargs="+", type=Path, help="a file for each machine")
     parser.add_argument("--run", type=int, default=-1, help="its line in the records, from 0")
     args = parser.parse_args()
+    # Collecting garbage among millions of spans would find none.
+    gc.disable()
     record = report.read(args.records)[args.run]
     job, machines = record["job"], read_histories(args.packs, record)
     phases = [phase for phase in find_phases(job, machines) if phase.spans]

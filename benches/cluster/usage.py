@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime, timezone
-from itertools import dropwhile, pairwise
+from itertools import pairwise
 from pathlib import Path
 
 TICKS = os.sysconf("SC_CLK_TCK")
@@ -90,17 +90,16 @@ def read(path: Path, since: float) -> list[dict]:
     return [each for each in map(json.loads, lines) if each["time"] >= since]
 
 
+def lines_between(log: str, start: float, end: float) -> str:
+    """The lines of a log between two Unix times, and any that have no time, such as a panic's."""
+    first, last = (datetime.fromtimestamp(it, timezone.utc).isoformat() for it in (start, end))
+    return "\n".join(it for it in log.splitlines() if first <= it <= last or not it[:1].isdigit())
+
+
 def pack(samples: list[dict], logs: Path, out: Path) -> None:
     """Writes the samples, and the lines of the logs from the first sample on."""
-    since = datetime.fromtimestamp(samples[0]["time"], timezone.utc).strftime("%Y-%m-%dT%H:%M:%S")
-
-    def is_earlier(line: str) -> bool:
-        return not line[:1].isdigit() or line < since
-
-    texts = {
-        log.stem: "\n".join(dropwhile(is_earlier, log.read_text().splitlines()))
-        for log in logs.glob("*.log")
-    }
+    times = samples[0]["time"], time.time()
+    texts = {log.stem: lines_between(log.read_text(), *times) for log in logs.glob("*.log")}
     out.write_bytes(
         lzma.compress(json.dumps({"samples": samples, "logs": texts}).encode(), preset=2)
     )
