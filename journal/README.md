@@ -56,7 +56,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [fault-costs.md](fault-costs.md) | What slow, paused and lost nodes cost, and how the leader chooses stages and slices to keep that small. |
 | [failed-links.md](failed-links.md) | Work is steered round links that have failed, a job that keeps failing is stalled, and clients learn new addresses. |
 | [full.md](full.md) | Measurements of the full-size job, of 1,008 processes, and of a run with many faults on separate machines. |
-| [thousand-nodes.md](thousand-nodes.md) | Three things held back 1,000 small nodes: too many stages for the leader, slow TLS handshakes, and broken links. |
+| [thousand-nodes.md](thousand-nodes.md) | Three things held back 1,000 small nodes: too many stages for the leader, slow TLS handshakes, and broken links. It also has the full job on 500 machines. |
 | [whole.md](whole.md) | Two billion whole listings train in 257 to 320 s, at first to a poor model. It also has `listings` on 64 machines. |
 | [where-the-time-goes.md](where-the-time-goes.md) | What each machine does in each phase of the full job, against the limit, and why the last ones are last. |
 | [large-weights.md](large-weights.md) | A million classes and 43 GB of weights train on nodes of 4 GiB, but a scoring job is slow with them. |
