@@ -9,13 +9,14 @@
 //!
 //! The bias, which each class has, keeps the classes' priors whole. A row that lacks several columns adds up their biases and their doubts,
 //! as if each column had left noise of its own. The doubts become [`GapRule`]s. A bias needs no place in the model: it
-//! is added to the intercepts, and taken from the weights of the column, whose features share one unit in any row that has it.
+//! is added to the intercepts, and taken from the weights of the column's bins, which share one unit in any row that has it.
+//! A category has no bias, because the example blocks do not keep its values exactly.
 //! `journal/missing-cells.md` has the measurements.
 
 use rotamax_kernel::{exp, fast_exp, ln};
 
 use super::batch::Tally;
-use crate::{DataStats, GapRule, Row, schedule::Fit};
+use crate::{DataStats, GapRule, Row, TableColumn, schedule::Fit};
 
 /// The rows that are tried have at most this many scores, over all the columns.
 const MOST_SCORES: usize = 1 << 20;
@@ -25,7 +26,13 @@ const TELLING_ROWS: f64 = 30.0;
 
 /// One more than a doubt is a power of this ratio, up to the next number.
 const RATIO: f64 = 1.3;
-const MOST_POWER: i32 = 16;
+const MOST_POWER: i32 = 32;
+
+/// Each further power must gain this much log-likelihood.
+const LEAST_GAIN: f64 = 0.25;
+
+/// No bias adds more to a weight than this many times the model's largest, or rounding would spoil the small ones.
+const MOST_GROWTH: f64 = 2.0;
 
 /// The doubt and the biases are fitted in turn this many times, and the biases take this many steps each time.
 const ROUNDS: usize = 3;
@@ -55,8 +62,6 @@ pub(super) struct MissingCells<'a> {
     stats: &'a DataStats,
     /// For each feature, its column.
     columns: Vec<usize>,
-    /// For each feature, its value in a row that has no other of its column. It is zero for a trend.
-    units: Vec<f32>,
     allowances: Vec<Allowance>,
 }
 
@@ -87,11 +92,17 @@ impl<'a> MissingCells<'a> {
             lacking.truncate(most_rows);
             // Rows that really lack a cell may do so for a reason, which the model has then learnt.
             let share_of_whole = TELLING_ROWS / (TELLING_ROWS + lacking_rows as f64);
-            let usual =
-                cells.usual(whole.iter().map(|&it| held_out[it].row), column, share_of_whole);
+            let has_bias = !stats.table[column].bins.is_empty();
+            let usual = match has_bias {
+                true => {
+                    cells.usual(whole.iter().map(|&it| held_out[it].row), column, share_of_whole)
+                }
+                false => Vec::new(),
+            };
             let of_usual = Vec::from_iter(folds.iter().map(|fit| scores(fit, &usual)));
 
-            let mut trial = Trial::new(log_priors, calibration.odds_compression);
+            let mut trial = Trial::new(log_priors, calibration.odds_compression, has_bias);
+            let mut with_cell = Vec::new();
             for (numbers, share) in [(&whole, share_of_whole), (&lacking, 1.0 - share_of_whole)] {
                 let total: f64 = numbers.iter().map(|&it| held_out[it].weight).sum();
                 for &number in numbers {
@@ -99,6 +110,7 @@ impl<'a> MissingCells<'a> {
                     let own = scores(&folds[*fold], &Vec::from_iter(cells.nonzeros(*row, column)));
                     let rest = all.iter().zip(own).map(|(all, own)| all - own as f32);
                     trial.scores.extend(rest.map(|it| it / calibration.temperature));
+                    with_cell.extend(all.iter().map(|it| it / calibration.temperature));
                     trial.rows.push(TriedRow {
                         class: row.class as usize,
                         weight: weight / total * share,
@@ -108,7 +120,9 @@ impl<'a> MissingCells<'a> {
                 }
             }
             let temperature = f64::from(calibration.temperature);
-            let Some((doubt, biases)) = trial.run(&of_usual, temperature) else { continue };
+            let Some((doubt, biases)) = trial.run(with_cell, &of_usual, temperature) else {
+                continue;
+            };
             let biases = Vec::from_iter(biases.iter().map(|&it| f64::from(it) * temperature));
             for number in (0..held_out.len()).filter(|&it| is_lacking[it]) {
                 let HeldOutRow { fold, scores, .. } = &mut held_out[number];
@@ -123,30 +137,21 @@ impl<'a> MissingCells<'a> {
 
     /// Has no allowances yet. It also returns how many of the `rows` lack each column.
     fn of_rows<'b>(stats: &'a DataStats, rows: impl Iterator<Item = Row<'b>>) -> (Self, Vec<u64>) {
-        let features = stats.shape.features as usize;
-        let (mut columns, mut units) = (vec![0; features], vec![0.0; features]);
+        let mut columns = vec![0; stats.shape.features as usize];
         for (number, column) in stats.table.iter().enumerate() {
-            let rest = if column.bins.is_empty() { column.scale } else { 0.0 };
-            let values = column.bins.iter().map(|it| it.1).chain(std::iter::repeat(rest));
-            for (feature, value) in column.features.iter().cloned().flatten().zip(values) {
-                (columns[feature as usize], units[feature as usize]) = (number, value);
-            }
+            column.features.iter().cloned().flatten().for_each(|it| columns[it as usize] = number);
         }
         let (mut last_rows, mut counts) = (vec![0; stats.table.len()], vec![0; stats.table.len()]);
         let mut read = 0_u64;
         for row in rows {
             read += 1;
-            for (feature, value) in row.nonzeros() {
+            for (feature, _) in row.nonzeros() {
                 let column = columns[feature as usize];
                 counts[column] += u64::from(std::mem::replace(&mut last_rows[column], read) < read);
-                // Only the rows tell how far a common category's value is damped.
-                if stats.table[column].bins.is_empty() {
-                    units[feature as usize] = value;
-                }
             }
         }
         let lacking = counts.into_iter().map(|it| read - it).collect();
-        (Self { stats, columns, units, allowances: Vec::new() }, lacking)
+        (Self { stats, columns, allowances: Vec::new() }, lacking)
     }
 
     fn nonzeros(&self, row: Row, column: usize) -> impl Iterator<Item = (u32, f64)> {
@@ -170,7 +175,8 @@ impl<'a> MissingCells<'a> {
 
     /// Gives the allowances to a model, which will get the `balancing` shifts. Rows with all their cells keep their scores.
     pub fn add_to(&self, fit: &mut Fit, balancing: &[f32]) {
-        let mut runs = Vec::new();
+        let (mut runs, weights) = (Vec::new(), fit.classes.iter().flat_map(|it| &it.1));
+        let most_change = MOST_GROWTH * weights.fold(0.0, |most, it| it.abs().max(most));
         for (number, Allowance { column, doubt, usual, biases }) in (0..).zip(&self.allowances) {
             let of_balancing = f64::from(doubt * fit.calibration.temperature);
             let mut biases =
@@ -180,14 +186,16 @@ impl<'a> MissingCells<'a> {
                 .zip(balancing)
                 .for_each(|(to, &it)| *to += of_balancing * f64::from(it));
             let mean = biases.iter().sum::<f64>() / biases.len() as f64;
-            let features = &self.stats.table[*column].features;
-            for ((intercept, weights), bias) in fit.classes.iter_mut().zip(biases) {
-                *intercept += bias - mean;
-                for feature in features.iter().cloned().flatten().map(|it| it as usize) {
-                    if self.units[feature] > 0.0 {
-                        weights[feature] -= (bias - mean) / f64::from(self.units[feature]);
-                    }
-                }
+            let TableColumn { features, bins, .. } = &self.stats.table[*column];
+            let units =
+                features.iter().cloned().flatten().zip(bins.iter().map(|it| f64::from(it.1)));
+            let most = most_change * units.clone().map(|it| it.1).reduce(f64::min).unwrap_or(0.0);
+            for ((intercept, weights), bias) in
+                fit.classes.iter_mut().zip(biases).filter(|_| most > 0.0)
+            {
+                let bias = (bias - mean).clamp(-most, most);
+                *intercept += bias;
+                units.clone().for_each(|(feature, unit)| weights[feature as usize] -= bias / unit);
             }
             runs.extend(
                 features.iter().filter(|_| *doubt > 0.0).map(|it| (it.clone(), number, *doubt)),
@@ -219,16 +227,23 @@ struct Trial<'a> {
     scores: Vec<f32>,
     log_priors: &'a [f32],
     odds_compression: f32,
+    has_bias: bool,
 }
 
 impl<'a> Trial<'a> {
-    fn new(log_priors: &'a [f32], odds_compression: f32) -> Self {
-        Self { rows: Vec::new(), scores: Vec::new(), log_priors, odds_compression }
+    fn new(log_priors: &'a [f32], odds_compression: f32, has_bias: bool) -> Self {
+        Self { rows: Vec::new(), scores: Vec::new(), log_priors, odds_compression, has_bias }
     }
 
-    /// Returns the doubt and the biases, unless they gain no more than luck would. Each fold's scores first get
-    /// those `of_usual` values, which are not yet divided by the `temperature`.
-    fn run(mut self, of_usual: &[Vec<f64>], temperature: f64) -> Option<(f32, Vec<f32>)> {
+    /// Returns the doubt and the biases, unless the rows lose no more by the gap than by luck, or win no more of that back.
+    /// `with_cell` are their scores without the gap. Each fold's scores first get those `of_usual` values, which are
+    /// not yet divided by the `temperature`.
+    fn run(
+        mut self,
+        with_cell: Vec<f32>,
+        of_usual: &[Vec<f64>],
+        temperature: f64,
+    ) -> Option<(f32, Vec<f32>)> {
         let (classes, weights) = (self.log_priors.len(), self.rows.iter().map(|it| it.weight));
         // The weights then add up to the number of evenly weighted rows that would tell as much.
         let worth = weights.clone().sum::<f64>() / weights.map(|it| it * it).sum::<f64>();
@@ -238,7 +253,15 @@ impl<'a> Trial<'a> {
             counts[row.class] += row.weight;
         }
         let mut shifts = vec![0.0; classes];
+        let without_cell = std::mem::replace(&mut self.scores, with_cell);
+        let (without_gap, _) = self.measure(0, &shifts);
+        self.scores = without_cell;
         let (without_allowance, _) = self.measure(0, &shifts);
+        // By luck alone, each number that is fitted gains about a half.
+        let luck = 2.0 + if self.has_bias { classes as f64 / 2.0 } else { 0.0 };
+        if without_allowance - without_gap <= luck {
+            return None;
+        }
         for (row, scores) in self.rows.iter().zip(self.scores.chunks_mut(classes)) {
             let added = of_usual[row.fold].iter().map(|it| (it / temperature) as f32);
             scores.iter_mut().zip(added).for_each(|(to, it)| *to += it);
@@ -251,12 +274,12 @@ impl<'a> Trial<'a> {
                 while (0..=MOST_POWER).contains(&(power + change))
                     && (power - before) * change >= 0
                     && let next = self.measure(power + change, &shifts)
-                    && next.0 < best.0
+                    && next.0 + f64::from(change) * LEAST_GAIN < best.0
                 {
                     (power, best) = (power + change, next);
                 }
             }
-            if round > 0 && power == before {
+            if !self.has_bias || (round > 0 && power == before) {
                 break;
             }
             for _ in 0..STEPS {
@@ -266,15 +289,14 @@ impl<'a> Trial<'a> {
                 best = self.measure(power, &shifts);
             }
         }
-        // By luck alone, each number that is fitted gains about a half.
-        (without_allowance - best.0 > 2.0 + classes as f64 / 2.0)
-            .then(|| self.allowance(power, &shifts))
+        (without_allowance - best.0 > luck).then(|| self.allowance(power, &shifts))
     }
 
     /// The doubt with this `power`, and the biases that add these `shifts` to the final scores.
     fn allowance(&self, power: i32, shifts: &[f64]) -> (f32, Vec<f32>) {
         let doubt = exp(f64::from(power) * ln(RATIO)) - 1.0;
-        let bias = |(shift, &prior)| (doubt * f64::from(prior) + (1.0 + doubt) * shift) as f32;
+        let of_prior = if self.has_bias { doubt } else { 0.0 };
+        let bias = |(shift, &prior)| (of_prior * f64::from(prior) + (1.0 + doubt) * shift) as f32;
         (doubt as f32, shifts.iter().copied().zip(self.log_priors).map(bias).collect())
     }
 
