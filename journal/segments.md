@@ -20,7 +20,8 @@ copies of one row that go from 0.52 to 0.47 stop nothing. That third was chosen 
 The rule for [lost classes](weekly-gate.md#a-lost-class) was not used, since it needs a loss of three quarters, and a large brand that loses a tenth matters.
 
 By the label itself, the rule is too keen on small tables: on five real ones it stopped 9 of 70 pairs that differed in the seed or in 3% of the rows, and none of 140
-by a feature or a random column.
+by a feature or a random column. Classes trade rows, so a label's segment is now credited with the other labels' rows that its class has given back, as a lost class is.
+On 14 real tables that took the sound pairs that were stopped from 15 of 168 to 1, which is stopped without `--by` too.
 
 **Sharing the 1%.** Bonferroni's correction over 3,000 segments needs 19 broken rows. Tarone's counts only the segments with enough changed rows to raise
 an alarm, which were 1 to 31 here. So a brand of 7 to 12 test rows that is wholly lost is still seen. One with under 7 never is.

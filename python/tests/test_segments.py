@@ -57,6 +57,21 @@ def test_the_gate_stops_a_lost_brand_and_passes_an_equal_model() -> None:
     assert misspelt.returncode == 2 and "--by" in misspelt.stderr
 
 
+def test_a_label_that_trades_rows_with_another_is_not_lost() -> None:
+    def rows(label_of_the_doubtful: list[str]) -> pd.DataFrame:
+        pairs = [("cup", "cup"), ("mug", "mug")] * 300 + [
+            (it, "beaker") for it in label_of_the_doubtful
+        ]
+        return pd.DataFrame(pairs, columns=["label", "text"])
+
+    for name, mugs in ("before", 25), ("after", 75):
+        train(rows(["mug"] * 4 * mugs + ["cup"] * 4 * (100 - mugs)), out=name, threads=1)
+    for mugs, is_lost in (200, False), (20, True):
+        rows(["mug"] * mugs + ["cup"] * 200).to_csv("traded.csv", index=False)
+        found = command("compare", "before", "after", "traded.csv", "--by", "label")["test"]
+        assert [it["value"] for it in found["segments"] if it["lost"]] == ["cup"] * is_lost
+
+
 def test_a_segments_figures_are_those_of_its_rows() -> None:
     model, test = Model.load("misfiled"), pd.read_csv("test.csv")
     report = command("evaluate", "misfiled", "test.csv", "--by", "brand", "--by", "size")

@@ -13,6 +13,7 @@ const KEPT_ONE_IN: u64 = 4;
 pub(super) const FALSE_ALARM: f64 = 0.01;
 
 /// What has become of one label's class.
+#[derive(Clone)]
 pub(super) struct Fate {
     pub outcomes: Outcomes,
     /// Whether the new model lacks the class.

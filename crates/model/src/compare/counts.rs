@@ -9,13 +9,14 @@ use rotamax_sources::LabelMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    chance::ChanceTest, churn::ChangeCounts, estimate::Pairs, lost_features::SeenFeatures,
+    chance::ChanceTest,
+    churn::ChangeCounts,
+    estimate::Pairs,
+    label_odds::{LabelOdds, UNITS_PER_LOSS},
+    lost_features::SeenFeatures,
     lost_segments::SegmentCounts,
 };
 use crate::{Answer, CoverageCurve, evaluate::GivenClasses, segments::BySegment};
-
-/// Losses are counted in whole units, so that their sum does not depend on their order.
-pub(super) const UNITS_PER_LOSS: f64 = 1e6;
 
 /// All that a comparison needs to know about some rows. It adds up to the same in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -59,6 +60,7 @@ pub(super) struct LabelCounts {
     /// For the rows of `fixed` and `both_wrong`, by the old model's answer: the sum of the logarithms of how
     /// many times likelier it found that answer than the label, in [`UNITS_PER_LOSS`].
     pub(super) surprise: BTreeMap<u32, u64>,
+    pub(super) odds: LabelOdds,
 }
 
 impl Counts {
@@ -124,6 +126,7 @@ impl Counts {
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
+        label.odds.add(old, new);
         if let Some(loss) = old.loss().filter(|_| !old.is_in_top(1) && has_changed) {
             let best = old.partial.best()[0];
             let log_ratio = loss - old.partial.loss_of(best);
@@ -164,6 +167,7 @@ impl Counts {
             (own.rows, own.both_right) = (own.rows + more.rows, own.both_right + more.both_right);
             (own.old_class, own.is_in_new_model) = (more.old_class, more.is_in_new_model);
             own.fixed.merge(more.fixed);
+            own.odds.merge(more.odds);
             own.broken.merge(more.broken);
             own.both_wrong.merge(more.both_wrong);
             more.surprise
@@ -194,7 +198,10 @@ impl Counts {
     pub(crate) fn memory_bytes(&self) -> u64 {
         let label_bytes = |(label, it): (&String, &LabelCounts)| {
             let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
-            360 + label.len() as u64 + 32 * it.surprise.len() as u64 + given.iter().sum::<u64>()
+            400 + label.len() as u64
+                + it.odds.memory_bytes()
+                + 32 * it.surprise.len() as u64
+                + given.iter().sum::<u64>()
         };
         self.by_label
             .iter()

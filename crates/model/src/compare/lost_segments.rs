@@ -61,9 +61,10 @@ impl SegmentCounts {
         }
     }
 
-    fn is_lost(&self, margin: f64, level: f64) -> bool {
+    fn is_lost(&self, freed_rows: u64, margin: f64, level: f64) -> bool {
         let broken = self.broken.saturating_sub((margin * self.rows as f64) as u64);
-        broken > self.fixed && sign_test(broken, self.fixed) < level && {
+        let fixed = self.fixed + freed_rows;
+        broken > fixed && sign_test(broken, fixed) < level && {
             let fall = (self.broken - self.fixed) as f64 / (self.both_right + self.broken) as f64;
             let [old, new] = self.probability.map(|it| it as f64);
             old - new > old * LEAST_FALL.max(PART_OF_THE_FALL * fall)
@@ -94,9 +95,12 @@ fn level_of_each(changed_rows: impl Iterator<Item = u64>) -> f64 {
 }
 
 /// Judges each segment of the columns with these `names`. Its top-1 must have fallen by more than `margin`.
+///
+/// Classes trade rows by luck. So a segment that is a label, by its column and its value, is credited with the
+/// [`freed_rows`](super::collapse::Fate::freed_rows) of its class.
 pub(super) fn segment_changes(
     counts: &BySegment<SegmentCounts>,
-    names: &[String],
+    (names, freed_rows): (&[String], impl Fn(&str, &str) -> u64),
     margin: f64,
 ) -> Vec<SegmentChange> {
     let level = level_of_each(counts.iter(names).map(|(.., it)| it.fixed + it.broken));
@@ -106,7 +110,7 @@ pub(super) fn segment_changes(
         rows: it.rows,
         old_right: it.both_right + it.broken,
         new_right: it.both_right + it.fixed,
-        lost: it.is_lost(margin, level),
+        lost: it.is_lost(freed_rows(column, value), margin, level),
     }));
     changes.sort_by_key(|it| (!it.lost, it.new_right as i64 - it.old_right as i64, it.rows));
     changes
@@ -144,7 +148,7 @@ mod tests {
             counts.add(&[segment.to_string()], &sums);
         }
         counts.add(&["special".to_owned()], special);
-        let changes = segment_changes(&counts, &["brand".to_owned()], 0.005);
+        let changes = segment_changes(&counts, (&["brand".to_owned()], |_, _| 0), 0.005);
         changes.into_iter().filter(|it| it.lost).map(|it| it.value).collect()
     }
 

@@ -8,6 +8,7 @@ mod estimate;
 mod gate;
 mod html;
 mod identity;
+mod label_odds;
 mod lost_features;
 mod lost_segments;
 mod moved_labels;

@@ -11,7 +11,10 @@ use std::collections::BTreeSet;
 
 use rotamax_kernel::ln;
 
-use super::counts::{Counts, LabelCounts, UNITS_PER_LOSS};
+use super::{
+    counts::{Counts, LabelCounts},
+    label_odds::UNITS_PER_LOSS,
+};
 
 /// A class of the old model, and the label that the rows have for it.
 pub(super) struct Move {
@@ -35,16 +38,27 @@ fn mean_surprise(label: &LabelCounts) -> (f64, u64) {
     (label.surprise.values().sum::<u64>() as f64 / UNITS_PER_LOSS / rows.max(1) as f64, rows)
 }
 
+/// What the moves are inferred from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Evidence {
+    /// The old model's best answers.
+    Answers,
+    /// Also [its next best](super::label_odds), which show weak classes, but can mistake a class for its neighbour.
+    Probabilities,
+}
+
 /// Returns the moves that explain the rows best. No two have the same class or the same label.
 /// `name_of` gives the label of each of the old model's `classes`.
 pub(super) fn moves<'a>(
     counts: &Counts,
     name_of: impl Fn(u32) -> &'a str,
     classes: usize,
+    evidence: Evidence,
 ) -> Vec<Move> {
     let mut candidates = Vec::new();
     for (place, (name, label)) in counts.by_label.iter().enumerate() {
-        for &class in BTreeSet::from_iter(label.fixed.0.keys().chain(label.both_wrong.0.keys())) {
+        let answers = label.fixed.0.keys().chain(label.both_wrong.0.keys());
+        for &class in BTreeSet::from_iter(answers.chain(label.odds.rivals())) {
             let [fixed, wrong] =
                 [&label.fixed, &label.both_wrong].map(|by| by.0.get(&class).map_or(0, |it| *it));
             let rows = fixed + wrong;
@@ -56,7 +70,12 @@ pub(super) fn moves<'a>(
             };
             // The right answers of both labels would become wrong, and cost as much each.
             let spoilt = right_rows(counts, name) + right_rows(counts, name_of(class));
-            let gain = each * rows.min(telling_rows).saturating_sub(spoilt) as f64;
+            let of_answers = each * rows.min(telling_rows).saturating_sub(spoilt) as f64;
+            let former = counts.by_label.get(name_of(class)).map(|it| &it.odds);
+            let gain = match evidence {
+                Evidence::Answers => of_answers,
+                Evidence::Probabilities => of_answers.max(label.odds.gain(class, former)),
+            };
             candidates.extend((gain > 0.0).then_some((gain, Move { class, place, rows, fixed })));
         }
     }

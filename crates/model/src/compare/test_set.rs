@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, UnseenValues};
-use rotamax_sources::{LabelMap, ValueCounts};
+use rotamax_sources::{LabelMap, ValueCounts, standard_label};
 use serde::Serialize;
 
 use super::{
@@ -247,7 +247,7 @@ impl Counts {
         let collapsed = Vec::from_iter(judged.filter(|it| it.1).map(|it| it.0.clone()));
         let why_unmapped = why_a_map_may_be_lost(&self, models.catalogues).or_else(|| {
             let labels = (models.catalogues, models.label_map);
-            why_a_map_may_be_missing(&self, fates, labels, limits.margin(true))
+            why_a_map_may_be_missing(&self, &fates, labels, limits)
         });
         let under_old_map =
             self.under_old_map.take().and_then(|it| it.judge_under_old_map(models, limits));
@@ -258,6 +258,11 @@ impl Counts {
                 classes.iter().filter(|c| c.change() * sign > 0).cloned().collect();
             moved.sort_by_key(|class| (Reverse(class.change() * sign), class.rows));
             moved
+        };
+        let freed_rows = |column: &str, value: &str| {
+            let label = self.by_label.get(models.label_map.apply(&standard_label(value)));
+            let label = label.filter(|_| column == new.options().label_name());
+            label.map_or(0, |it| it.fate(&self.freed_rows.0).freed_rows)
         };
         let [old, new] = self.curves.each_ref().map(CoverageCurve::at_usual_precisions);
         let mut test = TestSet {
@@ -274,7 +279,11 @@ impl Counts {
             gained: ranked(&classes, 1),
             lost: ranked(&classes, -1),
             collapsed: ranked(&collapsed, -1),
-            segments: segment_changes(&self.by_segment, models.by, limits.margin(true)),
+            segments: segment_changes(
+                &self.by_segment,
+                (models.by, freed_rows),
+                limits.margin(true),
+            ),
             limits,
             passes: false,
             worse: Vec::new(),

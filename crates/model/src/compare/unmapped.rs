@@ -7,8 +7,8 @@ use super::{
     collapse::{Fate, lost_classes},
     counts::Counts,
     estimate::{Outcomes, Paired},
-    gate::Verdict,
-    moved_labels::{Move, moves, right_rows},
+    gate::{Limits, Verdict},
+    moved_labels::{Evidence, Move, moves, right_rows},
 };
 use crate::renaming::RenamedClasses;
 use rotamax_features::Catalogue;
@@ -39,9 +39,20 @@ pub(super) fn why_a_map_may_be_lost(
 /// `fates` are those of the labels in `counts`.
 pub(super) fn why_a_map_may_be_missing(
     counts: &Counts,
+    fates: &[Fate],
+    labels: ([&Catalogue; 2], &LabelMap),
+    limits: Limits,
+) -> Option<String> {
+    let judge =
+        |evidence| why_worse_under_moves((counts, evidence), fates.to_vec(), labels, limits);
+    judge(Evidence::Answers).or_else(|| judge(Evidence::Probabilities))
+}
+
+fn why_worse_under_moves(
+    (counts, evidence): (&Counts, Evidence),
     mut fates: Vec<Fate>,
     ([old, new], map): ([&Catalogue; 2], &LabelMap),
-    margin: f64,
+    limits: Limits,
 ) -> Option<String> {
     let name_of = |class: u32| map.apply(&old.labels()[class as usize]);
     let renamed = RenamedClasses::new(new, map);
@@ -59,7 +70,9 @@ pub(super) fn why_a_map_may_be_missing(
         }
     }
     heirs.retain(|&class, it| is_gone(name_of(class)) && right_rows(counts, name_of(class)) < it.0);
-    for Move { class, place, rows, fixed } in moves(counts, name_of, old.labels().len()) {
+    let (labels, mut hidden_rise) = (Vec::from_iter(counts.by_label.values()), 0.0);
+    for Move { class, place, rows, fixed } in moves(counts, name_of, old.labels().len(), evidence) {
+        hidden_rise += labels[place].odds.hidden_rise_of_loss(class);
         heirs.entry(class).or_insert((rows, fixed, place));
     }
     for (class, &(rows, fixed, place)) in &heirs {
@@ -70,7 +83,14 @@ pub(super) fn why_a_map_may_be_missing(
         *freed_rows += counts.freed_rows.0.get(class).map_or(0, |all| all.saturating_sub(fixed));
     }
     let (&class, &(.., place)) = heirs.iter().max_by_key(|it| it.1)?;
-    let label = counts.by_label.keys().nth(place).filter(|_| is_worse(&fates, margin))?;
+    // The rows' luck under the moves is not known, so it does not speak for the new model.
+    let has_more_loss = hidden_rise > 0.0 && {
+        let rise = counts.loss.means(f64::INFINITY).change.value;
+        rise + hidden_rise / counts.loss.count() as f64
+            > limits.margin(false) + counts.cost_of_new_labels()
+    };
+    let is_worse = has_more_loss || is_worse(&fates, limits.margin(true));
+    let label = counts.by_label.keys().nth(place).filter(|_| is_worse)?;
     if !is_gone(name_of(class)) {
         return Some(format!(
             "the old model answers `{}` for the rows of `{label}`, and the new one is worse if those are one \
