@@ -139,6 +139,13 @@ def test_a_store_is_a_model_and_no_output_may_change_it(models: Models, place: s
     assert events(place) == 2 * ["promoted"] and Store(place).live.fingerprint == expected
 
 
+def test_no_archive_is_put_in_a_store(models: Models, place: str) -> None:
+    Store(place).promote(models.good[0], models.test, first=True)
+    for archive in place, f"{place}/log/archive":
+        words = [COMMAND, "policy", "--archive", archive]
+        assert "store of models" in subprocess.run(words, capture_output=True, text=True).stderr
+
+
 def test_a_store_that_cannot_be_read_is_not_empty(models: Models, tmp_path: Path) -> None:
     place = tmp_path / "models"
     for model, more in (models.good[0], ["--first"]), (models.good[1], []):

@@ -16,7 +16,7 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Result, address, guard};
 use rotamax_client::{Archive, Blocking, ModelName};
-use rotamax_model::{Folder, Parts, SavedBlocks, set_remains_aside};
+use rotamax_model::{Folder, ModelStore, Parts, SavedBlocks, set_remains_aside};
 use rotamax_server::{ArchiveOrder, MEMORY_VARIABLE};
 use rotamax_wire::{
     AdminChange, Opened, Policy,
@@ -31,6 +31,7 @@ use crate::output;
 /// The writer runs beside a node, so it fetches little at a time.
 const IN_FLIGHT_BYTES: u64 = 8 << 20;
 const TIME_FOR_THE_MARK: Duration = Duration::from_secs(10);
+const TIME_FOR_A_STORE: Duration = Duration::from_secs(3);
 const TIME_BETWEEN_PROBES: Duration = Duration::from_secs(5);
 const IF_UNMARKED: &str = "mount the archive on every node or, to begin a new one there, create that \
                            file and run `rotamax policy --archive` again";
@@ -44,17 +45,17 @@ impl ArchiveOption {
         if text == "none" {
             return Ok(Self(None));
         }
-        Self::parse_address(text).map(|archive| Self(Some(archive)))
+        let archive = Self::parse_address(text)?;
+        match is_in_a_store(&archive)? {
+            true => Err(Error::bad_input("it is in a store of models; name another folder")),
+            false => Ok(Self(Some(archive))),
+        }
     }
 
     /// Returns the address by which the nodes know an archive.
     pub fn parse_address(text: &str) -> Result<String> {
         address::check_supported(text)?;
         let archive = crate::on_nodes::for_nodes(Path::new(text))?;
-        let mut folders = Path::new(&archive).ancestors().filter(|it| it.is_dir());
-        if folders.any(|it| matches!(rotamax_model::ModelStore::found_at(it), Ok(Some(_)))) {
-            return Err(Error::bad_input("it is in a store of models; name another folder"));
-        }
         check_archive(&archive).map(|()| archive)
     }
 
@@ -86,6 +87,17 @@ impl ArchiveOption {
         });
         AdminChange::SetArchive(Some(ChosenArchive { address, mark }))
     }
+}
+
+/// Whether this machine soon sees a store of models at an address, or around it. Only the nodes need to reach an archive.
+fn is_in_a_store(archive: &str) -> Result<bool> {
+    let archive = PathBuf::from(archive);
+    let found = start(move || {
+        let is_folder = |it: &&Path| it.is_dir() || address::in_s3(it).is_some();
+        let mut folders = archive.ancestors().filter(is_folder);
+        folders.any(|it| matches!(ModelStore::found_at(it), Ok(Some(_))))
+    })?;
+    Ok(found.recv_timeout(TIME_FOR_A_STORE).unwrap_or(false))
 }
 
 fn read_mark(folder: &Path) -> Result<Option<String>> {
