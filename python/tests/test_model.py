@@ -332,3 +332,12 @@ def test_no_output_replaces_the_model_that_it_is_made_from(catalogue, tmp_path):
     ]:
         with pytest.raises(errors.BadInputError, match="is being read"):
             write()
+
+
+def test_an_exact_job_that_ends_far_from_its_optimum_warns() -> None:
+    draw = np.random.default_rng(0)
+    labels = draw.integers(20, size=2000)
+    detail = draw.normal(size=(20, 8))[labels] + 0.3 * draw.normal(size=(2000, 8))
+    readings = detail + 60 * draw.normal(size=(2000, 1))
+    with pytest.warns(UserWarning, match="far from its optimum"):
+        rotamax.train(readings, labels, exact=True, C=1, epochs=5, threads=1)
