@@ -53,7 +53,30 @@ So a job with under three is refused, and is told to add a sample of the old row
 
 That is not enough on dense tables of few classes, where every row moves every weight. In the referee's trials, 60 rows of a new class with 380 of two old ones took
 `penbased` from 95.7 to 78.0 on the old classes, and more rows of one old class took it from 94.6 to 89.9, and `letter` from 83.8 to 79.4. Texts and embeddings lost at most 1.4.
-With the solver and whitening, the first case goes from 96.2 to 71.1. It stays open as `added-rows-of-few-classes-cost-the-others`. The model would need the curvature of the parent's loss, or a sample of its rows.
+With the solver and whitening, the first case goes from 96.2 to 71.1. Recipe 12 refuses that case, as follows.
+
+## Rows of few classes, among shared features
+
+[`added_rows.py`](../benches/learner/README.md) showed the fault to be wider than that. On 36 real tables, each parent had 60% of the rows and took steps. Cells have the mean and the worst
+change of top-1 on the parent's classes, from one run. The smallest tables have only about 60 test rows.
+
+| | Eight random batches | One class | A third of the classes | A new class and two old |
+|---|---|---|---|---|
+| 0.10.0 | +0.1, -4.3 | -4.6, -34.1 | -7.0, -30.4 | -16.5, -47.5 |
+| No larger step for a class that has grown | +0.6, -1.7 | -1.3, -13.8 | -2.0, -14.1 | Refused |
+| And the step times the share `p` of the parent's rows whose classes are present | +0.5, -1.7 | -0.2, -5.4 | -0.7, -6.1 | Refused |
+| Times `p²`, and a shift of 0.001 extra rows in place of 0.1 | +0.3, -5.2 | -0.2, -5.4 | -0.2, -3.3 | Refused |
+| **Times `p²`, as it is now** | +0.5, -1.7 | -0.1, -5.4 | -0.0, -3.4 | Refused |
+| The numbers as one vector, in 0.10.0 | +0.1, -10.3 | -2.7, -12.8 | -4.4, -17.1 | -7.4, -42.3 |
+| And now | +0.2, -8.6 | -0.0, -0.4 | -0.1, -1.2 | Refused |
+
+The chief cause was a rule for merged classes, which gave a class that had grown by a fifth much of a cold start's step. Data of only terms keeps it.
+A batch of one class now teaches such a model next to nothing, which is all that it can show. A new class is refused if the classes that the rows lack, beyond luck,
+have over 2% of the parent's rows. With many classes that share is scaled down, since a new class reaches only some of them. A new class with rows of all
+the old ones still costs those 2.3 points on average, and 17 at worst. We did not measure how much of that a cold start pays too.
+
+**A solved parent is refused.** Sixty rows took `gapminder` from 64.5 to 58.0, and with a step of zero its log-loss still rose from 1.36 to 1.44. Doing better needs the curvature of the parent's loss,
+and such a table is solved again in seconds. Its [biases for missing cells](missing-cells.md) could not be inherited either.
 
 ## Another encoder
 

@@ -8,8 +8,6 @@ import numpy as np
 import pytest
 from sklearn.datasets import load_digits
 
-from known_issues import known_issue, symptom
-
 from .clusters import LocalCluster, attempt, run
 from .drawn import Table, quality, split, take, texts, train, vectors
 
@@ -138,7 +136,7 @@ def test_a_small_child_of_a_large_parent_is_not_too_sure() -> None:
     scores = sum(0.6 * draw.normal(size=(20, 10))[values] for values in table.values())
     table["label"] = (scores + draw.gumbel(size=(25_000, 10))).argmax(axis=1)
     old, rest = split(table, 20_000)
-    train(old, out="parent")
+    train(old, "--epochs", 11, out="parent")
     assert_warm_is_as_good_as_cold(*split(rest, 600), adds_rows=True)
 
 
@@ -226,15 +224,32 @@ def test_rows_that_the_parent_has_learnt_add_no_feature(terms: str) -> None:
     assert run("train", "new.tsv", *ADD, "--no-save")["features"] == parent["features"]
 
 
-@known_issue("added-rows-of-few-classes-cost-the-others")
-def test_added_rows_of_few_classes_cost_the_others() -> None:
+def test_a_new_class_among_dense_rows_needs_rows_of_all_the_others() -> None:
     pixels, labels = load_digits(return_X_y=True)
     table = take({"label": labels, "vector": pixels}, np.random.default_rng(0).permutation(1797))
     known, unseen = split(table, 1400)
     old, new = split(known, 700)
-    train(take(old, old["label"] != 8), out="parent")
-    added = (new["label"] == 8) & (np.arange(700) < 150) | np.isin(new["label"], [3, 9])
-    train(take(new, added), *ADD)
     unseen = take(unseen, unseen["label"] != 8)
-    before, after = quality("parent", unseen).top1, quality("model", unseen).top1
-    symptom(after < before - 0.02, f"top-1 on the old classes fell from {before} to {after}")
+    before = quality(train(take(old, old["label"] != 8), out="parent"), unseen).top1
+    is_new = (new["label"] == 8) & (np.arange(700) < 150)
+    assert (
+        quality(train(take(new, is_new | (new["label"] != 8)), *ADD), unseen).top1 > before - 0.02
+    )
+    train(take(new, is_new | np.isin(new["label"], [3, 9])))
+    refusal = attempt("train", "train.parquet", *ADD, "--no-save")
+    assert refusal.status == 2 and "random sample" in refusal.error
+
+
+@pytest.mark.parametrize("form", ["vector", "prices"])
+def test_added_rows_of_few_classes_leave_the_others_alone(form: str) -> None:
+    labels = np.random.default_rng(0).integers(12, size=9000)
+    numbers = vectors(labels, 4, 1)
+    prices = {f"price{at}": column for at, column in enumerate(numbers.T)}
+    known, unseen = split(
+        {"label": labels} | (prices if form == "prices" else {form: numbers}), 4000
+    )
+    old, new = split(known, 1000)
+    before = quality(train(old, "--epochs", 11, out="parent"), unseen).top1
+    for classes in [5], [1, 4, 7]:
+        after = quality(train(take(new, np.isin(new["label"], classes)), *ADD), unseen).top1
+        assert after > before - 0.02, classes

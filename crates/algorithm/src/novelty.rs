@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataStats, DropReason};
+use crate::{DataStats, DropReason, label_shift};
 
 /// A [`RowSketch`] has this many sums. The estimate for one class then has a standard error of 58%,
 /// and that for 100 classes of 6%.
@@ -77,6 +77,8 @@ pub struct Novelty {
     pub(crate) reason_to_drop: Option<DropReason>,
     /// If the rows are added, the [`crate::Config::weight_power`] with which the parent learnt its own.
     pub(crate) weight_power: Option<f64>,
+    /// If the rows are added and [share their features](label_shift::rows_share_features), their [`label_shift::share_lacking`].
+    pub(crate) lacking: f64,
 }
 
 impl Novelty {
@@ -87,6 +89,7 @@ impl Novelty {
         by_class: Vec::new(),
         reason_to_drop: None,
         weight_power: None,
+        lacking: 0.0,
     };
 
     /// The share of a cold start's step and epochs that the job needs. For a few percent of new rows it is
@@ -100,11 +103,13 @@ impl Novelty {
     pub(crate) fn of_added_rows(stats: &DataStats) -> Self {
         let share = |own: u64, all: u64| own as f64 / (2 * all - own).max(1) as f64;
         let of_class = |class: usize| share(stats.classes[class].rows, stats.all_rows_of(class));
-        Self {
-            of_all_rows: share(stats.shape.rows, stats.all_rows()),
-            by_class: (0..stats.classes.len()).map(|it| of_class(it) as f32).collect(),
-            ..Self::ALL
+        let of_all_rows = share(stats.shape.rows, stats.all_rows());
+        if label_shift::rows_share_features(stats) {
+            // A class's own step would move it into the place of the classes that the rows lack.
+            return Self { of_all_rows, lacking: label_shift::share_lacking(stats), ..Self::ALL };
         }
+        let by_class = (0..stats.classes.len()).map(|it| of_class(it) as f32).collect();
+        Self { of_all_rows, by_class, ..Self::ALL }
     }
 
     /// Whether the job would keep a parent that may have seen none of its rows.

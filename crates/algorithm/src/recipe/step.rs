@@ -120,6 +120,9 @@ impl Steps {
             // No old row pushes back, so the step follows the rows' share of all that the model knows.
             let cold = usual_step(stats, layout) * (STEP_OF_ADDED_ROWS / f64::from(epochs)).sqrt();
             let own = layout.shape.rows as f64 / stats.shape.rows as f64;
+            // They show only how to tell apart the pairs of classes of which they have both.
+            let present = (1.0 - novelty.map_or(0.0, |it| it.lacking)).max(0.01);
+            let own = own * present * present;
             let least =
                 if layout.screened && !stats.has_bins { LEAST_SHARE_FOR_TERMS } else { 0.0 };
             return Self {

@@ -97,8 +97,8 @@ pub fn draw_jobs(
         let (plan, parent) = (told(draw()), &jobs[0].plan);
         let is_solved_table = jobs[0].is_solved && !parent.exact;
         let plan = match plan.seed / 5 % 3 {
-            // Rows can only be added to rows of their own kind. Another draw of vectors is like another encoder's.
-            0 if !plan.exact && !is_solved_table && parent.values != Values::Vectors => {
+            // Rows can only be added to rows of their own kind.
+            0 if !plan.exact && !is_solved_table => {
                 // New classes need many more rows of the old ones.
                 let (values, known) = (parent.values, parent.classes.min(parent.rows));
                 let further = if values == Values::Constant { 0 } else { known / 8 };
@@ -108,7 +108,14 @@ pub fn draw_jobs(
             1 if 2 * plan.rows >= parent.rows => plan,
             _ => JobPlan { new_rows: Some(NewRows::Replace), ..plan },
         };
-        jobs.push(plan.prepare_from(&jobs[0]));
+        // The encoder is the parent's. But a tiny parent can learn so much of a column of noise that it seems not to be.
+        let is_refused = plan.values == Values::Vectors
+            && plan
+                .clone()
+                .train("trial".into(), Some(&jobs[0]))
+                .is_err_and(|it| it.message.contains("encoder"));
+        let new_rows = if is_refused { Some(NewRows::Replace) } else { plan.new_rows };
+        jobs.push(JobPlan { new_rows, ..plan }.prepare_from(&jobs[0]));
     }
     jobs
 }
