@@ -46,4 +46,22 @@ against 76.3 without the category.
 whitener without outliers: four rules and six constants. The fit brings 15 constants of its own. A wide matrix of even rows is still trained as a vector,
 because that is faster. The data that earlier releases stored keeps its figure for collinearity, since it has no whitening.
 
-**Not done.** Large dense columns that are not correlated are still scaled down beside a one-hot category, whatever they say. In 500 classes of 20 rows that costs 17 points.
+## Their share beside sparse features
+
+Uncorrelated dense columns were still sized without regard to what they say, and a one-hot category starved them. That also happened to small ones, to a few of
+ordinary size, and beside a category that says something. A rule had failed twice, so recipe 12 has a [trial](trials.md). It raises the whitened columns, and those that
+every row has, by 3, 9 and 27, for as long as each step gains two standard errors on held-out rows. Cells have top-1, from one run.
+
+| Drawn columns beside 200 categories | The columns alone | 0.10.0 | Now |
+|---|---|---|---|
+| 16 of spread 100, in 500 classes of 20 rows | 89.0 | 72.0 | 88.3 |
+| Of spread 0.05 | 89.0 | 53.9 | 88.5 |
+| Of spread 100, and the category says something | | 82.1 | 93.3 |
+| 4 of spread 1 | 33.3 | 10.5 | 32.4 |
+| 16 of spread 100, in 30 classes of 100 rows | 63.0 | 56.0 | 62.6 |
+
+On 44 real tables as matrices of raw numbers and one-hot categories, over three seeds, the mean top-1 rose by 0.29 points, and there was no miss. `ames` went from
+79.6 / .634 to 83.9 / .502, which mends its loss in recipe 11, and `lending_club` from 26.8 to 37.0. `breast` fell by 2.8 ± 5.6. The median such job takes 1.9 times
+the processor time, and the worst 3.4 times, or 0.7 seconds.
+
+**Not done.** The trial needs all the data, so it stops at 65,536 rows, a million non-zeros, or 2²⁸ products of a non-zero and a class. Larger jobs take no longer, and keep ingest's sizes.

@@ -1,9 +1,11 @@
 """Dense columns that rise and fall together are learnt well, whatever else the rows have."""
 
+from collections.abc import Callable
+
 import numpy as np
 import pytest
 
-from .clusters import run
+from .clusters import LocalCluster, run
 from .drawn import Table, quality, split, take, texts, train, vectors
 
 
@@ -41,3 +43,24 @@ def test_split_laps_warm_starts_and_compact_files_keep_the_detail(form: str) -> 
     assert quality("parent.rmx", new).top1 > whole - 0.005
     assert quality(train(known, "--warm-start", "parent", "--epochs", 1), new).top1 > whole - 0.02
     assert quality(train(known, "--part-rows", 2000, out="split"), new).top1 > whole - 0.03
+
+
+@pytest.mark.parametrize("unit", [0.05, 100])
+def test_a_one_hot_category_does_not_starve_columns_that_say_more(
+    local_cluster: Callable[..., LocalCluster], unit: float
+) -> None:
+    draw = np.random.default_rng(0)
+    labels = draw.integers(200, size=7000)
+    numbers = unit * vectors(labels, 10, 1.5)
+    found = []
+    for values in numbers, np.hstack([numbers, np.eye(200)[draw.integers(200, size=7000)]]):
+        known, new = split({"label": labels, "values": values}, 4000)
+        found.append(quality(train(known), new).top1)
+    assert found[1] > found[0] - 0.02, found
+    run("compact", "model", "--out", "model.rmx")
+    assert quality("model.rmx", new).top1 > found[1] - 0.005
+    run("audit", "model", "train.parquet", "--blocks", "all")
+    expected = run("train", "train.parquet", "--no-save")
+    job = local_cluster(nodes=2).run("submit", "train.parquet", "--wait")
+    assert (job["fingerprint"], job["findings"]) == (expected["fingerprint"], expected["findings"])
+    assert job["findings"]["dense_factor"] > 1

@@ -165,10 +165,10 @@ pub(crate) fn make_schedule(
     parent.map_or(Ok(()), |it| it.inheritance.check_new_rows(config, stats))?;
     let sample = (0..plan.example_blocks()).map(|it| data.block(it)).collect::<Result<Vec<_>>>()?;
     let mut trials = Trials::run(config, (stats, data.class_order()), &sample)?;
-    if let Some(schedule) = trials.solved {
+    if let Some(schedule) = trials.solved.take() {
         return Ok((schedule, InheritedColumns::default(), trials.findings));
     }
-    let config = &trials.config;
+    let (config, stats) = (&trials.config, &*trials.stats(stats));
     let blocks = parent.map(|it| it.folder.parent_blocks(&it.inheritance, it.blocks_at_once));
     let blocks = blocks.transpose()?.unwrap_or_default();
     let novelty =

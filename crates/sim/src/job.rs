@@ -294,6 +294,7 @@ impl JobPlan {
         let sampled = plan.example_blocks() as usize;
         let sample = Vec::from_iter(stored[..sampled].iter().cloned().map(Arc::new));
         let trials = Trials::run(&config, (&stats, &order), &sample)?;
+        let stats = trials.stats(&stats).into_owned();
         let novelty =
             parent.as_ref().map_or(Ok(Novelty::ALL), |(parent, inheritance)| -> Result<_> {
                 let model = (&parent.schedule_bytes[..], parent.epochs());

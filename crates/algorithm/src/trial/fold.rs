@@ -67,7 +67,12 @@ impl<'a> Fold<'a> {
 
     /// Returns the model that a job with these options gives on the rows to learn from.
     pub fn train(self, config: &Config) -> Result<Vec<ClassBlock>> {
-        let stats = self.stats();
+        self.train_on(self.sample.stats, config)
+    }
+
+    /// Does the same as if all the data had these `stats`.
+    pub fn train_on(self, stats: &DataStats, config: &Config) -> Result<Vec<ClassBlock>> {
+        let stats = self.stats(stats.clone());
         let order = self.sample.order.for_nonzeros(stats.shape.nonzeros);
         let schedule = Arc::new(Schedule::new(config, &stats, &order, &[])?);
         let (shape, mut rows) = (stats.shape, self.learnt());
@@ -90,8 +95,7 @@ impl<'a> Fold<'a> {
 
     /// The statistics of the rows to learn from. Their features, their scales and the weight that counts as one
     /// copy remain those of all the data.
-    fn stats(self) -> DataStats {
-        let mut stats = self.sample.stats.clone();
+    fn stats(self, mut stats: DataStats) -> DataStats {
         let (all, rows) = (stats.shape, self.learnt().count() as u64);
         let part_of =
             |count: u64| (u128::from(count) * u128::from(rows) / u128::from(all.rows)) as u64;

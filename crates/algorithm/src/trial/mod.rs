@@ -11,6 +11,7 @@
 //! `journal/trials.md` has the measurements.
 
 mod batch;
+mod dense_share;
 mod distance;
 mod fold;
 mod losses;
@@ -21,7 +22,7 @@ mod sample;
 mod search;
 mod solving;
 
-use std::{fmt, sync::Arc};
+use std::{borrow::Cow, fmt, sync::Arc};
 
 use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,9 @@ use serde::{Deserialize, Serialize};
 pub use self::distance::DistanceCheck;
 pub use self::plan::{DataTraits, TrialPlan, has_few_weights};
 use self::sample::Sample;
-use crate::{ClassOrder, Config, DataStats, DropReason, ExampleBlock, GuessedCopies, Schedule};
+use crate::{
+    ClassOrder, Config, DataStats, DropReason, ExampleBlock, GuessedCopies, Schedule, Whitening,
+};
 
 /// From this [`Findings::distance_from_optimum`] on, the user is warned.
 const FAR: f64 = 0.05;
@@ -40,6 +43,8 @@ const FAR: f64 = 0.05;
 pub struct Findings {
     /// The [`Config::weight_power`] that was chosen, if the job had to choose one.
     pub weight_power: Option<f64>,
+    /// The factor by which training has raised the dense columns beside the sparse features, if it has.
+    pub dense_factor: Option<f32>,
     /// What was guessed of equal rows, if there are many.
     pub copies: Option<GuessedCopies>,
     /// Why a warm start has taken nothing from its parent, if it has not.
@@ -73,6 +78,9 @@ impl fmt::Display for Findings {
         if let Some(power) = self.weight_power {
             writeln!(f, "weights      --weight-power {power} (chosen from the data)")?;
         }
+        if let Some(factor) = self.dense_factor {
+            writeln!(f, "columns      the dense ones count {factor} times (chosen from the data)")?;
+        }
         if let Some(passes) = self.solver_passes {
             writeln!(
                 f,
@@ -101,6 +109,8 @@ pub struct Trials {
     pub findings: Findings,
     /// The job's schedule, if the solver has found its model. It then takes nothing from a parent.
     pub solved: Option<Schedule>,
+    /// What takes the place of the data's own [`DataStats::whitening`].
+    whitening: Option<Whitening>,
 }
 
 impl Trials {
@@ -116,6 +126,15 @@ impl Trials {
                 ..Findings::default()
             },
             solved: None,
+            whitening: None,
+        }
+    }
+
+    /// The statistics from which to make the job's schedule, given those of its data.
+    pub fn stats<'a>(&self, of_data: &'a DataStats) -> Cow<'a, DataStats> {
+        match self.whitening.clone() {
+            Some(whitening) => Cow::Owned(DataStats { whitening, ..of_data.clone() }),
+            None => Cow::Borrowed(of_data),
         }
     }
 
@@ -127,7 +146,7 @@ impl Trials {
     ) -> Result<Self> {
         let mut trials = Self::none(config, stats);
         let plan = TrialPlan::new(config, stats.shape, DataTraits::of(stats));
-        if blocks.is_empty() || (plan.for_power.is_none() && !plan.solves) {
+        if blocks.is_empty() || (plan.sample().is_none() && !plan.solves) {
             return Ok(trials);
         }
         Schedule::check(config, stats)?;
@@ -136,8 +155,12 @@ impl Trials {
             trials.findings.weight_power = power::choose(&plan.config, &sample, size)?;
             trials.config.weight_power = trials.findings.weight_power;
         }
+        let rival = Config { weight_power: trials.config.weight_power, ..plan.config };
+        if let Some(size) = plan.for_dense_share {
+            (trials.findings.dense_factor, trials.whitening) =
+                dense_share::choose(&rival, &sample, size)?.unzip();
+        }
         if plan.solves {
-            let rival = Config { weight_power: trials.config.weight_power, ..plan.config };
             let solved = match config.exact {
                 true => solving::solve_exactly(config, &sample)?,
                 false => solving::solve_table((&trials.config, &rival), &sample)?,

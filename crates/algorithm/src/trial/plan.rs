@@ -14,6 +14,7 @@ use crate::{
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
     layout::block_width,
+    matrix,
     solver::{Design, HISTORY},
 };
 
@@ -22,6 +23,11 @@ const LEAST_UNEVENNESS: f64 = 0.1;
 
 /// The power of the weights is chosen on at most this much data.
 const POWER_SAMPLE: SampleSize = SampleSize { rows: 1 << 16, cells: 1 << 20 };
+
+/// The dense columns' share is chosen only for data within that sample, which also has at most this many products
+/// of a non-zero and a class, and this many dense columns.
+const MOST_PRODUCTS: u64 = 1 << 28;
+const MOST_DENSE_COLUMNS: usize = 128;
 
 /// Fewer rows than this are too few to judge a candidate on.
 const FEWEST_ROWS: u64 = 100;
@@ -40,6 +46,8 @@ pub struct DataTraits {
     pub has_uneven_weights: bool,
     /// Whether it is a [table of only numbers and categories](DataStats::table).
     pub is_table: bool,
+    /// Whether it has numbered features, of which a few are dense and the others are not.
+    pub is_partly_dense: bool,
 }
 
 impl DataTraits {
@@ -48,6 +56,9 @@ impl DataTraits {
         Self {
             has_uneven_weights: stats.copies.weights.relative_variance() > LEAST_UNEVENNESS,
             is_table: !stats.table.is_empty(),
+            is_partly_dense: (1..=MOST_DENSE_COLUMNS).contains(&stats.seen_spreads.len())
+                && stats.seen_spreads.len() < stats.shape.features as usize
+                && !stats.is_trained_as_a_vector(),
         }
     }
 }
@@ -60,6 +71,8 @@ pub struct TrialPlan {
     pub(super) config: Config,
     /// The sample on which the power of the weights is chosen, if it is.
     pub(super) for_power: Option<SampleSize>,
+    /// The sample on which the dense columns' share is chosen, if it is. It has all the data.
+    pub(super) for_dense_share: Option<SampleSize>,
     /// Whether the power must be chosen without a trial.
     pub(super) guesses_power: bool,
     /// Whether the solver is run, for which the trials read all the data.
@@ -95,6 +108,13 @@ impl TrialPlan {
             && config.part_rows.is_none();
         let is_table_to_solve = traits.is_table && config.c.is_none() && shape.rows >= FEWEST_ROWS;
         let solves = may_solve && (config.exact || is_table_to_solve) && suits_the_solver(shape);
+        let chooses_dense_share = traits.is_partly_dense
+            && matrix::is_allowed(config)
+            && !config.adds_rows()
+            && config.step.is_none()
+            && (FEWEST_ROWS..=POWER_SAMPLE.rows).contains(&shape.rows)
+            && shape.nonzeros
+                <= POWER_SAMPLE.cells.min(MOST_PRODUCTS / u64::from(shape.classes.max(1)));
         let config = Config {
             epochs: Some(own_epochs.unwrap_or(usual_epochs).min(usual_epochs)),
             class_weight: ClassWeight::Uniform,
@@ -107,16 +127,22 @@ impl TrialPlan {
             shape,
             config,
             for_power,
+            for_dense_share: chooses_dense_share.then(|| POWER_SAMPLE.within(shape)),
             rows_for_parent,
             guesses_power: chooses_power && !can_try_powers,
             solves,
         }
     }
 
+    /// The sample on which jobs with several settings are tried, if any are.
+    pub(super) fn sample(&self) -> Option<SampleSize> {
+        self.for_power.or(self.for_dense_share)
+    }
+
     /// How many example blocks the trials read, from the first. It is zero if there are no trials.
     pub fn example_blocks(&self) -> u32 {
         let rows =
-            if self.solves { self.shape.rows } else { self.for_power.map_or(0, |it| it.rows) };
+            if self.solves { self.shape.rows } else { self.sample().map_or(0, |it| it.rows) };
         let blocks = self.shape.example_blocks;
         (rows.max(self.rows_for_parent) * u64::from(blocks)).div_ceil(self.shape.rows.max(1)) as u32
     }
@@ -129,12 +155,13 @@ impl TrialPlan {
         let held_bytes = (of_all(shape.data_bytes()) + 32 * of_all(shape.rows)) / 4 * 5;
         // The check of a parent keeps half as many vectors, in floats.
         let held_bytes = held_bytes + 2 * self.rows_for_parent * u64::from(shape.vector_features);
-        let of_power = self.for_power.map_or(0, |size| self.training_bytes(size));
+        let of_settings = self.sample().map_or(0, |size| self.training_bytes(size));
         let of_rival = match self.solves && !self.config.exact {
             true => self.training_bytes(SEARCH_SAMPLE.within(shape)),
             false => 0,
         };
-        held_bytes + of_power.max(of_rival).max(if self.solves { self.solving_bytes() } else { 0 })
+        held_bytes
+            + of_settings.max(of_rival).max(if self.solves { self.solving_bytes() } else { 0 })
     }
 
     /// The most that the solver's model adds to the job's schedule.
@@ -166,7 +193,7 @@ impl TrialPlan {
         rows_bytes
             + weights_bytes
             + Design::memory_bytes(shape.features, 2 * values(shape) / shape.rows.max(1))
-            + searched.rows * (320 + 12 * padded_classes)
+            + searched.rows * (320 + 16 * padded_classes)
             + losses::memory_bytes(cells(searched.rows, shape))
             + 3 * self.solution_bytes()
     }

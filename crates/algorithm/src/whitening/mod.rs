@@ -53,6 +53,24 @@ impl Whitening {
         self.rows.iter().map(|row| 32 + size_of_val(&row[..])).sum()
     }
 
+    /// The whitening that also centres some `further` features, which are in order and come with their means, and
+    /// that makes all its features this `factor` larger. It keeps the `added_norm`.
+    pub(crate) fn raised(&self, further: &[(u32, f32)], factor: f32) -> Self {
+        let mut all = Vec::from_iter(self.features.iter().copied().zip(self.centres.clone()));
+        all.extend(further.iter().filter(|it| self.place_of(it.0).is_none()));
+        all.sort_by_key(|it| it.0);
+        let (features, centres): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+        let row_of = |(place, &feature): (usize, &u32)| {
+            let Some(old) = self.place_of(feature) else { return vec![factor] };
+            let first = old + 1 - self.rows[old].len();
+            let entry = |&it: &u32| self.place_of(it).map_or(0.0, |it| self.rows[old][it - first]);
+            let start = features.partition_point(|&it| it < self.features[first]);
+            features[start..=place].iter().map(|it| factor * entry(it)).collect()
+        };
+        let rows = features.iter().enumerate().map(row_of).collect();
+        Self { features, centres, rows, ..*self }
+    }
+
     /// The same for values that a job's `units` have converted.
     pub(crate) fn in_units(&self, units: &Units) -> Self {
         let mut converted = self.clone();

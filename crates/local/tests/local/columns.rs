@@ -89,7 +89,7 @@ fn the_bits_are_the_references_and_pinned() {
     let fixture = beside_words(MIXED, 100);
     let found = [None, Some(0.1)]
         .map(|c| train_every_way(&fixture, &Config { c, part_rows: Some(500), ..epochs(10) }));
-    assert_eq!(found, ["cb25b8ef6855", "7f6883593e68"]);
+    assert_eq!(found, ["2bc9ac6156a1", "7f6883593e68"]);
     assert_interruptions_change_nothing(&fixture, &epochs(3));
 }
 

@@ -1,7 +1,7 @@
 //! The steps that make a job's schedule, or read one that was saved, and tell the leader its
 //! layout.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Findings, Novelty, Schedule, Trials};
 use rotamax_base::{Error, Result};
@@ -20,7 +20,12 @@ pub(super) async fn make(cx: &StepContext<'_>, step: &MakeSchedule) -> Result<Sc
     let read = move || DataStats::from_bytes(&stats);
     let stats = Arc::new(cx.compute(read).await?);
     let classes = stats.shape.classes;
-    let Trials { config, findings, solved } = run_trials(cx, step, stats.clone()).await?;
+    let trials = run_trials(cx, step, stats.clone()).await?;
+    let stats = match trials.stats(&stats) {
+        Cow::Owned(changed) => Arc::new(changed),
+        Cow::Borrowed(_) => stats,
+    };
+    let Trials { config, findings, solved, .. } = trials;
     let (parent, novelty, inheritance) = match &step.parent {
         Some(parent) if solved.is_some() => {
             match_classes(cx, parent).await?.0.check_new_rows(&config, &stats)?;
