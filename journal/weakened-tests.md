@@ -52,6 +52,13 @@ writer. If it caught the writer of notes, it killed two of four nodes during a t
 - DR3 now lets a refused drain drop caches. That is weaker. The models stay in the archive, but `--data-of` then fails for those jobs.
 - DR4 no longer calls a restarted node an ordinary member, because copies avoid it. That protects DR1, and costs a step in a rolling restart.
 
+## Release 0.11.0
+
+| Test | What changed, and why |
+|---|---|
+| `test_a_small_child_of_a_large_parent_is_not_too_sure` | Its parent takes steps, because rows can no longer be added to a solved one. |
+| The simulator's scenarios | Rows are added to vectors again. The encoder had always been the parent's, but a tiny parent can learn a column of noise so well that the check refuses them. Such a draw, and one with a solved parent, replaces the rows. |
+
 ## Release 0.10.0
 
 The first full run on the merged code failed these tests. A reader who had not changed them found the following.
