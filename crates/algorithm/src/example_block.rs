@@ -65,27 +65,15 @@ impl ExampleBlock {
         if block.is_sound() { Ok(block) } else { Err(damaged()) }
     }
 
-    /// Makes a block of rows that [`Row::write`] has written, and that have `nonzeros` in all. They are
-    /// only copied, so they must be sound.
-    pub fn of_stored_rows<'a>(
-        features: u32,
-        nonzeros: u64,
-        rows: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
-    ) -> Self {
-        /// The rows lie anywhere in memory, so each is prefetched this many rows ahead.
-        const AHEAD_ROWS: usize = 16;
-        let count = u32::try_from(rows.len()).expect("an example block has under 2^32 rows");
-        let header = Header { magic: MAGIC, features, rows: count, nonzeros };
-        let mut buffer =
-            Buffer::zeroed(HEADER_BYTES + rows.clone().map(<[u8]>::len).sum::<usize>());
+    /// How many bytes of a block come before its rows.
+    pub const HEADER_BYTES: usize = HEADER_BYTES;
+
+    /// Makes a block of a buffer that has room for the header, and then this many `rows` as [`Row::write`]
+    /// writes them, with `nonzeros` in all. They are not checked, so they must be sound.
+    pub fn of_stored_rows(features: u32, rows: usize, nonzeros: u64, mut buffer: Buffer) -> Self {
+        let rows = u32::try_from(rows).expect("an example block has under 2^32 rows");
+        let header = Header { magic: MAGIC, features, rows, nonzeros };
         buffer[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
-        let (mut rest, mut ahead) = (&mut buffer[HEADER_BYTES..], rows.clone().skip(AHEAD_ROWS));
-        for row in rows {
-            ahead
-                .next()
-                .inspect(|it| rotamax_kernel::prefetch(it.as_ptr(), (it.len() + 63).min(512)));
-            rest.split_off_mut(..row.len()).expect("the rows were measured").copy_from_slice(row);
-        }
         Self { header, buffer }
     }
 

@@ -16,7 +16,7 @@ const MAPPED_FROM_BYTES: usize = 128 << 10;
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// A byte array that starts on a cache line, and whose capacity never changes.
+/// A byte array that starts on a cache line.
 pub struct Buffer {
     /// Points into `heap`, or to what [`mapping::allocate`] has returned if `heap` is empty.
     start: NonNull<u8>,
@@ -70,6 +70,20 @@ impl Buffer {
     pub fn set_len(&mut self, len: usize) {
         assert!(len <= self.capacity, "{len} bytes do not fit in {}", self.capacity);
         self.len = len;
+    }
+
+    /// Changes the length and the capacity. The bytes that stay keep their values, and new ones may have any.
+    pub fn resize(&mut self, len: usize) {
+        // SAFETY: it was mapped with this capacity, and `&mut self` shows that no borrow of it is left.
+        let remap = || unsafe { mapping::resize(self.start, self.capacity, len) };
+        match (self.heap.is_empty() && len >= MAPPED_FROM_BYTES).then(remap).flatten() {
+            Some(start) => (self.start, self.len, self.capacity) = (start, len, len),
+            None => {
+                let (mut resized, kept) = (Self::zeroed(len), self.len.min(len));
+                resized[..kept].copy_from_slice(&self[..kept]);
+                *self = resized;
+            }
+        }
     }
 
     /// The whole allocation, including the bytes beyond the length.

@@ -44,6 +44,7 @@ mod radix;
 mod recurrence;
 mod rescaler;
 mod rows_hash;
+mod run_row;
 mod sample;
 mod scatter;
 pub mod sections;
@@ -62,7 +63,7 @@ mod vectors;
 mod warnings;
 mod weights;
 
-pub use assemble::{assemble, assemble_page, check_row_count};
+pub use assemble::{Expansion, assemble, assemble_page, check_row_count};
 pub use bounds::{Bounds, ExcessSearch};
 pub use chunk::{Chunk, bucket_count};
 pub use dataset::Dataset;

@@ -543,7 +543,7 @@ impl<'a> Ingest<'a> {
         let resident = self.options.spill.as_ref().is_none_or(fits);
         let block_bytes = 3 * shape.data_bytes() / u64::from(shape.example_blocks);
         self.each(Some(Step::Assemble), block_bytes, 0..shape.example_blocks, |index| {
-            let block = runs.join(index, |sections| assemble(stats, sections))?;
+            let block = runs.join(index, |sections| assemble(stats, sections, None))?;
             let (rows, nonzeros, bytes) = (block.rows(), block.nonzeros(), block.as_bytes().len());
             let digest = Digest::of(block.as_bytes());
             let location = match resident {

@@ -13,6 +13,8 @@ pub struct IngestScale {
     pub most_peers: usize,
     /// A node's term lists are fetched during parsing whenever each other node would get more than this.
     pub least_fetched_bytes: u64,
+    /// Rows travel without their values if each node has this much of the data.
+    pub least_coded_bytes: u64,
     /// Example blocks are indexed as they arrive if each node has this much of the data.
     pub least_preloaded_bytes: u64,
     /// They are then also assembled on each node that keeps them, if the nodes have this many threads. With
@@ -27,6 +29,7 @@ impl IngestScale {
     pub const REAL: Self = Self {
         most_peers: 64,
         least_fetched_bytes: 256 << 10,
+        least_coded_bytes: 16 << 20,
         least_preloaded_bytes: 32 << 20,
         least_mirroring_threads: 4,
         least_branch_classes: 8192,
@@ -35,6 +38,7 @@ impl IngestScale {
     pub const MINIATURE: Self = Self {
         most_peers: 1,
         least_fetched_bytes: 0,
+        least_coded_bytes: 0,
         least_preloaded_bytes: 0,
         least_mirroring_threads: 1,
         least_branch_classes: 1,

@@ -39,6 +39,12 @@ pub trait NewFile: Send {
     /// Writes `bytes` at the end of the file.
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
 
+    /// Like [`Self::append`], for many bytes that will not be read soon. They bypass the operating
+    /// system's cache if they can, which saves it from finding, clearing and filling pages for them.
+    fn append_uncached(&mut self, bytes: &[u8]) -> Result<()> {
+        self.append(bytes)
+    }
+
     /// Names the file. If `durable`, both it and its name survive a power loss from here on.
     /// After an error the file does not exist: a failed fsync is never tried again.
     fn finish(self: Box<Self>, name: &str, durable: bool) -> Result<()> {

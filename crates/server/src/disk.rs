@@ -14,11 +14,14 @@ use std::{
 
 use rotamax_base::{Error, Result, guard::create_folders};
 use rotamax_runtime::{Disk, NewFile, OpenFile};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl};
 use tempfile::NamedTempFile;
 
 /// The prefix of the temporary names.
 const UNFINISHED: &str = ".unfinished-";
+
+/// A write that bypasses the cache must have an address, an offset and a length that are multiples of this.
+const DIRECT_ALIGNMENT: usize = 4096;
 
 /// A folder on a local file system, in which a node stores its copies or its records.
 pub struct Folder {
@@ -163,6 +166,24 @@ impl NewFile for Unfinished {
         Ok(self.0.write_all(bytes)?)
     }
 
+    fn append_uncached(&mut self, mut bytes: &[u8]) -> Result<()> {
+        let mut file = self.0.as_file();
+        let flags = fcntl_getfl(file).map_err(io::Error::from)?;
+        let is_aligned = bytes.as_ptr().addr().is_multiple_of(DIRECT_ALIGNMENT);
+        if is_aligned && fcntl_setfl(file, flags | OFlags::DIRECT).is_ok() {
+            let written = file.write(&bytes[..bytes.len() / DIRECT_ALIGNMENT * DIRECT_ALIGNMENT]);
+            fcntl_setfl(file, flags).map_err(io::Error::from)?;
+            match written {
+                Ok(count) => bytes = &bytes[count..],
+                // The offset is not aligned, or the file system wants more. Nothing has been written.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.append(bytes)
+    }
+
     fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
         let folder = self.0.path().parent().expect("the file is in a folder").to_owned();
         let (last, others) = names.split_last().expect("a file needs a name");
@@ -225,6 +246,21 @@ mod tests {
         assert!(write(&disk, b"de", &["three", "no/folder"]).is_err());
         assert_eq!(disk.list().unwrap(), [("one".to_owned(), 3), ("two".to_owned(), 3)]);
         assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn bytes_that_bypass_the_cache_are_written_whatever_their_alignment() {
+        let scratch = tempfile::tempdir().unwrap();
+        let disk = Folder::open(scratch.path()).unwrap();
+        let mut bytes = rotamax_base::Buffer::zeroed(300_000);
+        bytes.iter_mut().zip((0..251).cycle()).for_each(|(byte, number)| *byte = number);
+        let parts = [&bytes[..8192], &bytes[..100], &bytes[..], &bytes[1..], &bytes[..0]];
+        for first in 0..parts.len() {
+            let mut file = disk.create().unwrap();
+            parts[first..].iter().for_each(|part| file.append_uncached(part).unwrap());
+            file.finish("file", true).unwrap();
+            assert!(fs::read(scratch.path().join("file")).unwrap() == parts[first..].concat());
+        }
     }
 
     #[test]

@@ -530,7 +530,7 @@ fn ingest(
 
     let (blocks, first_sample) =
         (stats.shape.example_blocks, Run::first_sample_section(stats.shape));
-    let example_blocks = (0..blocks).map(|block| assemble(stats, sections(block)?));
+    let example_blocks = (0..blocks).map(|block| assemble(stats, sections(block)?, None));
     let mut catalogue = header.to_bytes();
     let mut catalogue_parts = vec![Object::of(&catalogue)];
     for page in 0..first_sample - blocks {

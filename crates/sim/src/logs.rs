@@ -15,7 +15,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 20] = [
+const PHRASES: [(&str, &str); 22] = [
     ("starting step NumberFeatures", "numberings of features begun"),
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
@@ -32,6 +32,8 @@ const PHRASES: [(&str, &str); 20] = [
     ("etcd returned damaged records", "recovered: damaged records mended"),
     ("adopting the ingest", "ingest: adoptions"),
     ("counting a shard with", "ingest: shards counted from fetched lists"),
+    ("repeating a late step", "ingest: late steps repeated"),
+    ("mirroring from relays", "ingest: mirrors that read relays"),
     ("adopting epoch", "recovered: epochs adopted"),
     ("starting fewer laps", "recovered: jams"),
     ("taking back", "recovered: legs taken back"),

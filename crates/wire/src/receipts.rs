@@ -35,7 +35,7 @@ impl Receipt {
             },
             StepOutput::CountTerms(object) | StepOutput::OrderClasses(object) => vec![**object],
             StepOutput::Scatter(objects) | StepOutput::ProfileClasses(objects) => objects.to_vec(),
-            StepOutput::Assemble(sections) => sections.iter().map(|it| it.object).collect(),
+            StepOutput::Assemble(sections) => sections.made.iter().map(|it| it.object).collect(),
             StepOutput::ScorePart(scored) => Vec::from_iter(scored.tally.map(|it| it.object)),
             StepOutput::MergeTallies(merged) => vec![merged.stored.object],
             // A listing saves nothing. The other steps have no names, and so no receipts.

@@ -30,7 +30,7 @@ request_enum! {
         NumberFeatures -> NumberingResult,
         FindExcess -> Excess,
         Scatter -> Vec<Object>,
-        Assemble -> Vec<Assembled>,
+        Assemble -> AssembledSections,
         Regroup -> Object,
         ProfileClasses -> Vec<Object>,
         OrderClasses -> Object,
@@ -354,6 +354,8 @@ pub struct Scatter {
     pub numbering: Located,
     /// See [`NumberedData::numbering_bytes`].
     pub numbering_bytes: u64,
+    /// See [`rotamax_ingest::Scatterer::coding_rows`].
+    pub codes_rows: bool,
     /// Where to save the runs.
     pub to: Destination,
 }
@@ -363,12 +365,36 @@ pub struct Scatter {
 pub struct Assemble {
     /// The sections to read. [`rotamax_ingest::Run`] says what each one holds.
     pub sections: Range<u32>,
-    /// All the data set's runs.
-    pub runs: Sources,
+    /// Where to read them.
+    pub from: SectionSource,
     /// The data set's statistics. See [`NumberedData::row_stats`].
     pub stats: Located,
+    /// If any of its rows may be coded, the [`NumberedData::term_table`] and the memory that it takes.
+    pub term_table: Option<(Located, u64)>,
     /// Where to save the object that is made from each section.
     pub to: Vec<Destination>,
+    /// Where to save each section itself, as a [relay](SectionSource::Relays), if one is wanted.
+    pub relay_to: Option<Destination>,
+    /// Whether the node is likely to index these example blocks, and should keep them in memory for that.
+    pub will_index: bool,
+}
+
+/// Where an [`Assemble`] step finds its sections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SectionSource {
+    /// In all the data set's runs.
+    Runs(Sources),
+    /// In one *relay* for each. That is the section of all the runs, end to end, as another step has read it.
+    Relays(Vec<Located>),
+}
+
+/// What an [`Assemble`] step has saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AssembledSections {
+    /// What it has made from each section.
+    pub made: Vec<Assembled>,
+    /// The relay of each section, if all have been saved. No later leader uses them.
+    pub relays: Option<Vec<Object>>,
 }
 
 /// An example block, or a page of the catalogue, that [`Assemble`] has saved.

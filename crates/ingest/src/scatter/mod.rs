@@ -7,7 +7,6 @@
 #[cfg(test)]
 mod coding_tests;
 mod replies;
-#[expect(dead_code, reason = "runs do not have coded rows yet")]
 mod text_rows;
 
 use foldhash::HashMap;
@@ -18,10 +17,13 @@ use rotamax_kernel::prefetch;
 use rotamax_sources::Record;
 
 pub(crate) use self::replies::foreign_rows;
-use self::{replies::Replies, text_rows::TextRows};
+use self::{
+    replies::Replies,
+    text_rows::{CodedRow, TextRows},
+};
 use crate::{
     Numbering, chunk::ChunkReader, kept_ranks::RankFinder, radix, rescaler::Rescaler,
-    sections::SectionWriter, vectors::StoredVectors,
+    run_row::RunRow, sections::SectionWriter, vectors::StoredVectors,
 };
 
 /// Rows that are copied in shuffled order are prefetched this many rows ahead.
@@ -31,8 +33,7 @@ const AHEAD_ROWS: usize = 16;
 ///
 /// It has one section for each example block, then one for each page of the catalogue, and then one
 /// with a sample of the rows for each of the [`Sampler`]'s ranges of classes. Sections with the
-/// same number may be joined end to end, in any order. A row is its [`place_in_block`], and
-/// then the form that it has in an example block.
+/// same number may be joined end to end, in any order. `run_row` describes a row.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
     /// The number of rows in the run.
@@ -49,7 +50,7 @@ impl Run {
     }
 }
 
-/// A chunk's rows in their stored form, before they are grouped.
+/// A chunk's rows in the form of a run, before they are grouped.
 struct StoredRows {
     bytes: Vec<u8>,
     /// For each row, its example block, its length and where it starts.
@@ -67,6 +68,7 @@ pub struct Scatterer {
     rescaler: Rescaler,
     /// The limits of the rescaled values.
     limits: Vec<Limit>,
+    codes_rows: bool,
 }
 
 impl Scatterer {
@@ -81,7 +83,15 @@ impl Scatterer {
             limits: stats.limits.iter().map(|limit| limit.rescaled(&stats.columns)).collect(),
             shards,
             numbering,
+            codes_rows: false,
         }
+    }
+
+    /// Says whether rows are to be coded where that makes them smaller. It pays if they cross a network,
+    /// and assembling them then needs an [`Expansion`](crate::Expansion).
+    #[must_use]
+    pub fn coding_rows(self, codes_rows: bool) -> Self {
+        Self { codes_rows, ..self }
     }
 
     /// An approximate upper bound on the memory that scattering a chunk takes, given its
@@ -140,11 +150,20 @@ impl Scatterer {
         let (mut features, mut values, mut vector, mut steps) = (vec![], vec![], vec![], vec![]);
         let mut bytes =
             Vec::with_capacity(3 * records.len() / 2 + 4 * occurrences.len() + 16 * classes.len());
+        let mut terms = Vec::new();
         let mut places = Vec::with_capacity(classes.len());
         let mut samples = vec![Vec::new(); self.sampler.ranges() as usize];
         for (&shuffle_key, (class, is_sampled)) in shuffle_keys.iter().zip(classes) {
             row.clear();
+            let mut coded_nonzeros = None;
             let (weight, group) = match &mut text_rows {
+                Some(text_rows) if self.codes_rows => {
+                    terms.clear();
+                    let CodedRow { weight, group, nonzeros } =
+                        text_rows.code(&mut records, replies, &mut terms, &mut row, is_sampled)?;
+                    coded_nonzeros = nonzeros;
+                    (weight, group)
+                }
                 Some(text_rows) => text_rows.take(&mut records, replies, &mut row)?,
                 None => {
                     let record = Record::take(&mut records)?;
@@ -162,14 +181,23 @@ impl Scatterer {
 
             let (start, example_block) =
                 (bytes.len(), example_block_of(shuffle_key, stats.shape.example_blocks));
-            bytes.extend_from_slice(&place_in_block(shuffle_key, example_block).to_le_bytes());
-            if text_rows.is_some() {
+            RunRow::write_place(&mut bytes, shuffle_key, example_block, coded_nonzeros.is_some());
+            if coded_nonzeros.is_some() {
+                Row::write(&mut bytes, class, weight, &[], &[], rounded);
+            } else if text_rows.is_some() {
                 Row::write_rounded(&mut bytes, class, weight, &mut row, rounded);
             } else {
                 let (features, values) = row.nonzeros();
                 Row::write(&mut bytes, class, weight, features, values, rounded);
             }
             Row::set_group(&mut bytes, start + size_of::<u32>(), group);
+            if let Some(nonzeros) = coded_nonzeros {
+                RunRow::write_terms(&mut bytes, nonzeros, &terms);
+                if is_sampled {
+                    // Storing a row can round its values in place, and the sample has the result.
+                    Row::write_rounded(&mut terms, class, weight, &mut row, None);
+                }
+            }
             places.push((example_block, (bytes.len() - start) as u32, start));
 
             self.sampler.offer_vector(shuffle_key, class, rounded, &mut samples);
@@ -197,11 +225,4 @@ impl Scatterer {
         }
         Ok(classes)
     }
-}
-
-/// The number by which a row is sorted within its example block. Its top byte is the same for the
-/// whole block, and shows if another block's section has strayed in. Rows that get the same number
-/// are sorted by their bytes.
-fn place_in_block(shuffle_key: u64, example_block: u32) -> u32 {
-    example_block << 24 | shuffle_key as u32 & 0xff_ffff
 }

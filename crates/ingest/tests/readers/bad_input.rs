@@ -238,9 +238,9 @@ fn sections_that_are_repeated_missing_or_mixed_up_are_refused() {
     let stats = steps.catalogue.stats();
     let section_of = |block| section(&steps.runs[0], block).unwrap();
     let with_first_block_of = |sections: &[&[u8]]| {
-        let mut rows = vec![assemble(stats, sections.to_vec())?.rows()];
+        let mut rows = vec![assemble(stats, sections.to_vec(), None)?.rows()];
         for block in 1..stats.shape.example_blocks {
-            rows.push(assemble(stats, [section_of(block)])?.rows());
+            rows.push(assemble(stats, [section_of(block)], None)?.rows());
         }
         check_row_count(stats.shape, rows.into_iter().map(|rows| rows as u64))
     };

@@ -88,7 +88,7 @@ proptest! {
 
     #[test]
     fn damage_between_the_steps_is_survived(file in prop::sample::select(&[LIBSVM, TEXT, TABLE][..]), edits in any_edits()) {
-        let (options, summary, chunk, Steps { shards, numbering, runs, catalogue }) = steps(file.as_bytes())?;
+        let (options, summary, chunk, Steps { shards, numbering, term_table, runs, catalogue }) = steps(file.as_bytes())?;
         let indices_of = |shard: usize| section(&shards[shard], 2).map(|it| edited(it, &edits));
         let number = |summary, histograms| Counts::new(summary, histograms, &options)?.number_features()?.finish_with(indices_of);
         let (ranks, histograms) = (sections_of(&shards, 0)?, sections_of(&shards, 1)?);
@@ -101,7 +101,7 @@ proptest! {
         let (histogram, first_ranks) = (edited(histograms[2], &edits), edited(ranks[2], &edits));
         let _ = number(summary, vec![histograms[0], histograms[1], &histogram]);
         if let Ok(damaged) = Numbering::from_bytes(&edited(&numbering, &edits)) {
-            let _ = assemble(damaged.stats(), [section(&runs[0], 0)?]);
+            let _ = assemble(damaged.stats(), [section(&runs[0], 0)?], crate::expansion(&term_table));
             let _ = Scatterer::new(damaged).scatter(&chunk.bytes, &ranks);
         }
         if let Ok(damaged) = Catalogue::from_bytes(&edited(&catalogue.to_bytes(), &edits)) {
@@ -111,7 +111,7 @@ proptest! {
         let (scatterer, shape) = (Scatterer::new(Numbering::from_bytes(&numbering)?), catalogue.shape());
         let _ = scatterer.scatter(&edited(&chunk.bytes, &edits), &ranks);
         let _ = scatterer.scatter(&chunk.bytes, &[ranks[0], ranks[1], &first_ranks]);
-        let _ = assemble(catalogue.stats(), [&edited(section(&runs[0], 0)?, &edits)[..]]);
+        let _ = assemble(catalogue.stats(), [&edited(section(&runs[0], 0)?, &edits)[..]], crate::expansion(&term_table));
         let _ = assemble_page(shape, 0, [&edited(section(&runs[0], shape.example_blocks)?, &edits)[..]]);
     }
 }

@@ -126,6 +126,7 @@ const PLAN: rotamax_ingest::CountPlan = rotamax_ingest::CountPlan {
 struct Steps {
     shards: Vec<Vec<u8>>,
     numbering: Vec<u8>,
+    term_table: Option<rotamax_ingest::TermTable>,
     runs: Vec<Vec<u8>>,
     catalogue: Catalogue,
 }
@@ -142,10 +143,12 @@ impl Steps {
         let shards = vec![count(0..1)?, count(1..3)?, count(3..BUCKETS)?];
         let counts = Counts::new(summary, sections_of(&shards, chunks.len() as u32)?, read)?;
         let indices_of = |shard: usize| section(&shards[shard], chunks.len() as u32 + 1);
-        let Numbered { header, numbering, page_bytes, .. } =
+        let Numbered { header, numbering, page_bytes, term_table, .. } =
             counts.number_features()?.finish_with(indices_of)?;
         let (numbering, shape) = (numbering.to_bytes(), header.stats().shape);
-        let scatterer = Scatterer::new(Numbering::from_bytes(&numbering)?);
+        let scatterer = Scatterer::new(Numbering::from_bytes(&numbering)?).coding_rows(true);
+        let term_table = (!term_table.is_empty())
+            .then(|| rotamax_ingest::TermTable::from_bytes(&term_table).unwrap());
         let mut runs = Vec::new();
         for (number, chunk) in (0..).zip(chunks) {
             let run = scatterer.scatter(&chunk.bytes, &sections_of(&shards, number)?);
@@ -157,13 +160,23 @@ impl Steps {
         }
         assert!(pages.len() as u64 <= page_bytes);
         let catalogue = Catalogue::from_bytes(&[header.to_bytes(), pages].concat())?;
-        Ok(Self { shards, numbering, runs, catalogue })
+        Ok(Self { shards, numbering, term_table, runs, catalogue })
     }
 
     fn example_blocks(&self) -> impl Iterator<Item = rotamax_algorithm::ExampleBlock> {
-        let block = |index| assemble(self.catalogue.stats(), sections_of(&self.runs, index)?);
+        let block = |index| {
+            assemble(
+                self.catalogue.stats(),
+                sections_of(&self.runs, index)?,
+                expansion(&self.term_table),
+            )
+        };
         (0..self.catalogue.shape().example_blocks).map(move |it| block(it).expect("runs assemble"))
     }
+}
+
+fn expansion(table: &Option<rotamax_ingest::TermTable>) -> Option<rotamax_ingest::Expansion<'_>> {
+    table.as_ref().map(|table| rotamax_ingest::Expansion { table, reserve: &|_| Ok(()) })
 }
 
 fn sections_of(objects: &[Vec<u8>], number: u32) -> Result<Vec<&[u8]>> {

@@ -1,7 +1,7 @@
 //! Has the example blocks and the pages of the catalogue assembled from their sections of the runs.
 //!
 //! Each node assembles the sections whose home it is. Once it has, it helps the home that has the most
-//! left, so a slow or lost node holds up little.
+//! left, and then repeats the steps that are late, so a slow or lost node holds up little.
 //!
 //! A job reserves disk for the runs and one copy of the blocks. So if the disks are short, the other
 //! copies are left to [`Mirrors`], which wait for room, and then to repair, once the runs are gone.
@@ -14,7 +14,9 @@ use std::{
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Result};
 use rotamax_ingest::Run;
-use rotamax_wire::{Assemble, Assembled, NodeName, Object, StepName};
+use rotamax_wire::{
+    Assemble, Assembled, AssembledSections, Destination, Durability, NodeName, Object, StepName,
+};
 
 use super::{
     Context,
@@ -37,14 +39,63 @@ const BYTES_WORTH_A_RUN: u64 = 8 << 10;
 /// In a large cluster a step calls dozens of nodes, which is worth it only for this much.
 const LEAST_STEP_BYTES: u64 = 8 << 20;
 
+/// How a step's sections get their further copies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FurtherCopies {
+    /// The step sends what it has built.
+    Sent,
+    /// Mirrors build them from the runs.
+    Mirrored,
+    /// Mirrors build them from the step's relays.
+    Relayed,
+}
+
 struct Running {
     sections: Range<u32>,
     slot: Slot<Assemble>,
-    /// How many copies of each section it saves.
-    copies: u8,
+    further: FurtherCopies,
     node: NodeName,
     /// Whether that node is the sections' home.
     is_at_home: bool,
+}
+
+impl Running {
+    /// How many objects it saves beside the first copies, or has promised room for.
+    fn further_objects(&self, replicas: u8) -> usize {
+        self.sections.len()
+            * usize::from(match self.further {
+                FurtherCopies::Sent => replicas - 1,
+                FurtherCopies::Mirrored => 0,
+                FurtherCopies::Relayed => replicas,
+            })
+    }
+
+    fn start(
+        &mut self,
+        cx: &mut Context,
+        runs: &mut Runs,
+        (homes, mut on): (&Homes, Picked),
+        room: &mut Room,
+    ) {
+        let (sections, first) = (self.sections.clone(), self.sections.start);
+        on.memory_bytes = runs.memory_bytes(sections.len() as u64);
+        room.add(&on.node, sections.len());
+        let (bytes, copies) = (runs.built_bytes(), cx.submission.replicas);
+        let mut destination = || homes.destination(cx.cluster, (&on.node, first), bytes, copies);
+        let to = match self.further {
+            FurtherCopies::Sent => sections.clone().map(|_| destination()).collect(),
+            _ => vec![Destination { copies: 1, ..destination() }; sections.len()],
+        };
+        let relay_to = (self.further == FurtherCopies::Relayed).then(|| Destination {
+            candidates: vec![cx.cluster.members[&on.node].spec.peer.clone()],
+            copies: 1,
+            durability: Durability::Scratch,
+        });
+        let step = Assemble { relay_to, ..runs.step(cx.cluster, &on.node, (sections, &[]), to) };
+        let parts = Run::first_sample_section(runs.data.shape) as usize;
+        let name = StepName::of::<Assemble>(runs.digest, first as usize, parts);
+        cx.steps.start_named(cx.cluster, &mut self.slot, on, step, Some(name));
+    }
 }
 
 /// The steps that assemble one data set.
@@ -52,7 +103,7 @@ pub(super) struct Assembly {
     homes: Homes,
     running: Vec<Running>,
     mirrors: Mirrors,
-    /// Whether mirrors make the further copies even if the disks have room for them at once.
+    /// Whether mirrors read the runs even if the disks have room for the further copies at once.
     prefers_mirrors: bool,
     /// Whether each node has so much of the data that it matters where each block is made.
     is_large: bool,
@@ -148,7 +199,7 @@ impl Assembly {
     /// Takes the outputs of earlier sessions' steps, for the sections that no step has been started for.
     pub fn adopt(&mut self, cluster: &mut Cluster, digest: Digest) {
         for (name, outputs) in cluster.ingest_notes.take::<Assemble>(digest) {
-            for (section, output) in (name.index..).zip(outputs) {
+            for (section, output) in (name.index..).zip(outputs.made) {
                 if !self.homes.take(section..section + 1).is_empty() {
                     self.settle(cluster, section, Some(output));
                 }
@@ -180,9 +231,13 @@ impl Assembly {
         }
         for mut ended in Vec::from_iter(self.running.extract_if(.., |it| it.slot.task().is_none()))
         {
-            self.made += ended.slot.output().map_or(0, Vec::len);
-            let mut outputs = ended.slot.take_output().into_iter().flatten();
-            ended.sections.for_each(|section| self.settle(cx.cluster, section, outputs.next()));
+            let output = ended.slot.take_output();
+            let mut made = output.iter().flat_map(|it| it.made.iter().copied());
+            self.made += made.clone().count();
+            ended.sections.clone().for_each(|it| self.settle(cx.cluster, it, made.next()));
+            if let Some(output) = output.filter(|_| ended.further != FurtherCopies::Sent) {
+                self.add_mirrors(cx, ended.sections, output);
+            }
         }
         if std::mem::replace(&mut self.losses, cx.cluster.replicas.losses()) != self.losses {
             for (section, assembled) in (0..).zip(&mut self.assembled) {
@@ -196,6 +251,15 @@ impl Assembly {
         self.mirrors.collect(cx)
     }
 
+    /// Has mirrors make the further copies of what a step has saved.
+    fn add_mirrors(&mut self, cx: &mut Context, sections: Range<u32>, output: AssembledSections) {
+        let first = output.made[0].object;
+        let Some(node) = cx.cluster.replicas.storage_nodes(&first).next().cloned() else { return };
+        let copies = cx.submission.replicas;
+        let to = self.homes.destination(cx.cluster, (&node, sections.start), first.bytes, copies);
+        self.mirrors.add(cx.cluster, (sections, output.relays.unwrap_or_default()), &to);
+    }
+
     /// Stops every step.
     pub fn cancel(&mut self) {
         self.mirrors = Mirrors::default();
@@ -206,6 +270,7 @@ impl Assembly {
     pub fn start_steps(&mut self, cx: &mut Context, runs: &mut Runs) {
         let room = &mut self.room(cx, runs);
         self.start_orphaned_pages(cx, runs, room);
+        self.mirrors.start_relayed(cx, runs, room);
         let (least_bytes, mut behind) = (runs.memory_bytes(1), BinaryHeap::new());
         for home in 0..self.homes.nodes().len() {
             while self.can_start(home, runs) {
@@ -220,6 +285,7 @@ impl Assembly {
         self.mirrors.start_steps(cx, runs, room);
         let mut helpers = self.helpers(cx.cluster);
         if behind.is_empty() {
+            self.repeat_late_steps(cx, runs, room);
             self.mirrors.give_to(cx, runs, &helpers, room);
         }
         while let Some((_, home)) = behind.pop() {
@@ -283,37 +349,46 @@ impl Assembly {
         &mut self,
         cx: &mut Context,
         runs: &mut Runs,
-        (home, mut on): (usize, Picked),
+        (home, on): (usize, Picked),
         room: &mut Room,
     ) {
         let first = self.homes.next_section(home).expect("a section is wanted");
         let most = self.most_sections(cx.cluster, runs, &on.node) as usize;
         let end = first + most.min(room.on(cx.cluster, &on.node)).max(1) as u32;
         let sections = self.homes.take(first..end.min(runs.exchange.neighbours(first).end));
-        on.memory_bytes = runs.memory_bytes(sections.len() as u64);
-        let (bytes, copies) = (runs.section_bytes, cx.submission.replicas);
-        let further_copies = sections.len() * usize::from(copies - 1);
-        let is_mirrored = self.prefers_mirrors || !room.promise(further_copies);
-        room.add(&on.node, sections.len());
-        let mut destination = || self.homes.destination(cx.cluster, &on.node, bytes, copies);
-        let to = if is_mirrored {
-            let mut to = destination();
-            self.mirrors.take_over(cx, sections.clone(), &mut to);
-            vec![to; sections.len()]
+        let count = sections.len();
+        let copies = count * usize::from(cx.submission.replicas - 1);
+        let is_relayed = self.is_large && runs.is_compact() && first < self.example_blocks;
+        let further = if is_relayed && copies > 0 && room.promise(copies + count) {
+            FurtherCopies::Relayed
+        } else if self.prefers_mirrors || !room.promise(copies) {
+            FurtherCopies::Mirrored
         } else {
-            sections.clone().map(|_| destination()).collect()
+            FurtherCopies::Sent
         };
-        let copies = to[0].copies;
-        let step = runs.step(cx.cluster, &on.node, sections.clone(), to);
         let (node, is_at_home) = (on.node.clone(), on.node == self.homes.nodes()[home]);
-        let name = StepName::of::<Assemble>(runs.digest, first as usize, self.assembled.len());
-        let mut slot = Slot::default();
-        cx.steps.start_named(cx.cluster, &mut slot, on, step, Some(name));
-        self.running.push(Running { sections, slot, copies, node, is_at_home });
+        let mut running = Running { sections, slot: Slot::default(), further, node, is_at_home };
+        running.start(cx, runs, (&self.homes, on), room);
+        self.running.push(running);
+    }
+
+    /// Starts the steps that are late once more, on other nodes.
+    fn repeat_late_steps(&mut self, cx: &mut Context, runs: &mut Runs, room: &mut Room) {
+        for late in self.running.iter_mut().filter(|it| it.slot.is_late()) {
+            let count = late.sections.len();
+            if let Some(on) = cx.steps.pick_any(cx.cluster, runs.memory_bytes(count as u64))
+                && runs.exchange.can_read(late.sections.start)
+                && room.on(cx.cluster, &on.node) >= count
+                && room.promise(count + late.further_objects(cx.submission.replicas))
+            {
+                (late.node, late.is_at_home) = (on.node.clone(), false);
+                late.start(cx, runs, (&self.homes, on), room);
+            }
+        }
     }
 
     fn room(&self, cx: &Context, runs: &Runs) -> Room {
-        let further = self.running.iter().map(|it| it.sections.len() * usize::from(it.copies - 1));
+        let further = self.running.iter().map(|it| it.further_objects(cx.submission.replicas));
         let further: usize = further.chain(self.mirrors.running().map(|it| it.1)).sum();
         let mut room = Room::new(cx, runs, self.missing + further);
         let running = self.running.iter().map(|it| (&it.node, it.sections.len()));
@@ -327,7 +402,7 @@ impl Assembly {
         if self.assembles_singly {
             return 1;
         }
-        let (member, section_bytes) = (&cluster.members[node], runs.section_bytes.max(1));
+        let (member, section_bytes) = (&cluster.members[node], runs.section_bytes().max(1));
         let at_once = u64::from(member.spec.threads + 1);
         let steps = 3 * at_once * self.homes.nodes().len() as u64;
         let even = u64::from(runs.data.shape.example_blocks).div_ceil(steps);
@@ -348,6 +423,7 @@ impl Assembly {
 
     /// Adds its outputs to the objects that must be saved.
     pub fn add_desired(&self, desired: &mut DesiredObjects, replicas: u8) {
+        desired.add(self.mirrors.relays(), DesiredReplicas::KEPT);
         let mut has_later_copy = vec![false; self.assembled.len()];
         self.mirrors.sections().flatten().for_each(|it| has_later_copy[it as usize] = true);
         for (assembled, has_later_copy) in self.assembled.iter().zip(has_later_copy) {

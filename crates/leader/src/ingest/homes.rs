@@ -10,7 +10,7 @@ use rotamax_algorithm::Shape;
 use rotamax_ingest::Run;
 use rotamax_wire::{Destination, NodeName};
 
-use super::parsing::NODES_FOR_A_LAGGARD;
+use super::parsing::most_laggards;
 use crate::{cluster::Cluster, destinations::has_ample_space};
 
 /// A job is usually placed within this many failure timeouts of the end of its ingest.
@@ -37,7 +37,7 @@ impl Homes {
             |it: &&NodeName| members.lags(&members[*it]) || cluster.slow_peers.contains(it);
         let mut laggards = Vec::from_iter(nodes.iter().filter(is_slow).cloned());
         laggards.sort_by_key(|it| !members.lags(&members[it]));
-        laggards.truncate(members.up_count() / NODES_FOR_A_LAGGARD);
+        laggards.truncate(most_laggards(members.up_count()));
         nodes.retain(|node| !laggards.contains(node));
         nodes.extend(nodes.is_empty().then(|| members.leader().clone()));
         let pages = Run::first_sample_section(shape) - shape.example_blocks;
@@ -99,20 +99,18 @@ impl Homes {
         most.start..most.start + count as u32
     }
 
-    /// Where a step on `node` saves a section of about `bytes`. The second copy goes to the next home,
-    /// unless another node is a safer or a sounder place for it.
+    /// Where a step on `node` saves a section of about `bytes`. The second copy goes to the node after the
+    /// section's home, which will train on it, unless another node is a safer or a sounder place for it.
     pub fn destination(
         &self,
         cluster: &mut Cluster,
-        node: &NodeName,
+        (node, section): (&NodeName, u32),
         bytes: u64,
         copies: u8,
     ) -> Destination {
         let mut to = cluster.fixed_destination(node, bytes, copies);
         let members = &cluster.members;
-        let next =
-            self.nodes.iter().position(|it| it == node).map(|it| (it + 1) % self.nodes.len());
-        let next = next.and_then(|it| members.get(&self.nodes[it]));
+        let next = members.get(&self.nodes[(self.of(section) + 1) % self.nodes.len()]);
         let (Some(next), [first, second, ..]) = (next, &to.candidates[..]) else { return to };
         let is_as_lasting =
             members.fresh_notice(next) <= members.fresh_notice(&members[&second.name]);
@@ -154,7 +152,7 @@ mod tests {
         let homes = Homes::new(cluster, shape);
         assert!(!homes.nodes.contains(cluster.members.leader()));
         for section in 0..600 {
-            let to = homes.destination(cluster, &homes.nodes[homes.of(section)], 100, 2);
+            let to = homes.destination(cluster, (&homes.nodes[homes.of(section)], section), 100, 2);
             let expected = [199, 0].map(|by| &homes.nodes[(section as usize / 3 + by) % 200]);
             assert_eq!([0, 1].map(|it| &to.candidates[it].name), expected);
         }

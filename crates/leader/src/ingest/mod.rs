@@ -44,6 +44,7 @@ mod readers;
 mod relisting;
 mod replacements;
 mod room;
+mod row_coding;
 mod runs;
 mod scheduling;
 mod scoring;
@@ -320,8 +321,10 @@ impl Ingest {
         let Some((data, _)) = pipeline.numbered() else { return parsed };
         let NumberedData { scaled_columns, header, page_bytes, stats, has_short_values, .. } =
             *data;
-        let (shuffle, terms_per_kib) =
-            (Shuffle::sizes(&pipeline.parsing, data), Some(data.terms_per_kib));
+        let (shuffle, terms_per_kib) = (
+            Shuffle::sizes(&pipeline.parsing, data, pipeline.coded_bytes),
+            Some(data.terms_per_kib),
+        );
         Measured {
             scaled_columns,
             traits: data.traits,

@@ -15,6 +15,7 @@ use super::{
     excess::ExcessFinder,
     input::changed_files,
     parsing::Parsing,
+    row_coding::memory_if_coded,
     shuffle::{Shuffle, Shuffled},
 };
 use crate::{
@@ -25,6 +26,8 @@ use crate::{
 /// One reading of a job's pieces, and all that is made from it.
 pub(super) struct Pipeline {
     pub parsing: Parsing,
+    /// See [`memory_if_coded`]. It is known once the features have been numbered.
+    pub coded_bytes: Option<u64>,
     counting: Counting,
     excess: ExcessFinder,
     /// It is made once the features have been numbered.
@@ -35,6 +38,7 @@ impl Pipeline {
     pub fn new(parsing: Parsing) -> Self {
         Self {
             parsing,
+            coded_bytes: None,
             counting: Counting::default(),
             excess: ExcessFinder::default(),
             shuffle: None,
@@ -55,7 +59,7 @@ impl Pipeline {
         self.counting.adopt(cluster, &self.parsing);
         let Some(result) = self.counting.result() else { return };
         if let NumberingResult::Done(data, _) = result {
-            let new = || Shuffle::new(cluster, &self.parsing, data.shape);
+            let new = || Shuffle::new(cluster, &self.parsing, data);
             self.shuffle.get_or_insert_with(new).adopt(cluster, &self.parsing);
         }
         cluster.ingest_notes.drop_receipts();
@@ -79,7 +83,7 @@ impl Pipeline {
         keeps_rows: bool,
         replicas: u8,
     ) {
-        let Self { parsing, counting, excess, shuffle } = self;
+        let Self { parsing, counting, excess, shuffle, .. } = self;
         counting.add_desired(cluster, desired, parsing, replicas);
         excess.add_desired(desired);
         if matches!(counting.result(), Some(NumberingResult::PassedBounds)) {
@@ -134,6 +138,7 @@ impl Pipeline {
             Some(NumberingResult::Done(data, _)) => **data,
         };
         cx.ended.push(IngestPhase::Catalogue);
+        self.coded_bytes = memory_if_coded(cx.cluster.scale, self.parsing.plan(), &data);
 
         if progress.shape.is_some_and(|admitted| admitted != data.shape) {
             return Err(changed_files());
@@ -142,7 +147,7 @@ impl Pipeline {
             return Ok(None);
         }
         let shuffle =
-            self.shuffle.get_or_insert_with(|| Shuffle::new(cx.cluster, &self.parsing, data.shape));
+            self.shuffle.get_or_insert_with(|| Shuffle::new(cx.cluster, &self.parsing, &data));
         let inputs = (&mut self.parsing, &mut self.counting);
         let Some(shuffled) = shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
         let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);

@@ -24,7 +24,7 @@ impl Room {
         // Rescaling can make a block larger than its sections.
         let rescaled_bytes = data.shape.data_bytes() / u64::from(data.shape.example_blocks);
         let section_bytes =
-            runs.section_bytes.max(u64::from(data.scaled_columns > 0) * rescaled_bytes).max(1);
+            runs.built_bytes().max(u64::from(data.scaled_columns > 0) * rescaled_bytes).max(1);
         let order_bytes = u64::from(cx.submission.replicas) * data.order.sample_bytes;
         let spare_bytes = members.disks().spare_bytes().saturating_sub(order_bytes);
         let spare = ((spare_bytes / section_bytes) as usize).saturating_sub(promised);

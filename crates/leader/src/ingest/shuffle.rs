@@ -20,7 +20,9 @@ use super::{
     exchange::{Exchange, Unit},
     order::ClassOrdering,
     parsing::{Parsing, Product},
+    preloading::Preloading,
     reach::{has_at_hand, is_hard_to_reach},
+    row_coding::memory_if_coded,
     runs::Runs,
     steps::{Picked, Slot},
 };
@@ -50,6 +52,7 @@ pub(super) struct Shuffle {
     losses: u64,
     /// The number of chunks before each piece, and then in all.
     starts: Vec<u32>,
+    codes_rows: bool,
     runs: Exchange,
     assembly: Assembly,
     ordering: ClassOrdering,
@@ -57,7 +60,7 @@ pub(super) struct Shuffle {
 
 impl Shuffle {
     /// Every piece must have been parsed.
-    pub fn new(cluster: &Cluster, parsing: &Parsing, shape: Shape) -> Self {
+    pub fn new(cluster: &Cluster, parsing: &Parsing, data: &NumberedData) -> Self {
         let mut starts = vec![0];
         for parsed in parsing.outputs() {
             starts.push(starts[starts.len() - 1] + parsed.chunks.len() as u32);
@@ -69,8 +72,9 @@ impl Shuffle {
             awaited_runs: BTreeMap::new(),
             losses: cluster.replicas.losses(),
             starts,
+            codes_rows: memory_if_coded(cluster.scale, parsing.plan(), data).is_some(),
             runs: Exchange::default(),
-            assembly: Assembly::new(cluster, shape),
+            assembly: Assembly::new(cluster, data.shape),
             ordering: ClassOrdering::default(),
         }
     }
@@ -89,8 +93,8 @@ impl Shuffle {
         self.ordering.adopt(cluster, parsing.digest());
     }
 
-    /// The memory of its steps, by which admission judges the job.
-    pub fn sizes(parsing: &Parsing, data: &NumberedData) -> ShuffleSizes {
+    /// The memory of its steps, by which admission judges the job. For `coded_bytes`, see [`memory_if_coded`].
+    pub fn sizes(parsing: &Parsing, data: &NumberedData, coded_bytes: Option<u64>) -> ShuffleSizes {
         let NumberedData { shape, most_page_bytes, row_spread, .. } = *data;
         let chunk_bytes = parsing.chunks().map(|chunk| chunk.unpacked_bytes).max().unwrap_or(0);
         let block_bytes = usual_section_bytes(shape);
@@ -99,7 +103,9 @@ impl Shuffle {
         let most_block_bytes = (block_bytes + excess.data_bytes()).min(shape.data_bytes() * 9 / 8);
         let most_bytes =
             usual_bytes.max(most_block_bytes).max(most_page_bytes + page_table_bytes(data));
-        let to_assemble = |section_bytes| assembling_bytes(data.row_stats.bytes, section_bytes);
+        let to_assemble = |section_bytes| {
+            assembling_bytes(data.row_stats.bytes, section_bytes).max(coded_bytes.unwrap_or(0))
+        };
         ShuffleSizes {
             scattering_bytes: Scatterer::memory_bytes(data.numbering_bytes, chunk_bytes),
             assembling_bytes: to_assemble(usual_bytes),
@@ -177,17 +183,22 @@ impl Shuffle {
         }
         // Every step that assembles needs these, so the nodes get them while they scatter.
         cx.cluster.spread_to(data.row_stats, self.assembly.busy_homes());
+        if self.codes_rows {
+            cx.cluster.spread_to(data.term_table, self.assembly.busy_homes());
+        }
         let has_readers = self.assembly.is_running() || self.ordering.is_reading();
         let require =
             |cx: &mut Context| self.require_runs(cx, parsing, counting, data, has_readers);
         if cx.making_way(has_readers, require)? {
             cx.ended.push(IngestPhase::Scatter);
-            let section_bytes = (self.block_bytes(data) * 9 / 8).max(largest_page_bytes(data));
             let runs = &mut Runs {
+                row_section_bytes: self.block_bytes(data) * 9 / 8,
+                page_section_bytes: largest_page_bytes(data),
                 exchange: &mut self.runs,
                 data,
                 digest: parsing.digest(),
-                section_bytes,
+                is_coded: self.codes_rows,
+                will_index: Preloading::is_worthwhile(cx.cluster, data.shape),
             };
             // The order's last step runs on one node, so its first steps must start before the rest.
             self.ordering.start_steps(cx, runs);
@@ -244,7 +255,7 @@ impl Shuffle {
         counting: &mut Counting,
         data: &NumberedData,
     ) -> Result<Standing> {
-        let Self { scatters, scattering, backlog, starts, .. } = self;
+        let Self { scatters, scattering, backlog, starts, codes_rows, .. } = self;
         let (digest, pieces) = (parsing.digest(), scatters.len());
         // The ranks are asked for only if a run is missing.
         let mut has_ranks = None;
@@ -276,6 +287,7 @@ impl Shuffle {
                     shards: counting.ranks().sources(cx.cluster, &on.node, starts[piece]),
                     numbering: cx.cluster.locate(data.numbering),
                     numbering_bytes: data.numbering_bytes,
+                    codes_rows: *codes_rows,
                     to: cx.steps.scratch(cx.cluster, &on.node),
                 };
                 let name = StepName::of::<Scatter>(digest, piece, pieces);

@@ -11,11 +11,11 @@ use crate::*;
 const NODES: usize = 12;
 const PARTS: u32 = 48;
 
-fn long_job(values: Values) -> JobPlan {
+pub(crate) fn long_job(values: Values) -> JobPlan {
     JobPlan { values, rows: 3000, own_features: 4, parts: PARTS, epochs: 1, ..JobPlan::default() }
 }
 
-fn nodes(count: usize, longest_work: Duration) -> Vec<NodePlan> {
+pub(crate) fn nodes(count: usize, longest_work: Duration) -> Vec<NodePlan> {
     let plan = |plan| NodePlan { longest_work, keeps_scratch_in_memory: true, ..plan };
     NodePlan::large(count).into_iter().map(plan).collect()
 }
@@ -24,11 +24,11 @@ fn is_stored(job: JobId) -> bool {
     records(job).unwrap().data.is_some()
 }
 
-fn steps(kind: &str) -> u64 {
+pub(crate) fn steps(kind: &str) -> u64 {
     count_of(&format!("ingest: steps {kind} begun"))
 }
 
-async fn time_to_store(job: JobId) -> Duration {
+pub(crate) async fn time_to_store(job: JobId) -> Duration {
     let began = now();
     as_soon_as("the data is stored", async || is_stored(job)).await;
     now() - began

@@ -35,6 +35,7 @@ mod reports;
 mod requests;
 mod rotation;
 mod scoring;
+mod shuffle;
 mod slice_replicas;
 mod slow_links;
 mod slow_nodes;

@@ -2,8 +2,9 @@
 //!
 //! The computations are pure functions in `rotamax-ingest`, `rotamax-algorithm` and `rotamax-model`.
 //! The steps here read their inputs, take memory for them, and save their outputs. In a job's
-//! order, they are in `listing`, `parse`, `counting`, `numbering`, `shuffle`, `schedule`, `inherit` and `validate`.
+//! order, they are in `listing`, `parse`, `counting`, `numbering`, `shuffle`, `assemble`, `schedule`, `inherit` and `validate`.
 
+mod assemble;
 mod counting;
 mod fetched_lists;
 mod gathered;
@@ -16,6 +17,7 @@ mod preload;
 mod schedule;
 mod scoring;
 mod seen_files;
+mod shared_value;
 mod shuffle;
 mod source_threads;
 mod sources;
@@ -23,14 +25,11 @@ mod sources;
 mod tests;
 mod validate;
 
-use std::{
-    ops::Range,
-    sync::{Arc, Weak},
-};
+use std::{ops::Range, sync::Arc};
 
-use rotamax_algorithm::Schedule;
+use rotamax_algorithm::{ExampleBlock, Schedule};
 use rotamax_base::{Buffer, Digest, Variant};
-use rotamax_ingest::{Scatterer, Summary, SummarySketch};
+use rotamax_ingest::{Scatterer, Summary, SummarySketch, TermTable};
 use rotamax_runtime::Runtime;
 use rotamax_sources::{OwnCopies, ReadAhead, ReadingThread};
 use rotamax_wire::{
@@ -43,16 +42,17 @@ use self::{
     gathered::Gathered,
     notes::current_job,
     seen_files::{ReadingId, SeenFiles},
+    shared_value::SharedValue,
     source_threads::{SourceThreads, StallReports},
     sources::{Indexes, SPARE_READS, SourceReader},
 };
 use crate::{
     host::{Machine, Shared},
-    memory::{GrowingPermit, Memory, Need},
+    memory::{BuiltBlock, GrowingPermit, Memory, Need},
     metrics::Counters,
     peer_client::PeerClient,
     reports::Reports,
-    store::{ObjectStore, Unwritten},
+    store::{ObjectStore, Unwritten, Writer},
 };
 
 /// Runs the steps of ingest. Between steps it remembers only its [`IngestNotes`], which
@@ -67,8 +67,9 @@ pub(crate) struct Ingester {
     peers: Arc<PeerClient>,
     notes: IngestNotes,
     seen_files: Arc<SeenFiles>,
-    /// The hash of a numbering, and its scatterer for as long as a step is using that.
-    latest_scatterer: tokio::sync::Mutex<(Digest, Weak<Scatterer>)>,
+    /// Its key is the hash of its numbering, and whether it codes rows.
+    scatterer: SharedValue<(Digest, bool), Scatterer>,
+    term_table: SharedValue<Digest, TermTable>,
     /// Limits the reads of sections that are under way, over all the steps.
     read_turns: tokio::sync::Semaphore,
     source_threads: SourceThreads,
@@ -88,7 +89,8 @@ impl Ingester {
             peers: peers.clone(),
             notes: IngestNotes::default(),
             seen_files: Arc::new(SeenFiles::new(shared.spec.memory_bytes)),
-            latest_scatterer: Default::default(),
+            scatterer: SharedValue::default(),
+            term_table: SharedValue::default(),
             read_turns: tokio::sync::Semaphore::new(shared.spec.threads as usize + SPARE_READS),
             source_threads: SourceThreads::new(shared),
             threads: shared.spec.threads,
@@ -152,7 +154,7 @@ impl Ingester {
             IngestStep::FindExcess(it) => output_of(it, numbering::find_excess(cx, it)).await,
             IngestStep::Scatter(it) => output_of(it, shuffle::scatter(cx, it)).await,
             IngestStep::Regroup(it) => output_of(it, shuffle::regroup(cx, it)).await,
-            IngestStep::Assemble(it) => output_of(it, shuffle::assemble(cx, it)).await,
+            IngestStep::Assemble(it) => output_of(it, assemble::assemble(cx, it)).await,
             IngestStep::ProfileClasses(it) => output_of(it, shuffle::profile(cx, it)).await,
             IngestStep::OrderClasses(it) => output_of(it, shuffle::order(cx, it)).await,
             IngestStep::MakeSchedule(it) => output_of(it, schedule::make(cx, it)).await,
@@ -253,10 +255,20 @@ impl StepContext<'_> {
         sections: Range<u32>,
         other_bytes: impl FnOnce(&Indexes) -> u64,
     ) -> Result<Arc<Gathered>, Failure> {
+        self.gather_in(&self.ingester.read_turns, (sources, sections), other_bytes).await
+    }
+
+    /// Like [`gather`](Self::gather), with other `turns` than those that the node's steps share.
+    async fn gather_in(
+        &self,
+        turns: &tokio::sync::Semaphore,
+        (sources, sections): (&Sources, Range<u32>),
+        other_bytes: impl FnOnce(&Indexes) -> u64,
+    ) -> Result<Arc<Gathered>, Failure> {
         let reader = SourceReader::new(self.ingester, self.token, sources, &self.stalls.reports);
         let indexes = reader.indexes(sections).await?;
         self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
-        reader.gather(indexes).await.map(Arc::new)
+        reader.gather(indexes, turns).await.map(Arc::new)
     }
 
     /// Saves an object that the step has made. A scratch copy on this node stays in memory if it can.
@@ -287,6 +299,22 @@ impl StepContext<'_> {
     /// Saves a block that the step has made.
     async fn save_block(&self, block: Buffer, to: &Destination) -> Result<Object, Failure> {
         self.ingester.peers.save(Arc::new(block), to, self.token).await
+    }
+
+    /// Saves an example block that this node will soon index, and keeps it for that if there is memory to spare.
+    async fn save_and_keep(
+        &self,
+        block: ExampleBlock,
+        to: &Destination,
+    ) -> Result<Object, Failure> {
+        let Ingester { memory, peers, .. } = self.ingester;
+        let Some(_permit) = memory.spare_permit(block.as_bytes().len() as u64) else {
+            return self.save_block(block.into_buffer(), to).await;
+        };
+        let built = Arc::new(BuiltBlock { block, _permit });
+        let object = peers.save_with(built.clone(), to, self.token, Writer::write_uncached).await?;
+        Arc::into_inner(built).into_iter().for_each(|it| memory.keep_built(object.digest, it));
+        Ok(object)
     }
 
     /// Cuts `bytes` into parts of these lengths, and saves each. They go to the candidates in turn.

@@ -9,7 +9,7 @@ use rotamax_wire::{Failure, Located, Object, Preload};
 use super::StepContext;
 use crate::memory::CachedBlockKey;
 
-/// Indexes the step's blocks from this node's disk, for as long as there is memory to spare.
+/// Indexes the step's blocks from this node's memory or disk, for as long as there is memory to spare.
 pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), Failure> {
     let (memory, schedule) =
         (&cx.ingester.memory, &Arc::new(cx.fetch_schedule(&step.schedule).await?));
@@ -17,7 +17,13 @@ pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), 
         if !memory.has_to_spare(2 * object.bytes) {
             return Ok(());
         }
-        let stored = cx.fetch(&Located { object, storage_nodes: Vec::new() }).await?;
+        let block = match memory.take_built(object.digest) {
+            Some(block) => block,
+            None => {
+                let stored = cx.fetch(&Located { object, storage_nodes: Vec::new() }).await?;
+                cx.compute(move || ExampleBlock::from_buffer(stored)).await?
+            }
+        };
         let key = CachedBlockKey {
             schedule: step.schedule.object.digest,
             number,
@@ -26,7 +32,6 @@ pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), 
         let (schedule, memory) = (schedule.clone(), memory.clone());
         // The thread keeps the block itself, because the step is stopped as soon as ingest ends.
         let index = move || {
-            let block = ExampleBlock::from_buffer(stored)?;
             let examples = schedule.index(number, &block)?;
             if let Some(permit) = memory.spare_permit(examples.memory_bytes() as u64)
                 && memory.cached_block(key).is_none()

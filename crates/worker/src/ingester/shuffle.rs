@@ -1,22 +1,20 @@
-//! The steps of ingest that follow the numbering of the features: scattering rows, assembling
-//! example blocks and the catalogue's pages, and putting the classes in order.
+//! The steps of ingest that follow the numbering of the features: scattering rows, and
+//! putting the classes in order.
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rayon::ThreadPoolBuilder;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler};
 use rotamax_base::Result;
-use rotamax_ingest::{Numbering, Run, Scatterer, assemble_page};
+use rotamax_ingest::{Numbering, Run, Scatterer};
 use rotamax_wire::{
-    Assemble, Assembled, Failure, Located, Object, OrderClasses, OrderPart, ProfileClasses,
-    Regroup, Scatter,
+    Failure, Located, Object, OrderClasses, OrderPart, ProfileClasses, Regroup, Scatter,
 };
 
 use super::{StepContext, sources::Indexes};
 
 /// Returns the data's statistics, and about how much memory they take.
-async fn read_stats(
+pub(super) async fn read_stats(
     cx: &StepContext<'_>,
     stats: &Located,
 ) -> Result<(Arc<DataStats>, u64), Failure> {
@@ -25,27 +23,17 @@ async fn read_stats(
     Ok((Arc::new(decoded), 2 * stats.object.bytes))
 }
 
-/// Returns the scatterer for this numbering. Making one takes long, so steps that overlap share it.
-async fn share_scatterer(
-    cx: &StepContext<'_>,
-    numbering: &Located,
-) -> Result<Arc<Scatterer>, Failure> {
-    let mut latest = cx.ingester.latest_scatterer.lock().await;
-    if let Some(scatterer) = latest.1.upgrade().filter(|_| latest.0 == numbering.object.digest) {
-        return Ok(scatterer);
-    }
-    let bytes = cx.fetch(numbering).await?;
-    let scatterer =
-        Arc::new(cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new)).await?);
-    *latest = (numbering.object.digest, Arc::downgrade(&scatterer));
-    Ok(scatterer)
-}
-
 /// Sorts the rows of each chunk by the example block that they go to, and saves one run for each
 /// chunk.
 pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<Object>, Failure> {
     cx.reserve(Scatterer::memory_bytes(step.numbering_bytes, step.chunk_bytes))?;
-    let scatterer = share_scatterer(cx, &step.numbering).await?;
+    let make = async {
+        let bytes = cx.fetch(&step.numbering).await?;
+        let scatterer = cx.compute(move || Numbering::from_bytes(&bytes).map(Scatterer::new));
+        Ok(scatterer.await?.coding_rows(step.codes_rows))
+    };
+    let key = (step.numbering.object.digest, step.codes_rows);
+    let scatterer = cx.ingester.scatterer.get(key, make).await?;
     let mut runs = Vec::new();
     for chunks in step.chunks.chunks(step.chunks_at_once as usize) {
         let first = step.first_chunk + runs.len() as u32;
@@ -67,50 +55,6 @@ pub(super) async fn regroup(cx: &StepContext<'_>, step: &Regroup) -> Result<Obje
     cx.save(cx.compute(move || gathered.regrouped()).await, &step.to).await
 }
 
-/// Builds example blocks, or pages of the catalogue, from their sections of every run, and saves
-/// them.
-pub(super) async fn assemble(
-    cx: &StepContext<'_>,
-    step: &Assemble,
-) -> Result<Vec<Assembled>, Failure> {
-    let (stats, stats_bytes) = read_stats(cx, &step.stats).await?;
-    let (shape, at_once) = (stats.shape, step.sections.len().min(2));
-    // A block is held twice while it is built. Rescaling can make it larger than its sections.
-    let rescaled_bytes = match stats.columns.is_empty() {
-        true => 0,
-        false => shape.data_bytes() / u64::from(shape.example_blocks),
-    };
-    let working_bytes = |indexes: &Indexes| {
-        let largest = indexes.section_bytes().fold(rescaled_bytes, u64::max);
-        stats_bytes + 2 * at_once as u64 * largest
-    };
-    let gathered = cx.gather(&step.runs, step.sections.clone(), working_bytes).await?;
-    let make = |(place, (section, to)): (usize, (u32, _))| {
-        let (gathered, stats) = (gathered.clone(), stats.clone());
-        async move {
-            if let Some(page) = section.checked_sub(shape.example_blocks) {
-                let page = cx.compute(move || assemble_page(shape, page, gathered.sections(place)));
-                return Ok(Assembled {
-                    object: cx.save(page.await?, to).await?,
-                    rows: 0,
-                    nonzeros: 0,
-                });
-            }
-            let block = cx
-                .compute(move || rotamax_ingest::assemble(&stats, gathered.sections(place)))
-                .await?;
-            let (rows, nonzeros) = (block.rows() as u64, block.nonzeros());
-            Ok::<_, Failure>(Assembled {
-                object: cx.save_block(block.into_buffer(), to).await?,
-                rows,
-                nonzeros,
-            })
-        }
-    };
-    let makes = Vec::from_iter(step.sections.clone().zip(&step.to).enumerate().map(make));
-    stream::iter(makes).buffered(at_once).try_collect().await
-}
-
 /// Profiles some ranges of classes from the sampled rows, and saves the profiles in parts.
 pub(super) async fn profile(
     cx: &StepContext<'_>,
@@ -121,7 +65,9 @@ pub(super) async fn profile(
     let first = Run::first_sample_section(stats.shape);
     let working_bytes = stats_bytes + sampler.profile_memory_bytes();
     let sections = first + ranges.start..first + ranges.end;
-    let gathered = cx.gather(&step.runs, sections, |_| working_bytes).await?;
+    // Indexing waits for the order of the classes, so these small reads do not queue behind those of blocks.
+    let turns = tokio::sync::Semaphore::new(cx.ingester.peers.calls_at_once());
+    let gathered = cx.gather_in(&turns, (&step.runs, sections), |_| working_bytes).await?;
     let make = move || -> Result<_> {
         let mut profiles = Vec::new();
         for (place, range) in ranges.enumerate() {

@@ -114,8 +114,8 @@ impl<'a> SourceReader<'a> {
         })
     }
 
-    /// Reads the sections themselves.
-    pub async fn gather(&self, indexes: Indexes) -> Result<Gathered, Failure> {
+    /// Reads the sections themselves, each node's in one of the `turns`.
+    pub async fn gather(&self, indexes: Indexes, turns: &Semaphore) -> Result<Gathered, Failure> {
         let read = |at: SourcesAt| {
             let range = |&(position, digest): &(u32, _)| {
                 let offsets = &indexes.offsets[&position];
@@ -125,7 +125,7 @@ impl<'a> SourceReader<'a> {
             let positions = Vec::from_iter(at.objects.iter().map(|it| it.0));
             async move { Ok((self.read(&at, ranges).await?, positions)) }
         };
-        let buffers = self.read_from_every_node(&self.ingester.read_turns, read).await?;
+        let buffers = self.read_from_every_node(turns, read).await?;
         let gathered = Gathered::new(buffers, &indexes.offsets, indexes.sections);
         Ok(match self.sources.band_start {
             Some(_) => gathered.ungrouped(self.sources.positions.clone())?,

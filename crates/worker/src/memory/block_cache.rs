@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use rotamax_algorithm::Examples;
+use rotamax_algorithm::{ExampleBlock, Examples};
 use rotamax_base::{Buffer, Digest};
 
 use super::{MemoryPermit, evictable::Evict};
@@ -43,6 +43,21 @@ impl Deref for Original {
     }
 }
 
+/// An example block that this node has assembled and saved, and has yet to index. Reading it back would
+/// take fresh pages for the file and for the block, and would check every byte three times.
+pub(crate) struct BuiltBlock {
+    pub block: ExampleBlock,
+    pub _permit: MemoryPermit,
+}
+
+impl Deref for BuiltBlock {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.block.as_bytes()
+    }
+}
+
 /// Whatever someone else has a handle on is never evicted.
 #[derive(Default)]
 pub(super) struct BlockCache {
@@ -50,6 +65,7 @@ pub(super) struct BlockCache {
     originals: BTreeMap<Digest, Arc<Original>>,
     /// Other values, which go before any block does.
     evictables: Vec<Weak<dyn Evict>>,
+    built: BTreeMap<Digest, BuiltBlock>,
     /// The schedule of the block that was last added or looked for. A node trains one job at a time.
     present_schedule: Digest,
 }
@@ -102,6 +118,14 @@ impl BlockCache {
         evicted.map(|place| self.evictables.remove(place)).is_some()
     }
 
+    pub fn insert_built(&mut self, digest: Digest, built: BuiltBlock) {
+        self.built.insert(digest, built);
+    }
+
+    pub fn take_built(&mut self, digest: Digest) -> Option<ExampleBlock> {
+        Some(self.built.remove(&digest)?.block)
+    }
+
     /// Like [`Self::evict_one`], but evicts only blocks, and none while a slice is using any.
     pub fn evict_one_if_idle(&mut self) -> bool {
         self.blocks.values().all(is_idle) && self.evict_one_block()
@@ -114,14 +138,19 @@ impl BlockCache {
     }
 
     fn evict_one_block(&mut self) -> bool {
-        self.evict_one_of_an_earlier_job()
+        self.evict_one_that_no_slice_needs()
             || self.originals.extract_if(.., |_, it| is_idle(it)).next().is_some()
             || self.blocks.extract_if(.., |_, it| is_idle(it)).next().is_some()
     }
 
+    /// Evicts a block of an earlier job, or else one that has not been indexed. Returns whether there was one.
+    pub fn evict_one_that_no_slice_needs(&mut self) -> bool {
+        self.evict_one_of_an_earlier_job() || self.built.pop_first().is_some()
+    }
+
     /// Evicts a block of another schedule than the present one, with its original unless the present
     /// job has that block too. Returns whether there was one.
-    pub fn evict_one_of_an_earlier_job(&mut self) -> bool {
+    fn evict_one_of_an_earlier_job(&mut self) -> bool {
         let schedule = self.present_schedule;
         let is_earlier = |key: &CachedBlockKey, it: &mut _| key.schedule != schedule && is_idle(it);
         let Some((key, _)) = self.blocks.extract_if(.., is_earlier).next() else { return false };

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock, Weak},
 };
 
-use rotamax_algorithm::Examples;
+use rotamax_algorithm::{ExampleBlock, Examples};
 use rotamax_base::{Buffer, ByteSize, Digest, Error, JobScope, Result, job_memory};
 use rotamax_planner::{
     list_bytes, memory_for_task, overhead_bytes, side_bytes, slice_budget_bytes, task_budget_bytes,
@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 
 use self::block_cache::BlockCache;
 pub(crate) use self::{
-    block_cache::{CachedBlock, CachedBlockKey, Original},
+    block_cache::{BuiltBlock, CachedBlock, CachedBlockKey, Original},
     evictable::{Evictable, Permitted},
 };
 
@@ -362,10 +362,20 @@ impl Memory {
     pub fn keep_original(self: &Arc<Self>, digest: Digest, stored: Buffer) {
         let (bytes, cache) = (stored.len() as u64, || self.cached_blocks.lock().unwrap());
         while self.is_crowded_by(bytes) && self.evict_one_fetched() {}
-        while self.is_crowded_by(bytes) && cache().evict_one_of_an_earlier_job() {}
+        while self.is_crowded_by(bytes) && cache().evict_one_that_no_slice_needs() {}
         if !self.is_crowded_by(bytes) && self.take(bytes, self.budget_bytes()) {
             cache().insert_original(digest, stored, self.permit_for_taken(bytes));
         }
+    }
+
+    /// Keeps a block that has just been saved, until it is [taken](Self::take_built) or evicted.
+    pub fn keep_built(&self, digest: Digest, built: BuiltBlock) {
+        self.cached_blocks.lock().unwrap().insert_built(digest, built);
+    }
+
+    /// Takes such a block out of the cache. The caller must have a permit for it.
+    pub fn take_built(&self, digest: Digest) -> Option<ExampleBlock> {
+        self.cached_blocks.lock().unwrap().take_built(digest)
     }
 
     /// The stored bytes of the example block with this hash, if they have been kept.

@@ -27,6 +27,20 @@ impl PeerClient {
     where
         B: Deref<Target = [u8]> + Send + Sync + 'static,
     {
+        self.save_with(bytes, to, token, Writer::write_trusted).await
+    }
+
+    /// Like [`save`](Self::save), but a large object's copy on this node is written by `write_here`.
+    pub async fn save_with<B>(
+        &self,
+        bytes: Arc<B>,
+        to: &Destination,
+        token: FencingToken,
+        write_here: fn(Writer, &[u8]) -> Result<(), Error>,
+    ) -> Result<Object, Failure>
+    where
+        B: Deref<Target = [u8]> + Send + Sync + 'static,
+    {
         if bytes.len() <= PIECE_BYTES {
             return Ok(self.save_batch(&[&bytes], to, token).await?[0]);
         }
@@ -41,7 +55,7 @@ impl PeerClient {
             }
             let (store, bytes) = (self.store.clone(), bytes.clone());
             let write =
-                move || Writer::create(&store, object, durability, pin)?.write_trusted(&bytes);
+                move || write_here(Writer::create(&store, object, durability, pin)?, &bytes);
             Ok(self.runtime.blocking(write).await?)
         };
         self.write_copies(to, object, write).await.map(|()| object)

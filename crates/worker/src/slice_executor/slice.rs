@@ -172,19 +172,23 @@ impl SliceExecutor {
     ) -> Result<Arc<CachedBlock>, Failure> {
         let index = key.number;
         let place = hold.slice.place_of(index).expect("it is one of the hold's");
-        let (examples, stored) = match self.peers.fetch(&hold.example_blocks[place as usize]).await
-        {
-            Ok(stored) if hold.stand_ins.contains(&index) => (Examples::from_buffer(stored)?, None),
-            Ok(stored) => {
-                let schedule = schedule.clone();
-                let index = move || {
-                    let block = ExampleBlock::from_buffer(stored)?;
-                    schedule.index(index, &block).map(|examples| (examples, Some(block)))
-                };
-                let (runtime, counters) = (self.runtime.clone(), self.counters.clone());
-                self.cores.run(move || counters.time_work(&*runtime, index)).await?
-            }
-            Err(failure) => (self.copy_from_memory(hold, key).await.ok_or(failure)?, None),
+        let (from, schedule) = (&hold.example_blocks[place as usize], schedule.clone());
+        let (runtime, counters) = (self.runtime.clone(), self.counters.clone());
+        let indexed = move |block: ExampleBlock| {
+            let examples = counters.time_work(&*runtime, || schedule.index(index, &block));
+            examples.map(|examples| (examples, Some(block)))
+        };
+        let (examples, stored) = match self.memory.take_built(from.object.digest) {
+            Some(block) => self.cores.run(move || indexed(block)).await?,
+            None => match self.peers.fetch(from).await {
+                Ok(stored) if hold.stand_ins.contains(&index) => {
+                    (Examples::from_buffer(stored)?, None)
+                }
+                Ok(stored) => {
+                    self.cores.run(move || indexed(ExampleBlock::from_buffer(stored)?)).await?
+                }
+                Err(failure) => (self.copy_from_memory(hold, key).await.ok_or(failure)?, None),
+            },
         };
         let stored = match stored {
             Some(block) if hold.is_irreplaceable => {

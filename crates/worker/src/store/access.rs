@@ -214,6 +214,13 @@ impl Writer {
         self.publish()
     }
 
+    /// Like [`Self::write_trusted`], for an object that the caller keeps in memory until it is needed.
+    pub fn write_uncached(mut self, bytes: &[u8]) -> Result<()> {
+        self.checksums.extend(pages::checksums(bytes));
+        self.file.append_uncached(bytes)?;
+        self.publish()
+    }
+
     fn append_trusted(&mut self, piece: &[u8]) -> Result<()> {
         self.checksums.extend(pages::checksums(piece));
         self.file.append(piece)

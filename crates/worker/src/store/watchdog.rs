@@ -170,6 +170,11 @@ impl NewFile for Watched<Box<dyn NewFile>> {
         self.watchdog.time_write(self.written_bytes, || self.inner.append(bytes))
     }
 
+    fn append_uncached(&mut self, bytes: &[u8]) -> Result<()> {
+        self.written_bytes += bytes.len();
+        self.watchdog.time_write(self.written_bytes, || self.inner.append_uncached(bytes))
+    }
+
     fn finish_linked(self: Box<Self>, names: &[String], durable: bool) -> Result<()> {
         let Self { inner, watchdog, written_bytes } = *self;
         watchdog.time_write(written_bytes, || inner.finish_linked(names, durable))

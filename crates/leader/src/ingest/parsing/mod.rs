@@ -23,7 +23,7 @@ use rotamax_wire::{
     ReadingPlan, StepName, StoredChunk, StoredSummary,
 };
 
-pub(super) use self::paces::NODES_FOR_A_LAGGARD;
+pub(super) use self::paces::most_laggards;
 use self::{fetched_by::FetchedBy, paces::Paces, summaries::SummaryTree};
 use super::{
     Context,
@@ -74,8 +74,8 @@ pub(super) struct Parsing {
     /// The pieces that may lack their term lists, and those that may never have been parsed.
     backlog: Backlog,
     unparsed: Backlog,
-    /// The pieces that are being parsed, each with its node and the time at which that began.
-    running: BTreeMap<usize, (NodeName, Duration)>,
+    /// The pieces that are being parsed, each with its one or two nodes and the times at which they began.
+    running: BTreeMap<usize, Vec<(NodeName, Duration)>>,
     /// It is used up once every piece has been parsed.
     paces: Option<Paces>,
     /// The first piece that has not been parsed.
@@ -222,6 +222,11 @@ impl Parsing {
             && !cluster.tasks.has_stalled_step()
     }
 
+    /// The choices by which the pieces are read.
+    pub fn plan(&self) -> &ReadingPlan {
+        &self.plan
+    }
+
     /// The options that the rows are read with.
     pub fn options(&self) -> &ReadOptions {
         &self.plan.options
@@ -332,7 +337,7 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
-        for (&index, (node, began)) in &self.running {
+        for (&index, nodes) in &self.running {
             let PieceState { input, slot, first_chunks, rows, is_too_large, runs_alone, .. } =
                 &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
@@ -356,11 +361,13 @@ impl Parsing {
                 }
                 Ok(is_new) => is_new,
             };
-            if is_new
-                && let Some((paces, member)) = self.paces.as_mut().zip(cx.cluster.members.get(node))
-            {
-                let node = (node.clone(), member.spec.threads);
-                paces.add(node, input.bytes(), [*began, cx.cluster.now]);
+            // A node that has been overtaken would have taken even longer.
+            for (node, began) in nodes.iter().filter(|_| is_new) {
+                if let Some((paces, member)) = self.paces.as_mut().zip(cx.cluster.members.get(node))
+                {
+                    let node = (node.clone(), member.spec.threads);
+                    paces.add(node, input.bytes(), [*began, cx.cluster.now]);
+                }
             }
             *rows = rows.or(slot.output().map(|parsed| (parsed.rows, parsed.rows_hash)));
             if is_new && first_chunks.is_none() && slot.output().is_some_and(|it| it.was_touched) {
@@ -458,7 +465,8 @@ impl Parsing {
     pub fn parse(&mut self, cx: &mut Context, piece: usize, excess: Option<Located>) -> Result<()> {
         let (count, state) = (self.pieces.len(), &mut self.pieces[piece]);
         let is_needless = self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= piece);
-        if state.slot.task().is_some() || is_needless || state.is_too_large {
+        let is_running = state.slot.task().is_some() && !state.slot.is_late();
+        if is_running || is_needless || state.is_too_large {
             return Ok(());
         }
         let memory_bytes = match state.runs_alone {
@@ -513,8 +521,12 @@ impl Parsing {
             let note = IngestNote::Plan(Box::new(self.plan.clone()));
             cx.cluster.actions.push(cx.cluster.ingest_notes.tell(session, note));
         }
-        self.running.insert(piece, (on.node.clone(), cx.cluster.now));
+        self.running.entry(piece).or_default().push((on.node.clone(), cx.cluster.now));
+        let is_usual = !(step.is_parent || step.excess.is_some() || state.runs_alone);
         cx.steps.start_named(cx.cluster, &mut state.slot, on, step, name);
+        if is_usual && matches!(origin, Origin::Anywhere) {
+            state.slot.allow_repeat(state.bytes);
+        }
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Finds the nodes of a large cluster that parse much more slowly than the others.
+//! Finds the nodes that parse much more slowly than the others.
 //!
 //! Each phase of ingest ends when its slowest node does, and parsing is the first that shows which
 //! those are. They are quarantined for a while, so that they count, assemble and store nothing.
@@ -11,8 +11,11 @@ use rotamax_wire::NodeName;
 const SLOWNESS: f64 = 2.0;
 /// It must also have lost this many seconds by that, or it may only have been unlucky.
 const LEAST_LOST_SECONDS: f64 = 1.0;
-/// At most one node in this many is said to lag, so a wrong guess costs little.
-pub(crate) const NODES_FOR_A_LAGGARD: usize = 12;
+
+/// How many of these nodes may be said to lag. It is about one in twelve, so a wrong guess costs little.
+pub(crate) fn most_laggards(nodes: usize) -> usize {
+    (nodes + 6) / 12
+}
 
 /// What one node has parsed.
 #[derive(Default)]
@@ -60,7 +63,7 @@ impl Paces {
         let mut nodes = Vec::from_iter(self.0);
         nodes.sort_by(|a, b| b.1.seconds_per_byte().total_cmp(&a.1.seconds_per_byte()));
         let usual = nodes.get(nodes.len() / 2).map_or(0.0, |(_, it)| it.seconds_per_byte());
-        nodes.truncate(nodes.len() / NODES_FOR_A_LAGGARD);
+        nodes.truncate(most_laggards(nodes.len()));
         nodes.retain(|(_, pace)| {
             let (seconds, usual_seconds) = (pace.core_seconds(), usual * pace.bytes as f64);
             seconds >= SLOWNESS * usual_seconds
@@ -89,6 +92,7 @@ mod tests {
         assert_eq!(laggards(&[&[19.0, 30.0], &[10.0; 22]]), ["1"]);
         assert_eq!(laggards(&[&[25.0, 40.0, 30.0], &[10.0; 21]]), ["1", "2"]);
         assert!(laggards(&[&[3.0], &[1.0; 23]]).is_empty());
-        assert!(laggards(&[&[90.0], &[10.0; 7]]).is_empty());
+        assert_eq!(laggards(&[&[90.0, 80.0], &[10.0; 6]]), ["0"]);
+        assert!(laggards(&[&[90.0], &[10.0; 4]]).is_empty());
     }
 }

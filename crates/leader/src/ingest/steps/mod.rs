@@ -2,6 +2,7 @@
 
 mod blocked;
 mod faults;
+mod late;
 mod reading;
 mod slot;
 
@@ -15,7 +16,7 @@ use rotamax_wire::{
 
 pub(crate) use self::blocked::BlockedStep;
 pub(super) use self::slot::Slot;
-use self::{faults::Faults, reading::ReaderSet};
+use self::{faults::Faults, late::LateSteps, reading::ReaderSet};
 use super::reach::{is_bypassed, is_hard_to_reach, is_large};
 use crate::{cluster::Cluster, destinations, membership::Member, tasks::Fault};
 
@@ -52,6 +53,7 @@ pub(super) struct StepScheduler {
     /// reading does not wait, because its files may have been deleted, and it is tried again later.
     pub awaits_files: bool,
     readers: ReaderSet,
+    late: LateSteps,
     /// See [`Self::take_output_faults`].
     output_faults: Vec<Fault>,
     /// The first step for which picking a node has found that it is blocked.
@@ -107,6 +109,7 @@ impl StepScheduler {
             reading: 0,
             awaits_files: true,
             readers: ReaderSet::default(),
+            late: LateSteps::default(),
             output_faults: Vec::new(),
             blocked: RefCell::default(),
             makes_way: false,
@@ -232,6 +235,11 @@ impl StepScheduler {
             && cluster.tasks.takes_turn(member, bytes, has_room)
     }
 
+    /// Whether the node is neither [spared](is_spared) nor late with another step.
+    fn is_sound(&self, cluster: &Cluster, member: &Member) -> bool {
+        !is_spared(cluster, member) && !self.late.has_one(cluster, member.name())
+    }
+
     /// Returns the free nodes that have the least load, best last.
     fn least_busy_among<'a>(
         &self,
@@ -240,8 +248,10 @@ impl StepScheduler {
         bytes: u64,
     ) -> Vec<NodeName> {
         let mut nodes = Vec::from_iter(members.filter(|it| it.task_bytes() >= bytes));
-        let any_sound = nodes.iter().any(|member| !is_spared(cluster, member));
-        nodes.retain(|member| !(any_sound && is_spared(cluster, member)));
+        let is_sound = |member: &&Member| self.is_sound(cluster, member);
+        if nodes.iter().any(is_sound) {
+            nodes.retain(is_sound);
+        }
         if self.blocked.borrow().is_none() {
             self.blocked.replace(BlockedStep::among(cluster, &nodes, bytes));
         }
@@ -287,7 +297,7 @@ impl StepScheduler {
             failures.any(|it| cluster.now < it.last + cluster.timeouts.failure_timeout);
         (member.up
             && !has_failed
-            && !is_spared(cluster, member)
+            && self.is_sound(cluster, member)
             && self.is_free(cluster, member, bytes))
         .then(|| Picked { node: node.clone(), memory_bytes: bytes })
     }
@@ -346,16 +356,17 @@ impl StepScheduler {
         log_start::<S>(&on.node);
         let step: IngestStep = step.into();
         use IngestStep::{Assemble, CountTerms, MergeSummaries, ProfileClasses, Regroup};
-        slot.can_move = !cluster.slow_peers.contains(&on.node)
-            && matches!(
-                step,
-                MergeSummaries(_) | CountTerms(_) | Regroup(_) | Assemble(_) | ProfileClasses(_)
-            );
+        let runs_anywhere = matches!(
+            step,
+            MergeSummaries(_) | CountTerms(_) | Regroup(_) | Assemble(_) | ProfileClasses(_)
+        );
+        slot.can_move = runs_anywhere && !cluster.slow_peers.contains(&on.node);
+        slot.can_repeat = runs_anywhere && slot.late_task.is_none();
         if matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_)) {
             slot.refused_by.get_or_insert_default();
         }
-        let is_watched = name.is_some() && !is_large(cluster) && !is_bypassed(cluster, &on.node);
-        slot.watched_since = is_watched.then_some(cluster.now);
+        slot.is_watched = name.is_some() && !is_large(cluster) && !is_bypassed(cluster, &on.node);
+        slot.began = cluster.now;
         let is_at_risk = on.node == *cluster.members.leader() && must_outlast_leaders(cluster);
         slot.name_to_hand_on = name.clone().filter(|_| is_at_risk).map(Box::new);
         let task = Ingest { step: Box::new(step), memory_bytes, name, reading: self.reading };
@@ -369,21 +380,10 @@ impl StepScheduler {
         cluster: &mut Cluster,
         slot: &mut Slot<S>,
     ) -> Result<bool> {
+        slot.settle_race(cluster);
         let Some(task) = &slot.task else { return Ok(false) };
         let Some(result) = cluster.tasks.poll(task).transpose() else {
-            let node = || cluster.members.node_of(cluster.tasks.running_in(task)?);
-            let is_slow = slot.can_move
-                && !cluster.slow_peers.is_empty()
-                && node().is_some_and(|it| cluster.slow_peers.contains(it));
-            // A step is given up only once the silence has lasted as long as its work had.
-            let is_silent = |began| {
-                let silent = node().filter(|it| is_bypassed(cluster, it));
-                let heard = silent.and_then(|it| cluster.members[it].metrics);
-                heard.is_some_and(|(_, at)| at.saturating_sub(began) < cluster.now - at)
-            };
-            if is_slow || slot.watched_since.is_some_and(is_silent) {
-                slot.cancel();
-            }
+            self.watch(cluster, slot);
             return Ok(false);
         };
         slot.task = None;
@@ -402,6 +402,9 @@ impl StepScheduler {
                         .hand_on_receipt(Receipt { name: *name, output: output.clone() });
                 }
                 slot.output = Some(S::unwrap(output)?);
+                if std::mem::take(&mut slot.can_repeat) {
+                    self.late.note_success(slot.effort(cluster));
+                }
             }
             Err(fault) if fault.failure.is_of_output => {
                 self.output_faults.push(fault);
@@ -426,6 +429,31 @@ impl StepScheduler {
         }
         self.faults.note_success();
         Ok(true)
+    }
+
+    /// Makes a running step's slot idle if the step had better be started elsewhere.
+    fn watch<S: Variant<Of = IngestStep>>(&mut self, cluster: &Cluster, slot: &mut Slot<S>) {
+        let Some(task) =
+            slot.task.as_ref().filter(|_| slot.is_watched || slot.can_move || slot.can_repeat)
+        else {
+            return;
+        };
+        let node = cluster.tasks.running_in(task).and_then(|it| cluster.members.node_of(it));
+        let Some(node) = node else { return };
+        // A step is given up only once the silence has lasted as long as its work had.
+        let is_silent = || {
+            let heard = cluster.members[node].metrics.filter(|_| is_bypassed(cluster, node));
+            heard.is_some_and(|(_, at)| at.saturating_sub(slot.began) < cluster.now - at)
+        };
+        if (slot.can_move && cluster.slow_peers.contains(node)) || (slot.is_watched && is_silent())
+        {
+            slot.task = None;
+        } else if slot.can_repeat
+            && self.late.judge(cluster, (task.token, node), slot.effort(cluster))
+        {
+            slot.late_task = slot.task.take().map(|task| Box::new((task, slot.began)));
+            self.forget_least_busy();
+        }
     }
 
     /// If the step that has just been collected has got the job refused for lack of memory, this is

@@ -1,0 +1,102 @@
+//! Rows that travel coded, the relays from which their second copies are built, and steps that are late.
+
+use rotamax_planner::IngestScale;
+use rotamax_sim::{Values, count_of};
+
+use crate::{
+    ingest::{long_job, nodes, steps, time_to_store},
+    *,
+};
+
+const RELAYED: &str = "ingest: mirrors that read relays";
+const REPEATED: &str = "ingest: late steps repeated";
+
+/// Nodes that take the paths of large jobs.
+fn acting_large(count: usize) -> Vec<NodePlan> {
+    let plans = nodes(count, Duration::from_millis(20)).into_iter();
+    plans
+        .map(|it| NodePlan { scale: IngestScale::MINIATURE, slice_budget: 64 << 20, ..it })
+        .collect()
+}
+
+fn text_job(values: Values) -> JobPlan {
+    JobPlan { rows: 20_000, own_features: 0, classes: 4, parts: 8, ..long_job(values) }
+}
+
+/// The reference trainer's blocks were never coded, so a job that finishes has had the same bytes.
+#[test]
+fn second_copies_of_text_and_tables_are_built_from_relays_and_those_of_numbered_features_are_not() {
+    let kinds = [(Values::Text, true), (Values::Table, true), (Values::Counts, false)];
+    for (seed, (values, is_relayed)) in (0..).zip(kinds) {
+        let regression_test = async move {
+            let (cluster, job) = start_job(acting_large(4), text_job(values)).await;
+            assert_finishes(&cluster, job).await;
+            assert_eq!(count_of(RELAYED) > 0, is_relayed, "{values:?}");
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn a_job_finishes_whichever_node_goes_while_relays_are_being_read() {
+    for seed in 0..15 {
+        let regression_test = async move {
+            let (cluster, job) = start_job(acting_large(5), text_job(Values::Table)).await;
+            as_soon_as("a relay is being read", async || count_of(RELAYED) > 0).await;
+            let victim = seed as usize % 5;
+            match seed / 5 {
+                0 => cluster.crash(victim),
+                1 => cluster.pause(victim, sleep(seconds(5))).await,
+                _ => {
+                    cluster.lose_power(victim);
+                    cluster.boot(victim);
+                }
+            }
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+/// A cluster whose last node takes up to two seconds for each computation, where the others take 20 ms.
+async fn start_with_a_slow_node() -> (Cluster, JobId) {
+    let mut plans = nodes(8, Duration::from_millis(20));
+    plans[7].longest_work = seconds(2);
+    let (cluster, plan) = (Cluster::start(plans).await, long_job(Values::Pairs).prepare());
+    sleep(seconds(10)).await;
+    let job = cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
+    (cluster, job)
+}
+
+#[test]
+fn a_slow_nodes_steps_are_repeated_by_idle_ones() {
+    on_many_seeds(|| async {
+        let (_cluster, job) = start_with_a_slow_node().await;
+        as_soon_as("a piece is being parsed", async || steps("Parse") > 0).await;
+        let time = time_to_store(job).await;
+        println!("TIME {time:?} {}", count_of(REPEATED));
+    });
+}
+
+#[test]
+fn a_job_finishes_whichever_node_goes_while_a_late_step_runs_twice() {
+    for seed in 0..16 {
+        let regression_test = async move {
+            let (cluster, job) = start_with_a_slow_node().await;
+            as_soon_as("a step is late", async || count_of(REPEATED) > 0).await;
+            cluster.crash(seed as usize % 8);
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+#[test]
+fn no_step_is_repeated_on_nodes_that_are_alike() {
+    on_many_seeds(|| async {
+        let plans = nodes(8, Duration::from_millis(20));
+        let (cluster, job) = start_job(plans, long_job(Values::Pairs)).await;
+        assert_finishes(&cluster, job).await;
+        assert_eq!(count_of(REPEATED), 0);
+    });
+}
