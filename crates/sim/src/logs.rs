@@ -34,6 +34,7 @@ const PHRASES: [(&str, &str); 22] = [
     ("counting a shard with", "ingest: shards counted from fetched lists"),
     ("repeating a late step", "ingest: late steps repeated"),
     ("mirroring from relays", "ingest: mirrors that read relays"),
+    ("parsed a shipped piece", "ingest: shipped pieces parsed"),
     ("adopting epoch", "recovered: epochs adopted"),
     ("starting fewer laps", "recovered: jams"),
     ("taking back", "recovered: legs taken back"),

@@ -23,6 +23,7 @@ request_enum! {
     IngestStep -> StepOutput {
         ListParts -> Vec<Part>,
         SurveyFiles -> Survey,
+        ShipPiece -> Vec<Object>,
         Parse -> Parsed,
         MergeSummaries -> StoredSummary,
         FetchTermLists -> (),
@@ -83,6 +84,17 @@ pub struct Regroup {
     /// The sources.
     pub sources: Sources,
     /// Where to save the object.
+    pub to: Destination,
+}
+
+/// Send the bytes of a piece of this machine's own files to another node, which parses them as it would an upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShipPiece {
+    /// The piece and its [followers](Parse::followers). The reply has an object for each.
+    pub pieces: Vec<Piece>,
+    /// The step fails if the bytes are more than this.
+    pub most_bytes: u64,
+    /// Where to save them.
     pub to: Destination,
 }
 
@@ -506,6 +518,7 @@ impl IngestStep {
         match self {
             Self::ListParts(it) => it.users_path(),
             Self::SurveyFiles(it) => it.listing.users_path(),
+            Self::ShipPiece(it) => it.pieces.first().map(|piece| &*piece.name),
             Self::Parse(it) => it.users_path(),
             Self::ScorePart(it) => it.pieces.first().map(|piece| &*piece.name),
             Self::TryReading(it) => it.pieces.first().map(|piece| &*piece.name),

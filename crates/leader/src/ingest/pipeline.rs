@@ -86,6 +86,7 @@ impl Pipeline {
         let Self { parsing, counting, excess, shuffle, .. } = self;
         counting.add_desired(cluster, desired, parsing, replicas);
         excess.add_desired(desired);
+        parsing.add_desired_shipments(desired);
         if matches!(counting.result(), Some(NumberingResult::PassedBounds)) {
             // The search reads the summary of every piece.
             parsing.add_desired_summaries(desired, true);
@@ -125,7 +126,8 @@ impl Pipeline {
             }
             None => {
                 self.shuffle.iter_mut().for_each(Shuffle::cancel);
-                return self.counting.require_result(cx, &mut self.parsing).map(|()| None);
+                self.counting.require_result(cx, &mut self.parsing)?;
+                return self.parsing.ship_pieces(cx).map(|()| None);
             }
             Some(NumberingResult::ReadAgain(options)) => {
                 *self = Self::new(self.parsing.restarted_with(cx.cluster, *options.clone()));

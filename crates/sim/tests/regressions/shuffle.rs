@@ -1,7 +1,9 @@
-//! Rows that travel coded, the relays from which their second copies are built, and steps that are late.
+//! Rows that travel coded, the relays from which their second copies are built, steps that are late,
+//! and pieces that a slow machine ships to others.
 
 use rotamax_planner::IngestScale;
-use rotamax_sim::{Values, count_of};
+use rotamax_sim::{Values, count_of, network};
+use rotamax_wire::Source;
 
 use crate::{
     ingest::{long_job, nodes, steps, time_to_store},
@@ -9,6 +11,7 @@ use crate::{
 };
 
 const RELAYED: &str = "ingest: mirrors that read relays";
+const PARSED_ELSEWHERE: &str = "ingest: shipped pieces parsed";
 const REPEATED: &str = "ingest: late steps repeated";
 
 /// Nodes that take the paths of large jobs.
@@ -99,4 +102,56 @@ fn no_step_is_repeated_on_nodes_that_are_alike() {
         assert_finishes(&cluster, job).await;
         assert_eq!(count_of(REPEATED), 0);
     });
+}
+
+/// One machine has all the files, in eight pieces, and takes up to a second for each computation.
+async fn start_with_files_on_a_slow_machine(parts: u32) -> (Cluster, JobId) {
+    let mut plans = nodes(6, Duration::from_millis(20));
+    (plans[5].longest_work, plans[5].threads) = (seconds(1), 1);
+    let plan = JobPlan { parts, ..long_job(Values::Table) }.prepare();
+    let cluster = Cluster::start(plans).await;
+    let source = Source::Local { paths: vec![cluster.put_only_on(5, &plan)], parts };
+    let job = cluster.submit_with(&plan, Some(source), None).await.unwrap();
+    (cluster, job)
+}
+
+#[test]
+fn a_slow_machine_ships_pieces_of_its_own_files_and_the_model_is_the_same() {
+    let shipping = (0..20).filter(|&seed| {
+        let regression_test = async move {
+            let (cluster, job) =
+                start_with_files_on_a_slow_machine([8, 48][seed as usize % 2]).await;
+            assert_finishes(&cluster, job).await;
+        };
+        let run = simulate(seed, regression_test);
+        run.assert_clean();
+        println!(
+            "SHIP {:?} {:?}",
+            run.counts.get("ingest: steps ShipPiece begun"),
+            run.counts.get(PARSED_ELSEWHERE)
+        );
+        run.counts.contains_key(PARSED_ELSEWHERE)
+    });
+    assert!(shipping.count() >= 15);
+}
+
+#[test]
+fn a_machine_parses_its_pieces_itself_if_the_nodes_that_it_ships_them_to_go_or_its_link_is_slow() {
+    for seed in 0..24 {
+        let regression_test = async move {
+            let (cluster, job) = start_with_files_on_a_slow_machine(8).await;
+            as_soon_as("a piece is being shipped", async || steps("ShipPiece") > 0).await;
+            sleep(Duration::from_millis(seed / 4 * 200)).await;
+            match seed % 4 {
+                0 => network::limit_rate(5, 5_000),
+                1 => cluster.pause(seed as usize % 5, sleep(seconds(10))).await,
+                _ => (0..5).filter(|it| it % 2 == seed as usize % 2).for_each(|node| {
+                    cluster.crash(node);
+                    cluster.boot(node);
+                }),
+            }
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
 }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{Buffer, Error, Result};
 
 use super::{parquet, read_error, table};
 use crate::{
@@ -33,6 +33,23 @@ impl Piece {
         let file = piece.open_file()?;
         let stream = self.bytes_in(&file).map_err(|error| error.at(&self.name))?;
         Ok(Box::new(Unchanged { stream, file }))
+    }
+
+    /// Reads all that [`open`](Self::open) would give from the piece's open file. It fails if that is more than
+    /// `most_bytes`, or if the file may have been overwritten since it was listed.
+    pub fn read_untouched(&self, file: OpenFile, most_bytes: usize) -> Result<Buffer> {
+        let mut stream = Unchanged { stream: self.bytes_in(&file)?, file };
+        let (mut bytes, mut end) = (Buffer::zeroed(most_bytes.min(self.bytes as usize + 1)), 0);
+        while let count @ 1.. = stream.read(&mut bytes[end..]).map_err(read_error)? {
+            end += count;
+            if end == most_bytes {
+                return Err(Error::no_capacity("the piece is too long to be held in memory"));
+            } else if end == bytes.len() {
+                bytes.resize(most_bytes.min(end + end / 4 + 1));
+            }
+        }
+        bytes.resize(end);
+        if stream.file.was_touched() { Err(store::changed()) } else { Ok(bytes) }
     }
 
     /// Opens the piece's file, in the process that listed it.

@@ -136,7 +136,10 @@ impl Ingester {
         let permit = GrowingPermit::new(self.memory.permit(memory_bytes).await?);
         let is_parsing_files = matches!(
             step,
-            IngestStep::Parse(_) | IngestStep::ScorePart(_) | IngestStep::TryReading(_)
+            IngestStep::ShipPiece(_)
+                | IngestStep::Parse(_)
+                | IngestStep::ScorePart(_)
+                | IngestStep::TryReading(_)
         ) && step.users_path().is_some();
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
         let cx =
@@ -144,6 +147,7 @@ impl Ingester {
         let output = match &step {
             IngestStep::ListParts(it) => output_of(it, listing::list(cx, it)).await,
             IngestStep::SurveyFiles(it) => output_of(it, listing::survey(cx, it)).await,
+            IngestStep::ShipPiece(it) => output_of(it, parse::ship(cx, it)).await,
             IngestStep::Parse(it) => output_of(it, parse::parse(cx, it)).await,
             IngestStep::MergeSummaries(it) => {
                 output_of(it, numbering::merge_summaries(cx, it)).await

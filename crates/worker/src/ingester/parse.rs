@@ -16,8 +16,8 @@ use rotamax_sources::{
     note_if_unmounted, queue_pieces,
 };
 use rotamax_wire::{
-    Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, StoredChunk,
-    StoredCopy, StoredSummary,
+    Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, ShipPiece,
+    StoredChunk, StoredCopy, StoredSummary,
 };
 
 use super::StepContext;
@@ -158,6 +158,26 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
         cx.read(path, move || (parser.was_touched(), parser.finish())).await?;
     let size = PieceSize { rows, nonzeros, long_name_bytes, ..PieceSize::default() };
     reply(cx, step, (chunks, summary), (size, rows_hash, was_touched)).await
+}
+
+/// Saves a piece's bytes on the node that is to parse it.
+pub(super) async fn ship(cx: &StepContext<'_>, step: &ShipPiece) -> Result<Vec<Object>, Failure> {
+    cx.reserve(step.most_bytes)?;
+    let (pieces, most_bytes) = (step.pieces.clone(), step.most_bytes as usize);
+    let (machine, thread, copies) =
+        (cx.ingester.machine.clone(), cx.reading.clone(), cx.copies.clone());
+    let read = move || {
+        let (mut left_bytes, mut all) = (most_bytes, Vec::new());
+        for piece in &pieces {
+            let file = open_users_file(piece, &machine, thread.as_ref(), &copies)?;
+            let bytes = piece.read_untouched(file, left_bytes)?;
+            left_bytes -= bytes.len();
+            all.push(Arc::new(bytes));
+        }
+        Ok::<_, Error>(all)
+    };
+    let all = cx.read(step.pieces.first().map(|it| &*it.name), read).await??;
+    cx.ingester.peers.save_many(&all, std::slice::from_ref(&step.to), cx.token).await
 }
 
 /// Turns a parent's catalogue into chunks and a summary, one page at a time.

@@ -3,6 +3,7 @@
 
 mod fetched_by;
 mod paces;
+mod shipments;
 mod summaries;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,12 @@ use rotamax_wire::{
 };
 
 pub(super) use self::paces::most_laggards;
-use self::{fetched_by::FetchedBy, paces::Paces, summaries::SummaryTree};
+use self::{
+    fetched_by::FetchedBy,
+    paces::Paces,
+    shipments::{MachineProgress, Shipments},
+    summaries::SummaryTree,
+};
 use super::{
     Context,
     advice::TooLarge,
@@ -76,6 +82,7 @@ pub(super) struct Parsing {
     unparsed: Backlog,
     /// The pieces that are being parsed, each with its one or two nodes and the times at which they began.
     running: BTreeMap<usize, Vec<(NodeName, Duration)>>,
+    shipments: Shipments,
     /// It is used up once every piece has been parsed.
     paces: Option<Paces>,
     /// The first piece that has not been parsed.
@@ -126,6 +133,7 @@ impl Parsing {
             backlog: Backlog::default(),
             unparsed: Backlog::default(),
             running: BTreeMap::new(),
+            shipments: Shipments::default(),
             paces: Some(Paces::default()),
             first_unparsed: 0,
             summaries: SummaryTree::new(pieces.len()),
@@ -337,10 +345,15 @@ impl Parsing {
 
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
+        self.shipments.collect(cx);
         for (&index, nodes) in &self.running {
             let PieceState { input, slot, first_chunks, rows, is_too_large, runs_alone, .. } =
                 &mut self.pieces[index];
             if self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= index) {
+                slot.cancel();
+            }
+            // Its own machine finds any such fault again, and can name the file's line.
+            if self.shipments.arrived(index).is_some() && slot.has_failed(cx.cluster) {
                 slot.cancel();
             }
             let is_new = match cx.steps.collect(cx.cluster, slot) {
@@ -361,6 +374,9 @@ impl Parsing {
                 }
                 Ok(is_new) => is_new,
             };
+            if slot.task().is_none() {
+                self.shipments.note_end(index, is_new);
+            }
             // A node that has been overtaken would have taken even longer.
             for (node, began) in nodes.iter().filter(|_| is_new) {
                 if let Some((paces, member)) = self.paces.as_mut().zip(cx.cluster.members.get(node))
@@ -479,7 +495,11 @@ impl Parsing {
                 .unwrap_or(0),
             false => 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20),
         };
-        let picked = match state.fetched_by.as_ref().and_then(|it| it.pick(cx, memory_bytes)) {
+        let (picked, shipped) = (self.shipments.arrived(piece))
+            .and_then(|(node, bytes)| Some((cx.steps.try_node(cx.cluster, node, memory_bytes)?, bytes.to_vec())))
+            .unzip();
+        let fetcher = || state.fetched_by.as_ref().and_then(|it| it.pick(cx, memory_bytes));
+        let picked = match picked.map(Some).or_else(fetcher) {
             Some(picked) => picked,
             None => state.input.pick_reader(cx, &state.slot, memory_bytes)?,
         };
@@ -489,9 +509,15 @@ impl Parsing {
         };
         (state.reader, state.fetched_by) = (Some(on.node.clone()), None);
         let Input { origin, followers, .. } = &state.input;
-        let upload = if let Origin::Upload(object) = *origin { Some(object) } else { None };
+        self.shipments.note_start(piece, shipped.is_some());
+        let mut shipped = shipped.into_iter().flatten();
+        let upload =
+            if let Origin::Upload(object) = *origin { Some(object) } else { shipped.next() };
         let follower = |(piece, upload): &(Piece, Option<Object>)| {
-            (state.to_parse(piece), upload.map(|object| cx.cluster.locate(object)))
+            (
+                state.to_parse(piece),
+                upload.or_else(|| shipped.next()).map(|object| cx.cluster.locate(object)),
+            )
         };
         let followers = followers.iter().map(follower).collect();
         let is_elsewhere =
@@ -528,6 +554,42 @@ impl Parsing {
             state.slot.allow_repeat(state.bytes);
         }
         Ok(())
+    }
+
+    /// Has the machines that are behind with their own files ship some, and has those parsed that have arrived.
+    pub fn ship_pieces(&mut self, cx: &mut Context) -> Result<()> {
+        if self.is_complete() || !self.has_local_parts() || !cx.steps.faults.is_trouble_free() {
+            return Ok(());
+        }
+        self.shipments.arrivals().into_iter().try_for_each(|piece| self.parse(cx, piece, None))?;
+        if self.first_bad_piece.is_some() || !self.shipments.is_due(cx.cluster) {
+            return Ok(());
+        }
+        let Self { pieces, lanes, shipments, plan, .. } = self;
+        let progress = |lane: &BTreeSet<usize>| {
+            let Origin::Machine(nodes) = &pieces[*lane.first()?].input.origin else { return None };
+            let own = lane.iter().filter(|&&it| !shipments.has(it)).map(|&it| (it, &pieces[it]));
+            let waiting = own.clone().filter(|(_, it)| it.slot.is_idle());
+            Some(MachineProgress {
+                nodes,
+                parsed_bytes: own.filter(|(_, it)| it.is_tried()).map(|(_, it)| it.bytes).sum(),
+                waiting: waiting.map(|(number, it)| (number, it.bytes)).collect(),
+            })
+        };
+        let machines = lanes.iter().filter_map(progress).collect();
+        // The step holds all the bytes, and should need no more memory than one that parses.
+        let to_ship = |number: usize| {
+            let PieceState { input, bytes, first_chunks, .. } = &pieces[number];
+            (first_chunks.is_none() && *bytes <= 2 * plan.chunk_bytes)
+                .then(|| input.pieces().cloned().collect())
+        };
+        shipments.start_steps(cx, machines, to_ship);
+        Ok(())
+    }
+
+    /// Asks for the bytes of shipped pieces to be kept.
+    pub fn add_desired_shipments(&self, desired: &mut DesiredObjects) {
+        self.shipments.add_desired(desired);
     }
 
     /// Returns the summary of all the rows if it exists. Otherwise starts the steps that lead to it.

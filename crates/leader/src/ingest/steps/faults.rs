@@ -135,6 +135,11 @@ impl Faults {
         self.backoff_until
     }
 
+    /// Whether no step has failed for lack of disk, and the last to end has not failed at all.
+    pub fn is_trouble_free(&self) -> bool {
+        self.scratch == Scratch::OwnDisk && self.streak.last().is_none()
+    }
+
     pub fn may_use_any_disk(&self) -> bool {
         self.scratch != Scratch::OwnDisk
     }

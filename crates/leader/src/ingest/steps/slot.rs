@@ -103,6 +103,11 @@ impl<S: Variant<Of = IngestStep>> Slot<S> {
         Effort { kind: S::NAME, time: cluster.now - self.began, size: self.size }
     }
 
+    /// Whether its task has just failed, and has not been collected.
+    pub fn has_failed(&self, cluster: &Cluster) -> bool {
+        self.task.as_ref().is_some_and(|task| cluster.tasks.poll(task).is_err())
+    }
+
     /// Whether its task has just failed for lack of memory, and has not been collected.
     pub fn has_run_out_of_memory(&self, cluster: &Cluster) -> bool {
         let only = self.task().filter(|_| self.task.is_none() || self.late_task.is_none());
