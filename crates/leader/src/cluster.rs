@@ -357,7 +357,10 @@ impl Cluster {
         nodes.dedup_by_key(|member| member.name());
         let count = nodes.len().max(1);
         nodes.rotate_left(turn % count);
-        nodes.sort_by_key(|member| (self.members.is_quarantined(member), member.has_slow_link));
+        nodes.sort_by_key(|it| {
+            let is_slow_peer = self.slow_peers.contains(it.name());
+            (self.members.is_unreliable(it), is_slow_peer, self.members.lags(it), it.has_slow_link)
+        });
         let peers = nodes.iter().take(MAX_STORAGE_NODES).map(|member| member.spec.peer.clone());
         Located { object, storage_nodes: peers.collect() }
     }

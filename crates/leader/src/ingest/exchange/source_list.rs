@@ -80,7 +80,13 @@ impl SourceList {
                 let is_in_use = before.is_some_and(|(_, at)| *at == it.spec.peer);
                 let is_in_reach =
                     !is_hard_to_reach(cluster, it) && !cluster.slow_peers.contains(it.name());
-                (!cluster.members.is_quarantined(it), is_in_reach, is_in_use)
+                // A node that only computes slowly still serves faster than one behind a slow link.
+                (
+                    !cluster.members.is_unreliable(it),
+                    is_in_reach,
+                    !cluster.members.lags(it),
+                    is_in_use,
+                )
             };
             let Some(storage_node) = storage_nodes.max_by_key(rank) else { continue };
             found += 1;
