@@ -36,8 +36,9 @@ impl<'a> RunRow<'a> {
     /// Appends a row's place. Its stored form must follow, and [its terms](Self::write_terms) if it `is_coded`.
     #[inline(always)]
     pub fn write_place(out: &mut Vec<u8>, shuffle_key: u64, example_block: u32, is_coded: bool) {
-        let place = example_block << SORTED_BITS | shuffle_key as u32 % (1 << SORTED_BITS);
-        out.extend_from_slice(&(place & !IS_CODED | IS_CODED * u32::from(is_coded)).to_le_bytes());
+        let place = (example_block << SORTED_BITS) | (shuffle_key as u32 % (1 << SORTED_BITS));
+        let place = if is_coded { place | IS_CODED } else { place & !IS_CODED };
+        out.extend_from_slice(&place.to_le_bytes());
     }
 
     /// Ends a coded row.

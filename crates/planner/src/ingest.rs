@@ -15,6 +15,8 @@ pub struct IngestScale {
     pub least_fetched_bytes: u64,
     /// Rows travel without their values if each node has this much of the data.
     pub least_coded_bytes: u64,
+    /// The first holder then relays them to the next, if they take at most this share of what it builds.
+    pub most_relayed_share: f64,
     /// Example blocks are indexed as they arrive if each node has this much of the data.
     pub least_preloaded_bytes: u64,
     /// They are then also assembled on each node that keeps them, if the nodes have this many threads. With
@@ -30,6 +32,7 @@ impl IngestScale {
         most_peers: 64,
         least_fetched_bytes: 256 << 10,
         least_coded_bytes: 16 << 20,
+        most_relayed_share: 0.9,
         least_preloaded_bytes: 32 << 20,
         least_mirroring_threads: 4,
         least_branch_classes: 8192,
@@ -39,6 +42,7 @@ impl IngestScale {
         most_peers: 1,
         least_fetched_bytes: 0,
         least_coded_bytes: 0,
+        most_relayed_share: f64::INFINITY,
         least_preloaded_bytes: 0,
         least_mirroring_threads: 1,
         least_branch_classes: 1,

@@ -38,6 +38,7 @@ fn the_first_seeds_keep_every_promise() {
         "ingest: adoptions",
         "ingest: receipts checked",
         "ingest: steps Regroup begun",
+        "ingest: late steps repeated",
         "ingest: shards counted from fetched lists",
         "drains: finished",
         "drains: unfinished",
@@ -63,6 +64,7 @@ fn admitted_jobs_finish_on_the_least_disk_that_admits_them() {
 fn jobs_of_raw_text_keep_every_promise() {
     let total = clean_sweep(1000, Scenario { data: Some(Data::Text), ..Scenario::default() });
     assert!(total.counts.get("answers: queries checked") >= Some(&500), "{total}");
+    assert!(total.counts.get("ingest: mirrors that read relays") >= Some(&100), "{total}");
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl Running {
         on.memory_bytes = runs.memory_bytes(sections.len() as u64);
         room.add(&on.node, sections.len());
         let (bytes, copies) = (runs.built_bytes(), cx.submission.replicas);
-        let mut destination = || homes.destination(cx.cluster, (&on.node, first), bytes, copies);
+        let mut destination = || homes.destination(cx, (&on.node, first), bytes, copies);
         let to = match self.further {
             FurtherCopies::Sent => sections.clone().map(|_| destination()).collect(),
             _ => vec![Destination { copies: 1, ..destination() }; sections.len()],
@@ -123,8 +123,10 @@ pub(super) struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(cluster: &Cluster, shape: Shape) -> Self {
-        let (mut homes, sections) = (Homes::new(cluster, shape), Run::first_sample_section(shape));
+    /// For `spare_nodes`, see [`Homes::new`].
+    pub fn new(cluster: &Cluster, shape: Shape, spare_nodes: usize) -> Self {
+        let (mut homes, sections) =
+            (Homes::new(cluster, shape, spare_nodes), Run::first_sample_section(shape));
         (0..sections).for_each(|section| homes.want(section));
         let share_bytes = shape.data_bytes() / homes.nodes().len() as u64;
         let is_large = share_bytes >= cluster.scale.least_preloaded_bytes;
@@ -256,7 +258,7 @@ impl Assembly {
         let first = output.made[0].object;
         let Some(node) = cx.cluster.replicas.storage_nodes(&first).next().cloned() else { return };
         let copies = cx.submission.replicas;
-        let to = self.homes.destination(cx.cluster, (&node, sections.start), first.bytes, copies);
+        let to = self.homes.destination(cx, (&node, sections.start), first.bytes, copies);
         self.mirrors.add(cx.cluster, (sections, output.relays.unwrap_or_default()), &to);
     }
 
@@ -358,7 +360,8 @@ impl Assembly {
         let sections = self.homes.take(first..end.min(runs.exchange.neighbours(first).end));
         let count = sections.len();
         let copies = count * usize::from(cx.submission.replicas - 1);
-        let is_relayed = self.is_large && runs.is_compact() && first < self.example_blocks;
+        let is_relayed =
+            self.is_large && runs.is_compact(cx.cluster) && first < self.example_blocks;
         let further = if is_relayed && copies > 0 && room.promise(copies + count) {
             FurtherCopies::Relayed
         } else if self.prefers_mirrors || !room.promise(copies) {

@@ -19,7 +19,7 @@ use super::{
     exchange::{Exchange, Unit},
     list_fetching::ListFetching,
     parsing::{Parsing, Product},
-    reach::{has_at_hand, is_large},
+    reach::{has_at_hand, is_bypassed, is_large},
     steps::{Picked, Slot, even_share, is_spared, part_bytes, scratch_durability},
 };
 use crate::{
@@ -45,6 +45,8 @@ pub(super) struct Counting {
     fetching: ListFetching,
     term_lists: Exchange,
     ranks: Exchange,
+    /// Whether every piece has been scattered at some time.
+    is_scattered: bool,
     numbering: Slot<NumberFeatures>,
 }
 
@@ -58,8 +60,14 @@ impl Counting {
             // Reading through a slow link is quicker than parsing everything again.
             let (replicas, lists) =
                 (&cx.cluster.replicas, parsing.chunks().map(|it| &it.term_list));
+            // So is reading the few chunks' sections that are needed once all have been scattered.
+            let is_behind_slow_link = |ranks: &Object| {
+                let is_heard = |node: &_| !is_bypassed(cx.cluster, node);
+                replicas.storage_nodes(ranks).any(is_heard)
+            };
             slot.keep_output_if(|ranks| {
                 has_at_hand(cx.cluster, [ranks])
+                    || (self.is_scattered && is_behind_slow_link(ranks))
                     || (replicas.has(ranks)
                         && !*has_lists.get_or_insert_with(|| replicas.has_all(lists)))
             });
@@ -141,6 +149,12 @@ impl Counting {
         let name = StepName::of::<NumberFeatures>(parsing.digest(), 0, self.shards.len());
         cx.steps.start_named(cx.cluster, &mut self.numbering, on, step, Some(name));
         Ok(())
+    }
+
+    /// Call it when every piece has been scattered.
+    pub fn note_scattered(&mut self) {
+        self.is_scattered = true;
+        self.ranks.close();
     }
 
     /// The exchange of the shards' results.

@@ -10,8 +10,8 @@ use rotamax_algorithm::Shape;
 use rotamax_ingest::Run;
 use rotamax_wire::{Destination, NodeName};
 
-use super::parsing::most_laggards;
-use crate::{cluster::Cluster, destinations::has_ample_space};
+use super::{Context, parsing::most_laggards};
+use crate::{cluster::Cluster, destinations::has_ample_space, membership::Member};
 
 /// A job is usually placed within this many failure timeouts of the end of its ingest.
 const TIMEOUTS_UNTIL_PLACED: u32 = 4;
@@ -28,8 +28,9 @@ pub(super) struct Homes {
 }
 
 impl Homes {
-    /// Every node that can train is a home, but for a few slow ones. No section is wanted yet.
-    pub fn new(cluster: &Cluster, shape: Shape) -> Self {
+    /// Every node that can train is a home, but for a few slow ones. There are at most `spare_nodes` of those.
+    /// No section is wanted yet.
+    pub fn new(cluster: &Cluster, shape: Shape, spare_nodes: usize) -> Self {
         let members = &cluster.members;
         let mut nodes = members.hash_ring().to_vec();
         nodes.retain(|node| !members.is_full_time_leader(node) && members[node].leaving.is_none());
@@ -37,7 +38,7 @@ impl Homes {
             |it: &&NodeName| members.lags(&members[*it]) || cluster.slow_peers.contains(it);
         let mut laggards = Vec::from_iter(nodes.iter().filter(is_slow).cloned());
         laggards.sort_by_key(|it| !members.lags(&members[it]));
-        laggards.truncate(most_laggards(members.up_count()));
+        laggards.truncate(most_laggards(members.up_count()).min(spare_nodes));
         nodes.retain(|node| !laggards.contains(node));
         nodes.extend(nodes.is_empty().then(|| members.leader().clone()));
         let pages = Run::first_sample_section(shape) - shape.example_blocks;
@@ -103,28 +104,38 @@ impl Homes {
     /// section's home, which will train on it, unless another node is a safer or a sounder place for it.
     pub fn destination(
         &self,
-        cluster: &mut Cluster,
+        cx: &mut Context,
         (node, section): (&NodeName, u32),
         bytes: u64,
         copies: u8,
     ) -> Destination {
-        let mut to = cluster.fixed_destination(node, bytes, copies);
-        let members = &cluster.members;
+        let mut to = cx.cluster.fixed_destination(node, bytes, copies);
+        let members = &cx.cluster.members;
+        let can_keep = |it: &Member| {
+            it.up
+                && !members.is_unreliable(it)
+                && (!members.lags(it) || cx.steps.is_welcome(cx.cluster, it))
+                && !it.has_slow_link
+                && has_ample_space(it, bytes)
+                && it.spare_copies() > 0
+        };
+        let put = |to: &mut Destination, place: usize, member: &Member| {
+            to.candidates.retain(|peer| members[&peer.name].spec.host != member.spec.host);
+            to.candidates.insert(place, member.spec.peer.clone());
+        };
+        // Other objects avoid a laggard's disk.
+        if members.lags(&members[node]) && can_keep(&members[node]) {
+            put(&mut to, 0, &members[node]);
+        }
         let next = members.get(&self.nodes[(self.of(section) + 1) % self.nodes.len()]);
         let (Some(next), [first, second, ..]) = (next, &to.candidates[..]) else { return to };
         let is_as_lasting =
             members.fresh_notice(next) <= members.fresh_notice(&members[&second.name]);
         let [first, second] = [first, second].map(|peer| &members[&peer.name].spec);
-        let is_sound = next.up
-            && !members.is_quarantined(next)
-            && !next.has_slow_link
-            && has_ample_space(next, bytes)
-            && next.spare_copies() > 0;
         let is_as_safe = next.spec.host != first.host
             && (next.spec.zone != first.zone || second.zone == first.zone);
-        if is_sound && is_as_safe && is_as_lasting {
-            to.candidates.retain(|peer| members[&peer.name].spec.host != next.spec.host);
-            to.candidates.insert(1, next.spec.peer.clone());
+        if can_keep(next) && is_as_safe && is_as_lasting {
+            put(&mut to, 1, next);
         }
         to
     }
@@ -133,7 +144,10 @@ impl Homes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{cluster_of, node, spec};
+    use crate::{
+        ingest::steps::StepScheduler,
+        testing::{cluster_of, node, spec, submission},
+    };
 
     #[test]
     fn a_step_takes_consecutive_sections_of_one_home() {
@@ -149,12 +163,31 @@ mod tests {
     fn each_node_of_a_large_cluster_but_its_leader_stores_two_consecutive_shares() {
         let cluster = &mut cluster_of((0..201).map(spec));
         let shape = Shape { example_blocks: 600, ..Shape::new(1 << 20, 1 << 20, 10, 10) };
-        let homes = Homes::new(cluster, shape);
+        let homes = Homes::new(cluster, shape, usize::MAX);
         assert!(!homes.nodes.contains(cluster.members.leader()));
+        let (submission, steps) = (&submission(), &mut StepScheduler::new(true));
+        let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
         for section in 0..600 {
-            let to = homes.destination(cluster, (&homes.nodes[homes.of(section)], section), 100, 2);
+            let to = homes.destination(cx, (&homes.nodes[homes.of(section)], section), 100, 2);
             let expected = [199, 0].map(|by| &homes.nodes[(section as usize / 3 + by) % 200]);
             assert_eq!([0, 1].map(|it| &to.candidates[it].name), expected);
         }
+    }
+
+    #[test]
+    fn a_laggard_is_a_home_and_keeps_its_blocks_only_if_training_needs_its_memory() {
+        let cluster = &mut cluster_of((0..12).map(spec));
+        cluster.members.note_laggard(&node(5), std::time::Duration::from_secs(60));
+        let shape = Shape { example_blocks: 24, ..Shape::new(1 << 20, 1 << 20, 10, 10) };
+        assert!(!Homes::new(cluster, shape, 1).nodes.contains(&node(5)));
+        let (homes, submission) = (Homes::new(cluster, shape, 0), &submission());
+        let steps = &mut StepScheduler::new(true);
+        steps.needs_laggards = true;
+        let cx = &mut Context { cluster, submission, steps, waiting_for: None, ended: Vec::new() };
+        let is_on_laggard = |&section: &u32| {
+            let to = homes.destination(cx, (&homes.nodes[homes.of(section)], section), 100, 2);
+            to.candidates[..2].iter().any(|it| it.name == node(5))
+        };
+        assert_eq!((0..24).filter(is_on_laggard).count(), 4);
     }
 }

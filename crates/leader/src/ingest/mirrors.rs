@@ -15,13 +15,7 @@ use std::{
 use rotamax_base::Result;
 use rotamax_wire::{Assemble, Destination, Durability, NodeName, Object};
 
-use super::{
-    Context,
-    reach::has_at_hand,
-    room::Room,
-    runs::Runs,
-    steps::{Slot, is_spared},
-};
+use super::{Context, reach::has_at_hand, room::Room, runs::Runs, steps::Slot};
 use crate::cluster::Cluster;
 
 struct Mirror {
@@ -101,7 +95,10 @@ impl Mirrors {
         }
         self.running.retain(|it| it.slot.task().is_some());
         self.waiting.retain(|node, _| {
-            cx.cluster.members.get(node).is_some_and(|it| it.up && !is_spared(cx.cluster, it))
+            cx.cluster
+                .members
+                .get(node)
+                .is_some_and(|it| it.up && cx.steps.is_welcome(cx.cluster, it))
         });
         Ok(())
     }

@@ -59,6 +59,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Error, Result};
 use rotamax_ingest::ReadReport;
+use rotamax_planner::Footprint;
 use rotamax_sources::ModelColumns;
 use rotamax_wire::{
     FileNames, FixedInput, IngestPhase, Measured, NumberedData, Submission,
@@ -77,8 +78,15 @@ pub(super) use self::{
     validate::Validating,
 };
 use self::{
-    input::Input, listing::Listing, parsing::Parsing, pipeline::Pipeline, readers::Readers,
-    replacements::Replacements, shuffle::Shuffle, sizing::Sizing, steps::StepScheduler,
+    input::Input,
+    listing::Listing,
+    parsing::{Parsing, most_laggards},
+    pipeline::Pipeline,
+    readers::Readers,
+    replacements::Replacements,
+    shuffle::Shuffle,
+    sizing::Sizing,
+    steps::StepScheduler,
 };
 use super::{
     cluster::Cluster,
@@ -424,6 +432,25 @@ impl Ingest {
             cluster.ingest_notes.note_end_of_ingest();
         }
         Ok(data)
+    }
+
+    /// Whether it has still to be told the job's [footprint](Self::note_footprint).
+    pub fn lacks_footprint(&self) -> bool {
+        self.pipeline().is_some_and(|it| it.spare_nodes.is_none())
+    }
+
+    /// Works out how many slow nodes can be left out. If two copies of the data would then no longer fit,
+    /// training would take them back, and most nodes' slices would not be the blocks on their disks.
+    pub fn note_footprint(&mut self, cluster: &Cluster, footprint: &Footprint) {
+        let State::Reading(pipeline) = &mut self.state else { return };
+        let members =
+            cluster.members.up().filter(|it| !cluster.members.is_full_time_leader(it.name()));
+        let sizes = Vec::from_iter(members.map(|it| (it.memory_bytes, it.spec.threads)));
+        let fits_without = |count: usize| footprint.fits_twice(sizes.iter().skip(count).copied());
+        let too_many =
+            (0..=most_laggards(cluster.members.up_count())).find(|&it| !fits_without(it));
+        pipeline.spare_nodes =
+            Some(too_many.and_then(|it| it.checked_sub(1)).unwrap_or(usize::MAX));
     }
 
     /// The data's shape, if it is time to [begin preloading](Self::begin_preloading).

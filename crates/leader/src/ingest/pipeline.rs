@@ -14,7 +14,7 @@ use super::{
     counting::Counting,
     excess::ExcessFinder,
     input::changed_files,
-    parsing::Parsing,
+    parsing::{Parsing, most_laggards},
     row_coding::memory_if_coded,
     shuffle::{Shuffle, Shuffled},
 };
@@ -28,6 +28,8 @@ pub(super) struct Pipeline {
     pub parsing: Parsing,
     /// See [`memory_if_coded`]. It is known once the features have been numbered.
     pub coded_bytes: Option<u64>,
+    /// How many nodes training can do without. It is known once the job has been admitted.
+    pub spare_nodes: Option<usize>,
     counting: Counting,
     excess: ExcessFinder,
     /// It is made once the features have been numbered.
@@ -39,6 +41,7 @@ impl Pipeline {
         Self {
             parsing,
             coded_bytes: None,
+            spare_nodes: None,
             counting: Counting::default(),
             excess: ExcessFinder::default(),
             shuffle: None,
@@ -59,7 +62,8 @@ impl Pipeline {
         self.counting.adopt(cluster, &self.parsing);
         let Some(result) = self.counting.result() else { return };
         if let NumberingResult::Done(data, _) = result {
-            let new = || Shuffle::new(cluster, &self.parsing, data);
+            let spare_nodes = self.spare_nodes.unwrap_or(usize::MAX);
+            let new = || Shuffle::new(cluster, &self.parsing, data, spare_nodes);
             self.shuffle.get_or_insert_with(new).adopt(cluster, &self.parsing);
         }
         cluster.ingest_notes.drop_receipts();
@@ -148,8 +152,11 @@ impl Pipeline {
         if !progress.started && !cx.steps.faults.is_on_trial() {
             return Ok(None);
         }
-        let shuffle =
-            self.shuffle.get_or_insert_with(|| Shuffle::new(cx.cluster, &self.parsing, &data));
+        let spare_nodes = self.spare_nodes.unwrap_or(usize::MAX);
+        cx.steps.needs_laggards = spare_nodes < most_laggards(cx.cluster.members.up_count());
+        let shuffle = self
+            .shuffle
+            .get_or_insert_with(|| Shuffle::new(cx.cluster, &self.parsing, &data, spare_nodes));
         let inputs = (&mut self.parsing, &mut self.counting);
         let Some(shuffled) = shuffle.advance(cx, inputs, &data)? else { return Ok(None) };
         let (record, replicas) = (data_record(&data, shuffled), cx.submission.replicas);

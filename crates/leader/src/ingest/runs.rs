@@ -27,12 +27,14 @@ pub(super) struct Runs<'a> {
 
 impl Runs<'_> {
     /// Whether the sections are clearly smaller than the example blocks. With long vectors they are not.
-    pub fn is_compact(&self) -> bool {
+    pub fn is_compact(&self, cluster: &Cluster) -> bool {
         let shape = self.data.shape;
         let header_bytes = Shape { nonzeros: 0, vector_features: 0, ..shape }.data_bytes();
         let body_bytes =
             (shape.data_bytes_with(1) - header_bytes) / u64::from(shape.example_blocks);
-        self.is_coded && self.row_section_bytes < body_bytes
+        self.is_coded
+            && (self.row_section_bytes as f64)
+                < cluster.scale.most_relayed_share * (body_bytes * 9 / 8 + 1) as f64
     }
 
     /// The size to allow for any one section.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_algorithm::Shape;
-use rotamax_base::Result;
+use rotamax_base::{Digest, Result};
 use rotamax_features::Pages;
 use rotamax_ingest::{Run, Scatterer, check_row_count, rank_bytes};
 use rotamax_planner::{SPREADS_OF_EXCESS, assembling_bytes, usual_section_bytes};
@@ -20,6 +20,7 @@ use super::{
     exchange::{Exchange, Unit},
     order::ClassOrdering,
     parsing::{Parsing, Product},
+    plan::digest_of,
     preloading::Preloading,
     reach::{has_at_hand, is_hard_to_reach},
     row_coding::memory_if_coded,
@@ -53,18 +54,27 @@ pub(super) struct Shuffle {
     /// The number of chunks before each piece, and then in all.
     starts: Vec<u32>,
     codes_rows: bool,
+    /// Names all that decides the runs' bytes. Coded rows are of no use with another table of terms, and
+    /// that depends on how many shards the terms were counted in.
+    runs_digest: Digest,
     runs: Exchange,
     assembly: Assembly,
     ordering: ClassOrdering,
 }
 
 impl Shuffle {
-    /// Every piece must have been parsed.
-    pub fn new(cluster: &Cluster, parsing: &Parsing, data: &NumberedData) -> Self {
+    /// Every piece must have been parsed. For `spare_nodes`, see [`super::homes::Homes::new`].
+    pub fn new(
+        cluster: &Cluster,
+        parsing: &Parsing,
+        data: &NumberedData,
+        spare_nodes: usize,
+    ) -> Self {
         let mut starts = vec![0];
         for parsed in parsing.outputs() {
             starts.push(starts[starts.len() - 1] + parsed.chunks.len() as u32);
         }
+        let codes_rows = memory_if_coded(cluster.scale, parsing.plan(), data).is_some();
         Self {
             scatters: (0..parsing.piece_count()).map(|_| Slot::default()).collect(),
             scattering: BTreeSet::new(),
@@ -72,16 +82,17 @@ impl Shuffle {
             awaited_runs: BTreeMap::new(),
             losses: cluster.replicas.losses(),
             starts,
-            codes_rows: memory_if_coded(cluster.scale, parsing.plan(), data).is_some(),
+            codes_rows,
+            runs_digest: digest_of(&(parsing.digest(), codes_rows.then_some(data.term_table))),
             runs: Exchange::default(),
-            assembly: Assembly::new(cluster, data.shape),
+            assembly: Assembly::new(cluster, data.shape, spare_nodes),
             ordering: ClassOrdering::default(),
         }
     }
 
     /// Takes the outputs of earlier sessions' steps.
     pub fn adopt(&mut self, cluster: &mut Cluster, parsing: &Parsing) {
-        for (name, runs) in cluster.ingest_notes.take::<Scatter>(parsing.digest()) {
+        for (name, runs) in cluster.ingest_notes.take::<Scatter>(self.runs_digest) {
             let piece = name.index as usize;
             if cluster.replicas.has_all(&runs) {
                 self.scatters[piece].adopt(runs);
@@ -222,7 +233,7 @@ impl Shuffle {
         let standing =
             cx.making_way(self.runs.has_grid(), |cx| self.scatter(cx, parsing, counting, data))?;
         if standing == Standing::Done {
-            counting.ranks().close();
+            counting.note_scattered();
         } else {
             self.assembly.note_lost_runs();
         }
@@ -255,8 +266,8 @@ impl Shuffle {
         counting: &mut Counting,
         data: &NumberedData,
     ) -> Result<Standing> {
-        let Self { scatters, scattering, backlog, starts, codes_rows, .. } = self;
-        let (digest, pieces) = (parsing.digest(), scatters.len());
+        let Self { scatters, scattering, backlog, starts, codes_rows, runs_digest, .. } = self;
+        let (digest, pieces) = (*runs_digest, scatters.len());
         // The ranks are asked for only if a run is missing.
         let mut has_ranks = None;
         backlog.walk(cx, &parsing.lanes(), |cx, piece| {

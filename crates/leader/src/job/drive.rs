@@ -131,7 +131,10 @@ impl Job {
     }
 
     fn advance_ingest(&mut self, cluster: &mut Cluster) -> Result<()> {
+        let lacks_footprint = self.work.ingest().is_some_and(|it| it.lacks_footprint());
+        let needs = self.progress.shape.filter(|_| lacks_footprint).map(|shape| self.needs(shape));
         let Phase::Ingesting(ingest) = &mut self.work.phase else { return Ok(()) };
+        needs.into_iter().for_each(|needs| ingest.note_footprint(cluster, &needs.footprint));
         let data =
             ingest.advance(cluster, (&self.submission, self.parent.as_ref()), &self.progress)?;
         // A job reads its files again after waiting in the queue, after a pre-emption and under a new leader.

@@ -34,6 +34,7 @@ use rotamax_wire::{
     record::{BLOCKS_PER_PAGE, DataRecord, JobKey, Key, Progress},
 };
 
+pub(crate) use self::rebalancing::is_crawling;
 use self::{
     costs::LapCosts,
     cut_backoff::CutBackoff,

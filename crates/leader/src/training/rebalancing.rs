@@ -27,7 +27,7 @@ const TIME_PER_PLANNING_TIME: u32 = 10;
 const CRAWLING_BELOW: f64 = 0.25;
 
 /// See [`CRAWLING_BELOW`].
-pub(super) fn is_crawling(member: &Member) -> bool {
+pub(crate) fn is_crawling(member: &Member) -> bool {
     member.slowdown().is_some_and(|it| it.speed < CRAWLING_BELOW)
 }
 

@@ -30,8 +30,13 @@ fn much_of_the_term_lists_is_sent_while_pieces_are_being_parsed() {
             let plan = job_of(100_000).prepare();
             cluster.submit_with(&plan, Some(cluster.share(&plan)), None).await.unwrap();
             step_begins("CountTerms").await;
-            let before = network::sent_bytes();
-            sleep(Duration::from_millis(300)).await;
+            // A step that is repeated reads its lists once more, when most others have ended.
+            let later = || {
+                count_of("ingest: steps NumberFeatures begun")
+                    + count_of("ingest: late steps repeated")
+            };
+            let (before, later_before) = (network::sent_bytes(), later());
+            as_soon_as("the lists have been read", async || later() > later_before).await;
             SENT_BYTES.set(network::sent_bytes() - before);
             step_begins("NumberFeatures").await;
         };

@@ -28,7 +28,7 @@ pub(crate) fn steps(kind: &str) -> u64 {
     count_of(&format!("ingest: steps {kind} begun"))
 }
 
-pub(crate) async fn time_to_store(job: JobId) -> Duration {
+async fn time_to_store(job: JobId) -> Duration {
     let began = now();
     as_soon_as("the data is stored", async || is_stored(job)).await;
     now() - began

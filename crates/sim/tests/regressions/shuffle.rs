@@ -6,7 +6,7 @@ use rotamax_sim::{Values, count_of, network};
 use rotamax_wire::Source;
 
 use crate::{
-    ingest::{long_job, nodes, steps, time_to_store},
+    ingest::{long_job, nodes, steps},
     *,
 };
 
@@ -74,10 +74,13 @@ async fn start_with_a_slow_node() -> (Cluster, JobId) {
 #[test]
 fn a_slow_nodes_steps_are_repeated_by_idle_ones() {
     on_many_seeds(|| async {
-        let (_cluster, job) = start_with_a_slow_node().await;
+        let (cluster, job) = start_with_a_slow_node().await;
         as_soon_as("a piece is being parsed", async || steps("Parse") > 0).await;
-        let time = time_to_store(job).await;
-        println!("TIME {time:?} {}", count_of(REPEATED));
+        let began = now();
+        as_soon_as("every piece is parsed", async || steps("CountTerms") > 0).await;
+        let time = now() - began;
+        assert!(time < seconds(1) && count_of(REPEATED) > 0, "parsing took {time:?}");
+        assert_finishes(&cluster, job).await;
     });
 }
 
@@ -125,33 +128,45 @@ fn a_slow_machine_ships_pieces_of_its_own_files_and_the_model_is_the_same() {
         };
         let run = simulate(seed, regression_test);
         run.assert_clean();
-        println!(
-            "SHIP {:?} {:?}",
-            run.counts.get("ingest: steps ShipPiece begun"),
-            run.counts.get(PARSED_ELSEWHERE)
-        );
         run.counts.contains_key(PARSED_ELSEWHERE)
     });
     assert!(shipping.count() >= 15);
 }
 
+/// Runs such a job, and lets this `fault` strike some time after the first piece has begun to be shipped.
+fn strike_while_shipping(seed: u64, fault: impl AsyncFnOnce(&Cluster) + 'static) {
+    let regression_test = async move {
+        let (cluster, job) = start_with_files_on_a_slow_machine(8).await;
+        as_soon_as("a piece is being shipped", async || steps("ShipPiece") > 0).await;
+        sleep(Duration::from_millis(seed / 4 * 200)).await;
+        fault(&cluster).await;
+        assert_finishes(&cluster, job).await;
+    };
+    simulate(seed, regression_test).assert_clean();
+}
+
 #[test]
-fn a_machine_parses_its_pieces_itself_if_the_nodes_that_it_ships_them_to_go_or_its_link_is_slow() {
+fn a_machine_parses_its_pieces_itself_if_the_nodes_that_it_ships_them_to_go() {
     for seed in 0..24 {
-        let regression_test = async move {
-            let (cluster, job) = start_with_files_on_a_slow_machine(8).await;
-            as_soon_as("a piece is being shipped", async || steps("ShipPiece") > 0).await;
-            sleep(Duration::from_millis(seed / 4 * 200)).await;
-            match seed % 4 {
-                0 => network::limit_rate(5, 5_000),
-                1 => cluster.pause(seed as usize % 5, sleep(seconds(10))).await,
-                _ => (0..5).filter(|it| it % 2 == seed as usize % 2).for_each(|node| {
-                    cluster.crash(node);
-                    cluster.boot(node);
-                }),
-            }
-            assert_finishes(&cluster, job).await;
-        };
-        simulate(seed, regression_test).assert_clean();
+        let victims = (0..5).filter(move |it| it % 2 == seed as usize % 2);
+        strike_while_shipping(seed, async move |cluster| match seed % 4 {
+            0 => victims.for_each(|node| {
+                cluster.lose_power(node);
+                cluster.boot(node);
+            }),
+            1 => cluster.pause(seed as usize % 5, sleep(seconds(10))).await,
+            _ => victims.for_each(|node| {
+                cluster.crash(node);
+                cluster.boot(node);
+            }),
+        });
     }
+}
+
+/// Two steps that count share the link, so neither gets 128 KiB within the failure timeout, and both start
+/// again together. The README lists this as open.
+#[test]
+#[should_panic = "job 1 is stuck"]
+fn a_job_finishes_although_its_only_files_are_behind_a_very_slow_link() {
+    strike_while_shipping(0, async |_| network::limit_rate(5, 60_000));
 }

@@ -49,7 +49,7 @@ impl Piece {
             }
         }
         bytes.resize(end);
-        if stream.file.was_touched() { Err(store::changed()) } else { Ok(bytes) }
+        if stream.file.was_touched() { Err(super::version::changed_file()) } else { Ok(bytes) }
     }
 
     /// Opens the piece's file, in the process that listed it.

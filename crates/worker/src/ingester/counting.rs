@@ -84,7 +84,7 @@ pub(super) async fn count(cx: &StepContext<'_>, step: &CountTerms) -> Result<Obj
     let list_bytes =
         indexes.memory_bytes() + (at_hand.len() * (16 * step.buckets.len() + 128)) as u64;
     cx.reserve(list_bytes)?;
-    let gathered = reader.gather(indexes).await?;
+    let gathered = reader.gather(indexes, &cx.ingester.read_turns).await?;
 
     let (own, permit) = (step.clone(), cx.permit.clone());
     let count = move || {

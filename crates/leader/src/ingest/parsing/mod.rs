@@ -496,7 +496,9 @@ impl Parsing {
             false => 3 * state.most_chunk_bytes(self.plan.chunk_bytes) + (2 << 20),
         };
         let (picked, shipped) = (self.shipments.arrived(piece))
-            .and_then(|(node, bytes)| Some((cx.steps.try_node(cx.cluster, node, memory_bytes)?, bytes.to_vec())))
+            .and_then(|(node, bytes)| {
+                Some((cx.steps.try_node(cx.cluster, node, memory_bytes)?, bytes.to_vec()))
+            })
             .unzip();
         let fetcher = || state.fetched_by.as_ref().and_then(|it| it.pick(cx, memory_bytes));
         let picked = match picked.map(Some).or_else(fetcher) {

@@ -18,7 +18,9 @@ pub(crate) use self::blocked::BlockedStep;
 pub(super) use self::slot::Slot;
 use self::{faults::Faults, late::LateSteps, reading::ReaderSet};
 use super::reach::{is_bypassed, is_hard_to_reach, is_large};
-use crate::{cluster::Cluster, destinations, membership::Member, tasks::Fault};
+use crate::{
+    cluster::Cluster, destinations, membership::Member, tasks::Fault, training::is_crawling,
+};
 
 /// Summaries and profiles are saved in parts, of which this many fill a disk of the mean size.
 const PARTS_OF_A_DISK: u64 = 32;
@@ -58,6 +60,8 @@ pub(super) struct StepScheduler {
     output_faults: Vec<Fault>,
     /// The first step for which picking a node has found that it is blocked.
     blocked: RefCell<Option<BlockedStep>>,
+    /// Whether [`Self::try_node`] takes a node that only computes slowly, because it must train anyway.
+    pub needs_laggards: bool,
     /// See [`Self::make_way`].
     makes_way: bool,
     /// It is `None` unless [`Self::begin_round`] is being called.
@@ -75,7 +79,12 @@ struct LeastBusy {
 
 /// Whether this node gets a step only if no other node can run it.
 pub(super) fn is_spared(cluster: &Cluster, member: &Member) -> bool {
-    cluster.members.is_quarantined(member)
+    cluster.members.lags(member) || is_avoided(cluster, member)
+}
+
+/// Whether it is spared for more than computing slowly.
+fn is_avoided(cluster: &Cluster, member: &Member) -> bool {
+    cluster.members.is_unreliable(member)
         || cluster.members.is_full_time_leader(member.name())
         || is_hard_to_reach(cluster, member)
         || cluster.slow_peers.contains(member.name())
@@ -112,6 +121,7 @@ impl StepScheduler {
             late: LateSteps::default(),
             output_faults: Vec::new(),
             blocked: RefCell::default(),
+            needs_laggards: false,
             makes_way: false,
             least_busy: RefCell::default(),
         }
@@ -283,6 +293,14 @@ impl StepScheduler {
         Some(Picked { node: nodes.pop()?, memory_bytes: bytes })
     }
 
+    /// Whether a node should run the steps whose outputs it is to keep.
+    pub fn is_welcome(&self, cluster: &Cluster, member: &Member) -> bool {
+        match self.needs_laggards {
+            true => !is_avoided(cluster, member) && !is_crawling(member),
+            false => !is_spared(cluster, member),
+        }
+    }
+
     /// Picks this node if it is up, sound and free. Otherwise the step must be able to run elsewhere.
     pub fn try_node(
         &self,
@@ -297,7 +315,8 @@ impl StepScheduler {
             failures.any(|it| cluster.now < it.last + cluster.timeouts.failure_timeout);
         (member.up
             && !has_failed
-            && self.is_sound(cluster, member)
+            && self.is_welcome(cluster, member)
+            && !self.late.has_one(cluster, node)
             && self.is_free(cluster, member, bytes))
         .then(|| Picked { node: node.clone(), memory_bytes: bytes })
     }
@@ -361,7 +380,9 @@ impl StepScheduler {
             MergeSummaries(_) | CountTerms(_) | Regroup(_) | Assemble(_) | ProfileClasses(_)
         );
         slot.can_move = runs_anywhere && !cluster.slow_peers.contains(&on.node);
-        slot.can_repeat = runs_anywhere && slot.late_task.is_none();
+        // A merge runs beside its inputs, so a second one would only wait for the same node.
+        slot.can_repeat =
+            runs_anywhere && !matches!(step, MergeSummaries(_)) && slot.late_task.is_none();
         if matches!(step, IngestStep::Parse(_) | IngestStep::ScorePart(_)) {
             slot.refused_by.get_or_insert_default();
         }
@@ -449,6 +470,8 @@ impl StepScheduler {
         {
             slot.task = None;
         } else if slot.can_repeat
+            // While steps are failing, a link may be overloaded already.
+            && self.faults.is_trouble_free()
             && self.late.judge(cluster, (task.token, node), slot.effort(cluster))
         {
             slot.late_task = slot.task.take().map(|task| Box::new((task, slot.began)));
