@@ -46,6 +46,9 @@ against 76.3 without the category.
 whitener without outliers: four rules and six constants. The fit brings 15 constants of its own. A wide matrix of even rows is still trained as a vector,
 because that is faster. The data that earlier releases stored keeps its figure for collinearity, since it has no whitening.
 
+The loss on 128 readings was measured again in recipe 12. In twelve drawn sets with a log-normal level, eight are 0.6 to 4.1 points behind 0.9.0, and three are 1.7 to 88 ahead. Probably that release
+trained them as a vector. A trial cannot choose between the two learners, because ingest orders the classes for only one of them.
+
 ## Their share beside sparse features
 
 Uncorrelated dense columns were still sized without regard to what they say, and a one-hot category starved them. That also happened to small ones, to a few of

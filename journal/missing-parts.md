@@ -21,7 +21,8 @@ Cells have top-1, the mean stated probability and the log-loss, for rows that la
 
 **Still open: `rest-of-a-row-has-no-fitted-factor`.** The best factor on the remaining values ranged from about 0.8 to 2. In a row with no text at all it is
 0.75, which took one brand's calibration error from 26 to 19 points, and errs towards doubt. The cure is to blank a text in some held-out rows and fit
-the factor, as for vectors. That needs a map from features to columns in the schedule, and was not built.
+the factor, as for vectors. That needs a map from features to columns in the schedule, and was not built. The fit for [a table's cells](missing-cells.md) does not carry over: its rules list each column's runs of features in every class
+block, and texts interleave in thousands of runs. It would take a feature `is present` for each text, and a sum for each text's terms in the blend's tile.
 
 | What failed | Result |
 |---|---|

@@ -91,6 +91,22 @@ def test_a_text_makes_up_for_a_missing_one_that_repeats_it() -> None:
     symptom(found.excess < -0.1, str(found))
 
 
+def test_allowing_for_missing_cells_leaves_whole_rows_alone() -> None:
+    draw, rows, shares = np.random.default_rng(1), 2300, 1 / np.arange(1, 81)
+    labels = draw.choice(80, size=rows, p=shares / shares.sum())
+    table = {
+        "label": labels,
+        "price0": draw.normal(size=rows) + 0.1 * (labels % 3),
+        "price1": draw.lognormal(size=rows),
+        "size": draw.integers(2, size=rows),
+        "town": np.minimum(draw.geometric(0.5, size=rows), 8),
+    }
+    table["price1"][:61] = np.nan
+    known, new = split(table, 300)
+    # The columns say next to nothing, and a model without any allowance has 3.41.
+    assert quality(train(known), new).log_loss < 3.5
+
+
 @known_issue("encoder-of-the-training-rows-takes-the-blend")
 def test_an_encoder_that_has_learnt_the_training_rows_does_no_harm() -> None:
     known, new = split(texts(12_000, 30, 0.3), 9000)
