@@ -31,19 +31,19 @@ Rows that really lack a cell may do so for a reason. So with `n` such training r
 | Of `txhousing` | 47.5, 54.5, 1.68 | 38.5, 73.2, 5.00 | 39.5, 66.9, 4.33 |
 | One square of `tic-tac-toe` | 59.0, 98.1, 1.72 | 59.4, 98.6, 2.07 | 59.4, 70.7, .559 |
 
-On the 74 tables' own test rows, over three seeds, the means of top-1 and of the log-loss did not move, and there was no miss. The worst was `hotel_rates`, with
-1.9 ± 2.5% more loss. A table takes about 0.1 to 0.4 more processor seconds.
+On the 74 tables' own test rows, over three seeds, the means of top-1 and of the log-loss did not move, and there was no miss. No loss rose by over 0.2%.
+A table takes up to 0.3 more processor seconds. All these figures are from before the fix for `OldMaps`, below, with which the first line has .454.
 
 **What failed,** in the first form of "Begin release 0.11.0, and let a solved table allow for missing cells". An independent check on 154 other tables found the first two.
 
 | Fault | Cause | Fix |
 |---|---|---|
 | The log-loss of `census` rose from 3.32 to 3.66 on its own test rows | The folds' models were worse than the priors, so every column got the largest doubt. Its biases made the unit 300 times coarser | The gap itself must cost, and a bias may add at most twice the largest weight. It is 3.32 again |
-| `OldMaps` without one cell fell from 88% to 14% | The same | It has 77%, which is still a loss |
+| `OldMaps` without one cell fell from 88% to 14% | The same | That gave 77%. An allowance that beats having the cell is now dropped, which gives 88% and costs the means under 1% |
 | A category's bias moved whole rows too | The example blocks round its values | A category has only a doubt. With a bias, `tic-tac-toe` had 79.2 |
 | Ten noiseless grades were right in 21%, at 56% | They need a doubt of 320, and the search ended at 65 | It goes to 4,400 |
 
-On those tables the mean log-loss is now .65 without one cell, 1.11 without half and 1.63 without any, against .77, 1.37 and 1.84. But 15 of them have a case that is 3 points or 8% worse, mostly with half or all of the
+On those tables the mean log-loss is now .65 without one cell, 1.12 without half and 1.64 without any, against .77, 1.37 and 1.84. But 13 of them have a case that is 3 points or 8% worse, mostly with half or all of the
 cells missing, since each column is fitted alone.
 
 **What is left.** Many training rows of `txhousing` lack its numbers, and only in some cities. The model follows those rows, so it is still too sure of

@@ -289,7 +289,9 @@ impl<'a> Trial<'a> {
                 best = self.measure(power, &shifts);
             }
         }
-        (without_allowance - best.0 > luck).then(|| self.allowance(power, &shifts))
+        // A gap cannot help. If it seems to, the allowance only makes up for poor models in the folds.
+        (without_allowance - best.0 > luck && best.0 >= without_gap)
+            .then(|| self.allowance(power, &shifts))
     }
 
     /// The doubt with this `power`, and the biases that add these `shifts` to the final scores.
@@ -320,5 +322,34 @@ impl<'a> Trial<'a> {
             expected.iter_mut().zip(&masses).for_each(|(to, &it)| *to += share * f64::from(it));
         }
         (loss + shifts.iter().map(|it| it * it / 2.0).sum::<f64>(), expected)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_kernel::mix;
+
+    use super::*;
+
+    /// The doubt for a column without which the scores get much noise. With it, the true class leads by `lead`.
+    fn doubt_for(lead: f32) -> Option<f32> {
+        let (log_priors, mut with_cell) = ([ln(0.25) as f32; 4], Vec::new());
+        let mut trial = Trial::new(&log_priors, 0.0, true);
+        for row in 0..400 {
+            trial.rows.push(TriedRow { class: row % 4, weight: 1.0, fold: 0, doubt: 0.0 });
+            for class in 0..4 {
+                let noise = (mix((4 * row + class) as u64) % 100) as f32 / 25.0;
+                let signal = if class == row % 4 { lead } else { 0.0 };
+                with_cell.push(signal + noise);
+                trial.scores.push(signal + 10.0 * noise);
+            }
+        }
+        trial.run(with_cell, &[vec![0.0; 4]], 1.0).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_gap_gets_no_allowance_from_folds_that_are_worse_than_a_guess() {
+        assert!(doubt_for(8.0).is_some_and(|it| it > 3.0));
+        assert_eq!(doubt_for(0.0), None);
     }
 }
