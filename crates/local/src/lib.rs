@@ -15,6 +15,7 @@ mod job;
 mod options;
 mod outputs;
 mod parent;
+mod pending_mass;
 mod store;
 mod table;
 mod validation;
