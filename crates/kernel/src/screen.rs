@@ -21,7 +21,7 @@ use bytemuck::{Pod, Zeroable, must_cast_ref};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Examples, LANES, MAX_ROWS, Normalizers, WeightTable, Work,
+    LANES, MAX_ROWS, Normalizers, WeightTable, Work,
     elementary::fast_ln,
     examples::Rows,
     index::{InvertedIndex, LIST_CHUNK, List},
@@ -62,8 +62,6 @@ const LISTS_AT_ONCE: usize = 128;
 const ENTRIES_AHEAD: usize = 16;
 const HEADERS_AHEAD: usize = 12;
 const LISTS_AHEAD: usize = 6;
-/// With no more lists than this, a tile is too short to hide the wait for them.
-const FEW_LISTS: u64 = 48;
 /// The keys of a run of rows are prefetched this many runs ahead.
 const KEYS_AHEAD: usize = 48;
 
@@ -317,8 +315,6 @@ pub(crate) struct Screen {
     runs: Vec<u16>,
     /// Working memory for a list of rows or of slots, with the same room.
     positions: Vec<u16>,
-    /// The features that the last tile looked up, if they were few. They only guide prefetching.
-    last_features: Vec<u32>,
 }
 
 impl Default for Screen {
@@ -329,7 +325,6 @@ impl Default for Screen {
             limits: [[0; LANES]; SECTIONS],
             runs: vec![0; RUNS + LANES],
             positions: vec![0; MAX_ROWS + LANES],
-            last_features: Vec::new(),
         }
     }
 }
@@ -349,7 +344,6 @@ impl Screen {
     ) {
         let typical_term = weights.unit as f32 * rows.typical_value;
         let least_peak = (state.threshold / (typical_term * LARGE_RELATIVE_VALUE)) as i16;
-        self.last_features.clear();
         for sign in 0..2 {
             let index = rows.indexes[sign];
             if index.is_empty() {
@@ -362,9 +356,6 @@ impl Screen {
                 let (peaks, mut found) = (&weights.peaks(sign)[first / LANES..], 0);
                 work.lists += count as u64;
                 let slots = &mut self.positions[..count];
-                if sign == 0 && work.lists <= FEW_LISTS {
-                    self.last_features.extend(slots.iter().map(|&it| features[usize::from(it)]));
-                }
                 for &slot in slots.iter().take(ENTRIES_AHEAD) {
                     index.prefetch_feature(features[usize::from(slot)]);
                 }
@@ -389,21 +380,6 @@ impl Screen {
         }
         if work.list_entries > MOST_TRACKED_TERMS {
             self.hints.find_highest(rows.len());
-        }
-    }
-
-    /// Prefetches the first two reads of screening for the tiles of two `later` example blocks, in their order.
-    /// A class block wants much the same lists in each tile.
-    pub fn prefetch_tiles(&self, class_block: u32, later: [&Examples; 2]) {
-        if self.last_features.is_empty() {
-            return;
-        }
-        let [next, after_next] = later.map(Examples::view);
-        after_next.prefetch_own_rows(class_block);
-        prefetch(next.own_rows(class_block).as_ptr(), 1);
-        for &feature in self.last_features.iter().filter(|_| !next.indexes[0].is_empty()) {
-            after_next.indexes[0].prefetch_feature(feature);
-            next.indexes[0].has_list(feature);
         }
     }
 

@@ -84,7 +84,7 @@ pub struct UpdateRule {
     pub least_unit: f64,
 }
 
-/// One thread's working memory for tiles. Nothing that it carries from one tile to the next changes a result.
+/// One thread's working memory for tiles. It carries nothing from one tile to the next.
 #[derive(Default)]
 pub struct Scratch {
     screen: Screen,
@@ -96,11 +96,6 @@ pub struct Scratch {
 impl Scratch {
     /// The approximate memory that a `Scratch` takes, unless rows have many thousands of non-zeros.
     pub const MEMORY_BYTES: u64 = 1 << 20;
-
-    /// Prefetches some of what this class block's tiles will read first in two `later` example blocks.
-    pub fn prefetch_tiles(&self, class_block: u32, later: [&Examples; 2]) {
-        self.screen.prefetch_tiles(class_block, later);
-    }
 }
 
 /// What a tile needs to know of a class block's classes.

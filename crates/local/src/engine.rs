@@ -296,11 +296,6 @@ impl<'a> Engine<'a> {
         while let Some(examples) =
             runner.next_example_block().and_then(|i| pass.examples.get(place(i)))
         {
-            if let Some([_, next, after_next]) =
-                pass.examples[place(examples.index())..].first_chunk()
-            {
-                runner.prefetch_tiles([next, after_next]);
-            }
             mass.clear();
             work += runner.run_tile(examples, &pass.normalizers[place(examples.index())], mass);
             for (index, found) in mass.tiles() {

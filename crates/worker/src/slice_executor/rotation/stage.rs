@@ -168,11 +168,7 @@ impl Rotation {
         }
         let (all, mut rows_scored) = (self.layout().shape.example_blocks, 0);
         accumulator.begin_counting();
-        for block in first_block..first_block + count {
-            if block + 2 < first_block + count {
-                runner.prefetch_tiles([1, 2].map(|ahead| slice.examples((block + ahead) % all)));
-            }
-            let example_block = block % all;
+        for example_block in (first_block..first_block + count).map(|block| block % all) {
             let examples = slice.examples(example_block);
             mass.clear();
             runner.run_tile(examples, accumulator.normalizers(example_block), mass);
