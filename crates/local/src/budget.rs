@@ -9,9 +9,6 @@ use rotamax_model::default_memory;
 
 /// The memory for the program's code, its stacks, and what the allocator keeps back.
 const PROCESS_BYTES: u64 = 20 << 20;
-
-/// See [`Plan::pending_mass_bytes`].
-const PENDING_MASS_BYTES: u64 = 4 << 20;
 /// The allocator may keep one byte of freed memory for every this many bytes of the budget.
 const BYTES_PER_BYTE_OF_SLACK: u64 = 128;
 
@@ -50,8 +47,6 @@ pub(crate) struct Plan {
     /// Whether the rows' normalizers and partial sums are kept in memory, and not in a scratch
     /// file.
     pub rows_resident: bool,
-    /// The memory of each worker for mass that waits to be added.
-    pub pending_mass_bytes: u64,
     /// The memory for class blocks between their laps. The blocks that do not fit wait on disk.
     pub resident_weight_bytes: u64,
 }
@@ -150,19 +145,10 @@ impl Budget {
         let slice_blocks =
             1 + take(examples_bytes + sums_bytes, example_blocks as usize - 1, 1) as u32;
         let combiners = 1 + take(combiner_bytes, workers - 1, 2);
-        let has_pending_mass = take(workers as u64 * PENDING_MASS_BYTES, 1, 8) == 1;
-        let pending_mass_bytes = u64::from(has_pending_mass) * PENDING_MASS_BYTES;
         let slices = u64::from(example_blocks.div_ceil(slice_blocks));
         let cut = |slice: u64| (slice * u64::from(example_blocks) / slices) as u32;
         let slices = (0..slices).map(|slice| cut(slice)..cut(slice + 1)).collect();
-        Ok(Plan {
-            workers,
-            combiners,
-            slices,
-            rows_resident,
-            pending_mass_bytes,
-            resident_weight_bytes: spare,
-        })
+        Ok(Plan { workers, combiners, slices, rows_resident, resident_weight_bytes: spare })
     }
 
     /// Fails if the reference, which keeps all the data and all the weights in memory, would not

@@ -15,8 +15,8 @@ use std::{
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rotamax_algorithm::{
-    ClassBlock, Combiner, Examples, Kernel, LapPart, LapRunner, LossSum, Mass, MassList,
-    Normalizer, Normalizers, PartialSum, Schedule, Summing, Work,
+    ClassBlock, Combiner, Examples, Kernel, LapPart, LapRunner, LossSum, MassList, Normalizer,
+    Normalizers, PartialSum, Schedule, Work,
 };
 use rotamax_base::Result;
 use rotamax_ingest::{Dataset, SpillStore};
@@ -26,7 +26,6 @@ use crate::{
     Event, Progress,
     budget::Plan,
     indexed_blocks::IndexedBlocks,
-    pending_mass::PendingMass,
     store::{Slot, Store},
     table::Table,
 };
@@ -55,8 +54,8 @@ pub(crate) struct Engine<'a> {
     loaded: Option<(usize, Vec<Examples>)>,
     /// The example blocks that have been indexed, if several slices take turns in memory.
     indexed: Option<IndexedBlocks>,
-    /// For each worker thread: a lap runner, a list for one tile's mass, and the mass that waits to be added.
-    runners: Vec<Mutex<(LapRunner, MassList, PendingMass)>>,
+    /// A lap runner and a list for its mass, for each worker thread.
+    runners: Vec<Mutex<(LapRunner, MassList)>>,
     /// A lock for each split lap that the plan lets be combined at the same time.
     combiner_permits: Vec<Mutex<()>>,
 }
@@ -89,11 +88,8 @@ impl<'a> Engine<'a> {
         scratch: &Path,
     ) -> Result<Self> {
         let spill = || SpillStore::new(if plan.rows_resident { u64::MAX } else { 0 }, scratch);
-        let slice_blocks = plan.slices.iter().map(ExactSizeIterator::len).max().unwrap_or(0);
-        let runner = |_| {
-            let pending = PendingMass::new(slice_blocks, plan.pending_mass_bytes);
-            (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default(), pending)
-        };
+        let runner =
+            |_| (LapRunner::new(schedule.clone()).with_kernel(kernel), MassList::default());
         Ok(Self {
             schedule,
             data,
@@ -183,7 +179,7 @@ impl<'a> Engine<'a> {
             let here = Vec::from_iter(tasks.iter().filter(is_here));
             if !here.is_empty() {
                 self.load(slice)?;
-                let pass = || self.run_pass(epoch, &here, &parts_left, &report);
+                let pass = || self.run_pass(&here, &parts_left, &report);
                 work += self.partial_sums.with_loaded(range, pass)?;
             }
             slice = (slice + 1) % self.plan.slices.len();
@@ -252,7 +248,6 @@ impl<'a> Engine<'a> {
     /// Takes each of `tasks` through the slice that is loaded.
     fn run_pass(
         &self,
-        epoch: u32,
         tasks: &[&Mutex<Task>],
         parts_left: &[AtomicUsize],
         report: &(dyn Fn(u64) -> Result<()> + Sync),
@@ -268,21 +263,12 @@ impl<'a> Engine<'a> {
             *total.lock() += work;
             Ok(())
         })?;
-        let (first, summing) = (examples[0].index(), self.schedule.summing(epoch));
-        self.each(self.runners.len(), |worker| {
-            let add = |place, found: &[Mass]| self.add_mass(first + place as u32, found, summing);
-            self.runners[worker].lock().2.finish(add)
-        })?;
         Ok(total.into_inner())
-    }
-
-    fn add_mass(&self, example_block: u32, found: &[Mass], summing: Summing) -> Result<()> {
-        self.partial_sums.update(example_block, |total| PartialSum::add_mass(total, found, summing))
     }
 
     /// Runs the tiles of one lap that are in the loaded slice, and then stores the class block.
     fn run_task(&self, worker: usize, task: &mut Task, pass: &Pass) -> Result<Work> {
-        let (runner, mass, pending) = &mut *self.runners[worker].lock();
+        let (runner, mass) = &mut *self.runners[worker].lock();
         let LapPart { class_block, part, .. } = task.lap;
         let own_slot = Slot::InProgress { class_block, part };
         match std::mem::replace(&mut task.has_started, true) {
@@ -299,7 +285,8 @@ impl<'a> Engine<'a> {
             mass.clear();
             work += runner.run_tile(examples, &pass.normalizers[place(examples.index())], mass);
             for (index, found) in mass.tiles() {
-                pending.add(place(index), found, |found| self.add_mass(index, found, summing))?;
+                self.partial_sums
+                    .update(index, |total| PartialSum::add_mass(total, found, summing))?;
             }
             unreported += 1;
             if unreported == TILES_BETWEEN_REPORTS {

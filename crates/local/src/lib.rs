@@ -15,7 +15,6 @@ mod job;
 mod options;
 mod outputs;
 mod parent;
-mod pending_mass;
 mod store;
 mod table;
 mod validation;
