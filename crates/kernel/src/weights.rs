@@ -99,9 +99,6 @@ impl WeightTable {
                 for peaks in &mut self.peaks {
                     peaks[..used.div_ceil(LANES)].fill([0; LANES]);
                 }
-                for bounds in &mut self.peak_bounds {
-                    bounds[..used.div_ceil(LANES * LANES)].fill([i16::MAX; LANES]);
-                }
             }
             Slots::Full(slots) => {
                 let rows: &mut [WeightRow] = cast_slice_mut(&mut self.rows);
@@ -113,6 +110,14 @@ impl WeightTable {
         }
         self.changed[..used.div_ceil(64)].fill(0);
         self.largest_new_weight = 0;
+        self.forget_peak_bounds(used);
+    }
+
+    /// Call this whenever the rows of the first `slots` have moved or been replaced.
+    fn forget_peak_bounds(&mut self, slots: usize) {
+        for bounds in &mut self.peak_bounds {
+            bounds[..slots.div_ceil(LANES * LANES)].fill([i16::MAX; LANES]);
+        }
     }
 
     /// How many features have a row.
@@ -198,6 +203,7 @@ impl WeightTable {
         downs[slots.len()..used].fill(0);
         let largest = magnitudes.into_iter().fold(0, i16::max);
         self.largest_new_weight = if largest > last_to_go { largest } else { 0 };
+        self.forget_peak_bounds(used);
     }
 
     /// Brings the peaks up to date. If the unit has shrunk under `least_unit`, or a weight is close
@@ -309,6 +315,10 @@ impl WeightTable {
             bounds[vector] = select_unpredictable(over == 0, least, bounds[vector]);
             count += list_set_bits::<S>(over, vector, &mut slots[count..]);
         }
+        debug_assert_eq!(
+            count,
+            peaks[..used].as_flattened().iter().filter(|&&it| it > least).count()
+        );
         count
     }
 
@@ -337,6 +347,29 @@ impl WeightTable {
                 slot
             }
             _ => found,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_weight_is_found_after_its_row_has_moved() {
+        let mut table = WeightTable::sparse(4000, 4000);
+        let row =
+            |feature| WeightRow([if feature == 2999 { 50 } else { 1 + feature as i16 % 2 }; LANES]);
+        let features = Vec::from_iter(0..3000_u32);
+        table.insert_all(&features, &Vec::from_iter(features.iter().copied().map(row)));
+        for _ in 0..2 {
+            let (mut vectors, mut slots) = (vec![0; MAX_ROWS], vec![0; MAX_ROWS]);
+            assert_eq!(
+                table.list_peaks_over::<Portable>((0, 10), 0, (&mut vectors, &mut slots)),
+                1
+            );
+            assert_eq!(table.slots().feature(slots[0].into()), 2999);
+            table.remove_weakest_rows(1);
         }
     }
 }
