@@ -93,8 +93,8 @@ impl Closest {
     #[inline(always)]
     fn offer(&mut self, block: usize, best: &[i32; LANES]) {
         let mut close_enough = 0_u32;
-        for lane in 0..LANES {
-            close_enough |= u32::from(best[lane] >= self.least[lane]) << lane;
+        for (lane, (best, least)) in best.iter().zip(&self.least).enumerate() {
+            close_enough |= u32::from(best >= least) << lane;
         }
         for lane in set_bits(close_enough) {
             let (keys, place) = (&mut self.keys[lane], block * LANES + best[lane] as usize % LANES);
