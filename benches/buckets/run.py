@@ -123,13 +123,12 @@ class Bench:
         with self.cluster():
             self.each_table("submit", "--shared", "--wait")
 
-    def text_job(self) -> Any:
-        data = self.args.scratch / "tables/csv"
-        return self.run("submit", data, *tables.TEXT, "--epochs", 1, "--shared", "--wait")
+    def job_on(self, data: Path, *options: object) -> Any:
+        return self.run("submit", data, *options, "--epochs", 1, "--shared", "--wait")["job"]
 
     def score(self) -> None:
         with self.cluster():
-            model = self.text_job()["job"]
+            model = self.job_on(self.args.scratch / "tables/csv", *tables.TEXT)
             for table in ("parquet-files", "csv"):
 
                 def job(root: str, table: str = table) -> object:
@@ -140,14 +139,16 @@ class Bench:
 
     def publish(self) -> None:
         """Publishing may take a tenth of a job of a minute."""
+        size = "--rows", 2_500_000, "--features", 2_000_000, "--classes", 20_000
+        self.run("synth", *size, "--out", rows := self.args.scratch / "out/rows")
         with self.cluster():
-            model = self.text_job()["job"]
+            model = self.job_on(rows / "train")
 
             def export(root: str) -> object:
                 return self.run("export", model, "--out", self.new_output(root))["fingerprint"]
 
             self.compare("export", export, lambda _: 6)
-            files = (self.args.scratch / f"out/{os.getpid()}-{self.outputs - 1}").iterdir()
+            files = (self.args.scratch / f"out/{os.getpid()}-{self.outputs - 1}").rglob("*")
             print(f"the model has {sum(it.stat().st_size for it in files) / 1e6:.0f} MB")
 
             def archive(root: str) -> object:

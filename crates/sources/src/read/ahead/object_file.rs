@@ -135,6 +135,8 @@ impl ObjectFile {
 
     fn fetch_from(&self, plan: &mut Plan, first: usize) {
         let Some((ahead, name)) = &self.ahead else { return };
+        let length = |it: &Planned| it.range.end - it.range.start;
+        let mut claimed_bytes: u64 = plan.claims.values().map(|(it, _)| length(it)).sum();
         let mut bytes = 0;
         for planned in plan.extents.iter().skip(first).take(1 + MOST_EXTENTS_AHEAD) {
             let range = planned.range.clone();
@@ -142,10 +144,15 @@ impl ObjectFile {
                 claimed.range == range && claim.upgrade().is_some_and(|it| !it.fetch.has_failed())
             });
             if !is_claimed {
+                // A reader that jumps between columns must leave room for the extents that it turns to.
+                if bytes > 0 && claimed_bytes >= 2 * ahead.window_bytes() {
+                    return;
+                }
+                claimed_bytes += length(planned);
                 let Some(claim) = ahead.claim(name, range.clone()) else { return };
                 plan.claims.insert(range.start, (planned.clone(), claim));
             }
-            bytes += range.end - range.start;
+            bytes += length(planned);
             if bytes > ahead.window_bytes() {
                 return;
             }
