@@ -141,6 +141,8 @@ has been replaced, as it was at commit 655cc66 or before.
 | [segments.md](segments.md) | How the gate stops a lost segment, and passes a new seed among thousands. |
 | [steady-answers.md](steady-answers.md) | Keeping last week's label, and its default odds. |
 | [model-store.md](model-store.md) | The store that knows the live model, and its log. |
+| [buckets.md](buckets.md) | Objects are fetched ahead into spare memory, and listings, models and answers move in parallel. |
+| [backups.md](backups.md) | A run copies its committed epochs to its state, and new machines go on from there. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
 | [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |

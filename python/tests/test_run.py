@@ -246,6 +246,22 @@ def test_all_machines_are_replaced_between_buckets(
     assert command("evaluate", "s3://shop/run/model", catalogue.test)["fingerprint"] == long_job
 
 
+def test_new_machines_repeat_no_epoch_after_all_were_given_notice(
+    fleet: Fleet, catalogue: Catalogue, long_job: str
+) -> None:
+    fleet.order(catalogue.train, "--epochs", EPOCHS, "--forget-after", "2s", nodes=3)
+    first = fleet.start(3)
+    fleet.await_training()
+    for machine in first:
+        machine.process.send_signal(signal.SIGTERM)
+    for machine in first:
+        assert machine.end()[0] == 143, machine.log
+        machine.lose()
+    second = fleet.start(3)
+    fleet.assert_trains(long_job, second)
+    assert not [it.log for it in second if "rebuilding" in it.log]
+
+
 def test_a_warm_start_outlives_its_machines_and_replaces_its_parent(
     fleet: Fleet, catalogue: Catalogue
 ) -> None:

@@ -143,6 +143,16 @@ pub(crate) struct CommittedEpochs {
     pub disk_replicas: u8,
     /// Whether every epoch's weights are kept, and not only the last.
     pub keep_epochs: bool,
+    pub backup: EpochsInBackup,
+}
+
+/// The epochs whose weights the store of backups has or is getting. Their lists of class blocks are kept.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EpochsInBackup {
+    /// The newest that it has whole.
+    whole: Option<u32>,
+    /// A later one, whose weights stay on the nodes until it is whole too.
+    pub begun: Option<u32>,
 }
 
 impl CommittedEpochs {
@@ -177,7 +187,9 @@ impl CommittedEpochs {
     /// a rebuild, which may be about to start from one of them.
     pub fn drop_old_lists(&mut self, job: JobId, log: &mut WriteLog) {
         for epoch in 1..self.last_epoch() {
-            let is_in_use = self.keeps(epoch) || self.read_pins.contains_key(&epoch);
+            let is_in_use = self.keeps(epoch)
+                || self.read_pins.contains_key(&epoch)
+                || [self.backup.whole, self.backup.begun].contains(&Some(epoch));
             let committed = &mut self.epochs[epoch as usize - 1];
             if !is_in_use && committed.blocks.len() > SHORT_LIST_BLOCKS as usize {
                 // The first page goes first, and a new leader takes the others to be stale.
@@ -185,6 +197,34 @@ impl CommittedEpochs {
                 committed.blocks = Vec::new();
             }
         }
+    }
+
+    /// Chooses the epoch to back up, and returns the objects that the store should have, the most urgent first.
+    ///
+    /// An epoch that has been begun is finished, or else none might ever be whole. The one before it stays until then.
+    pub fn plan_backup(&mut self, cluster: &Cluster) -> Vec<Object> {
+        let Cluster { replicas, members, .. } = cluster;
+        let blocks = |epoch: Option<u32>| {
+            let listed = epoch.and_then(|it| self.epoch(it)).into_iter().flat_map(|it| &it.blocks);
+            listed.map(|block| block.object)
+        };
+        let is_whole = |it: &&Committed| {
+            let normalizers = it.normalizers.iter().map(|shard| shard.object);
+            let mut objects = blocks(Some(it.view.epoch)).chain(normalizers);
+            it.is_listed() && objects.all(|object| replicas.backed_up().has(&object))
+        };
+        let whole = self.epochs.iter().rev().find(is_whole).map(|it| it.view.epoch);
+        let can_finish = |&epoch: &u32| {
+            Some(epoch) > whole
+                && blocks(Some(epoch)).all(|block| replicas.has_or_can_restore(&block))
+                && !members.up().any(|it| members.is_crowded(it))
+        };
+        let last = Some(self.last_epoch()).filter(|&last| last > whole.unwrap_or(0));
+        let begun = self.backup.begun.filter(can_finish).or(last);
+        let normalizers = self.epochs.iter().flat_map(|it| &it.normalizers).map(|it| it.object);
+        let objects = normalizers.chain(blocks(whole)).chain(blocks(begun)).collect();
+        self.backup = EpochsInBackup { whole, begun };
+        objects
     }
 
     /// What this epoch's laps read, and how many copies they make of what they write.
@@ -228,11 +268,12 @@ impl CommittedEpochs {
             let blocks = committed.blocks.iter().map(|block| &block.object);
             let normalizers = committed.normalizers.iter().map(|shard| &shard.object);
             desired.add(normalizers.clone(), DesiredReplicas::saved(self.disk_replicas));
-            let copied = needed.iter().filter_map(block).filter(|it| cluster.replicas.has(it));
+            let is_there = |block: &Object| cluster.replicas.has_or_can_restore(block);
+            let copied = needed.iter().filter_map(block).filter(is_there);
             old_blocks.extend(copied.map(|block| (epoch, block)));
             if self.keeps(epoch) {
                 desired.add(blocks, DesiredReplicas::saved(self.disk_replicas));
-            } else if self.read_pins.contains_key(&epoch) {
+            } else if self.read_pins.contains_key(&epoch) || self.backup.begun == Some(epoch) {
                 desired.add(blocks, DesiredReplicas::KEPT);
             }
 
@@ -245,7 +286,7 @@ impl CommittedEpochs {
                 false => DELAYS_BEFORE_AN_UNHURRIED_REBUILD,
             };
             let merge = normalizers.clone().any(|object| is_lost(object, delays));
-            needed.retain(|at| block(at).is_none_or(|block| !cluster.replicas.has(&block)));
+            needed.retain(|at| block(at).is_none_or(|block| !is_there(&block)));
             if merge {
                 needed.extend(all.clone());
             } else if self.keeps(epoch) {

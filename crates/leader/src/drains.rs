@@ -71,6 +71,8 @@ pub(crate) struct Drains {
     progress: (Duration, usize),
     /// When the last review was at which local parts were being read, or no job needed any.
     parts_read_at: Duration,
+    /// When the last review was at which no drain waited for backups.
+    awaits_backups_since: Duration,
     is_time_to_resign: bool,
     lacks_notes: bool,
 }
@@ -321,7 +323,13 @@ impl Drains {
     }
 
     /// Tells each node whose drain has finished, or can get no further.
-    pub fn review(&mut self, cluster: &mut Cluster, jobs: &JobQueue, repair: &Repair) {
+    pub fn review(
+        &mut self,
+        cluster: &mut Cluster,
+        jobs: &JobQueue,
+        repair: &Repair,
+        lacks_backups: bool,
+    ) {
         self.is_time_to_resign = false;
         if std::mem::take(&mut self.lacks_notes) {
             self.drains.keys().for_each(|it| set_leaving(cluster, it, cluster.members[it].leaving));
@@ -335,7 +343,14 @@ impl Drains {
         if is_reading || readers.is_empty() {
             self.parts_read_at = cluster.now;
         }
-        if self.drains.is_empty() {
+        // If too few machines stay to carry on, the store of backups is all that will be left.
+        let awaits_backups = lacks_backups && cluster.members.staying_machines() < 2;
+        if self.drains.is_empty() || !awaits_backups {
+            self.awaits_backups_since = cluster.now;
+        }
+        if self.drains.is_empty()
+            || (awaits_backups && cluster.now < self.awaits_backups_since + patience(cluster))
+        {
             return;
         }
         if cluster.members.staying().next().is_none() {

@@ -22,6 +22,7 @@
 //! | `accounts` | `Accounts` | The users, the policy and the audit events |
 //! | `queue` | `JobQueue` | The jobs, each of which drives its own `ingest` and `training` |
 //! | `archiver` | `Archiver` | The attempts to write finished models to the archive |
+//! | `backups` | `Backups` | The copying of committed epochs to a store that outlasts the nodes, and back |
 //! | `name_notes` | `NameNotes` | The attempt to tell the archive of deleted jobs |
 //! | `own_memory` | `OwnMemory` | Whether this node has the memory to lead |
 //!
@@ -36,6 +37,7 @@
 mod accounts;
 mod archive_move;
 mod archiver;
+mod backups;
 mod cluster;
 mod committed_epochs;
 mod contacts;
@@ -81,6 +83,7 @@ use self::{
     accounts::Accounts,
     archive_move::ArchiveMove,
     archiver::Archiver,
+    backups::Backups,
     cluster::Cluster,
     contacts::Contacts,
     copy_limit::CopyLimit,
@@ -130,6 +133,7 @@ pub struct Leader {
     archive_move: ArchiveMove,
     name_notes: NameNotes,
     repair: Repair,
+    backups: Backups,
     /// It takes the place of `repair` while this leader is overfull.
     sweep: Sweep,
     copy_limit: CopyLimit,
@@ -178,6 +182,7 @@ impl Leader {
             archive_move: ArchiveMove::default(),
             name_notes: NameNotes::default(),
             repair: Repair::default(),
+            backups: Backups::default(),
             sweep: Sweep::default(),
             copy_limit: CopyLimit::default(),
             drains: Drains::default(),
@@ -208,6 +213,11 @@ impl Leader {
     /// Says which clusters and jobs ingest takes to be large.
     pub fn set_ingest_scale(&mut self, scale: IngestScale) {
         self.cluster.scale = scale;
+    }
+
+    /// Says whether the nodes have a store for backups.
+    pub fn set_keeps_backups(&mut self, keeps_backups: bool) {
+        self.cluster.replicas.backed_up_mut().is_on = keeps_backups;
     }
 
     /// Says which process this leader runs in, so that no other can join under its node's name.
@@ -352,6 +362,7 @@ impl Leader {
             self.review_reachability();
         }
         self.repair.advance(&mut self.cluster);
+        self.backups.advance(&mut self.cluster);
         let totals = review_is_due.then(|| self.set_overhead());
         if let Some(totals) = totals {
             self.memory.review(&mut self.cluster, totals);
@@ -405,9 +416,11 @@ impl Leader {
         }
         self.drains.judge_requests(&mut self.cluster, &mut self.accounts, &self.jobs, &mut desired);
         self.request_handler().end_unfinished_uploads();
+        let to_back_up = std::mem::take(&mut desired.backups);
         let objects = self.repair.reconcile(&mut self.cluster, desired);
+        self.backups.review(&mut self.cluster, &to_back_up);
         self.jobs.make_room_for_drains(&self.cluster, self.repair.lack_of_room());
-        self.drains.review(&mut self.cluster, &self.jobs, &self.repair);
+        self.drains.review(&mut self.cluster, &self.jobs, &self.repair, self.backups.is_behind());
         let is_full = self.memory.is_full(&self.cluster, totals);
         self.copy_limit.review(&mut self.cluster, objects, self.repair.copies_to_remove(), is_full);
         let least_interval = self.cluster.timeouts.heartbeat() / 2;

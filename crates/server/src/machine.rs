@@ -43,9 +43,15 @@ pub struct ThisMachine {
     pub withdrawals: Option<WithdrawalNotes>,
     /// See [`Machine::credentials`].
     pub credentials: Option<Digest>,
+    /// See [`Machine::backups`].
+    pub backups: Option<Arc<dyn rotamax_worker::RecordStore>>,
 }
 
 impl Machine for ThisMachine {
+    fn backups(&self) -> Option<Arc<dyn rotamax_worker::RecordStore>> {
+        self.backups.clone()
+    }
+
     fn readable(&self, path: &str) -> Result<CheckedPath> {
         self.roots.check(path)
     }

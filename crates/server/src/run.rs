@@ -39,6 +39,8 @@ pub enum RecordsHome {
         state: State,
         /// About how many nodes use it.
         nodes: u32,
+        /// Whether the jobs' committed epochs are copied there too.
+        keeps_backups: bool,
     },
 }
 
@@ -257,10 +259,14 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
             Arc::new(EtcdCluster::new(members.clone(), tls.clone(), runtime.random())),
             tls.as_ref().is_some_and(|it| it.server_name.is_none()),
         ),
-        RecordsHome::Store { state, nodes } => {
+        RecordsHome::Store { state, nodes, .. } => {
             let store = Arc::new(state.clone());
             (Arc::new(RecordLog::new(store, runtime.clone(), LogSpacing::REAL, *nodes)), true)
         }
+    };
+    let backups = match &settings.records {
+        RecordsHome::Store { state, keeps_backups: true, .. } => Some(Arc::new(state.clone()) as _),
+        _ => None,
     };
     let owner = identity.as_ref().filter(|_| may_be_shared);
     let credentials = owner.map(Identity::authority_digest).transpose()?;
@@ -275,6 +281,7 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
             roots: DataRoots::new(&settings.data_roots)?,
             link,
             credentials,
+            backups,
             withdrawals: shared.map(WithdrawalNotes::of),
             connection: ConnectionFile {
                 nodes: vec![settings.advertise.to_string()],

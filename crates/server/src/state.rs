@@ -14,7 +14,7 @@ use rotamax_base::{Digest, Error, Result, guard};
 use rotamax_runtime::{STACK_BYTES, async_trait};
 use rotamax_sources::{Creation, Location};
 use rotamax_transport::{OwnKey, Roster};
-use rotamax_worker::{LOG_FOLDER, RECORD_FOLDERS, RecordStore};
+use rotamax_worker::{BACKUP_FOLDER, LOG_FOLDER, RECORD_FOLDERS, RecordStore};
 use tokio::{
     sync::{Semaphore, oneshot},
     time::{Instant, sleep_until},
@@ -53,7 +53,8 @@ impl State {
         }
         let root = Location::new(&real)?;
         if let Some(folder) = root.local_path() {
-            let inner = RECORD_FOLDERS.map(|it| folder.join(RECORDS).join(it));
+            let inner = RECORD_FOLDERS.iter().chain([&BACKUP_FOLDER]);
+            let inner = Vec::from_iter(inner.map(|it| folder.join(RECORDS).join(it)));
             check_closed(folder, folder).map_err(at)?;
             for inner in inner.iter().chain([&folder.join(KEYS)]) {
                 let made = fs::DirBuilder::new().recursive(true).mode(0o770).create(inner);

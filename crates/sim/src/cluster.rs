@@ -102,9 +102,13 @@ impl NodePlan {
 
 /// A machine that measures neither its traffic nor its memory. Its nodes can read every path, but for
 /// those in a folder called `only-on-host-N` if it is not that host.
-struct Unmetered(NodePlan);
+struct Unmetered(NodePlan, Option<Arc<dyn rotamax_worker::RecordStore>>);
 
 impl Machine for Unmetered {
+    fn backups(&self) -> Option<Arc<dyn rotamax_worker::RecordStore>> {
+        self.1.clone()
+    }
+
     fn readable(&self, path: &str) -> Result<rotamax_sources::CheckedPath> {
         let host = path.split('/').find_map(|folder| folder.strip_prefix("only-on-host-"));
         match host.is_none_or(|host| host.parse() == Ok(self.0.host)) {
@@ -291,7 +295,10 @@ impl Cluster {
             // The two kinds of file have different names, so one simulated folder holds both.
             records_disk: Arc::new(Folder(node)),
             etcd: record_store::client(Session { node, process }),
-            machine: Arc::new(Unmetered(plan.clone())),
+            machine: Arc::new(Unmetered(
+                plan.clone(),
+                record_store::backups(Session { node, process }),
+            )),
         };
         let (timeouts, nodes) = (self.timeouts, self.started.clone());
         process.spawn(async move {

@@ -124,6 +124,15 @@ fn records_in_a_store_keep_every_promise() {
 }
 
 #[test]
+fn backups_keep_every_promise() {
+    let scenario = Scenario { records_in_store: true, backups: true, ..Scenario::default() };
+    let total = clean_sweep(1000, scenario);
+    for what in ["backups: parts written", "backups: parts read"] {
+        assert!(total.counts.get(what) >= Some(&20), "too little of `{what}` in\n{total}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread_and_after_any_other() {
     let forwards: Vec<_> = (0..200).map(run_seed).collect();
     let backwards = std::thread::spawn(|| Vec::from_iter((0..200).rev().map(run_seed)));

@@ -17,6 +17,7 @@
 
 mod api;
 pub mod archive;
+mod backups;
 mod block_run;
 mod drain;
 mod input;
@@ -48,6 +49,7 @@ mod views;
 mod withdrawals;
 
 pub use api::*;
+pub use backups::*;
 pub use block_run::*;
 pub use drain::*;
 pub use input::*;

@@ -16,6 +16,7 @@ use crate::{
     BlockRun, Destination, Durability, FencingToken, IngestStep, JobId, Located, NodeName, Object,
     Peer, StepName, StepOutput, StoredCopy,
     archive::MoveArchive,
+    backups::{BackUp, ListBackups, ListedBackup, RemoveBackups, RestoreBackup},
     name_history::{NewNote, WriteNotes},
 };
 
@@ -36,6 +37,10 @@ request_enum! {
         WriteNotes -> (),
         MoveArchive -> Vec<String>,
         CallPeer -> bool,
+        BackUp -> (),
+        RestoreBackup -> bool,
+        ListBackups -> Vec<ListedBackup>,
+        RemoveBackups -> (),
     }
 }
 

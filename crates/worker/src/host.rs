@@ -12,7 +12,7 @@ use rotamax_wire::{
     name_history::WriteNotes,
 };
 
-use crate::{departure::Departure, memory::Memory, metrics::Counters};
+use crate::{departure::Departure, memory::Memory, metrics::Counters, record_log::RecordStore};
 
 /// A node's only access to the world. `rotamax-server` supplies real parts, and `rotamax-sim`
 /// supplies simulated ones.
@@ -74,6 +74,12 @@ pub trait Machine: Send + Sync + 'static {
     /// Writes notes in the archive. A simulated machine keeps none, because no simulated client reads them.
     fn write_notes(&self, _task: WriteNotes) -> BoxFuture<'static, Result<()>> {
         Box::pin(async { Ok(()) })
+    }
+
+    /// The store, which outlasts the nodes, in which committed epochs are backed up. The leader's decides whether
+    /// they are.
+    fn backups(&self) -> Option<Arc<dyn RecordStore>> {
+        None
     }
 
     /// Notes withdrawals where a restore of the node's folder leaves them alone. It blocks.

@@ -19,6 +19,7 @@
 
 #![warn(missing_docs)]
 
+mod backups;
 mod call;
 mod cores;
 mod departure;
@@ -43,6 +44,7 @@ mod task_runner;
 #[cfg(test)]
 mod testing;
 
+pub use backups::BACKUP_FOLDER;
 pub use etcd::{ALARM_KEY, KEY_PREFIX, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;

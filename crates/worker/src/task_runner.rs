@@ -14,6 +14,7 @@ use rotamax_wire::{
 use tokio::sync::mpsc;
 
 use crate::{
+    backups::Backups,
     host::{Machine, Shared},
     ingester::{IngestNotes, Ingester},
     peer_client::PeerClient,
@@ -33,6 +34,7 @@ pub(crate) struct TaskRunner {
     peers: Arc<PeerClient>,
     slices: Arc<SliceExecutor>,
     ingester: Ingester,
+    backups: Backups,
     running: Mutex<BTreeMap<FencingToken, Running>>,
 }
 
@@ -58,6 +60,7 @@ impl TaskRunner {
             peers: peers.clone(),
             slices: slices.clone(),
             ingester,
+            backups: Backups::new(shared, store),
             running: Mutex::default(),
         })
     }
@@ -173,6 +176,20 @@ impl TaskRunner {
                 // An idle connection would not show where the address leads now.
                 let ping = async { peers.dialer().connect(&it.peer).await?.ask(Ping).await? };
                 reply(Box::pin(ping).await.is_ok());
+            }
+            Task::BackUp(it) => {
+                Box::pin(self.backups.back_up(it.0)).await?;
+                replier(&it, token, reports)(());
+            }
+            Task::RestoreBackup(it) => {
+                replier(&it, token, reports)(Box::pin(self.backups.restore(it.0, token)).await?);
+            }
+            Task::ListBackups(it) => {
+                replier(&it, token, reports)(Box::pin(self.backups.list()).await?);
+            }
+            Task::RemoveBackups(it) => {
+                Box::pin(self.backups.remove(&it.0)).await?;
+                replier(&it, token, reports)(());
             }
             Task::ListCopies(it) => replier(&it, token, reports)(store.copies_between(it.digests)),
             Task::VerifyCopies(it) => {

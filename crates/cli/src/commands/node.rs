@@ -84,7 +84,7 @@ impl Args {
             Some(state) => {
                 let outputs = self.output_root.iter().map(|it| ("--output-root", Path::new(it)));
                 let state = open_state(state, &Vec::from_iter(outputs))?;
-                RecordsHome::Store { state, nodes: ASSUMED_NODES }
+                RecordsHome::Store { state, nodes: ASSUMED_NODES, keeps_backups: false }
             }
             None => RecordsHome::Etcd {
                 members: self.etcd,

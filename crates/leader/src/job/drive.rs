@@ -504,6 +504,16 @@ impl Job {
         }
     }
 
+    /// Asks for backups of all that it would take longer to make again than to read its files.
+    fn plan_backup(&mut self, cluster: &Cluster, desired: &mut DesiredObjects) {
+        if cluster.replicas.backed_up().is_on {
+            desired.backups.extend(self.scheduled_objects());
+            desired.backups.extend(self.parent.iter().flat_map(ParentRecord::objects));
+            desired.backups.extend(self.committed_epochs.plan_backup(cluster));
+            desired.backups.extend(self.data.iter().flat_map(|data| &data.catalogue));
+        }
+    }
+
     /// Adds the objects that it needs to `desired`, and starts to rebuild those that are lost.
     pub fn review(
         &mut self,
@@ -534,7 +544,7 @@ impl Job {
         }
         self.gather_model(cluster, desired);
         if self.is_halted() || self.is_preempted() || self.needs_no_model_on_nodes() {
-            self.loss = Loss::None;
+            (self.loss, self.committed_epochs.backup) = (Loss::None, Default::default());
             self.committed_epochs.review(cluster, desired, Rebuild::Never);
             return self.drop_old_lists(cluster);
         }
@@ -543,6 +553,7 @@ impl Job {
         if is_adopting && self.is_active() {
             desired.spare_earlier_work();
         }
+        self.plan_backup(cluster, desired);
         self.recover(cluster, desired, rebuilds);
         self.drop_old_lists(cluster);
         if let Some(Laps { training, inheriting }) = self.work.laps_mut() {

@@ -81,10 +81,11 @@ impl Job {
         (needs.final_metadata(nodes).max(stored), needs.working_metadata())
     }
 
-    /// The metadata of the old epochs that are kept only because clients are reading them.
+    /// The metadata of the old epochs that are kept only because clients are reading them, or for a backup.
     pub fn pinned_metadata(&self) -> Metadata {
         let epochs = &self.committed_epochs;
-        let pinned = epochs.read_pins.keys().filter(|&&epoch| !epochs.keeps(epoch));
+        let begun = epochs.backup.begun.iter().filter(|it| !epochs.read_pins.contains_key(it));
+        let pinned = epochs.read_pins.keys().chain(begun).filter(|&&epoch| !epochs.keeps(epoch));
         let blocks = pinned.filter_map(|&epoch| epochs.epoch(epoch)).map(|it| it.blocks.len());
         Metadata::of_class_blocks(blocks.sum::<usize>() as u64, self.submission.replicas)
     }

@@ -192,6 +192,7 @@ impl Job {
             epochs,
             disk_replicas: submission.replicas,
             keep_epochs: submission.keep_epochs,
+            backup: Default::default(),
         };
         let origin = parent.as_ref().and_then(|it| it.origin.as_ref());
         Self {

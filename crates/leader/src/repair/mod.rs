@@ -103,6 +103,8 @@ impl DesiredReplicas {
 #[derive(Default)]
 pub(crate) struct DesiredObjects {
     objects: Vec<(Object, DesiredReplicas)>,
+    /// Those that the store of backups should have, the most urgent first.
+    pub backups: Vec<Object>,
     spares_earlier_work: bool,
     worth: Worth,
 }

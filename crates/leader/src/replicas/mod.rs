@@ -3,6 +3,7 @@
 //! No record in etcd says where copies are. The leader knows only what each node has reported in its
 //! present session, and forgets that when the session ends.
 
+mod backed_up;
 mod deferred;
 mod set_aside;
 #[cfg(test)]
@@ -19,7 +20,7 @@ use rotamax_base::{Digest, Failpoint};
 use rotamax_wire::{Defect, Durability, MakeCopy, NodeName, Object, StoredCopy};
 
 pub(crate) use self::set_aside::BadCopy;
-use self::{deferred::Deferred, set_aside::SetAside, uploads::Uploads};
+use self::{backed_up::BackedUp, deferred::Deferred, set_aside::SetAside, uploads::Uploads};
 use crate::tasks::TaskHandle;
 
 /// One copy of an object, and the node that has it.
@@ -70,6 +71,7 @@ pub(crate) struct Replicas {
     /// The objects that had fewer copies than desired at the last review, and since when.
     short_since: BTreeMap<Digest, Duration>,
     set_aside: SetAside,
+    backed_up: BackedUp,
     deferred: Deferred,
     /// For each node that has gone down in this term, the sorted [`short`] hashes of what it had then.
     departed: BTreeMap<NodeName, Box<[u32]>>,
@@ -89,6 +91,7 @@ impl Replicas {
             transfers: BTreeMap::new(),
             short_since: BTreeMap::new(),
             set_aside: SetAside::default(),
+            backed_up: BackedUp::default(),
             deferred: Deferred::default(),
             departed: BTreeMap::new(),
             losses: 0,
@@ -363,10 +366,24 @@ impl Replicas {
         self.is_lost_for(object, 1)
     }
 
-    /// Whether the object has no copy, and has been short of copies for this many repair delays.
+    /// Whether the object has no copy and no backup, and has been short of copies for this many repair delays.
     pub fn is_lost_for(&self, object: &Object, delays: u32) -> bool {
         self.short_for(object).is_some_and(|time| time >= delays * self.repair_delay)
-            && !self.has(object)
+            && !self.has_or_can_restore(object)
+            && self.now >= self.backed_up.unknown_until
+    }
+
+    /// Whether the object has a copy, or will get one from its backup if a job wants it.
+    pub fn has_or_can_restore(&self, object: &Object) -> bool {
+        self.has(object) || self.backed_up.has(object)
+    }
+
+    pub fn backed_up(&self) -> &BackedUp {
+        &self.backed_up
+    }
+
+    pub fn backed_up_mut(&mut self) -> &mut BackedUp {
+        &mut self.backed_up
     }
 
     // Copies that are being made.

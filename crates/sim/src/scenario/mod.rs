@@ -52,6 +52,11 @@ pub struct Scenario {
     // faults of etcd's members are then left out. Turn it on after a change to that log or to elections.
     #[arg(long)]
     pub records_in_store: bool,
+    /// Back committed epochs up in that store, as `rotamax run` does
+    // It tries what new machines go on from (journal/backups.md). It is off because standing clusters keep no
+    // backups. Turn it on after a change to the recovery of lost objects.
+    #[arg(long, requires = "records_in_store")]
+    pub backups: bool,
 }
 
 /// The kind of rows that a scenario's jobs have.
@@ -155,6 +160,9 @@ async fn play(scenario: Scenario) {
     }
     if scenario.records_in_store {
         world::record_store::choose(nodes as u32, Duration::from_millis(pick(&[0, 10, 50])));
+    }
+    if scenario.backups {
+        world::record_store::keep_backups();
     }
     let cluster = Cluster::start_with(plans, timeouts).await;
     if chance(0.25) {

@@ -15,7 +15,7 @@ use rotamax_base::Result;
 use rotamax_runtime::{
     Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
 };
-use rotamax_worker::{LOG_FOLDER, LogEntry, LogSpacing, RecordLog, RecordStore};
+use rotamax_worker::{BACKUP_FOLDER, LOG_FOLDER, LogEntry, LogSpacing, RecordLog, RecordStore};
 
 use super::{
     etcd::{self, Session},
@@ -40,6 +40,7 @@ struct Bucket {
     history: Vec<(Session, LogEntry)>,
     /// How long the next append waits before it is sent.
     stall: Option<Duration>,
+    keeps_backups: bool,
 }
 
 thread_local! {
@@ -59,6 +60,21 @@ pub(super) fn reset() {
 pub fn choose(nodes: u32, delay: Duration) {
     BUCKET.set(Some(Bucket { nodes, delay, ..Bucket::default() }));
     etcd::begin_mirroring();
+}
+
+/// Has the cluster back its committed epochs up in that store too.
+pub fn keep_backups() {
+    with_bucket(|bucket| bucket.keeps_backups = true);
+}
+
+/// Returns what a node is given as its store of backups.
+pub(crate) fn backups(session: Session) -> Option<Arc<dyn RecordStore>> {
+    (is_chosen() && with_bucket(|it| it.keeps_backups)).then(|| Arc::new(Requests(session)) as _)
+}
+
+/// Shows `edit` the name and the bytes of each part of a backup. The part is removed unless that returns true.
+pub fn edit_backups(mut edit: impl FnMut(&str, &mut Vec<u8>) -> bool) {
+    with_bucket(|it| it.objects.retain(|key, bytes| key.0 != BACKUP_FOLDER || edit(&key.1, bytes)));
 }
 
 /// Returns whether the records are in a store.
@@ -113,6 +129,9 @@ impl Requests {
 impl RecordStore for Requests {
     async fn read(&self, folder: &str, name: &str) -> Result<Option<Vec<u8>>> {
         let key = (folder.to_owned(), name.to_owned());
+        if folder == BACKUP_FOLDER {
+            trace::count("backups: parts read");
+        }
         self.call(move |bucket| bucket.objects.get(&key).cloned()).await
     }
 
@@ -151,6 +170,9 @@ impl RecordStore for Requests {
 
     async fn write(&self, folder: &str, name: &str, bytes: Vec<u8>) -> Result<()> {
         let key = (folder.to_owned(), name.to_owned());
+        if folder == BACKUP_FOLDER {
+            trace::count("backups: parts written");
+        }
         self.call(move |bucket| drop(bucket.objects.insert(key, bytes))).await
     }
 

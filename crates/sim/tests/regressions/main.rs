@@ -7,6 +7,7 @@
 mod absences;
 mod archived_last_copies;
 mod archives;
+mod backups;
 mod capacity;
 mod churn;
 mod clocks;

@@ -73,6 +73,7 @@ impl LeaderDriver {
         leader.set_unix_time(now, self.runtime.unix_time());
         leader.set_incarnation(self.incarnation);
         leader.set_ingest_scale(self.ingest_scale);
+        leader.set_keeps_backups(self.keeps_backups);
         leader.set_machine_cores(self.machine_cores);
         leader.set_memory(self.memory_bytes);
         leader.wait_for_newer_nodes(wait);

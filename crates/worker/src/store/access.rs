@@ -199,9 +199,14 @@ impl Writer {
         self.append_trusted(piece)
     }
 
+    /// Whether what has been appended is the object.
+    pub fn has_the_hash(&self) -> bool {
+        self.hasher.finish() == self.object.digest
+    }
+
     /// Stores what was appended, if it has the object's hash.
     pub fn finish(self) -> Result<()> {
-        if self.hasher.finish() != self.object.digest {
+        if !self.has_the_hash() {
             return Err(not_received(&self.object));
         }
         self.publish()

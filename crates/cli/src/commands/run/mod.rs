@@ -120,7 +120,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         None => {
             args.check_paths()?;
             let (folder, lock) = own_folder(args.dir.unwrap_or_else(std::env::temp_dir), &run)?;
-            let records = RecordsHome::Store { state: run.state().clone(), nodes: args.nodes };
+            let records = RecordsHome::Store {
+                state: run.state().clone(),
+                nodes: args.nodes,
+                keeps_backups: true,
+            };
             let security = Security::OwnKey(run.state().enrol(run.id())?);
             let node = with_defaults(args.node, run.order())?;
             let settings = node.settings(folder.clone(), memory, records, security)?;
