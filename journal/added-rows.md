@@ -75,6 +75,9 @@ A batch of one class now teaches such a model next to nothing, which is all that
 have over 2% of the parent's rows. With many classes that share is scaled down, since a new class reaches only some of them. A new class with rows of all
 the old ones still costs those 2.3 points on average, and 17 at worst. We did not measure how much of that a cold start pays too.
 
+**Still open.** On 57 other tables, skewed batches took the mean top-1 from 62.0 to 61.8, where 0.10.0 had 57.3. But an even batch of half the parent's rows takes `SaratogaHouses` from 85 to 79, and `ebmt4` from 66 to 62,
+as it did before. That holds for three seeds, and a step of zero keeps the parent's figures. The cause is not known.
+
 **A solved parent is refused.** Sixty rows took `gapminder` from 64.5 to 58.0, and with a step of zero its log-loss still rose from 1.36 to 1.44. Doing better needs the curvature of the parent's loss,
 and such a table is solved again in seconds. Its [biases for missing cells](missing-cells.md) could not be inherited either.
 

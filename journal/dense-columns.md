@@ -64,7 +64,7 @@ every row has, by 3, 9 and 27, for as long as each step gains two standard error
 | 16 of spread 100, in 30 classes of 100 rows | 63.0 | 56.0 | 62.6 |
 
 On 44 real tables as matrices of raw numbers and one-hot categories, over three seeds, the mean top-1 rose by 0.29 points, and there was no miss. `ames` went from
-79.6 / .634 to 83.9 / .502, which mends its loss in recipe 11, and `lending_club` from 26.8 to 37.0. `breast` fell by 2.8 ± 5.6. The median such job takes 1.9 times
+79.6 / .634 to 83.9 / .502, which mends its loss in recipe 11, and `lending_club` from 26.8 to 37.0. `breast` fell by 2.8 ± 5.6. On 103 other such matrices the mean rose by 0.6, and one was worse: the log-loss of `email_test` went from .70 to .81. The median such job takes 1.9 times
 the processor time, and the worst 3.4 times, or 0.7 seconds.
 
 **Not done.** The trial needs all the data, so it stops at 65,536 rows, a million non-zeros, or 2²⁸ products of a non-zero and a class. Larger jobs take no longer, and keep ingest's sizes.
