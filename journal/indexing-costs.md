@@ -34,3 +34,9 @@ Indexing takes 1.7 µs a row at the best, against 2.4. No line has over a fiftee
 A page that the virtual machine has used before costs 0.06 to 0.15 ns a byte, so most of that is probably the host's first touch, which only a smaller peak of memory would save.
 
 In a lap, finding slots is 22%, the dot products 15%, hints 8%, updates 8% and refreshing peaks 6%. The gather waits for the filter's words, which do not fit in the second cache beside the weights.
+
+## Larger example blocks, not yet measured
+
+The full job has 58,384 example blocks of 34,000 rows, and so 182 million tiles an epoch, each with about 11 rows of its own classes. On 128 machines the mean tile took 120 µs, and a tenth of the laps
+took under 50 µs a tile, which suggests that much of the cost is fixed. Blocks of 60,000 rows would make 0.57 as many tiles ("Give very large data example blocks of up to twice the size").
+That changes the bits of data with over 4,096 blocks, and no job that fits on one machine has both so many class blocks and such large ones. It is reverted until 250 million rows on 16 machines have shown its time and its accuracy.
