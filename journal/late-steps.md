@@ -31,3 +31,22 @@ So a machine that has more than one round of pieces still waiting sends its last
 
 The machine parses a piece itself if it gets to it first. It stops shipping after any failure, and once a shipment takes longer than parsing would have. An error in a shipped piece is found again at home, where its line can be named.
 A piece of over twice a chunk's memory, such as a large compressed file, is not shipped.
+
+## Measurements
+
+26 million listings as the local parts of six machines of three threads, rehearsed with processes. One machine was left a third of its time. The script that slows it took effect in only three of six runs, which are these:
+
+| Seconds until the end of | Before (2c504cf1), one run | After (abb3a11f), two runs with four shipments each |
+|---|---|---|
+| Parsing, which takes about 3 when calm | 9.9 | 6.5, 6.2 |
+| Loading | 21.4 | 16.3, 13.7 |
+
+That is weak evidence, and the second build also has [the coded rows](compact-shuffle.md). A job with shipments and a repeated step stored the same data set as its calm twin.
+The gain of second runs has not been timed by itself. In the simulator, eight nodes of which one computes a hundred times as slowly parse in under a second.
+
+## What is left
+
+- Scattering is never repeated, because its chunks are on the slow node.
+- A block that a helper has built is not on its home's disk, so that node later fetches it in its stored form.
+- If the only copy of a source is behind a link so slow that its readers together get no 128 KiB within the failure timeout, they fail and start again together for ever.
+  A test of shipping found that, in a phase in which nothing had been shipped or repeated. Such steps should take turns.

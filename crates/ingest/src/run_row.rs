@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The second is a *coded row*, from which a [`crate::TermTable`] works out the non-zeros. A row of 38
-//! words and a vector of 64 numbers takes under half as many bytes in that way.
+//! words and a vector of 64 numbers takes about half as many bytes in that way.
 //!
 //! The low 24 bits of the place sort the row within its example block. The next seven are the same for the
 //! whole block, and show if another block's section has strayed in. The top bit marks a coded row.
