@@ -262,10 +262,6 @@ impl Job {
 
     fn advance_training(&mut self, cluster: &mut Cluster) -> Result<()> {
         let planned_epochs = self.planned_epochs();
-        let may_commit = self.borrowed_objects().all(|object| {
-            cluster.replicas.is_saved(object, self.submission.replicas)
-                || cluster.is_gone_for_good(object)
-        });
         let Some(Laps { training, .. }) = self.work.laps_mut() else { return Ok(()) };
         if let Some((then, age)) = self.epoch_age.take() {
             training.backdate(cluster.now, age + (cluster.now - then));
@@ -288,7 +284,16 @@ impl Job {
                 (None, Some((began - submitted).as_secs_f64()));
             cluster.log.put(Key::Job(self.id, JobKey::Progress), &self.progress);
         }
-        if may_commit && training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
+        // A parent may have 100,000 blocks, which are too many to look up at every event.
+        let is_safe = |object| {
+            cluster.replicas.is_saved(object, self.submission.replicas)
+                || cluster.is_gone_for_good(object)
+        };
+        if !training.has_all_results() || !self.borrowed_objects().all(is_safe) {
+            return Ok(());
+        }
+        let Laps { training, .. } = self.work.laps_mut().expect("it has just been seen");
+        if training.commit(cluster, &mut self.committed_epochs, &mut self.progress) {
             training.set_next_epoch((epoch < planned_epochs).then_some(epoch + 1));
             if epoch == planned_epochs {
                 self.end_training(cluster);

@@ -7,6 +7,7 @@
 //! node can have and that no job can make.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     fmt,
     time::Duration,
@@ -111,10 +112,10 @@ impl Job {
         }
         let can_read = self.files().is_some() && self.reading_attempts.error().is_none();
         // A warm start may have an object in common with its parent, and cannot make that itself.
-        let is_inherited =
-            |object| self.parent.iter().any(|it| it.objects().any(|it| it == object));
+        let of_parent = self.parent.iter().flat_map(|it| it.objects());
+        let inherited = LazyCell::new(|| BTreeSet::from_iter(of_parent.map(|it| it.digest)));
         for (part, object) in self.parts().filter(|(_, object)| !cluster.replicas.has(object)) {
-            let computes_it = part.is_computed() && !is_inherited(object);
+            let computes_it = part.is_computed() && !inherited.contains(&object.digest);
             if computes_it && self.loss.lacks_an_input() {
                 rebuilds.held_up.insert(object.digest, self.id);
             } else if computes_it || (part == Part::Catalogue && can_read) {

@@ -462,6 +462,12 @@ impl Training {
         fingerprint(Some(self.data.catalogue_digest), &digests)
     }
 
+    /// Whether the epoch in progress has made all that [`Self::commit`] would record.
+    pub fn has_all_results(&self) -> bool {
+        let driver = self.forward.as_ref().and_then(|pass| pass.driver.as_ref());
+        driver.is_some_and(|it| it.result().is_some())
+    }
+
     /// Commits the next epoch if it is ready, and returns whether it was.
     ///
     /// This keeps the promise that a committed epoch is saved. Every object of the epoch must be
