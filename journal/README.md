@@ -22,6 +22,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [calibration.md](calibration.md) | Dividing the scores by a temperature leaves sure answers too sure, so the best class's odds are compressed too. Both are found by a search. |
 | [columns.md](columns.md) | A column that is much larger than the others is rescaled during training, and the model is converted back. |
 | [tile-speed.md](tile-speed.md) | To make training faster with many classes, rows are scored in batches, and early epochs score fewer of them. |
+| [millions-of-classes.md](millions-of-classes.md) | With three million classes, a tile is all fixed cost, and steps on one thread take a minute. What was cut, and what binds. |
 | [indexing-costs.md](indexing-costs.md) | Indexing an example block takes 0.7 of its time, and weak rows are removed in place. The tile itself did not get faster. |
 | [trials.md](trials.md) | Light rows are no longer lifted. Candidates are fitted on a bounded sample and judged on held-out rows, which chooses the power of the weights. |
 | [solver.md](solver.md) | Small tables and small exact jobs are solved by L-BFGS in the step that makes the schedule, and a table's solution is kept only if it wins on held-out rows. |
