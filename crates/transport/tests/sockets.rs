@@ -319,7 +319,7 @@ async fn an_answer_that_is_too_big_to_send_is_explained() {
     let (near, far) = tokio::io::duplex(4096);
     let [mut asker, mut answerer] = [near, far]
         .map(|end| Connection::new(Box::new(end), TokioRuntime::current(), Duration::from_secs(5)));
-    answerer.reply(Ok("x".repeat(9 << 20))).await.unwrap();
+    answerer.reply(Ok("x".repeat(rotamax_runtime::MAX_FRAME_BYTES + 1))).await.unwrap();
     let refusal = asker.await_reply::<String>().await.unwrap().unwrap_err();
     assert!(refusal.message.contains("too big"), "{refusal}");
 }
