@@ -20,7 +20,7 @@ LIBRARY_TESTS := $(filter-out $(COMMAND_TESTS),$(call tests_of,*))
 CARGO_TEST := cargo test --workspace $(FEATURES) --no-fail-fast
 
 .PHONY: build demo dist test test-quick lint build-tests install-package soak build-tools tools check-promises
-.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults test-kubernetes
+.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults test-kubernetes test-azure
 
 build: build-tools
 	cargo build --release
@@ -108,6 +108,11 @@ test-promises: build .venv/ready
 # The Job of deploy/kubernetes on real pods. It needs root and micromamba, and is not part of `make test`.
 test-kubernetes: build .venv/ready
 	tests/kubernetes/sandbox .scratch/kubernetes .venv/bin/pytest tests/kubernetes
+
+# Azure's addresses on its emulator. It needs root and npm, and is not part of `make test`.
+test-azure: build .venv/ready
+	npm install --silent --prefix .scratch/azurite azurite@3.35.0
+	PATH=$(CURDIR)/.scratch/azurite/node_modules/.bin:$$PATH PYTHONPATH=$(CURDIR)/tests/bugs/beds .venv/bin/python tests/bugs/azurite.py
 
 SEED := 1
 check-promises: build build-tests .venv/ready

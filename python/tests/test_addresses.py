@@ -49,7 +49,7 @@ def model(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Model:
     return rotamax.train("rows.svm", out="model")
 
 
-@pytest.mark.parametrize("address", ["s3://shop/week", "gs://shop/week", "dbfs:/week"])
+@pytest.mark.parametrize("address", ["s3://shop/week", "hdfs://shop/week", "dbfs:/week"])
 def test_every_command_refuses_an_address_in_place_of_a_path(model: Model, address: str) -> None:
     data = ["train ADDRESS --out new", "evaluate model ADDRESS"]
     for line in LOCAL_LINES + ([] if address.startswith("s3") else LINES + data):
@@ -59,7 +59,7 @@ def test_every_command_refuses_an_address_in_place_of_a_path(model: Model, addre
     assert sorted(os.listdir()) == ["model", "rows.svm"]
 
 
-@pytest.mark.parametrize("address", ["s3://shop/week", "abfss://shop/week", Path("s3://shop/week")])
+@pytest.mark.parametrize("address", ["s3://shop/week", "hdfs://shop/week", Path("s3://shop/week")])
 def test_python_refuses_an_address_in_place_of_a_path(model: Model, address: str | Path) -> None:
     calls = [Client, lambda it: rotamax.train("rows.svm", config=it)]
     if address != "s3://shop/week":

@@ -135,7 +135,7 @@ def test_a_wait_ends_when_the_archive_is_given_up(
     job = command("submit", catalogue.test)["job"]
     wait = start_wait(job)
     status_once(job, lambda it: it["archive_error"])
-    for bad in "gs://shop/archive", "s3://":
+    for bad in "hdfs://shop/archive", "s3://":
         assert subprocess.run([COMMAND, "policy", "--archive", bad]).returncode == 2
     assert command("policy", "--archive", "none")["archive"] is None
     assert wait.wait(60) == 0

@@ -6,7 +6,7 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_S3: [&str; 17] = [
+const MAY_BE_IN_A_BUCKET: [&str; 17] = [
     "state",
     "data",
     "old_data",
@@ -36,7 +36,7 @@ pub fn check(command: &Command, matches: &ArgMatches) -> Result<()> {
         let is_path = argument.get_value_parser().type_id() == TypeId::of::<PathBuf>();
         let mut values = matches.get_raw(id).into_iter().flatten();
         let is_local_output = id == "out" && !WITH_RESULTS.contains(&command.get_name());
-        if MAY_BE_IN_S3.contains(&id) && !is_local_output {
+        if MAY_BE_IN_A_BUCKET.contains(&id) && !is_local_output {
             values.try_for_each(address::check_supported)?;
         } else if is_path || id == "like" {
             values.try_for_each(address::check_local)?;

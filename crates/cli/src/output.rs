@@ -12,7 +12,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use rotamax_base::{Error, Result, address::in_s3, guard, text_table};
+use rotamax_base::{Error, Result, address::in_bucket, guard, text_table};
 use rotamax_features::UnseenValues;
 use rotamax_model::{Scorer, files_of};
 use rotamax_sources::bucket::Key;
@@ -58,7 +58,7 @@ impl Global {
 /// Has `write` fill a new file, which then replaces the one that `path` is or links to. What cannot
 /// be replaced, such as a device, is written to directly. Call [`Global::check_output`] first.
 pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
-    if let Some(address) = in_s3(path) {
+    if let Some(address) = in_bucket(path) {
         return rotamax_sources::transfers::replace(&Key::new(address)?, write);
     }
     let target = guard::follow_links(path)?;
@@ -74,7 +74,7 @@ pub fn replace_file<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> R
 
 /// Fails if `path` is in a store that [`replace_file`] could not write to.
 pub fn check_store(path: &Path) -> Result<()> {
-    in_s3(path).map_or(Ok(()), |address| Key::new(address)?.check_output())
+    in_bucket(path).map_or(Ok(()), |address| Key::new(address)?.check_output())
 }
 
 /// Returns false if the file's folder cannot be written, or the file is mounted from elsewhere.

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_s3, guard};
+use rotamax_base::{Digest, Error, ErrorKind, Result, address::in_bucket, guard};
 use rotamax_model::{Folder, Parts};
 use rotamax_sources::{
     Location,
@@ -60,7 +60,7 @@ impl Archive {
     /// Returns the archive that this model's folder is in, if it is named as an archived one is.
     pub fn around(model: &Path) -> Option<Self> {
         let model =
-            if in_s3(model).is_some() { model.into() } else { model.canonicalize().ok()? };
+            if in_bucket(model).is_some() { model.into() } else { model.canonicalize().ok()? };
         ArchivedModel::parse(model.file_name()?.to_str()?)?;
         Some(Self(model.parent()?.parent()?.into()))
     }
@@ -145,7 +145,7 @@ impl Archive {
     /// Lists the models' folders, of one name or of all. With a name, it lists the notes too.
     fn entries(&self, name: Option<&str>) -> Result<Vec<PathBuf>> {
         let top = name.map_or(self.0.clone(), |name| self.0.join(file_name(name)));
-        if let Some(address) = in_s3(&top) {
+        if let Some(address) = in_bucket(&top) {
             let entry = |file: &String| match file.rsplit_once('/')? {
                 (NOTES, _) => Some(top.join(file)),
                 (folder, last) => LAST_FILES.contains(&last).then(|| top.join(folder)),
@@ -169,7 +169,7 @@ impl Archive {
     /// Lists every model and every note.
     pub fn contents(&self) -> Result<Contents> {
         let mut paths = self.entries(None)?;
-        if in_s3(&self.0).is_some() {
+        if in_bucket(&self.0).is_some() {
             paths.extend(Location::new(&self.0)?.list()?.iter().map(|it| self.0.join(it)));
         } else {
             let notes = paths.iter().filter(|it| it.ends_with(NOTES)).map(|it| children(it));
@@ -215,7 +215,7 @@ impl Archive {
     }
 
     fn check_mounted(&self) -> Result<()> {
-        match in_s3(&self.0).is_some() || self.0.join(MARK).exists() {
+        match in_bucket(&self.0).is_some() || self.0.join(MARK).exists() {
             true => Ok(()),
             false => Err(Error::unavailable(format!(
                 "the archive {} is not mounted on this machine",
@@ -226,7 +226,7 @@ impl Archive {
 
     fn clusters(&self) -> Result<Vec<u64>> {
         let path = self.0.join(CLUSTERS);
-        let bytes = match in_s3(&path) {
+        let bytes = match in_bucket(&path) {
             Some(address) => Key::new(address)?.read_small()?.map(|it| it.bytes.to_vec()),
             None => match fs::read(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -255,7 +255,7 @@ impl Archive {
             if let Some(place) = clusters.iter().position(|&it| it == cluster) {
                 return Ok((place as u64, clusters.len() as u64));
             }
-            if let Some(address) = in_s3(&path) {
+            if let Some(address) = in_bucket(&path) {
                 let key = Key::new(address)?;
                 let old = key.read_small()?;
                 let lines = old.as_ref().map_or(&[][..], |it| &it.bytes[..]);
@@ -289,7 +289,7 @@ fn write_note(path: &Path) -> Result<()> {
         }
         Ok(File::open(folder)?.sync_all()?)
     };
-    match in_s3(path) {
+    match in_bucket(path) {
         Some(address) => Key::new(address)?.swap(None, Vec::new()).map(drop),
         None => write().map_err(|error| error.at(path.display())),
     }

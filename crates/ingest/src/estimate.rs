@@ -10,12 +10,12 @@
 
 use foldhash::{HashMap, HashSet};
 use rotamax_algorithm::Shape;
-use rotamax_base::Result;
+use rotamax_base::{Result, address::is_in_bucket};
 use rotamax_kernel::mix;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, Parser};
-use rotamax_sources::{Format, Piece, ReadOptions, detect_plain, is_s3_address, label_hash};
+use rotamax_sources::{Format, Piece, ReadOptions, detect_plain, label_hash};
 
 /// How many windows there are, and how many of the densest count as empty. With these numbers
 /// the bound is too high for under one data set in a million (the Dvoretzky-Kiefer-Wolfowitz
@@ -39,8 +39,8 @@ impl LeastSize {
     /// Samples about `most_bytes` of the pieces, and uses up to four times that much memory.
     /// A window that cannot be read counts as empty, and parsing reports its error later.
     pub fn sample(pieces: &[Piece], options: &ReadOptions, most_bytes: u64) -> Self {
-        let in_s3 = pieces.iter().any(|piece| is_s3_address(&piece.name));
-        let (count, ignored) = if in_s3 { S3_WINDOWS } else { LOCAL_WINDOWS };
+        let in_bucket = pieces.iter().any(|piece| is_in_bucket(&piece.name));
+        let (count, ignored) = if in_bucket { S3_WINDOWS } else { LOCAL_WINDOWS };
         let total_bytes: u64 = pieces.iter().map(|piece| piece.bytes).sum();
         let window_bytes = most_bytes.min(total_bytes / BYTES_PER_SAMPLED_BYTE) / count;
         if window_bytes == 0 {

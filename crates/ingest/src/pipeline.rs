@@ -13,7 +13,7 @@ use std::{
 
 use rayon::prelude::*;
 use rotamax_algorithm::{ClassOrder, DataStats, Sampler, Shape};
-use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, address::is_in_bucket};
 
 use crate::{
     Bounds, Chunk, CountPlan, Counts, ExcessSearch, FeatureChoice, Numbered, Numbering,
@@ -27,7 +27,7 @@ use crate::{
 use rotamax_features::{Catalogue, CatalogueHeader, CataloguePages, Pages, data_hash};
 use rotamax_sources::{
     CsrRows, Format, LocalLimit, MemoryLimit, Origin, Piece, PieceReader, ReadAhead, ReadOptions,
-    cut_pieces, is_pipe, is_s3_address, list_training_parts, queue_pieces,
+    cut_pieces, is_pipe, list_training_parts, queue_pieces,
 };
 
 /// The most memory for one chunk. A larger chunk lists fewer terms for each row, but its dictionary
@@ -94,7 +94,7 @@ pub fn ingest(paths: &[impl AsRef<Path>], options: &IngestOptions) -> Result<Dat
     let mut pieces = cut_pieces(&parts, task_bytes);
     let (ahead, holds_all) = job.read_ahead(&pieces);
     // The pieces that share a row group each pass over its earlier pages.
-    pieces.iter_mut().for_each(|it| it.shares_row_groups = holds_all || !is_s3_address(&it.name));
+    pieces.iter_mut().for_each(|it| it.shares_row_groups = holds_all || !is_in_bucket(&it.name));
     let batches = batches(&pieces, task_bytes);
     batches.iter().for_each(|batch| queue_pieces(&mut pieces[batch.clone()], &ahead));
     let copies: Vec<_> = pieces.iter().map(|it| job.copy_if_pipe(it)).collect::<Result<_>>()?;
@@ -269,7 +269,7 @@ impl<'a> Ingest<'a> {
 
     /// Returns the memory in which these pieces are fetched ahead, and whether it holds all that are in buckets.
     fn read_ahead(&self, pieces: &[Piece]) -> (ReadAhead, bool) {
-        let objects = pieces.iter().filter(|it| is_s3_address(&it.name));
+        let objects = pieces.iter().filter(|it| is_in_bucket(&it.name));
         let all_bytes: u64 = objects.map(|it| ReadAhead::bytes_to_hold(it.bytes)).sum();
         let room_bytes = (self.working_bytes / 2).min(MOST_KEPT_BYTES);
         let usual_bytes = self.threads as u64 * ReadAhead::READER_BYTES;

@@ -9,7 +9,7 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use rotamax_base::{Error, Result, address::in_s3, guard};
+use rotamax_base::{Error, Result, address::in_bucket, guard};
 use rotamax_sources::{
     bucket::{Key, has_key_starting},
     transfers,
@@ -44,13 +44,14 @@ const MARK_BYTES: u64 = 1024;
 
 /// Fails if `output`, which need not exist, is inside a folder that rotamax keeps for something else.
 pub fn check_output_place(output: &Path) -> Result<()> {
-    let target = if in_s3(output).is_some() { output.into() } else { guard::follow_links(output)? };
+    let target =
+        if in_bucket(output).is_some() { output.into() } else { guard::follow_links(output)? };
     check_place(&target).map_err(|error| error.at(output.display()))
 }
 
 /// Does the same without naming the output in its error.
 pub(crate) fn check_place(output: &Path) -> Result<()> {
-    let output = match in_s3(output) {
+    let output = match in_bucket(output) {
         Some(_) => output.to_owned(),
         None => real_path(output)?,
     };
@@ -66,7 +67,7 @@ pub(crate) fn check_place(output: &Path) -> Result<()> {
         ));
     }
     let mut folders = output.ancestors().skip(1);
-    let found = match in_s3(&output) {
+    let found = match in_bucket(&output) {
         Some(_) => first_kept_in_bucket(folders).map_err(|it| it.at("it cannot be written"))?,
         None => folders.find_map(|folder| Some((kind_on_disk(folder)?, folder))),
     };
@@ -128,7 +129,7 @@ fn first_kept_in_bucket<'a>(
     // A bucket has no mount points, and so no mark against them. The last look is for a staging folder.
     let marks = MARKS.into_iter().filter(|it| it.1 != ARCHIVE_MARK).map(Some).chain([None]);
     let looks = |folder| marks.clone().map(move |mark| (folder, mark));
-    let looks = Vec::from_iter(folders.map_while(in_s3).flat_map(looks));
+    let looks = Vec::from_iter(folders.map_while(in_bucket).flat_map(looks));
     let kinds = transfers::side_by_side(&looks, |&(folder, mark)| {
         let Some((kind, name, text)) = mark else {
             return Ok(

@@ -41,11 +41,14 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<model::Model>()
 }
 
-/// Fails if `name` is an address, unless it `may_be_in_s3` and is. Returns whether it is.
+/// Fails if `name` is an address, unless it `may_be_in_bucket` and is. Returns whether it is.
 #[pyfunction]
-fn check_address(name: std::path::PathBuf, may_be_in_s3: bool) -> PyResult<bool> {
-    let checked =
-        if may_be_in_s3 { address::check_supported(&name) } else { address::check_local(&name) };
+fn check_address(name: std::path::PathBuf, may_be_in_bucket: bool) -> PyResult<bool> {
+    let checked = if may_be_in_bucket {
+        address::check_supported(&name)
+    } else {
+        address::check_local(&name)
+    };
     checked.map(|()| address::is_address(&name)).map_err(exception)
 }
 

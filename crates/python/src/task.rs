@@ -12,7 +12,7 @@ use std::{
 
 use pyo3::prelude::*;
 pub use rotamax_base::interruption::carry_on;
-use rotamax_base::{Error, Result, address::in_s3, interruption::Interruption};
+use rotamax_base::{Error, Result, address::in_bucket, interruption::Interruption};
 
 use crate::exception;
 
@@ -95,7 +95,7 @@ pub fn on_path<T: Send>(
     path: &Path,
     work: impl FnOnce(&Path) -> Result<T> + Send,
 ) -> PyResult<T> {
-    match in_s3(path) {
+    match in_bucket(path) {
         Some(_) => Task::run(py, 0, None, |_| work(path)),
         None => py.detach(|| work(path)).map_err(exception),
     }

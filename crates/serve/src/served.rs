@@ -17,7 +17,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, address::in_s3};
+use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, address::in_bucket};
 use rotamax_features::UnseenValues;
 use rotamax_model::{
     Abstention, CompactModel, LocalModel, ModelStore, Prediction, Query, Scorer, Taxonomy, predict,
@@ -293,7 +293,7 @@ impl Source {
             }
             Self::Other { .. } => return Stamp::Local(files),
         };
-        let Some(address) = in_s3(path) else {
+        let Some(address) = in_bucket(path) else {
             add_to_stamp(path, FOLDER_DEPTH, &mut files);
             return Stamp::Local(files);
         };

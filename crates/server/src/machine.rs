@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use rotamax_base::{Digest, Error, Result};
+use rotamax_base::{Digest, Error, Result, address::is_in_bucket};
 use rotamax_sources::{CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
 use rotamax_wire::{
@@ -29,7 +29,6 @@ use crate::{
     crash, process,
 };
 
-const S3: &str = "s3://";
 /// Linux follows as many in one path.
 const MOST_LINKS: u32 = 40;
 
@@ -132,7 +131,7 @@ impl DataRoots {
     }
 
     fn of_option(roots: &[String], option: &str, advice: &'static str) -> Result<Self> {
-        let (prefixes, folders): (Vec<_>, Vec<_>) = roots.iter().partition(|r| r.starts_with(S3));
+        let (prefixes, folders): (Vec<_>, Vec<_>) = roots.iter().partition(|r| is_in_bucket(r));
         let resolve = |folder: &String| {
             let resolved = Path::new(folder).canonicalize();
             resolved.map_err(|error| Error::bad_input(error).at(format!("{option} {folder}")))
@@ -157,7 +156,7 @@ impl DataRoots {
             Err(Error::bad_input(format!("{advice}{more}")).at(name))
         };
         let path = Path::new(name);
-        if name.starts_with(S3) {
+        if is_in_bucket(name) {
             let inside = self.prefixes.iter().any(|prefix| as_folder(name).starts_with(prefix));
             return if inside && !climbs(path) { any_file(name) } else { refusal() };
         }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Digest, Error, Result, guard};
+use rotamax_base::{Digest, Error, Result, address::usual_spelling, guard};
 use rotamax_runtime::{STACK_BYTES, async_trait};
 use rotamax_sources::{Creation, Location};
 use rotamax_transport::{OwnKey, Roster};
@@ -44,7 +44,9 @@ impl State {
         let real = real_path(path).map_err(at)?;
         for (option, other) in apart {
             let theirs = real_path(other)?;
-            if real.starts_with(&theirs) || theirs.starts_with(&real) {
+            let [ours, theirs] =
+                [&real, &theirs].map(|it| PathBuf::from(usual_spelling(&it.to_string_lossy())));
+            if ours.starts_with(&theirs) || theirs.starts_with(&ours) {
                 return Err(at(Error::bad_input(format!(
                     "it overlaps {option} {}; give the state a place of its own",
                     other.display()

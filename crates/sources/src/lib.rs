@@ -27,6 +27,7 @@ pub use read::{
     },
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
+    cloud::{Object as BucketObject, bucket, has_expired_credentials, strict::Creation},
     column_names::find_column,
     csr::CsrRows,
     data_source::{DataSource, IN_MEMORY_FOLDER},
@@ -47,10 +48,6 @@ pub use read::{
     place::{LineCounts, Place},
     read_log::ReadLog,
     reading_thread::ReadingThread,
-    s3::{
-        Object as S3Object, bucket, has_expired_credentials, is_address as is_s3_address,
-        strict::Creation,
-    },
     search::{ListingRules, Search},
     sniff::detect_plain,
     store::is_out_of_sight,

@@ -147,11 +147,8 @@ impl ClientRequest {
 /// Fails unless every node would take `address` for the same archive.
 pub fn check_archive(address: &str) -> Result<()> {
     check_text("the archive's address", address, MAX_ARCHIVE_CHARS)?;
-    let has_bucket = |rest: &str| !rest.is_empty() && !rest.starts_with('/');
-    match address
-        .strip_prefix(rotamax_base::address::S3)
-        .map_or(address.starts_with('/'), has_bucket)
-    {
+    let in_bucket = rotamax_base::address::BucketAddress::parse(address);
+    match in_bucket.map_or(address.starts_with('/'), |it| !it.bucket.is_empty()) {
         true => Ok(()),
         false => {
             Err(Error::bad_input("an archive is an absolute path or s3://BUCKET/PREFIX")

@@ -24,7 +24,10 @@ pub use self::{
     file::{copy_access, create_folders, is_planted, replace_file, sync_folders_above},
     work_folder::WorkFolder,
 };
-use crate::{Error, Result, address::in_s3};
+use crate::{
+    Error, Result,
+    address::{in_bucket, usual_spelling},
+};
 
 /// The kernel follows no more links than this either.
 const MOST_LINKS: usize = 40;
@@ -32,9 +35,11 @@ const MOST_LINKS: usize = 40;
 /// Fails if writing `output` would change one of `inputs`: if it is that file or folder under any
 /// name, or if either is inside the other. The input `-` is stdin.
 pub fn check_not_input(output: &Path, inputs: &[impl AsRef<Path>]) -> Result<()> {
-    if let Some(output) = in_s3(output) {
-        let mut inputs = inputs.iter().filter_map(|input| in_s3(input.as_ref()));
-        return inputs.try_for_each(|input| check_other_address(output, input));
+    if let Some(output) = in_bucket(output) {
+        let mut inputs = inputs.iter().filter_map(|input| in_bucket(input.as_ref()));
+        return inputs.try_for_each(|input| {
+            check_other_address(&usual_spelling(output), &usual_spelling(input))
+        });
     }
     let target = follow_links(output)?;
     let (own, around) = (identity(fs::metadata(&target)), identities_around(&target));

@@ -7,11 +7,11 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
+use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::is_in_bucket};
 use rotamax_planner::slice_budget_bytes;
 use rotamax_sources::{
     DataSource, FileVersion, ListingRules, Part, Piece, Survey, compare_names, cut_pieces,
-    is_s3_address, is_unmounted, share_format,
+    is_unmounted, share_format,
 };
 use rotamax_wire::{Cutting, FileNames, FixedInput, ListParts, NodeName, Source, StepName};
 
@@ -200,7 +200,7 @@ impl Listing {
         let table_versions = table_versions(parts.clone());
         self.input = Some(FixedInput { survey, table_versions });
         self.only = Some(FileNames::of(parts.map(|part| &*part.name)));
-        if is_shared && !is_all_in_s3(source) {
+        if is_shared && !is_all_in_buckets(source) {
             self.readers = Some(Box::new(Readers::new(surveys, self.step(cx, true), survey)));
         }
     }
@@ -262,7 +262,7 @@ impl Listing {
             }
             Ok(Some(_)) | Err(_) => Verdict::Changed,
             Ok(None) if !self.shared.is_idle() => Verdict::Pending,
-            Ok(None) if is_all_in_s3(&cx.submission.source) => {
+            Ok(None) if is_all_in_buckets(&cx.submission.source) => {
                 Verdict::ListOn(cx.cluster.members.hash_ring().to_vec())
             }
             Ok(None) => self.agreement.advance(cx, &step, fixed.as_ref())?,
@@ -491,8 +491,8 @@ impl Listing {
 }
 
 /// Whether every machine is sure to see the same files.
-fn is_all_in_s3(source: &Source) -> bool {
-    source.paths().iter().all(|path| is_s3_address(path))
+fn is_all_in_buckets(source: &Source) -> bool {
+    source.paths().iter().all(|path| is_in_bucket(path))
 }
 
 /// Identifies the files of these pieces and their versions, however they are cut. It is `None` if one

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::JobScope;
-use rotamax_sources::is_s3_address;
+use rotamax_base::{JobScope, address::is_in_bucket};
 use rotamax_wire::JobId;
 
 use super::JobQueue;
@@ -40,7 +39,7 @@ impl JobQueue {
         let mut priority_awaiting_room = None;
         for &(place, id) in &queue {
             if self.jobs[&id].scoring().is_some_and(Scoring::lacks_other_inputs) {
-                let others = self.inputs().filter(|(job, path)| *job != id && !is_s3_address(path));
+                let others = self.inputs().filter(|(job, path)| *job != id && !is_in_bucket(path));
                 let paths = BTreeSet::from_iter(others.map(|it| it.1.clone()));
                 self.job_mut(id).keep_answers_out_of(paths.into_iter().collect());
             }

@@ -25,7 +25,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::in_s3, guard};
+use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::in_bucket, guard};
 use rotamax_sources::{
     CheckedPath,
     bucket::{Key, names_under},
@@ -100,7 +100,7 @@ impl AnswerFolder {
 
     /// Opens the folder of the job that has this tag. It must have been [prepared](Self::prepare).
     pub fn open(name: &str, tag: u64, access: WriteAccess) -> Result<Self> {
-        let is_local = in_s3(name.as_ref()).is_none();
+        let is_local = in_bucket(name.as_ref()).is_none();
         let held = access(name).map_err(|error| match error.kind {
             ErrorKind::BadInput => Error::not_found(format!("{error}; {SAME_FOLDER}")),
             _ => error,
@@ -508,7 +508,7 @@ fn check_folder_place(name: &str, access: WriteAccess) -> Result<()> {
 fn make_folder(name: &str, access: WriteAccess) -> Result<CheckedPath> {
     access(name).or_else(|refusal| {
         let path = Path::new(name);
-        let above = path.parent().and_then(Path::to_str).filter(|_| in_s3(path).is_none());
+        let above = path.parent().and_then(Path::to_str).filter(|_| in_bucket(path).is_none());
         let above = above.and_then(|it| make_folder(it, access).ok());
         let Some((above, own)) = above.zip(path.file_name()) else { return Err(refusal) };
         let made =

@@ -8,7 +8,7 @@ use std::{
 
 use bytemuck::{pod_collect_to_vec, pod_read_unaligned};
 use rotamax_algorithm::GapRule;
-use rotamax_base::{Digest, Error, FormatVersion, Result, address::in_s3};
+use rotamax_base::{Digest, Error, FormatVersion, Result, address::in_bucket};
 use rotamax_features::Catalogue;
 use rotamax_sources::{bucket::Key, transfers};
 
@@ -50,7 +50,7 @@ pub struct CompactModel {
 impl CompactModel {
     /// Returns whether a model at `path` would be a compact file, and not a folder.
     pub fn is_at(path: &Path) -> Result<bool> {
-        match in_s3(path).map(Key::new) {
+        match in_bucket(path).map(Key::new) {
             Some(Ok(key)) => Ok(key.file()?.is_some()),
             Some(Err(_)) => Ok(false),
             None => Ok(path.is_file()),
@@ -69,7 +69,7 @@ impl CompactModel {
     }
 
     fn new(path: &Path, is_copied: bool) -> Result<Self> {
-        let fetched = in_s3(path).map(fetch).transpose()?;
+        let fetched = in_bucket(path).map(fetch).transpose()?;
         let open = || {
             let (file, mut start) = (fetched.map_or_else(|| File::open(path), Ok)?, Vec::new());
             (&file).take(size_of::<Header>() as u64).read_to_end(&mut start)?;

@@ -9,8 +9,8 @@ use std::{
 
 use bytemuck::{bytes_of, cast_slice};
 use memmap2::MmapOptions;
-use rotamax_base::{Error, Result, address::in_s3, guard};
-use rotamax_sources::{S3Object, bucket::Key, transfers};
+use rotamax_base::{Error, Result, address::in_bucket, guard};
+use rotamax_sources::{BucketObject, bucket::Key, transfers};
 
 use super::{
     CompactSource,
@@ -43,9 +43,9 @@ pub fn compact(source: &dyn CompactSource, prune: f64, out: &Path) -> Result<Com
 /// Has `write` fill a new file in the folder of `out`, and then durably gives it that name.
 pub(super) fn replace(out: &Path, write: impl FnOnce(&File, &Path) -> Result<()>) -> Result<()> {
     crate::check_output_place(out)?;
-    if let Some(address) = in_s3(out) {
+    if let Some(address) = in_bucket(out) {
         let key = Key::new(address)?;
-        let start = |it: S3Object| it.read(0..it.len().min(MAGIC.len() as u64));
+        let start = |it: BucketObject| it.read(0..it.len().min(MAGIC.len() as u64));
         if key.file()?.map(start).transpose()?.is_some_and(|start| start[..] != MAGIC[..]) {
             return Err(not_compact().at(address));
         }

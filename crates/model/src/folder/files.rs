@@ -10,7 +10,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result, address::in_s3};
+use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result, address::in_bucket};
 use rotamax_sources::{bucket::Key, transfers};
 
 use super::{
@@ -81,7 +81,7 @@ impl Files {
     }
 
     pub fn is_in_bucket(&self) -> bool {
-        in_s3(&self.folder).is_some()
+        in_bucket(&self.folder).is_some()
     }
 
     /// Returns whether the folder has this file. In a bucket, only a listed file counts.
@@ -95,8 +95,8 @@ impl Files {
     /// Returns the size of a file, without reading it.
     pub fn bytes_of(&self, name: &str) -> Result<u64> {
         let path = self.folder.join(name);
-        match in_s3(&path) {
-            Some(address) => rotamax_sources::S3Object::open(address)
+        match in_bucket(&path) {
+            Some(address) => rotamax_sources::BucketObject::open(address)
                 .map(|it| it.len())
                 .map_err(|error| self.if_replaced().unwrap_or(error)),
             None => Ok(self.open_file(name)?.metadata().map_err(at(&path))?.len()),
@@ -157,7 +157,7 @@ impl Files {
     /// Checks every file against its checksum.
     pub fn verify(&self) -> Result<()> {
         let check = |name: &str| self.stream(name, |_| Ok(())).map(drop);
-        let Some(folder) = in_s3(&self.folder) else {
+        let Some(folder) = in_bucket(&self.folder) else {
             let files = self.checksums.0.par_iter();
             return files.find_map_first(|(name, _)| check(name).err()).map_or(Ok(()), Err);
         };
@@ -176,7 +176,7 @@ impl Files {
 
     fn open_file(&self, name: &str) -> Result<File> {
         let path = self.folder.join(name);
-        let open = || match in_s3(&path) {
+        let open = || match in_bucket(&path) {
             Some(address) => transfers::download(&Key::new(address)?)
                 .and_then(|file| file.ok_or_else(|| damaged(&path, "it is missing"))),
             None => File::open(&path).map_err(unreadable(&path)),

@@ -78,7 +78,7 @@ pub(super) struct InBucket(String);
 impl InBucket {
     /// Returns `None` for a local path.
     pub fn at(path: &Path) -> Option<Self> {
-        let address = rotamax_base::address::in_s3(path)?;
+        let address = rotamax_base::address::in_bucket(path)?;
         Some(Self(format!("{}/", address.strip_suffix('/').unwrap_or(address))))
     }
 

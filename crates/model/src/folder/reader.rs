@@ -54,7 +54,7 @@ impl Folder {
     /// Like [`Self::open`], but the weights of a model in a bucket are fetched at once, so that it
     /// goes on answering if it is replaced. If that happens meanwhile, the new model is opened.
     pub fn open_to_score(path: &Path) -> Result<Self> {
-        if rotamax_base::address::in_s3(path).is_none() {
+        if rotamax_base::address::in_bucket(path).is_none() {
             return Self::open(path);
         }
         let fetch = || {

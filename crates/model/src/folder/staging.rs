@@ -238,10 +238,13 @@ impl Drop for Staging {
 /// Returns `destination` itself if it is local. For an address, returns a path in `$TMPDIR` that is
 /// the same in every run.
 pub(super) fn local_stand_in(destination: &Path) -> PathBuf {
-    let Some(address) = address::in_s3(destination) else { return destination.to_owned() };
+    let Some(address) = address::in_bucket(destination) else { return destination.to_owned() };
     // Two stores may have buckets of the same name.
     let store = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_PROFILE"];
-    let place = format!("{:?} {}", store.map(std::env::var_os), address.trim_end_matches('/'));
+    let mut place = format!("{:?} {}", store.map(std::env::var_os), address.trim_end_matches('/'));
+    place.extend(
+        std::env::var("AZURE_STORAGE_ACCOUNT_NAME").ok().filter(|_| address.starts_with("az")),
+    );
     let name = Digest::of(place.as_bytes()).short();
     std::env::temp_dir().join(format!("rotamax-s3-{name}"))
 }
@@ -249,7 +252,7 @@ pub(super) fn local_stand_in(destination: &Path) -> PathBuf {
 /// Follows links as far as the path exists, so that a link to a model stays a link and the model
 /// is replaced.
 pub(super) fn resolve(path: &Path) -> Result<PathBuf> {
-    if address::in_s3(path).is_some() {
+    if address::in_bucket(path).is_some() {
         return Ok(path.to_owned());
     }
     guard::follow_links(path)?;

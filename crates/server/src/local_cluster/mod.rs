@@ -234,7 +234,8 @@ impl LocalCluster {
         let mut roots = self.settings.data_roots.clone();
         let mut output_roots = self.settings.output_roots.clone();
         if roots.is_empty() {
-            roots = vec!["/".into(), "s3://".into()];
+            let buckets = rotamax_base::address::SCHEMES.map(|it| it.0);
+            roots = ["/"].into_iter().chain(buckets).map(Into::into).collect();
             if output_roots.is_empty() {
                 output_roots = roots.clone();
             }

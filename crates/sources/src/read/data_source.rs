@@ -2,13 +2,10 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use rotamax_base::Error;
+use rotamax_base::{Error, address::is_in_bucket};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    part::{Part, list_training_parts},
-    s3,
-};
+use super::part::{Part, list_training_parts};
 use crate::ReadOptions;
 
 /// Up to this many tables, and as many other files, are described one by one.
@@ -96,7 +93,7 @@ impl DataSource {
 
 /// The address of the one file, or of the deepest folder that has all of them. See [`DataSource::address`].
 fn common_address(parts: &[&Part]) -> String {
-    if let Some(local) = parts.iter().find(|part| !s3::is_address(&part.name)) {
+    if let Some(local) = parts.iter().find(|part| !is_in_bucket(&part.name)) {
         return local.name.rsplit('/').next().unwrap_or_default().to_owned();
     }
     let common = parts.iter().map(|part| part.full_name()).reduce(|a, b| {

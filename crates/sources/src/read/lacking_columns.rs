@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::{ErrorKind, Result};
+use rotamax_base::{ErrorKind, Result, address::is_in_bucket};
 
-use super::{parquet, s3, snapshot::Snapshot};
+use super::{parquet, snapshot::Snapshot};
 use crate::{LocalLimit, OpenFile};
 
 /// A footer that takes more memory than this is not looked at.
@@ -23,7 +23,7 @@ pub(super) fn list_bytes(columns: &[String]) -> usize {
 pub(super) fn reads_footer(name: &str, table: &Snapshot) -> bool {
     let bytes = list_bytes(&table.stored_columns);
     let is_small = bytes <= SMALL_LIST_BYTES.max(SMALL_TOTAL_BYTES / table.file_count().max(1));
-    bytes > 0 && !(s3::is_address(name) && is_small)
+    bytes > 0 && !(is_in_bucket(name) && is_small)
 }
 
 /// The columns of `table` that its file `name` may lack. A file's own columns come first when it is read, so

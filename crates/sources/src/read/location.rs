@@ -20,7 +20,7 @@ use std::{
 use rotamax_base::{Error, Result, address, guard, interruption};
 use tempfile::NamedTempFile;
 
-use super::s3::{
+use super::cloud::{
     bucket::Key,
     strict::{self, Creation},
 };
@@ -52,8 +52,11 @@ impl Location {
     pub fn new(name: impl AsRef<Path>) -> Result<Self> {
         let name = name.as_ref();
         address::check_supported(name)?;
-        Ok(Self(match address::in_s3(name) {
-            Some(address) if address[address::S3.len()..].split('/').next() == Some("") => {
+        Ok(Self(match address::in_bucket(name) {
+            Some(address)
+                if address::BucketAddress::parse(address)
+                    .is_some_and(|it| it.bucket.is_empty()) =>
+            {
                 return Err(Error::bad_input("the address names no bucket").at(address));
             }
             Some(address) => Kind::Bucket(address.trim_end_matches('/').to_owned()),

@@ -8,12 +8,13 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, ErrorKind, Result, address::S3};
+use rotamax_base::{Error, ErrorKind, Result, address::BucketAddress, address::is_in_bucket};
 
 use super::{
     access::FileAccess,
+    cloud,
     lakehouse::{Lakehouse, uuid_in},
-    parquet, s3,
+    parquet,
     search::Search,
     snapshot::Snapshot,
     store::{self, Entry},
@@ -34,13 +35,13 @@ pub(super) fn check<'a>(
     let mut tables = BTreeMap::<String, Option<Arc<Snapshot>>>::new();
     for entry in entries {
         for place in places_of(&entry.name, access) {
-            let root_bytes = if s3::is_address(&place) { S3.len() } else { 0 };
+            let root_bytes = BucketAddress::parse(&place).map_or(0, |it| it.top.len());
             let ends = place.rmatch_indices('/').map(|(slash, _)| slash + 1);
             let splits = ends.filter(|&it| it > root_bytes).map(|it| place.split_at(it));
-            if s3::is_address(&place) {
+            if is_in_bucket(&place) {
                 let folders = splits.clone().map(|it| it.0);
                 let new = Vec::from_iter(folders.filter(|it| !tables.contains_key(*it)));
-                let possible = s3::possible_tables(&new)?;
+                let possible = cloud::possible_tables(&new)?;
                 let plain = new.into_iter().filter(|it| !possible.contains(it));
                 tables.extend(plain.map(|it| (it.to_owned(), None)));
             }
@@ -93,7 +94,7 @@ pub(super) fn check_no_log_is_hidden<'a>(
     found: impl Iterator<Item = (&'a Path, &'a str)>,
 ) -> Result<()> {
     let mut logs = BTreeSet::new();
-    for (listed, name) in found.filter(|(_, name)| s3::is_address(name)) {
+    for (listed, name) in found.filter(|(_, name)| is_in_bucket(name)) {
         if let Some(table) = possible_table(name).filter(|it| !Path::new(it).starts_with(listed)) {
             logs.extend(name.ends_with(".parquet").then_some((table, Lakehouse::Delta)));
             logs.extend(is_part(name).then_some((table, Lakehouse::SparkStream)));
@@ -101,7 +102,7 @@ pub(super) fn check_no_log_is_hidden<'a>(
     }
     for (table, kind) in logs {
         let (noun, log) = (kind.noun(), kind.log_folder());
-        match s3::has_log(table, kind)? {
+        match cloud::has_log(table, kind)? {
             Some(false) => {}
             Some(true) => {
                 return Err(Error::unavailable(format!(
@@ -128,7 +129,7 @@ fn possible_table(object: &str) -> Option<&str> {
 
 /// Returns a file's real path. For a link it also returns the link's own, since either may be in a table.
 fn places_of(name: &str, access: FileAccess) -> Vec<String> {
-    if s3::is_address(name) {
+    if is_in_bucket(name) {
         return vec![name.to_owned()];
     }
     let real = |path: &Path| fs::canonicalize(&*access(path.to_str()?).ok()?).ok();

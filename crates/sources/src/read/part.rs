@@ -3,7 +3,7 @@
 use std::{borrow::BorrowMut, io::Read, path::Path, sync::Arc};
 
 use rayon::prelude::*;
-use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result};
+use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::is_in_bucket};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,9 +11,10 @@ use crate::{
     Piece, ReadLog, ReadOptions, Search, compare_names,
     read::{
         ahead::queue::{FirstRead, Queued, Turn},
+        cloud,
         commit_marks::CommitMarks,
         lacking_columns::{self, MOST_FOOTER_BYTES},
-        named_files, read_error, s3,
+        named_files, read_error,
         snapshot::Snapshot,
         sniff::{self, Detected},
         store::{self, Entry, Kind},
@@ -228,7 +229,7 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
     if search.rules.reads_contents {
         search.hold_item(HASHING_BYTES)?;
         let mut buffer = vec![0; HASHING_BYTES];
-        for part in parts.iter_mut().filter(|part| !s3::is_address(&part.name)) {
+        for part in parts.iter_mut().filter(|part| !is_in_bucket(&part.name)) {
             part.contents = Some(hash_contents(part, &mut buffer, access)?);
         }
         search.release_item(HASHING_BYTES);
@@ -344,7 +345,7 @@ fn identity_of(table: &Snapshot) -> (String, u64) {
 /// Whether a file's start is looked at when it is listed. In a bucket that costs a request, so the name decides where it
 /// can. But only its start shows whether text can be cut, or has a format to give the others unless one `has_format`.
 fn is_start_needed(Entry { name, kind, .. }: &Entry, has_many: bool, has_format: bool) -> bool {
-    let Kind::Object(s3::Listed { bytes, .. }) = *kind else { return true };
+    let Kind::Object(cloud::Listed { bytes, .. }) = *kind else { return true };
     let is_left_whole = has_many && bytes < SMALL_OBJECT_BYTES;
     bytes > 0
         && !matches!(name.rsplit('.').next(), Some("gz" | "zst" | "bz2" | "parquet"))
@@ -353,7 +354,7 @@ fn is_start_needed(Entry { name, kind, .. }: &Entry, has_many: bool, has_format:
 
 /// What [`describe`] will read of an object, if anything.
 fn first_read(Entry { name, kind, table, .. }: &Entry, is_looked_at: bool) -> Option<Queued> {
-    let Kind::Object(s3::Listed { bytes, version }) = *kind else { return None };
+    let Kind::Object(cloud::Listed { bytes, version }) = *kind else { return None };
     let has_footer = table.as_ref().is_some_and(|it| lacking_columns::reads_footer(name, &it.0));
     let head = is_looked_at.then_some(FirstRead::Head(sniff::HEAD_BYTES as u64));
     let first_read = head.or(has_footer.then_some(FirstRead::Tail))?;
@@ -372,10 +373,10 @@ fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -
             let start = (bytes > 0).then(|| sniff::detect_plain(&name, file.stream_from(0)));
             (bytes, version, start.transpose()?.flatten())
         }
-        Kind::Object(s3::Listed { bytes, version }) if is_looked_at => {
+        Kind::Object(cloud::Listed { bytes, version }) if is_looked_at => {
             (bytes, version, sniff::detect_plain(&name, open()?.stream_from(0))?)
         }
-        Kind::Object(s3::Listed { bytes, version }) => {
+        Kind::Object(cloud::Listed { bytes, version }) => {
             let is_parquet = bytes > 0 && name.ends_with(".parquet");
             (bytes, version, is_parquet.then(|| Detected::surely(Format::Parquet)))
         }
@@ -455,7 +456,7 @@ fn look_into_compressed(parts: &mut [Part], access: FileAccess) -> Result<()> {
 /// Makes a path absolute, so that the order of the files does not depend on how their paths were
 /// written.
 fn absolute(name: &str) -> String {
-    if s3::is_address(name) {
+    if is_in_bucket(name) {
         return name.to_owned();
     }
     let path = std::path::absolute(name).unwrap_or_else(|_| name.into());

@@ -1,9 +1,10 @@
 //! Pieces, which let several parsers share the reading of one file.
 
+use rotamax_base::address::is_in_bucket;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileVersion, Format, PartitionValues, ReadAhead, ReadLog, Turn, is_s3_address,
+    FileVersion, Format, PartitionValues, ReadAhead, ReadLog, Turn,
     read::{
         ahead::queue::{FirstRead, Queued},
         place::Position,
@@ -92,7 +93,7 @@ impl Piece {
 /// Says that one reader will open these pieces in this order. Those that are in buckets are then fetched
 /// ahead of it.
 pub fn queue_pieces<'a>(pieces: impl IntoIterator<Item = &'a mut Piece>, ahead: &ReadAhead) {
-    let pieces = Vec::from_iter(pieces.into_iter().filter(|it| is_s3_address(&it.name)));
+    let pieces = Vec::from_iter(pieces.into_iter().filter(|it| is_in_bucket(&it.name)));
     // Only a whole file's piece has the size of that file.
     let queued = |piece: &&mut Piece| {
         let version = piece.version.filter(|_| piece.range.is_none())?;

@@ -5,12 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Error, Result, address::is_in_bucket};
 
 use super::{parquet, read_error, table};
 use crate::{
     CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadingThread, any_file,
-    is_s3_address, queue_pieces,
+    queue_pieces,
     read::{
         ahead::extents,
         store::{self, Handle, Stream},
@@ -75,7 +75,7 @@ impl Piece {
         access: impl Fn(&str) -> Result<CheckedPath> + Send + Sync + 'static,
         copies: &[OwnCopies],
     ) -> Result<OpenFile> {
-        if is_s3_address(&self.name) {
+        if is_in_bucket(&self.name) {
             return self.open_file_through(&access, copies);
         }
         let (piece, copies) = (self.clone(), copies.to_vec());

@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeMap};
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileAccess, ReadAhead, any_file, read::s3::Room};
+use crate::{FileAccess, ReadAhead, any_file, read::cloud::Room};
 
 /// The memory of a listed file, beside [`TEXT_COPIES`] copies of its texts. It covers the lists
 /// through which the file passes, and the pieces into which it is then cut.

@@ -9,18 +9,17 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Digest, Error, Hasher, Result, address};
+use rotamax_base::{Digest, Error, Hasher, Result, address, address::is_in_bucket};
 
 use crate::{
     read::{
         access::FileAccess,
         ahead::{ObjectFile, extents, queue::Turn},
-        delta,
+        cloud, delta,
         lakehouse::Lakehouse,
         mounts::UNMOUNTED,
         partition_values::PartitionValues,
         read_log::{LoggedFile, ReadLog},
-        s3,
         search::Search,
         snapshot::{DataFile, Snapshot},
         spark_stream,
@@ -77,7 +76,7 @@ pub enum Kind {
     File,
     /// It has no size, and can be read only once.
     Pipe,
-    Object(s3::Listed),
+    Object(cloud::Listed),
 }
 
 /// Lists the file at `name`, or the files under it, in no particular order.
@@ -87,7 +86,7 @@ pub fn list(name: &str, search: &Search) -> Result<Vec<Entry>> {
     if name == STDIN {
         (search.access)(name)?;
         Entry::plain(name.to_owned(), Kind::Pipe).add_to(&mut entries, search)?;
-    } else if s3::is_address(name) {
+    } else if is_in_bucket(name) {
         (search.access)(name)?;
         list_objects(name, search, &mut entries)?;
     } else {
@@ -99,7 +98,7 @@ pub fn list(name: &str, search: &Search) -> Result<Vec<Entry>> {
 /// Returns a value that changes when any object under this address in S3 is written or removed.
 pub fn version_of_objects(address: &str) -> Result<Digest> {
     let mut hasher = Hasher::default();
-    for (name, listed) in s3::list(address, &Search::new(Default::default()))?.objects {
+    for (name, listed) in cloud::list(address, &Search::new(Default::default()))?.objects {
         hasher
             .update(name.as_bytes())
             .update(listed.version.unwrap_or_default().stamp().as_flattened());
@@ -108,7 +107,7 @@ pub fn version_of_objects(address: &str) -> Result<Digest> {
 }
 
 fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Result<()> {
-    let s3::Listing { objects, tables, in_tables } = s3::list(address, search)?;
+    let cloud::Listing { objects, tables, in_tables } = cloud::list(address, search)?;
     for (name, listed) in objects {
         Entry::plain(name, Kind::Object(listed)).add_to(entries, search)?;
     }
@@ -131,7 +130,7 @@ fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Res
                 // It may have been committed since the folder was listed.
                 None => {
                     let (bytes, version) = OpenFile::open(&name, search.access)?.describe()?;
-                    s3::Listed { bytes, version }
+                    cloud::Listed { bytes, version }
                 }
             };
             Entry::logged(name, Kind::Object(listed), &snapshot, file).add_to(entries, search)?;
@@ -231,8 +230,8 @@ fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
 
 /// The kind of table that `folder` is, if any. Fails if that kind is not read.
 pub(super) fn table_kind(folder: &str, access: FileAccess) -> Result<Option<Lakehouse>> {
-    Lakehouse::of(folder, |kind| match s3::is_address(folder) {
-        true => Ok(s3::has_log(folder, kind)? == Some(true)),
+    Lakehouse::of(folder, |kind| match is_in_bucket(folder) {
+        true => Ok(cloud::has_log(folder, kind)? == Some(true)),
         false => Ok(has_log(Path::new(folder), kind, access)),
     })
 }
@@ -267,8 +266,8 @@ pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<
 /// Reads a small file without which the reader can do, if it can be read.
 fn read_hint(name: &str, access: FileAccess) -> Option<Vec<u8>> {
     let (path, mut bytes) = (access(name).ok()?, Vec::new());
-    if s3::is_address(name) {
-        return Some(s3::bucket::Key::new(name).ok()?.read_small().ok()??.bytes.into());
+    if is_in_bucket(name) {
+        return Some(cloud::bucket::Key::new(name).ok()?.read_small().ok()??.bytes.into());
     }
     let file = fs::metadata(&*path).ok()?.is_file().then(|| File::open(&*path))?;
     file.ok()?.take(MOST_HINT_BYTES).read_to_end(&mut bytes).ok().map(|_| bytes)
@@ -280,10 +279,10 @@ pub(super) fn names_starting(
     folder: &str,
     (start, after): (&str, &str),
     search: &Search,
-) -> Result<BTreeMap<String, Option<s3::Listed>>> {
-    if s3::is_address(folder) {
+) -> Result<BTreeMap<String, Option<cloud::Listed>>> {
+    if is_in_bucket(folder) {
         (search.access)(folder)?;
-        let rests = s3::keys_starting(&format!("{folder}{start}"), after, search);
+        let rests = cloud::keys_starting(&format!("{folder}{start}"), after, search);
         let rests = rests.map_err(|error| error.at(folder))?.into_iter();
         return Ok(rests.map(|(rest, listed)| (format!("{start}{rest}"), Some(listed))).collect());
     }
@@ -354,7 +353,7 @@ impl OpenFile {
         let (path, unreadable) = (access(name)?, |error| unreadable(name, error));
         let handle = if name == STDIN {
             Handle::Stdin
-        } else if s3::is_address(name) {
+        } else if is_in_bucket(name) {
             Handle::Object(turn.open(name, listed, access)?)
         } else {
             let file = File::open(&*path).map_err(unreadable)?;

@@ -6,7 +6,7 @@ use rotamax_base::Result;
 
 use super::{
     ahead::queue::{FirstRead, Queued, Turn},
-    s3::Listed,
+    cloud::Listed,
     search::Search,
 };
 

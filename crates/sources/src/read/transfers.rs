@@ -17,7 +17,7 @@ use rotamax_base::{Digest, Error, Hasher, Result, interruption::Interruption};
 
 use super::{
     ahead::{ObjectFile, extents, pool::ReadAhead},
-    s3::bucket::{Key, LEAST_SENDING_BYTES, in_scratch_folder, scratch_file},
+    cloud::bucket::{Key, LEAST_SENDING_BYTES, in_scratch_folder, scratch_file},
 };
 
 /// Transfers take this share of the process's memory, within these bounds.

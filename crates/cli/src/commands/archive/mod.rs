@@ -93,7 +93,7 @@ impl ArchiveOption {
 fn is_in_a_store(archive: &str) -> Result<bool> {
     let archive = PathBuf::from(archive);
     let found = start(move || {
-        let is_folder = |it: &&Path| it.is_dir() || address::in_s3(it).is_some();
+        let is_folder = |it: &&Path| it.is_dir() || address::in_bucket(it).is_some();
         let mut folders = archive.ancestors().filter(is_folder);
         folders.any(|it| matches!(ModelStore::found_at(it), Ok(Some(_))))
     })?;
@@ -316,7 +316,7 @@ fn parent_beside(child: &Path, parent: Digest) -> Result<Option<PathBuf>> {
     if let Some(archive) = Archive::around(child) {
         return archive.find(parent, None);
     }
-    let has_gone = match address::in_s3(child) {
+    let has_gone = match address::in_bucket(child) {
         Some(address) => rotamax_sources::bucket::names_under(&format!("{address}/"))?.is_empty(),
         None => !child.try_exists()?,
     };
@@ -335,7 +335,7 @@ fn open(path: &Path, fingerprint: Digest, parts: Parts) -> Result<()> {
 /// Syncs the folders that lead to a model from the archive's top. Its writer may have died just after
 /// its rename, and what is read then comes from the page cache.
 fn sync_name(model: &Path) -> Result<()> {
-    if address::in_s3(model).is_none() {
+    if address::in_bucket(model).is_none() {
         for folder in model.ancestors().skip(1).take(2) {
             let synced = File::open(folder).and_then(|it| it.sync_all());
             synced.map_err(|error| Error::from(error).at(folder.display()))?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use rotamax_sources::{ReadAhead, is_s3_address};
+use rotamax_base::address::is_in_bucket;
+use rotamax_sources::ReadAhead;
 use rotamax_wire::NodeName;
 
 use crate::{
@@ -33,7 +34,7 @@ impl FetchedBy {
     /// Returns `None` unless the input is in a bucket, and has had a `reader`.
     pub fn of(cluster: &Cluster, input: &Input, reader: Option<&NodeName>) -> Option<Self> {
         let is_fetched =
-            matches!(input.origin, Origin::Anywhere) && is_s3_address(&input.piece.name);
+            matches!(input.origin, Origin::Anywhere) && is_in_bucket(&input.piece.name);
         let node = reader.filter(|_| is_fetched)?.clone();
         Some(Self { node, awaited_until: cluster.now + PATIENCE })
     }

@@ -5,10 +5,9 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Digest, Error, Result};
+use rotamax_base::{Digest, Error, Result, address::is_in_bucket};
 use rotamax_model::{PartScoring, PartSummary};
 use rotamax_planner::ScoringNeeds;
-use rotamax_sources::is_s3_address;
 use rotamax_wire::{
     HoldModels, Ingest, ModelObjects, NodeName, PartModels, ScorePart, StagedFile, StepName,
     record::ParentRecord,
@@ -378,7 +377,7 @@ impl Parts {
         let waiting = &mut self.sites.get_mut(site).expect("it is listed").waiting;
         // While one part waits for its bucket, the node scores another.
         let mut places = job.submission.source.paths().iter().chain(&job.record.request.out);
-        let has_spare_part = worker.hold.is_some() && places.any(|it| is_s3_address(it));
+        let has_spare_part = worker.hold.is_some() && places.any(|it| is_in_bucket(it));
         let is_ready = worker.running.len()
             < member.spec.threads as usize + usize::from(has_spare_part)
             && cluster.now >= worker.rests_until;

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     FileVersion,
     read::{
-        s3::{FULL_REQUEST_BYTES, Object},
+        cloud::{FULL_REQUEST_BYTES, Object},
         version::changed_file,
     },
 };

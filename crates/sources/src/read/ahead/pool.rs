@@ -8,7 +8,7 @@ use std::{
 
 use tokio::sync::Semaphore;
 
-use crate::{FileVersion, read::s3::Fetch};
+use crate::{FileVersion, read::cloud::Fetch};
 
 /// A reader has at most this much on its way. At 50 ms a request, that brings about 200 MB a second.
 const MOST_WINDOW_BYTES: u64 = 16 << 20;

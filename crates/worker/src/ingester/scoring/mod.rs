@@ -6,13 +6,13 @@ mod trial;
 use std::sync::Arc;
 
 use rotamax_algorithm::ClassBlock;
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, ErrorKind, Result, address::is_in_bucket};
 use rotamax_features::{Catalogue, CatalogueHeader, OpenPiece, QueryOptions, RowReader};
 use rotamax_model::{
     AnswerFolder, AnswerTable, Draft, PartScoring, PartSummary, ScoringWork, Tally, Wanted,
 };
 use rotamax_planner::{FETCHED_MODEL_BYTES, SCORING_READER_BYTES, VALIDATION_GROUP_BYTES};
-use rotamax_sources::{Origin, Piece, is_s3_address, queue_pieces};
+use rotamax_sources::{Origin, Piece, queue_pieces};
 use rotamax_wire::{
     AnswerPlace, CheckAnswers, CheckOutside, Destination, Failure, FolderAction, Located,
     MergeTallies, MergedTally, ModelObjects, PartModels, ScorePart, ScoredPart, StagedFile,
@@ -152,7 +152,7 @@ async fn score_rows(
     let mut fixed_bytes = SCORING_READER_BYTES
         + step.working_bytes
         + table.as_ref().map_or(0, |_| AnswerTable::MEMORY_BYTES);
-    if is_s3_address(&step.pieces[0].name) {
+    if is_in_bucket(&step.pieces[0].name) {
         let (machine, mut pieces) = (cx.ingester.machine.clone(), step.pieces.clone());
         queue_pieces(&mut pieces, &cx.read_ahead());
         let fetch = move || pieces[0].fetch_ahead(&|name| machine.readable(name));

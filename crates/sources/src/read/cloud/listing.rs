@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rotamax_base::{Error, Result, address::S3};
+use rotamax_base::{Error, Result};
 
 use super::{
     client::{Client, path_of, resolve},
@@ -29,8 +29,8 @@ type Found = (String, Listed);
 /// Whether `folder`, which ends in a slash, has the log of this kind of table. It is `None` if the
 /// credentials do not let that be seen.
 pub fn has_log(folder: &str, kind: Lakehouse) -> Result<Option<bool>> {
-    let (name, client, prefix) = resolve(folder)?;
-    let bucket = Bucket { address: format!("{S3}{name}/"), client };
+    let (top, client, prefix) = resolve(folder)?;
+    let bucket = Bucket { address: format!("{top}/"), client };
     let found = match bucket.has_log(prefix, kind) {
         // An object that is named must be readable from a store that cannot list.
         Err(Failure { cause: Cause::Faulty | Cause::Missing, .. }) => bucket.has_mark(prefix, kind),
@@ -42,16 +42,16 @@ pub fn has_log(folder: &str, kind: Lakehouse) -> Result<Option<bool>> {
 /// Lists the object at `address`, or the objects under it as if it were a folder. It is a folder if it
 /// ends in a slash, or if it has no bytes of its own and there is something under it.
 pub fn list(address: &str, room: &dyn Room) -> Result<Listing> {
-    let (name, client, key) = resolve(address)?;
-    let bucket = Bucket { address: format!("{S3}{name}/"), client };
+    let (top, client, key) = resolve(address)?;
+    let bucket = Bucket { address: format!("{top}/"), client };
     bucket.objects_at(key, room).map_err(|error| error.at(address))
 }
 
 /// Returns those of these folders, which are in one bucket and end in a slash, that may have a table's log.
 pub fn possible_tables<'a>(folders: &[&'a str]) -> Result<Vec<&'a str>> {
     let Some(first) = folders.first() else { return Ok(Vec::new()) };
-    let (name, client, _) = resolve(first)?;
-    let bucket = Bucket { address: format!("{S3}{name}/"), client };
+    let (top, client, _) = resolve(first)?;
+    let bucket = Bucket { address: format!("{top}/"), client };
     let keys = Vec::from_iter(folders.iter().map(|it| &it[bucket.address.len()..]));
     let possible = bucket.possible_tables(&keys)?;
     Ok(folders.iter().zip(keys).filter(|(_, key)| possible.contains(key)).map(|it| *it.0).collect())

@@ -1,4 +1,4 @@
-//! Sorts the failures of requests into those that may pass and those that last, by S3's list of error codes.
+//! Sorts the failures of requests into those that may pass and those that last, by the clouds' lists of error codes.
 //!
 //! A lasting failure is bad input, because only other settings or rights can mend it, and so it ends a
 //! cluster's job. Every other is [`ErrorKind::Unavailable`](rotamax_base::ErrorKind::Unavailable).
@@ -14,14 +14,16 @@ use rotamax_base::Error;
 use super::{answers::text_in, flaw::Flaw};
 
 /// The codes with which a store asks for the request again, under whatever status.
-const PASSING_CODES: [&str; 11] = [
+const PASSING_CODES: [&str; 13] = [
     "BadDigest",
     "ConditionalRequestConflict",
     "IncompleteBody",
     "InternalError",
     "KMS.ThrottlingException",
     "OperationAborted",
+    "OperationTimedOut",
     "RequestTimeout",
+    "ServerBusy",
     "ServiceUnavailable",
     "SlowDown",
     "Throttling",
@@ -91,7 +93,9 @@ fn sort_answer(status: u16, error: &object_store::Error) -> (Error, Cause) {
     let (refusal, trouble) = (refusal(status, &code, &message), Error::unavailable(error));
     match (status, &*code) {
         (_, code) if PASSING_CODES.contains(&code) => (trouble, Cause::Passing),
-        (_, "NoSuchBucket") => (Error::bad_input("no such bucket"), Cause::Other),
+        (_, "NoSuchBucket" | "ContainerNotFound") => {
+            (Error::bad_input("no such bucket"), Cause::Other)
+        }
         (_, "ExpiredToken" | "TokenRefreshRequired") => (refusal, Cause::Expired),
         (404, _) | (_, "NoSuchKey" | "NoSuchUpload") => {
             (Error::bad_input("no such object"), Cause::Missing)
@@ -124,6 +128,12 @@ pub(super) fn status_of(error: &object_store::Error) -> Option<u16> {
     source_of(error).and_then(RetryError::status).map(|status| status.as_u16())
 }
 
+/// Whether the store has answered with this code.
+pub(super) fn has_code(error: &object_store::Error, code: &str) -> bool {
+    let body = source_of(error).and_then(RetryError::body).unwrap_or_default();
+    text_in(body.as_bytes(), "Code") == Some(code.as_bytes())
+}
+
 /// Gives the store's own reason, if it has given one.
 fn refusal(status: u16, code: &str, message: &str) -> Error {
     let advice = match code {
@@ -133,6 +143,7 @@ fn refusal(status: u16, code: &str, message: &str) -> Error {
         "InvalidAccessKeyId" | "SignatureDoesNotMatch" => {
             "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
         }
+        "AuthenticationFailed" | "AuthorizationFailure" => "; check the AZURE_* variables",
         _ => "",
     };
     Error::bad_input(match (status, code) {

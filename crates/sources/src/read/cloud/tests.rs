@@ -74,7 +74,7 @@ fn bucket_at(endpoint: String) -> Arc<Client> {
         .with_proxy_url("http://127.0.0.1:1")
         .with_proxy_excludes("127.0.0.1")
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-    Arc::new(Client::of("data", Arc::new(bucket.build().unwrap()), Default::default()))
+    Arc::new(Client::of("s3://data", Arc::new(bucket.build().unwrap()), Default::default()))
 }
 
 /// Lists a folder of two pages, in a store that sends only one answer in `whole_one_in` whole.
@@ -101,7 +101,7 @@ fn list_with_cut_answers(whole_one_in: usize) -> Result<Vec<String>> {
         }
     });
     let name = format!("cut-{whole_one_in}");
-    Connections::of_this_process().buckets.lock().unwrap().insert(name.clone(), bucket);
+    Connections::of_this_process().buckets.lock().unwrap().insert(format!("s3://{name}"), bucket);
     Ok(list(&format!("s3://{name}/rows/"))?.objects.into_iter().map(|(name, _)| name).collect())
 }
 
@@ -129,7 +129,7 @@ fn bucket_with(name: &str, answers: Vec<(&'static str, String)>) -> String {
             let _ = write!(socket, "HTTP/1.1 200 OK\r\n{head}{headers}\r\n{body}");
         }
     });
-    Connections::of_this_process().buckets.lock().unwrap().insert(name.to_owned(), bucket);
+    Connections::of_this_process().buckets.lock().unwrap().insert(format!("s3://{name}"), bucket);
     format!("s3://{name}")
 }
 

@@ -1,4 +1,4 @@
-//! Lists, reads and writes files in S3, or in any store that speaks its protocol.
+//! Lists, reads and writes files in buckets: in S3 or any store that speaks its protocol, in Google Cloud Storage and in Azure.
 
 mod answers;
 pub mod bucket;
@@ -16,8 +16,6 @@ pub(crate) mod strict;
 #[cfg(test)]
 mod tests;
 
-use rotamax_base::address::S3;
-
 pub use self::{
     failure::has_expired_credentials,
     fetch::Fetch,
@@ -25,8 +23,3 @@ pub use self::{
     object::{FULL_REQUEST_BYTES, Object},
     pages::{Listed, Room},
 };
-
-/// Whether `name` is in S3, and not a local path.
-pub fn is_address(name: &str) -> bool {
-    name.starts_with(S3)
-}

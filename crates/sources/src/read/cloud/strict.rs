@@ -6,16 +6,16 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
-    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryError,
+    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
     list::PaginatedListOptions,
 };
 use rotamax_base::{Error, ErrorKind, Result};
 
 use super::{
-    answers::{SendOnce, listed_key, text_in},
+    answers::{SendOnce, listed_key},
     bucket::{Key, REQUESTS_AT_ONCE, has_no_conditions},
     client::{ask, resolve, wait_for},
-    failure::{Cause, Failure, source_of, status_of},
+    failure::{Cause, Failure, has_code, status_of},
 };
 
 /// What became of an attempt to create a file that must not exist yet.
@@ -49,8 +49,7 @@ pub fn read_all(keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
 }
 
 fn is_no_such_key(error: &StoreError) -> bool {
-    let body = source_of(error).and_then(RetryError::body).unwrap_or_default();
-    text_in(body.as_bytes(), "Code") == Some(b"NoSuchKey")
+    has_code(error, "NoSuchKey") || has_code(error, "BlobNotFound")
 }
 
 /// A 404 without S3's code for a missing key may be a gateway's, whose store is down.
@@ -106,7 +105,9 @@ pub fn create(key: &Key, bytes: &[u8]) -> Result<Creation> {
     match wait_for(async move { Ok(bucket.put_opts(&path, payload, options).await) }) {
         Ok(Ok(_)) => Ok(Creation::Created),
         // S3 answers 409 while a rival's write is on its way, and that write may yet fail.
-        Ok(Err(error @ StoreError::AlreadyExists { .. })) if status_of(&error) != Some(409) => {
+        Ok(Err(error @ StoreError::AlreadyExists { .. }))
+            if status_of(&error) != Some(409) || has_code(&error, "BlobAlreadyExists") =>
+        {
             Ok(Creation::Exists)
         }
         Ok(Err(error)) if has_no_conditions(&error) => Err(key.explain(lacks_conditions())),

@@ -69,7 +69,10 @@ impl HttpService for CheckingClient {
             return Err(Flaw::NoAuthorities.into());
         }
         let is_head = request.method() == "HEAD";
-        let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+        let asks_for =
+            |word| request.uri().query().is_some_and(|it| it.split('&').any(|it| it == word));
+        let is_azures_listing = asks_for("comp=list");
+        let is_listing = is_azures_listing || asks_for("list-type=2");
         let is_read = request.method() == "GET" && !is_listing;
         let has = |header: &str| request.headers().contains_key(header);
         // Unsigned requests may go to a plain web server, which has no listings and no error codes.
@@ -98,22 +101,33 @@ impl HttpService for CheckingClient {
         if is_head && is_blank(&answer) {
             return Err(faulty("it gives an object no bytes and no ETag"));
         }
+        // Azure may answer before it has copied.
+        if !is_head
+            && !is_read
+            && answer.headers().get("x-ms-copy-status").is_some_and(|it| it == "pending")
+        {
+            return Err(faulty("a copy has not finished"));
+        }
         if !is_listing {
             return Ok(answer);
         }
         let (head, body) = answer.into_parts();
         let page = body.bytes().await.map_err(|_| faulty("a listing ends early"))?;
-        check_page(&page)?;
-        Ok(HttpResponse::from_parts(head, with_keys_escaped(&page).into()))
+        let key_tag = match is_azures_listing {
+            true => check_azures_page(&page).map(|()| "Name")?,
+            false => check_page(&page).map(|()| "Key")?,
+        };
+        Ok(HttpResponse::from_parts(head, with_keys_escaped(&page, key_tag).into()))
     }
 }
 
 /// Makes each key of a listing a path of one part. [`listed_key`] undoes that.
-fn with_keys_escaped(mut page: &[u8]) -> Vec<u8> {
+fn with_keys_escaped(mut page: &[u8], tag: &str) -> Vec<u8> {
     const ESCAPED: &AsciiSet = &AsciiSet::EMPTY.add(b'%').add(b'/').add(b'.');
     let mut escaped = Vec::with_capacity(page.len());
-    while let Some(start) = memmem::find(page, b"<Key>").map(|tag| tag + "<Key>".len())
-        && let Some(length) = memmem::find(&page[start..], b"</Key>")
+    let (opening, closing) = (format!("<{tag}>"), format!("</{tag}>"));
+    while let Some(start) = memmem::find(page, opening.as_bytes()).map(|at| at + opening.len())
+        && let Some(length) = memmem::find(&page[start..], closing.as_bytes())
     {
         escaped.extend(&page[..start]);
         escaped.extend(percent_encode(&page[start..][..length], ESCAPED).flat_map(str::bytes));
@@ -154,6 +168,13 @@ fn check_page(page: &[u8]) -> Result<(), HttpError> {
         ));
     }
     Ok(())
+}
+
+/// Fails unless this is a page of Azure's listing, up to the marker that says whether another follows.
+fn check_azures_page(page: &[u8]) -> Result<(), HttpError> {
+    let has = |mark: &&str| memmem::find(page, mark.as_bytes()).is_some();
+    let is_page = ["<EnumerationResults", "<NextMarker"].iter().all(has);
+    is_page.then_some(()).ok_or_else(|| faulty("it is not the listing that was asked for"))
 }
 
 /// The text in the first element of this name. A key cannot pass for one, because its `<` is escaped.

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{
-    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
-    multipart::PartId, path::Path,
+    Error as StoreError, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    UpdateVersion, multipart::PartId, path::Path,
 };
 use rotamax_base::{Error, ErrorKind, Result};
 
@@ -53,7 +53,7 @@ pub struct SmallObject {
     pub bytes: Bytes,
     /// Differs whenever the object has been written again, even with the same contents.
     pub stamp: String,
-    e_tag: Option<String>,
+    version: UpdateVersion,
 }
 
 /// Returns the names of all the objects under `folder`, which ends in a slash, without that prefix.
@@ -145,7 +145,7 @@ impl Key {
             Ok((about, Some(bytes))) => {
                 let stamp =
                     format!("{} {}", about.e_tag.as_deref().unwrap_or(""), about.last_modified);
-                Ok(Some(SmallObject { bytes, stamp, e_tag: about.e_tag }))
+                Ok(Some(SmallObject { bytes, stamp, version: version_in(about) }))
             }
             Ok(_) => {
                 let error = Error::bad_input("it is too large to be rotamax's own");
@@ -163,7 +163,7 @@ impl Key {
     /// bytes and not `old`. After an error, they may have been written, or may yet be.
     pub fn swap(&self, old: Option<&SmallObject>, bytes: Vec<u8>) -> Result<bool> {
         let bytes = Bytes::from(bytes);
-        let version = |it: &SmallObject| (it.bytes.clone(), it.e_tag.clone());
+        let version = |it: &SmallObject| (it.bytes.clone(), it.version.clone());
         let read_back = || {
             Ok(match self.read_small()? {
                 Some(now) if now.bytes == bytes => Some(true),
@@ -171,7 +171,7 @@ impl Key {
                 None => None,
             })
         };
-        let mode = old.map_or(PutMode::Create, |it| in_place_of(it.e_tag.clone()));
+        let mode = old.map_or(PutMode::Create, |it| in_place_of(it.version.clone()));
         self.settle(|| self.send_swap(&mode, &bytes).map(|()| true), read_back)
     }
 
@@ -179,7 +179,9 @@ impl Key {
     /// is written again if the store ignores conditions.
     pub fn has_conditional_writes(&self) -> bool {
         let Ok(Some(object)) = self.read_small() else { return false };
-        [PutMode::Create, in_place_of(Some("\"no-object\"".into()))].into_iter().all(|mode| {
+        let other =
+            UpdateVersion { e_tag: Some("\"no-object\"".into()), version: Some("1".into()) };
+        [PutMode::Create, in_place_of(other)].into_iter().all(|mode| {
             let (bucket, path, bytes) =
                 (self.bucket.store(), self.path.clone(), object.bytes.clone());
             let put = async move { Ok(bucket.put_opts(&path, bytes.into(), mode.into()).await) };
@@ -308,7 +310,10 @@ impl Key {
             async move { bucket.head(&path).await }
         });
         match answer {
-            Ok(about) => Ok((in_place_of(about.e_tag), Some(about.last_modified.into()))),
+            Ok(about) => {
+                let written = about.last_modified.into();
+                Ok((in_place_of(version_in(about)), Some(written)))
+            }
             Err(Failure { cause: Cause::Missing, .. }) => Ok((PutMode::Create, None)),
             Err(Failure { cause: Cause::Refused | Cause::Faulty, .. }) => {
                 Ok((PutMode::Overwrite, None))
@@ -440,12 +445,14 @@ pub(super) fn has_no_conditions(error: &StoreError) -> bool {
     matches!(error, StoreError::NotImplemented { .. }) || status_of(error) == Some(501)
 }
 
-/// The mode of a write that replaces only the object with this tag, if the store gives tags.
-fn in_place_of(e_tag: Option<String>) -> PutMode {
-    match e_tag {
-        None => PutMode::Overwrite,
-        e_tag => PutMode::Update(UpdateVersion { e_tag, version: None }),
-    }
+/// The mode of a write that replaces only the object with this version, if the store gives tags.
+fn in_place_of(version: UpdateVersion) -> PutMode {
+    if version.e_tag.is_some() { PutMode::Update(version) } else { PutMode::Overwrite }
+}
+
+/// Google's conditions name an object's generation, and the others' its tag.
+fn version_in(about: ObjectMeta) -> UpdateVersion {
+    UpdateVersion { e_tag: about.e_tag, version: about.version }
 }
 
 fn read_part(file: &File, range: Range<u64>) -> Result<Bytes> {

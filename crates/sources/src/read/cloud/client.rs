@@ -9,7 +9,7 @@ use std::{
 };
 
 use object_store::path::{Path, PathPart};
-use rotamax_base::{Error, Result, address::S3};
+use rotamax_base::{Error, Result, address::BucketAddress};
 use tokio::{runtime::Runtime, task::JoinHandle};
 
 use super::{
@@ -35,6 +35,7 @@ const UNBROKEN_WAIT: Duration = Duration::from_secs(1);
 
 /// The client of one bucket, in the region that the store has named for it.
 pub(super) struct Client {
+    /// The bucket's own address.
     name: String,
     region: Region,
     /// The store, and the region for which it was made. Without one, that is the region in the settings.
@@ -107,10 +108,11 @@ impl Connections {
     }
 }
 
-/// Splits an address into its bucket's name, that bucket's client, and the key or the prefix.
+/// Splits an address into its bucket's own address, that bucket's client, and the key or the prefix.
 pub(super) fn resolve(address: &str) -> Result<(&str, Arc<Client>, &str)> {
-    let rest = &address[S3.len()..];
-    let (name, key) = rest.split_once('/').unwrap_or((rest, ""));
+    let no_address = || Error::bad_input("it is not an address in a bucket").at(address);
+    let BucketAddress { top: name, key, .. } =
+        BucketAddress::parse(address).ok_or_else(no_address)?;
     let (connections, stamp) = (Connections::of_this_process(), settings::Stamp::now());
     let mut buckets = connections.buckets.lock().expect("no thread panicked");
     let mut settings = connections.settings.lock().expect("no thread panicked");

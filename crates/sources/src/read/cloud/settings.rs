@@ -1,4 +1,4 @@
-//! Configures a bucket's client from the `AWS_*` variables, and from the profile that they name.
+//! Configures a bucket's client from its cloud's variables, and in S3 from the profile that those name.
 
 use std::{
     collections::BTreeMap,
@@ -11,12 +11,17 @@ use std::{
 
 use ini::{Ini, ParseOption};
 use object_store::{
-    Certificate, ObjectStore,
+    Certificate, ClientConfigKey, ObjectStore,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    azure::{AzureConfigKey, MicrosoftAzureBuilder},
+    gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
     list::PaginatedListStore,
     multipart::MultipartStore,
 };
-use rotamax_base::{Error, Result};
+use rotamax_base::{
+    Error, Result,
+    address::{BucketAddress, Cloud},
+};
 
 use super::{answers::CheckingConnector, region::Region};
 
@@ -40,7 +45,11 @@ pub(super) struct Stamp {
 
 impl Stamp {
     pub fn now() -> Self {
-        let is_setting = |it: &(OsString, _)| it.0.as_encoded_bytes().starts_with(b"AWS_");
+        let is_setting = |it: &(OsString, _)| {
+            ["AWS_", "AZURE_", "GOOGLE_"]
+                .iter()
+                .any(|start| it.0.as_encoded_bytes().starts_with(start.as_bytes()))
+        };
         let written_at = |path: PathBuf| path.metadata().and_then(|it| it.modified()).ok();
         Self {
             variables: std::env::vars_os().filter(is_setting).collect(),
@@ -49,7 +58,43 @@ impl Stamp {
     }
 }
 
-pub(super) fn connect(bucket: &str, region: &Region) -> Result<Arc<dyn Store>> {
+/// Makes the client of the bucket at this address.
+pub(super) fn connect(address: &str, region: &Region) -> Result<Arc<dyn Store>> {
+    let BucketAddress { cloud, top, bucket, .. } =
+        BucketAddress::parse(address).expect("it has been parsed before");
+    let connector = CheckingConnector { authorities: Vec::new(), region: region.clone() };
+    match cloud {
+        Cloud::S3 => connect_to_s3(bucket, region),
+        Cloud::Google => {
+            let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
+            let plain = is_plain(builder.get_config_value(&GoogleConfigKey::BaseUrl));
+            let builder = builder
+                .with_config(GoogleConfigKey::Client(ClientConfigKey::AllowHttp), plain.to_string())
+                .with_disable_bulk_delete(true);
+            Ok(Arc::new(builder.with_http_connector(connector).build().map_err(Error::bad_input)?))
+        }
+        Cloud::Azure => {
+            let builder = MicrosoftAzureBuilder::from_env().with_url(top);
+            if !top.contains('@')
+                && builder.get_config_value(&AzureConfigKey::AccountName).is_none()
+            {
+                return Err(Error::bad_input(
+                    "it names no account; set AZURE_STORAGE_ACCOUNT_NAME",
+                ));
+            }
+            let plain = is_plain(builder.get_config_value(&AzureConfigKey::Endpoint));
+            let builder = builder.with_allow_http(plain).with_http_connector(connector);
+            Ok(Arc::new(builder.build().map_err(Error::bad_input)?))
+        }
+    }
+}
+
+/// Plain HTTP is allowed only if the user has configured an `http://` endpoint.
+fn is_plain(endpoint: Option<String>) -> bool {
+    endpoint.is_some_and(|it| it.starts_with("http://"))
+}
+
+fn connect_to_s3(bucket: &str, region: &Region) -> Result<Arc<dyn Store>> {
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
     let mut bundle = variable("AWS_CA_BUNDLE");
     if let Some(name) = variable("AWS_PROFILE") {
@@ -59,9 +104,8 @@ pub(super) fn connect(bucket: &str, region: &Region) -> Result<Arc<dyn Store>> {
         bundle = bundle.or_else(|| profile.get("ca_bundle").cloned());
     }
     let authorities = bundle.map(|path| read_authorities(&path)).transpose()?.unwrap_or_default();
-    // Plain HTTP is allowed only if the user has configured an `http://` endpoint.
     let endpoints = [Key::Endpoint, Key::S3Endpoint].map(|key| builder.get_config_value(&key));
-    let plain = endpoints.iter().flatten().any(|endpoint| endpoint.starts_with("http://"));
+    let plain = endpoints.into_iter().any(is_plain);
     let builder = region.get().into_iter().fold(builder, AmazonS3Builder::with_region);
     let connector = CheckingConnector { authorities, region: region.clone() };
     let builder = builder.with_allow_http(plain).with_http_connector(connector);
