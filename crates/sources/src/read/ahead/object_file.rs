@@ -45,6 +45,8 @@ struct Plan {
     /// By the extents' first bytes.
     claims: BTreeMap<u64, (Planned, Claim)>,
     last_read: Option<usize>,
+    /// For each column of the row group that is being read, the start of the extent that was read last.
+    reached: BTreeMap<(usize, usize), u64>,
 }
 
 impl Plan {
@@ -120,6 +122,7 @@ impl ObjectFile {
         let by_start = extents.iter().enumerate().map(|(at, it)| (it.range.start, at)).collect();
         let plan = &mut *self.locked_plan();
         (plan.extents, plan.by_start, plan.last_read) = (extents, by_start, None);
+        plan.reached.clear();
     }
 
     /// How many extents the plan has, and their size.
@@ -138,7 +141,15 @@ impl ObjectFile {
         let length = |it: &Planned| it.range.end - it.range.start;
         let mut claimed_bytes: u64 = plan.claims.values().map(|(it, _)| length(it)).sum();
         let mut bytes = 0;
-        for planned in plan.extents.iter().skip(first).take(1 + MOST_EXTENTS_AHEAD) {
+        // A small column is still in its first extent when the large ones have passed many of theirs.
+        let is_wanted = |it: &&Planned| {
+            it.place
+                .and_then(|place| plan.reached.get(&place))
+                .is_none_or(|&at| at <= it.range.start)
+        };
+        for planned in
+            plan.extents.iter().skip(first).filter(is_wanted).take(1 + MOST_EXTENTS_AHEAD)
+        {
             let range = planned.range.clone();
             let is_claimed = plan.claims.get(&range.start).is_some_and(|(claimed, claim)| {
                 claimed.range == range && claim.upgrade().is_some_and(|it| !it.fetch.has_failed())
@@ -166,6 +177,10 @@ impl ObjectFile {
         let wanted = plan.extents[index].clone();
         if plan.last_read.replace(index) != Some(index) {
             plan.claims.retain(|_, (claimed, _)| !claimed.is_behind(&wanted));
+            if let Some(place) = wanted.place {
+                plan.reached.retain(|other, _| other.0 == place.0);
+                plan.reached.insert(place, wanted.range.start);
+            }
             self.fetch_from(plan, index);
         }
         let (claimed, claim) = plan.claims.get(&wanted.range.start)?;
