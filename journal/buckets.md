@@ -53,6 +53,13 @@ Some changes by themselves, on the busy machine:
 - With only the reading ahead, a scoring job took 2.2 and 2.5 times its time on a disk. Each part waited for nine requests in turn, and the parts were moved into sight one by one.
 - **A wrong guess:** a window that follows the last read is not enough for 30 columns with pages of 1 MB. The first column ran ahead and filled the
   node's memory, so the others' pages were fetched twice: 1.73 times the bytes. A reader now claims at most two windows, which gave 1.21.
+- That left vectors at 1.31 times their bytes, so the window was not the whole cause. A small column claimed again the extents that a large one had passed
+  and freed. With passed extents skipped, `submit` fetched 1.00 times the bytes of both numbers and vectors, in one run each on a busy machine.
+
+## Other clouds
+
+`gs://`, `az://`, `abfss://` and `s3a://` go through the same code, with another client of `object_store`. Two spellings of one place are compared by `usual_spelling`.
+Google has met only a mock, and Azure only Azurite (`make test-azure`).
 
 ## What is left
 
