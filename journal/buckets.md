@@ -56,6 +56,9 @@ Some changes by themselves, on the busy machine:
 - That left vectors at 1.31 times their bytes, so the window was not the whole cause. A small column claimed again the extents that a large one had passed
   and freed. With passed extents skipped, `submit` fetched 1.00 times the bytes of both numbers and vectors, in one run each on a busy machine.
 
+With `--faults`, on a machine at a load of 110, every job ended and `train` and `submit` still fetched 1.00 to 1.08 times their bytes. Five of those six met their time.
+Writing did not (disk against bucket, one run each): scoring 5.8 against 11.7 s and 5.5 against 8.8 s, `run` 14.0 against 25.0 s, export 1.6 against 6.3 s, the archive 1.8 against 14.7 s.
+
 ## Other clouds
 
 `gs://`, `az://`, `abfss://` and `s3a://` go through the same code, with another client of `object_store`. Two spellings of one place are compared by `usual_spelling`.
