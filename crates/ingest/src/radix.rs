@@ -32,6 +32,20 @@ pub(crate) fn sort<T: Copy + Ord>(items: &mut Vec<T>, prefix: impl Fn(&T) -> u32
     items.chunk_by_mut(|a, b| prefix(a) == prefix(b)).for_each(<[T]>::sort_unstable);
 }
 
+/// Sorts items by a number, if few are far from their places. Items with equal numbers keep their order.
+pub(crate) fn sort_nearly_sorted<T: Copy>(items: &mut [T], number: impl Fn(&T) -> u16) {
+    for mut place in 1..items.len() {
+        let item = items[place];
+        if number(&items[place - 1]) > number(&item) {
+            while place > 0 && number(&items[place - 1]) > number(&item) {
+                items[place] = items[place - 1];
+                place -= 1;
+            }
+            items[place] = item;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rotamax_kernel::mix;

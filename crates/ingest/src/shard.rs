@@ -28,7 +28,7 @@ use super::{
     radix,
     sections::SectionWriter,
     sparse_numbers,
-    table::Table,
+    table::{LineSearch, Table},
     term_table::TableLimits,
 };
 use rotamax_features::Featuriser;
@@ -146,7 +146,14 @@ impl BucketCounter {
     const ENTRIES_AT_ONCE: usize = 64;
 
     /// Appends twice each term's serial number to `reply`, plus 1 if it is new. The bucket's first term has `first_serial`.
-    fn add_terms(&mut self, listed: &[ListedTerm], first_serial: u32, reply: &mut Vec<u32>) {
+    #[inline(always)]
+    fn add_terms(
+        &mut self,
+        search: LineSearch,
+        listed: &[ListedTerm],
+        first_serial: u32,
+        reply: &mut Vec<u32>,
+    ) {
         for listed in listed.chunks(Self::ENTRIES_AT_ONCE) {
             let (mut terms, start) = (self.terms, reply.len());
             self.places.reserve(terms + listed.len());
@@ -154,8 +161,9 @@ impl BucketCounter {
                 .resize(self.totals.len().max(terms + listed.len()), bytemuck::Zeroable::zeroed());
             let (places, totals) = (&mut self.places, &mut self.totals[..]);
             listed.iter().for_each(|term| places.prefetch(term.hash()));
-            let mut places = places.finder();
-            reply.extend(listed.iter().map(|&term| {
+            let mut places = places.finder(search);
+            reply.resize(start + listed.len(), 0);
+            for (&term, reply) in listed.iter().zip(&mut reply[start..]) {
                 let check = u64::from(term.check());
                 let slot = places.find(term.hash(), |value| value >> 32 == check);
                 let serial = first_serial + terms as u32;
@@ -164,8 +172,8 @@ impl BucketCounter {
                 terms += new as usize;
                 slot.value |= check << 32 | u64::from(new * terms as u32);
                 prefetch(totals.as_ptr().wrapping_add(slot.value as u32 as usize - 1), 1);
-                (first_serial + slot.value as u32 - 1) << 1 | new
-            }));
+                *reply = (first_serial + slot.value as u32 - 1) << 1 | new;
+            }
             for (term, serial) in listed.iter().zip(&reply[start..]) {
                 let total = &mut totals
                     [((serial / 2).wrapping_sub(first_serial) & Rank::MOST_TERMS) as usize];
@@ -295,7 +303,10 @@ pub fn count_terms(
                 prefetch(next[bucket].as_ptr(), next[bucket].len().min(32 << 10));
             }
             let (terms, rows) = reader.read(term_lists[chunk][bucket])?;
-            counter.add_terms(terms, summary.distinct_terms as u32, to_terms);
+            LineSearch::with_best(
+                #[inline(always)]
+                |search| counter.add_terms(search, terms, summary.distinct_terms as u32, to_terms),
+            );
             counter.add_rows(rows, to_rows, &mut summary.copies);
         }
         summary.distinct_terms += counter.terms as u64;

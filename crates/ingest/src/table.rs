@@ -64,7 +64,7 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
     #[cold]
     fn grow(&mut self, keys: usize) {
         let larger = Self { slots: vec![Slot::default(); Self::slots_for(keys)] };
-        for &slot in std::mem::replace(self, larger).take_used() {
+        for &mut slot in std::mem::replace(self, larger).take_used() {
             *self.find_by(slot.key, |_| false) = slot;
         }
     }
@@ -117,36 +117,21 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
         }
     }
 
-    /// Moves the slots that are in use to the front, in order, and returns them. Call
-    /// [`clear`](Self::clear) before the table is used again.
-    pub fn take_used(&mut self) -> &[Slot<V>] {
+    /// Moves the slots that are in use to the front, nearly in the order of their keys, and returns them. Call
+    /// [`clear_taken`](Self::clear_taken) before the table is used again.
+    pub fn take_used(&mut self) -> &mut [Slot<V>] {
         let (slots, mut used) = (&mut self.slots[..], 0);
         for place in 0..slots.len() {
-            let slot = slots[place];
+            let slot = std::mem::take(&mut slots[place]);
             slots[used] = slot;
             used += usize::from(!slot.is_free());
         }
-        &slots[..used]
+        &mut slots[..used]
     }
 
-    /// Like [`take_used`](Self::take_used), in the order of a `prefix` of the keys. They are nearly in that order
-    /// already, and take under half of the table, so they are sorted into the other half.
-    pub fn take_sorted(&mut self, prefix: impl Fn(u64) -> u16) -> &[Slot<V>] {
-        let count = self.take_used().len();
-        let (used, sorted) = self.slots.split_at_mut(count);
-        if count < 1 << 12 {
-            used.sort_by_key(|slot| prefix(slot.key));
-            return used;
-        }
-        let (mut starts, mut before) = (vec![0_u32; 1 << 16], 0);
-        used.iter().for_each(|slot| starts[usize::from(prefix(slot.key))] += 1);
-        starts.iter_mut().for_each(|start| before += std::mem::replace(start, before));
-        for slot in &*used {
-            let next = &mut starts[usize::from(prefix(slot.key))];
-            sorted[*next as usize] = *slot;
-            *next += 1;
-        }
-        &sorted[..count]
+    /// Removes the keys that [`take_used`](Self::take_used) has given, of which there were this many.
+    pub fn clear_taken(&mut self, keys: usize) {
+        self.slots[..keys].fill(Slot::default());
     }
 
     /// Removes all keys, and keeps the table's size.
@@ -158,63 +143,119 @@ impl<V: Copy + Default + PartialEq, const ROTATION: u32> Table<V, ROTATION> {
 impl<const ROTATION: u32> Table<u64, ROTATION> {
     /// Borrows the table for a loop of searches, which can then keep all that it needs in registers.
     #[inline(always)]
-    pub fn finder(&mut self) -> Finder<'_, ROTATION> {
-        Finder(self.slots.as_chunks_mut().0)
+    pub fn finder(&mut self, search: LineSearch) -> Finder<'_, ROTATION> {
+        Finder { lines: self.slots.as_chunks_mut().0, search }
     }
 }
 
 /// See [`Table::finder`].
-pub(crate) struct Finder<'a, const ROTATION: u32>(&'a mut [[Slot<u64>; LINE]]);
+pub(crate) struct Finder<'a, const ROTATION: u32> {
+    lines: &'a mut [[Slot<u64>; LINE]],
+    search: LineSearch,
+}
 
 impl<const ROTATION: u32> Finder<'_, ROTATION> {
+    #[inline(always)]
+    fn line_of(&self, key: u64) -> usize {
+        scale_hash(key.rotate_left(ROTATION), self.lines.len() as u64) as usize
+    }
+
     /// Like [`Table::prefetch`].
     #[inline(always)]
     pub fn prefetch(&self, key: u64) {
-        let line = scale_hash(key.rotate_left(ROTATION), self.0.len() as u64) as usize;
-        prefetch(self.0.as_ptr().wrapping_add(line), 1);
+        prefetch(self.lines.as_ptr().wrapping_add(self.line_of(key)), 1);
     }
 
     /// Like [`Table::find_by`], for keys whose further bits nearly always agree.
     #[inline(always)]
     pub fn find(&mut self, key: u64, has_rest: impl Fn(u64) -> bool) -> &mut Slot<u64> {
-        let mut line = scale_hash(key.rotate_left(ROTATION), self.0.len() as u64) as usize;
+        let mut line = self.line_of(key);
         let mut at = loop {
-            if let Some(place) = place_in_line(&self.0[line], key) {
+            if let Some(place) = self.search.place_in_line(&self.lines[line], key) {
                 break LINE * line + place;
             }
-            line = (line + 1) & (self.0.len() - 1);
+            line = (line + 1) & (self.lines.len() - 1);
         };
-        let slots = self.0.as_flattened_mut();
-        while !(slots[at].is_free() | (slots[at].key == key) & has_rest(slots[at].value)) {
-            at = (at + 1) & (slots.len() - 1);
+        let slots = self.lines.as_flattened_mut();
+        if !(slots[at].is_free() | has_rest(slots[at].value)) {
+            std::hint::cold_path();
+            while !(slots[at].is_free() || (slots[at].key == key && has_rest(slots[at].value))) {
+                at = (at + 1) & (slots.len() - 1);
+            }
         }
         slots[at].key = key;
         &mut slots[at]
     }
 }
 
-/// The first slot of the line that has the key, or is free.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-fn place_in_line(line: &[Slot<u64>; LINE], key: u64) -> Option<usize> {
-    use std::arch::x86_64::*;
-
-    // Each slot gets two bits for the halves of its key being equal, and two for those of its value
-    // being zero.
-    // SAFETY: SSE2 is part of x86-64, and a slot is 16 bytes without padding.
-    let halves = unsafe {
-        let wanted = _mm_set_epi64x(0, key as i64);
-        let test =
-            |at: usize| _mm_cmpeq_epi32(_mm_loadu_si128((&raw const line[at]).cast()), wanted);
-        let pair = |at: usize| _mm_packs_epi32(test(at), test(at + 1));
-        _mm_movemask_epi8(_mm_packs_epi16(pair(0), pair(2)))
-    };
-    let fitting = halves & halves >> 1 & 0x5555;
-    (fitting != 0).then_some(fitting.trailing_zeros() as usize / 4 % LINE)
+/// The instructions with which a [`Finder`] searches a line. They change no result.
+#[derive(Clone, Copy)]
+pub(crate) enum LineSearch {
+    #[cfg(target_arch = "x86_64")]
+    Avx2(pulp::x86::V3),
+    Portable,
 }
 
-#[cfg(not(target_arch = "x86_64"))]
-#[inline(always)]
-fn place_in_line(line: &[Slot<u64>; LINE], key: u64) -> Option<usize> {
-    line.iter().position(|slot| (slot.key == key) | slot.is_free())
+impl LineSearch {
+    /// Runs `work` with the best that this processor has. It must be inlined.
+    #[inline(always)]
+    pub fn with_best<T>(work: impl FnOnce(Self) -> T) -> T {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(simd) = pulp::x86::V3::try_new() {
+            return simd.vectorize(
+                #[inline(always)]
+                move || work(Self::Avx2(simd)),
+            );
+        }
+        work(Self::Portable)
+    }
+
+    /// The first slot of the line that has the key, or is free.
+    #[inline(always)]
+    fn place_in_line(self, line: &[Slot<u64>; LINE], key: u64) -> Option<usize> {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(simd) => {
+                // Each slot gets a bit for its key being equal, and one for its value being zero.
+                let wanted = pulp::cast([key, 0, key, 0]);
+                let pair = |[a, b]: [Slot<u64>; 2]| {
+                    let words = pulp::cast([a.key, a.value, b.key, b.value]);
+                    simd.avx
+                        ._mm256_movemask_pd(pulp::cast(simd.avx2._mm256_cmpeq_epi64(words, wanted)))
+                };
+                let fitting = pair([line[0], line[1]]) | pair([line[2], line[3]]) << 4;
+                (fitting != 0).then_some(fitting.trailing_zeros() as usize / 2 % LINE)
+            }
+            Self::Portable => line.iter().position(|slot| (slot.key == key) | slot.is_free()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_search_tells_apart_keys_that_differ_only_in_their_further_bits() {
+        let check = |search| {
+            let mut table = Table::<u64>::default();
+            table.reserve(3000);
+            for is_known in [false, true] {
+                for number in 0..3000 {
+                    let (mut finder, value) = (table.finder(search), number + 1);
+                    let slot =
+                        finder.find(rotamax_kernel::mix(number / 3), |it| it % 3 == value % 3);
+                    assert_eq!(
+                        std::mem::replace(&mut slot.value, value),
+                        value * u64::from(is_known)
+                    );
+                }
+            }
+            assert_eq!(table.take_used().len(), 3000);
+            table.clear_taken(3000);
+            assert!(table.take_used().is_empty());
+        };
+        check(LineSearch::Portable);
+        LineSearch::with_best(check);
+    }
 }

@@ -275,7 +275,7 @@ impl Featuriser {
     }
 
     /// Cuts a cell into the terms of one group, and appends them to the row's.
-    #[inline]
+    #[inline(always)]
     fn add_to_group(
         &mut self,
         input: usize,
@@ -464,7 +464,12 @@ impl CellSink for Featuriser {
                     row.text.iter_mut().for_each(|it| it.places.reserve_exact(size.terms));
                 }
             }
-            self.add_to_group(input, group, &cell, row)
+            // The processor's newer instructions are used, which changes no result.
+            pulp::Arch::new()
+                .dispatch(
+                    #[inline(always)]
+                    || self.add_to_group(input, group, &cell, row),
+                )
                 .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
         }
         Ok(())

@@ -236,7 +236,7 @@ impl Tokeniser {
 
     /// Appends each word to `out` with a space after it. Returns where each starts, and then where a
     /// further one would. The words are in lower case, and are for terms of up to `longest` of them.
-    #[inline]
+    #[inline(always)]
     pub fn words(&mut self, mut text: &[u8], longest: usize, out: &mut Vec<u8>) -> &[usize] {
         let rule = self.rule.for_runs_of(longest);
         self.starts.clear();
@@ -257,7 +257,7 @@ impl Tokeniser {
     }
 
     /// Fills `self.lowered`, unless some character [needs more](WordRule::lower_in_place).
-    #[inline]
+    #[inline(always)]
     fn lower(&mut self, rule: WordRule, text: &[u8]) -> Option<()> {
         let (lowered, blocks) = (&mut self.lowered, text.len() / BLOCK_BYTES + 1);
         lowered.clear();
@@ -298,7 +298,7 @@ impl Tokeniser {
     }
 
     /// Does for `self.lowered` what [`clean_words`] does, with no branch for each byte.
-    #[inline]
+    #[inline(always)]
     fn copy_lowered_words(&mut self, rule: WordRule, out: &mut Vec<u8>) {
         let Self { lowered, edges: [firsts, stops], starts, size, .. } = self;
         firsts.clear();
@@ -406,7 +406,7 @@ struct ByteKinds {
 }
 
 impl ByteKinds {
-    #[inline]
+    #[inline(always)]
     fn of(block: &[u8; BLOCK_BYTES]) -> Self {
         let letters = bits_where(block, |byte| byte.is_ascii_lowercase() | !byte.is_ascii());
         let digits = bits_where(block, |byte| byte.is_ascii_digit());
@@ -418,17 +418,29 @@ impl ByteKinds {
 /// Has a bit for each byte that passes `test`.
 #[inline(always)]
 fn bits_where(block: &[u8; BLOCK_BYTES], test: impl Fn(u8) -> bool) -> u64 {
-    top_bits(&block.map(|byte| if test(byte) { 0xff } else { 0 }), |bytes| bytes)
+    let passed = block.map(|byte| if test(byte) { u8::MAX } else { 0 });
+    #[cfg(target_arch = "x86_64")]
+    return passed.as_chunks::<16>().0.iter().rfold(0, |bits, &bytes| {
+        // SAFETY: SSE2 is part of x86-64.
+        bits << 16 | unsafe { std::arch::x86_64::_mm_movemask_epi8(pulp::cast(bytes)) } as u64
+    });
+    #[cfg(not(target_arch = "x86_64"))]
+    top_bits(&passed, |bytes| bytes)
 }
 
 /// Appends the place in the text of each of the `bits` of the block with this number.
 #[inline(always)]
 fn push_places(places: &mut Vec<usize>, block: usize, mut bits: u64) {
-    places.extend((0..bits.count_ones()).map(|_| {
-        let place = block * BLOCK_BYTES + bits.trailing_zeros() as usize;
-        bits &= bits - 1;
-        place
-    }));
+    // Sixteen are written at a time, so that the processor can mostly predict the loop.
+    let end = places.len() + bits.count_ones() as usize;
+    while places.len() < end {
+        places.extend_from_slice(&std::array::from_fn::<_, 16, _>(|_| {
+            let place = block * BLOCK_BYTES + bits.trailing_zeros() as usize;
+            bits &= bits.wrapping_sub(1);
+            place
+        }));
+    }
+    places.truncate(end);
 }
 
 /// Applies `test` to eight bytes at a time, and gathers the top bit of each byte of the results.

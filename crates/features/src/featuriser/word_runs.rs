@@ -9,7 +9,7 @@ use super::tokens::WORD_STEP_BYTES;
 
 /// Appends the place of every run of one to `longest` words, the shorter runs first. `starts` is
 /// what the tokeniser has returned.
-#[inline]
+#[inline(always)]
 pub(super) fn add_places(
     starts: &[usize],
     longest: usize,
@@ -61,7 +61,7 @@ pub(super) fn add_catalogue_keys(
 /// A catalogue makes its keys from the names, so these can be cheaper. XXH3 branches on a term's
 /// length, which the processor cannot predict. Here a word takes one multiplication, and a run one
 /// more, of the keys of its start and of its last word.
-#[inline]
+#[inline(always)]
 pub(super) fn add_counting_keys(
     text: &mut Vec<u8>,
     starts: &[usize],

@@ -201,8 +201,7 @@ impl ChunkBuilder {
             entries.extend(self.witnesses.take());
             entries.sort_by_key(|entry| prefix_of(entry.identity().0));
         }
-        self.dictionary.count(&self.occurrences);
-        let (term_list, local_numbers) = self.dictionary.list(&entries, buckets);
+        let (term_list, local_numbers) = self.dictionary.list(&self.occurrences, &entries, buckets);
         let Dictionary { terms, names, .. } = &self.dictionary;
         let footer = Footer {
             rows,

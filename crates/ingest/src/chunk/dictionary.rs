@@ -10,7 +10,8 @@ use rotamax_sources::RawRow;
 use super::term_list::{self, ListedTerm, Magnitude, NUMBERED, prefix_of};
 use crate::{
     copies::ListedRows,
-    table::{Slot, Table},
+    radix,
+    table::{LineSearch, Slot, Table},
 };
 
 /// A term's value in the hash table has, from the lowest bits up, the last row that has the term, its local
@@ -88,22 +89,29 @@ impl Dictionary {
         let (start, keys) = (occurrences.len(), &row.keys[range.clone()]);
         occurrences.resize(start + keys.len(), 0);
         let (added, first_new) = (&mut occurrences[start..], self.terms);
-        let later = row.keys.get(range.start + TERMS_AHEAD..).unwrap_or_default();
-        match &row.text {
-            Some(text) => {
-                let checks = text.places[range.clone()].iter().map(|place| place.check);
-                self.find(
-                    keys.iter().copied().zip(checks),
-                    later.iter().copied(),
+        let later = &row.keys[(range.start + TERMS_AHEAD).min(row.keys.len() - 1)..];
+        LineSearch::with_best(
+            #[inline(always)]
+            |search| match &row.text {
+                Some(text) => {
+                    let checks = text.places[range.clone()].iter().map(|place| place.check);
+                    self.find(
+                        search,
+                        (keys.iter().zip(checks), later),
+                        |key| key,
+                        row_number,
+                        added,
+                    );
+                }
+                None => self.find(
+                    search,
+                    (keys.iter().map(|key| (key, 0)), later),
+                    mix,
                     row_number,
                     added,
-                );
-            }
-            None => {
-                let later = later.iter().map(|&key| mix(key));
-                self.find(keys.iter().map(|&key| (mix(key), 0)), later, row_number, added);
-            }
-        }
+                ),
+            },
+        );
         let Self { about, names, last_named, name_bytes, first_places, .. } = self;
         for (term, about) in (first_new..).zip(&mut about[first_new..self.terms]) {
             let at = range.start + usize::from(first_places.0[term % TERMS_AT_ONCE]);
@@ -131,23 +139,24 @@ impl Dictionary {
         keys.len() - added.iter().map(|occurrence| occurrence % 2).sum::<u32>() as usize
     }
 
-    /// Finds the terms that have these hashes and checks, numbers the new ones, and writes their occurrences. No
+    /// Finds the terms that have these keys and checks, numbers the new ones, and writes their occurrences. No
     /// processor can predict which terms are new, so the loop has no branch on that. For each term it prefetches the
-    /// slot of one of the `later` hashes.
-    #[inline(never)]
-    fn find(
+    /// slot of one of the `later` keys, of which there is at least one.
+    #[inline(always)]
+    fn find<'a>(
         &mut self,
-        hashes: impl Iterator<Item = (u64, u16)>,
-        mut later: impl Iterator<Item = u64>,
+        search: LineSearch,
+        (keys, later): (impl Iterator<Item = (&'a u64, u16)>, &[u64]),
+        hash_of: impl Fn(u64) -> u64,
         row_number: usize,
         occurrences: &mut [u32],
     ) {
         const LAST_ROW: u64 = MOST_ROWS as u64;
         let (mut finder, mut terms, this_row) =
-            (self.table.finder(), self.terms, row_number as u64);
-        for (place, (occurrence, (hash, check))) in occurrences.iter_mut().zip(hashes).enumerate() {
-            finder.prefetch(later.next().unwrap_or(hash));
-            let slot = finder.find(hash, |value| value >> CHECK_SHIFT == u64::from(check));
+            (self.table.finder(search), self.terms, row_number as u64);
+        for (place, (occurrence, (&key, check))) in occurrences.iter_mut().zip(keys).enumerate() {
+            finder.prefetch(hash_of(later[place.min(later.len() - 1)]));
+            let slot = finder.find(hash_of(key), |value| value >> CHECK_SHIFT == u64::from(check));
             let (is_new, is_repeat) = (slot.is_free(), slot.value & LAST_ROW == this_row);
             let new = u64::from(check) << CHECK_SHIFT | (terms as u64) << ROW_BITS;
             let value = select_unpredictable(is_new, new, slot.value);
@@ -163,13 +172,22 @@ impl Dictionary {
     /// at a time are quickest, because their cache misses then overlap.
     #[inline]
     pub fn count(&mut self, occurrences: &[u32]) {
-        occurrences.iter().for_each(|&it| self.about[it as usize / 2].rows += 1 - it % 2);
+        count_rows(&mut self.about, occurrences);
     }
 
-    /// Returns the term list with the entries of `rows` in it, and the local number of each of its terms.
-    /// This destroys the hash table, so call [`clear`](Self::clear) next.
-    pub fn list(&mut self, rows: &[ListedRows], buckets: u32) -> (Vec<u8>, Vec<u32>) {
-        let (slots, about) = (self.table.take_sorted(prefix_of), &self.about);
+    /// Counts the last `occurrences`, and returns the term list with the entries of `rows` in it, and the local
+    /// number of each of its terms. This destroys the hash table, so call [`clear`](Self::clear) next.
+    pub fn list(
+        &mut self,
+        occurrences: &[u32],
+        rows: &[ListedRows],
+        buckets: u32,
+    ) -> (Vec<u8>, Vec<u32>) {
+        let slots = self.table.take_used();
+        radix::sort_nearly_sorted(slots, |slot| prefix_of(slot.key));
+        // This also brings the entries into the cache.
+        count_rows(&mut self.about, occurrences);
+        let about = &self.about;
         let describe = |slot: &Slot<u64>| {
             let About { rows, group, size } = about[local_number(slot.value)];
             ListedTerm::new((slot.key, (slot.value >> CHECK_SHIFT) as u16), group, rows, size)
@@ -181,7 +199,7 @@ impl Dictionary {
     /// Removes all terms. The table keeps its size, since the next chunk will probably need as
     /// much.
     pub fn clear(&mut self) {
-        self.table.clear();
+        self.table.clear_taken(self.terms);
         self.names.clear();
         (self.terms, self.last_named, self.name_bytes) = (0, 0, 0);
     }
@@ -190,6 +208,11 @@ impl Dictionary {
     pub fn memory_bytes(&self) -> usize {
         self.table.memory_bytes() + ABOUT_BYTES * self.about.capacity() + self.names.capacity()
     }
+}
+
+#[inline]
+fn count_rows(about: &mut [About], occurrences: &[u32]) {
+    occurrences.iter().for_each(|&it| about[it as usize / 2].rows += 1 - it % 2);
 }
 
 #[inline(never)]
