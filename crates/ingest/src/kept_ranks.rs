@@ -27,6 +27,27 @@ pub(crate) struct Feature {
     pub factor: f32,
 }
 
+/// The ranks of all the shards that are kept.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AllKeptRanks {
+    pub shards: usize,
+    /// They are in the order of their features, and each has the number of its shard.
+    pub runs: Vec<(u32, KeptRanks)>,
+}
+
+impl AllKeptRanks {
+    /// Each shard's, in the order of their ranks.
+    pub fn by_shard(&self) -> Vec<Vec<KeptRanks>> {
+        let mut counts = vec![0; self.shards];
+        self.runs.iter().for_each(|&(shard, _)| counts[shard as usize] += 1);
+        let mut shards = Vec::from_iter(counts.into_iter().map(Vec::with_capacity));
+        self.runs.iter().for_each(|&(shard, ranks)| shards[shard as usize].push(ranks));
+        // A number column's place among the features is not its place among the ranks.
+        shards.iter_mut().for_each(|kept| kept.sort_by_key(|ranks| ranks.first_rank));
+        shards
+    }
+}
+
 /// Finds the features of one shard's ranks, mostly without a search.
 ///
 /// The commonest terms each have their own [`KeptRanks`], and rarer ones share ever longer ones. So the
@@ -53,19 +74,45 @@ impl RankFinder {
         Self { kept: [&[KeptRanks::default()], &kept[..], &[end]].concat(), directory, precision }
     }
 
-    /// Prefetches the tables, if they are small beside the number of ranks that will be looked up.
-    pub fn prefetch_for(&self, ranks: usize) {
-        if self.kept.len() < ranks {
-            prefetch(self.kept.as_ptr(), self.kept.len());
-            prefetch(self.directory.as_ptr(), self.directory.len());
+    /// Calls `visit` with the place and the feature of each of these ranks. A thousand shards' tables do not fit in
+    /// the cache, so each is prefetched for several ranks at once.
+    #[inline(always)]
+    pub fn try_for_each<E>(
+        &self,
+        ranks: &[u32],
+        mut visit: impl FnMut(usize, Feature) -> Result<(), E>,
+    ) -> Result<(), E> {
+        const AT_ONCE: usize = 64;
+        for (first, ranks) in (0..).step_by(AT_ONCE).zip(ranks.chunks(AT_ONCE)) {
+            let mut places = [0; AT_ONCE];
+            for (place, &rank) in places.iter_mut().zip(ranks) {
+                *place = self.first_place(rank);
+                prefetch(self.kept.as_ptr().wrapping_add(*place), 1);
+                prefetch(self.kept.as_ptr().wrapping_add(*place + 2), 1);
+            }
+            for (number, (place, &rank)) in (first..).zip(places.into_iter().zip(ranks)) {
+                visit(number, self.feature_from(place, rank))?;
+            }
         }
+        Ok(())
     }
 
     /// The feature of the term that has this rank. Its factor is zero if the term was dropped.
     #[inline(always)]
     pub fn feature(&self, rank: u32) -> Feature {
-        let step = step_of(rank, self.precision).min(self.directory.len() - 1);
-        let mut place = self.directory[step] as usize;
+        self.feature_from(self.first_place(rank), rank)
+    }
+
+    /// The first of `kept` that may have this rank.
+    #[inline(always)]
+    fn first_place(&self, rank: u32) -> usize {
+        self.directory[step_of(rank, self.precision).min(self.directory.len() - 1)] as usize
+    }
+
+    #[inline(always)]
+    fn feature_from(&self, mut place: usize, rank: u32) -> Feature {
+        // The first step is the least predictable, so it takes no branch.
+        place += usize::from(self.kept[place + 1].first_rank <= rank);
         while self.kept[place + 1].first_rank <= rank {
             place += 1;
         }

@@ -11,6 +11,7 @@ use rotamax_algorithm::{
     BlankRows, ClassStats, Copies, CopyKind, DataStats, Limit, RowSetSketch, Shape, VectorBasis,
 };
 use rotamax_base::{Error, Result};
+use rotamax_kernel::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -23,7 +24,7 @@ use crate::{
     Bounds, ReadReport, Summary,
     columns::{ColumnFacts, ColumnSearch, KeptIndex, Rescaling},
     dense::{self, TrendFeature},
-    kept_ranks::{Feature, KeptRanks, RankFinder},
+    kept_ranks::{AllKeptRanks, Feature, KeptRanks, RankFinder},
     parent::Parent,
     term_table::{TableHead, TermTable, runs_and_keys},
     vectors::VectorSummary,
@@ -49,9 +50,8 @@ pub struct Numbering {
     /// Each [`Limit::absence`], with the index of its column, which is its name. The feature `text is present`
     /// has 0, whose name is empty.
     pub(crate) absences: Vec<(u32, u64)>,
-    /// For each shard, its ranks that are kept, in ascending order.
     #[serde(with = "crate::packed_ranks")]
-    shards: Vec<Vec<KeptRanks>>,
+    kept: AllKeptRanks,
 }
 
 impl Numbering {
@@ -67,8 +67,7 @@ impl Numbering {
 
     /// About the size that the stored form would have if it were not packed, given the size that it has.
     pub fn unpacked_bytes(&self, stored_bytes: usize) -> u64 {
-        let entries: usize = self.shards.iter().map(Vec::len).sum();
-        stored_bytes as u64 + crate::packed_ranks::SAVED_BYTES * entries as u64
+        stored_bytes as u64 + crate::packed_ranks::SAVED_BYTES * self.kept.runs.len() as u64
     }
 
     /// Reads what [`to_bytes`](Self::to_bytes) wrote.
@@ -81,7 +80,7 @@ impl Numbering {
                 && it.absences.iter().all(|&(feature, _)| feature < it.stats.shape.features)
                 && it.stats.has_sound_vectors()
                 && it.stats.classes.len() == it.stats.shape.classes as usize
-                && it.shards.iter().flatten().all(|ranks| {
+                && it.kept.runs.iter().all(|(_, ranks)| {
                     let end = ranks.first.number.checked_add(ranks.count);
                     end.is_some_and(|end| end <= it.stats.shape.features)
                         && usize::from(ranks.first.group) < groups
@@ -93,7 +92,8 @@ impl Numbering {
 
     /// Takes out what the numbering says of each shard's ranks.
     pub(crate) fn take_shards(&mut self) -> Vec<RankFinder> {
-        self.shards.drain(..).map(RankFinder::new).collect()
+        let shards = std::mem::take(&mut self.kept).by_shard();
+        shards.into_iter().map(RankFinder::new).collect()
     }
 }
 
@@ -114,6 +114,8 @@ pub struct NumberedFeatures {
     groups: Option<FeatureGroups>,
     chosen: Chosen,
     search: ColumnSearch,
+    /// Each shard's kept ranks, once the search has needed them.
+    kept_by_shard: Vec<Vec<KeptRanks>>,
     /// The first shard whose indices have not been added in this pass of the search.
     next_shard: usize,
     /// Whether a pass must still find the parent's columns.
@@ -143,16 +145,35 @@ pub struct Numbered {
     pub report: ReadReport,
 }
 
-/// One entry of one shard's histogram.
-struct Candidate {
-    shard: usize,
+/// One entry of one shard's histogram. The full job has millions, so it is kept small.
+struct Candidate<'a> {
+    /// The number of rows that have each of the features.
+    feature_rows: u64,
+    terms: &'a EqualTerms,
+    shard: u32,
     first_rank: u32,
-    terms: EqualTerms,
     /// The number of bins if the entry is a number column, and otherwise 0.
     bins: u32,
+    /// A copy of [`EqualTerms::group`], for sorting.
+    listed_group: u16,
 }
 
-impl Candidate {
+impl<'a> Candidate<'a> {
+    fn new(shard: u32, first_rank: u32, terms: &'a EqualTerms, bins: u32) -> Self {
+        let feature_rows = match bins {
+            0 | 1 => terms.rows,
+            _ => terms.rows.saturating_mul(2) / u64::from(bins),
+        };
+        Self {
+            feature_rows: feature_rows.max(1),
+            terms,
+            shard,
+            first_rank,
+            bins,
+            listed_group: terms.group,
+        }
+    }
+
     /// The number of non-zeros that one of the terms gives. A number is shared between two bins, so
     /// it gives two for each row.
     fn nonzeros(&self) -> u64 {
@@ -162,12 +183,6 @@ impl Candidate {
     /// The number of rows that have one of the terms, without a parent's.
     fn own_rows(&self) -> u64 {
         self.terms.rows.saturating_sub(self.terms.earlier_rows)
-    }
-
-    /// The number of rows that have each of the features.
-    fn feature_rows(&self) -> u64 {
-        let nonzeros = self.terms.rows.saturating_mul(self.bins.clamp(1, 2).into());
-        (nonzeros / u64::from(self.bins.max(1))).max(1)
     }
 
     /// The group under which the catalogue lists the terms, which is 0 for numbered features.
@@ -186,7 +201,7 @@ struct Chosen {
     names: Vec<(Range<u32>, u64)>,
     runs: Vec<FeatureRun>,
     trends: Vec<TrendFeature>,
-    shards: Vec<Vec<KeptRanks>>,
+    kept: AllKeptRanks,
     /// How many terms `--max-features` has dropped, and how many rows the commonest of them has.
     over_the_limit: Option<(u64, u64)>,
 }
@@ -313,17 +328,19 @@ impl Counts {
             groups,
             chosen,
             search,
+            kept_by_shard: Vec::new(),
             next_shard: 0,
             seeks_parents_columns,
         })
     }
 
     /// The entries of all the histograms, in the order in which they get their numbers.
-    fn candidates(&self, groups: Option<&FeatureGroups>) -> Result<Vec<Candidate>> {
-        let (mut candidates, least_rows) = (Vec::new(), self.least_rows());
-        for (shard, summary) in self.shards.iter().enumerate() {
+    fn candidates(&self, groups: Option<&FeatureGroups>) -> Result<Vec<Candidate<'_>>> {
+        let entries = self.shards.iter().map(|shard| shard.histogram.len()).sum();
+        let (mut candidates, least_rows) = (Vec::with_capacity(entries), self.least_rows());
+        for (shard, summary) in (0..).zip(&self.shards) {
             let mut first_rank = 0_u32;
-            for &terms in &summary.histogram {
+            for terms in &summary.histogram {
                 let bins = match groups {
                     Some(groups) if usize::from(terms.group) < groups.len() => {
                         groups.bins(terms.group)
@@ -336,21 +353,24 @@ impl Counts {
                     }
                 };
                 if bins > 0 || terms.earlier_rows > 0 || terms.rows >= least_rows {
-                    candidates.push(Candidate { shard, first_rank, terms, bins });
+                    candidates.push(Candidate::new(shard, first_rank, terms, bins));
                 }
                 first_rank = first_rank.saturating_add(terms.terms);
             }
         }
         // The sort is stable, so the shards stay in order.
-        candidates
-            .sort_by_key(|it| (Reverse(it.feature_rows()), it.terms.group, it.terms.earlier_rows));
+        let key = |it: &Candidate| (Reverse(it.feature_rows), it.listed_group);
+        match self.parent {
+            Some(_) => candidates.sort_by_key(|it| (key(it), it.terms.earlier_rows)),
+            None => candidates.sort_by_key(key),
+        }
         Ok(candidates)
     }
 
     /// Keeps every number column, and as many of the terms as `--max-features` allows.
     fn choose(&self, groups: Option<&FeatureGroups>) -> Result<Chosen> {
-        let mut chosen =
-            Chosen { shards: vec![Vec::new(); self.shards.len()], ..Chosen::default() };
+        let mut chosen = Chosen::default();
+        chosen.kept.shards = self.shards.len();
         let mut terms_left = self.options.most_terms(self.is_text());
         // A row that has only vectors is no document.
         let of_vectors = if self.summary.vectors.is_empty() {
@@ -359,9 +379,11 @@ impl Counts {
             self.summary.blank_rows.values().sum()
         };
         let documents = self.all_rows().saturating_sub(of_vectors);
-        for candidate in self.candidates(groups)? {
-            let Candidate { shard, first_rank, terms, bins } = candidate;
-            let (group, rows) = (candidate.group(), candidate.feature_rows());
+        let candidates = self.candidates(groups)?;
+        for (place, candidate) in candidates.iter().enumerate() {
+            candidates.get(place + 16).inspect(|ahead| prefetch(ahead.terms, 1));
+            let Candidate { feature_rows: rows, shard, first_rank, terms, bins, .. } = *candidate;
+            let group = candidate.group();
             let count = if bins > 0 { 1 } else { terms_left.min(terms.terms.into()) as u32 };
             terms_left -= if bins > 0 { 0 } else { u64::from(count) };
             if count < terms.terms {
@@ -370,15 +392,19 @@ impl Counts {
             if count == 0 {
                 continue;
             }
-            if first_rank.saturating_add(count) > self.shards[shard].replied_ranks {
+            if first_rank.saturating_add(count) > self.shards[shard as usize].replied_ranks {
                 return Err(Error::bad_input(
                     "far more of the commonest terms have similar hashes than chance can explain; \
                      raise --max-features",
                 ));
             }
-            let factor = groups.map_or(1.0, |it| it.term_factor(group, rows, documents));
+            let factor = match chosen.runs.last().filter(|it| (it.group, it.rows) == (group, rows))
+            {
+                Some(same) => same.factor,
+                None => groups.map_or(1.0, |it| it.term_factor(group, rows, documents)),
+            };
             let first = Feature { number: chosen.features, group, factor };
-            chosen.shards[shard].push(KeptRanks { first_rank, count, first });
+            chosen.kept.runs.push((shard, KeptRanks { first_rank, count, first }));
             let trends = u32::from(groups.is_some_and(|it| it.has_trend(group)));
             let bins = bins + trends;
             let features = count.max(bins);
@@ -563,8 +589,11 @@ impl NumberedFeatures {
 
     /// Takes the last section of the result of the first shard that is wanted.
     pub fn add_indices(&mut self, section: &[u8]) -> Result<()> {
+        if self.kept_by_shard.is_empty() {
+            self.kept_by_shard = self.chosen.kept.by_shard();
+        }
         let (shard, kept) =
-            (&self.counts.shards[self.next_shard], &self.chosen.shards[self.next_shard]);
+            (&self.counts.shards[self.next_shard], &self.kept_by_shard[self.next_shard]);
         let (indices, largest) = postcard::from_bytes(section)
             .ok()
             .filter(|it: &Indices| [it.0.len(), it.1.len()] == [shard.kept_terms(); 2])
@@ -748,8 +777,7 @@ impl NumberedFeatures {
         options.indexed_width =
             if had_indices { summary.highest_index.saturating_add(1) } else { 0 };
         let row_set = counts.row_set();
-        let (runs, keys) =
-            runs_and_keys(&chosen.shards, counts.shards.iter().map(|it| &it.first_keys[..]));
+        let (runs, keys) = runs_and_keys(&chosen.kept, |shard| &counts.shards[shard].first_keys);
         let row_sample =
             if counts.parent.is_none() { counts.summary.row_sample } else { Default::default() };
         let (index_names, inherited) = (counts.summary.index_names, Default::default());
@@ -768,10 +796,6 @@ impl NumberedFeatures {
             row_set,
             has_earlier_blocks: false,
         };
-        for kept in &mut chosen.shards {
-            // A number column's place among the features is not its place among the ranks.
-            kept.sort_unstable_by_key(|ranks| ranks.first_rank);
-        }
         let (rule, features) = (header.options.term_rule(), stats.shape.features);
         let term_table = groups.clone().map_or_else(Vec::new, |groups| {
             TermTable::to_bytes(&TableHead { groups, rule, features, runs }, &keys)
@@ -782,7 +806,7 @@ impl NumberedFeatures {
             term_rule: rule,
             table_terms: keys.len() as u32,
             absences,
-            shards: chosen.shards,
+            kept: chosen.kept,
         };
         Ok(Numbered {
             header,

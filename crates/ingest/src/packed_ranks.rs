@@ -1,11 +1,11 @@
-//! The stored form of a numbering's [`KeptRanks`].
+//! The stored form of a numbering's [`AllKeptRanks`].
 //!
 //! A thousand shards have over a million of those, and every node must get them before it can scatter.
 //! In the order of the features, each mostly follows from those before it, and then takes three bytes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::kept_ranks::{Feature, KeptRanks};
+use crate::kept_ranks::{AllKeptRanks, Feature, KeptRanks};
 
 /// About how many bytes this form saves on each entry.
 pub(crate) const SAVED_BYTES: u64 = 9;
@@ -42,49 +42,35 @@ impl Expected {
     }
 }
 
-pub(crate) fn serialize<S: Serializer>(
-    shards: &[Vec<KeptRanks>],
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    let entries =
-        shards.iter().enumerate().flat_map(|(shard, kept)| kept.iter().map(move |it| (shard, *it)));
-    let mut entries = Vec::from_iter(entries);
-    entries.sort_unstable_by_key(|(_, ranks)| ranks.first.number);
+pub(crate) fn serialize<S: Serializer>(all: &AllKeptRanks, to: S) -> Result<S::Ok, S::Error> {
     let bits = |(rank, it): (u32, Feature)| (rank, it.number, it.group, it.factor.to_bits());
-    let mut expected = Expected::new(shards.len());
-    let pack = |(shard, ranks): (usize, KeptRanks)| {
-        let shard_step = (shard + shards.len() - expected.last_shard) % shards.len();
+    let mut expected = Expected::new(all.shards);
+    let pack = |&(shard, ranks): &(u32, KeptRanks)| {
+        let shard = shard as usize;
+        let shard_step = (shard + all.shards - expected.last_shard) % all.shards;
         let start = (ranks.first_rank, ranks.first);
         let is_expected = expected.start(shard).map(bits) == Some(bits(start));
         expected.note(shard, ranks);
         Packed { shard_step, count: ranks.count, start: (!is_expected).then(|| Box::new(start)) }
     };
-    (shards.len() as u16, Vec::from_iter(entries.into_iter().map(pack))).serialize(to)
+    (all.shards as u16, Vec::from_iter(all.runs.iter().map(pack))).serialize(to)
 }
 
-pub(crate) fn deserialize<'a, D: Deserializer<'a>>(
-    from: D,
-) -> Result<Vec<Vec<KeptRanks>>, D::Error> {
-    let (count, entries) = <(u16, Vec<Packed>)>::deserialize(from)?;
-    let (mut shards, mut expected) = (vec![Vec::new(); count.into()], Expected::new(count.into()));
+pub(crate) fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<AllKeptRanks, D::Error> {
+    let (shards, entries) = <(u16, Vec<Packed>)>::deserialize(from)?;
+    let (shards, mut runs) = (usize::from(shards), Vec::with_capacity(entries.len()));
+    let mut expected = Expected::new(shards);
     let damaged = || D::Error::custom("an entry has no shard or no start");
     for Packed { shard_step, count, start } in entries {
-        let shard = expected
-            .last_shard
-            .wrapping_add(shard_step)
-            .checked_rem(shards.len())
-            .ok_or_else(damaged)?;
+        let shard =
+            expected.last_shard.wrapping_add(shard_step).checked_rem(shards).ok_or_else(damaged)?;
         let (first_rank, first) =
             start.map(|it| *it).or(expected.start(shard)).ok_or_else(damaged)?;
         let ranks = KeptRanks { first_rank, count, first };
         expected.note(shard, ranks);
-        shards[shard].push(ranks);
+        runs.push((shard as u32, ranks));
     }
-    for kept in &mut shards {
-        kept.sort_unstable_by_key(|ranks| ranks.first_rank);
-        kept.shrink_to_fit();
-    }
-    Ok(shards)
+    Ok(AllKeptRanks { shards, runs })
 }
 
 #[cfg(test)]
@@ -92,7 +78,7 @@ mod tests {
     use super::*;
 
     #[derive(Debug, Serialize, Deserialize)]
-    struct Shards(#[serde(with = "super")] Vec<Vec<KeptRanks>>);
+    struct Shards(#[serde(with = "super")] AllKeptRanks);
 
     #[test]
     fn an_entry_takes_about_three_bytes_and_is_read_back_whatever_its_place() {
@@ -101,10 +87,9 @@ mod tests {
             count: 2,
             first: Feature { number: 2 * (100 * run + shard), group: 1, factor: run as f32 },
         };
-        let mut shards =
-            Shards((0..100).map(|shard| (0..50).map(|run| entry(shard, run)).collect()).collect());
-        (shards.0[7][3].first_rank, shards.0[7][9].first_rank) = (18, 6);
-        shards.0[7].swap(3, 9);
+        let runs = (0..50).flat_map(|run| (0..100).map(move |shard| (shard, entry(shard, run))));
+        let mut shards = Shards(AllKeptRanks { shards: 100, runs: runs.collect() });
+        (shards.0.runs[307].1.first_rank, shards.0.runs[907].1.first_rank) = (18, 6);
         let bytes = postcard::to_stdvec(&shards).unwrap();
         assert!(bytes.len() < 5000 * 32 / 10, "{}", bytes.len());
         assert_eq!(

@@ -4,6 +4,7 @@
 use rotamax_algorithm::{PaddedRow, varint};
 use rotamax_base::{Error, Result};
 use rotamax_features::Pages;
+use rotamax_kernel::prefetch;
 
 use crate::{
     Numbering,
@@ -12,6 +13,9 @@ use crate::{
     shard::Rank,
     sparse_numbers::SparseNumbers,
 };
+
+/// The place of a term's feature is prefetched this many terms ahead.
+const AHEAD: usize = 16;
 
 pub(crate) fn foreign_rows() -> Error {
     Error::damaged("the rows are not the ones that the catalogue was made from")
@@ -69,6 +73,7 @@ impl<'a> Replies<'a> {
             .count();
         let (all_numbers, mut first_copies) = (chunk.local_numbers(), vec![0; chunk.copies.len()]);
         let (mut local_numbers, mut copies_left) = (&all_numbers[..], &mut first_copies[..]);
+        let (mut listed, mut kept_ranks) = (Vec::new(), Vec::new());
         for (shard, mut section) in shards.iter().zip(ranks.iter().copied()) {
             let mut take = || SparseNumbers::take(&mut section).ok_or_else(foreign_rows);
             let (to_terms, to_rows) = (take()?, take()?);
@@ -77,14 +82,23 @@ impl<'a> Replies<'a> {
                 copies.get_mut(place).map(|it| *it = earlier).ok_or_else(foreign_rows)
             })?;
             let terms = local_numbers.split_off(..to_terms.count).ok_or_else(foreign_rows)?;
-            shard.prefetch_for(terms.len());
-            to_terms.try_for_each(
+            listed.clear();
+            kept_ranks.clear();
+            to_terms.try_for_each(|place, reply| -> Result<()> {
+                let term = *terms.get(place).ok_or_else(foreign_rows)?;
+                listed.push((term, Rank(reply).is_first_occurrence()));
+                kept_ranks.push(Rank(reply).get());
+                Ok(())
+            })?;
+            shard.try_for_each(
+                &kept_ranks,
                 #[inline(always)]
-                |place, rank| -> Result<()> {
-                    let (term, rank) =
-                        (*terms.get(place).ok_or_else(foreign_rows)? as usize, Rank(rank));
-                    let feature = shard.feature(rank.get());
-                    let sign = u32::from(rank.is_first_occurrence()) << 31;
+                |place, feature| -> Result<()> {
+                    if let Some(&(ahead, _)) = listed.get(place + AHEAD) {
+                        prefetch(replies.features.as_ptr().wrapping_add(ahead as usize), 1);
+                    }
+                    let (term, is_first) = (listed[place].0 as usize, listed[place].1);
+                    let sign = u32::from(is_first) << 31;
                     let local = replies.features.get_mut(term).ok_or_else(foreign_rows)?;
                     *local = LocalFeature {
                         number: feature.number,

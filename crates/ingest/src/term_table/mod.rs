@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::expansion::Batch;
 use crate::{
-    kept_ranks::{KeptRanks, RankFinder},
+    kept_ranks::{AllKeptRanks, KeptRanks, RankFinder},
     radix,
     table::Table,
 };
@@ -105,19 +105,15 @@ pub(crate) struct TableHead {
     pub runs: Vec<KeptRanks>,
 }
 
-/// Returns the [`TableHead::runs`], and the keys of as many of the first features as the table can have. It is
-/// given each shard's `kept` ranks, and the keys of its first ranks.
+/// Returns the [`TableHead::runs`], and the keys of as many of the first features as the table can have. `first_keys`
+/// gives the keys of a shard's first ranks.
 pub(crate) fn runs_and_keys<'a>(
-    kept: &[Vec<KeptRanks>],
-    first_keys: impl Iterator<Item = &'a [[u8; 8]]>,
+    kept: &AllKeptRanks,
+    first_keys: impl Fn(usize) -> &'a [[u8; 8]],
 ) -> (Vec<KeptRanks>, Vec<u64>) {
-    let all =
-        kept.iter().zip(first_keys).flat_map(|(kept, keys)| kept.iter().map(move |it| (it, keys)));
-    let mut all = Vec::from_iter(all);
-    all.sort_unstable_by_key(|(ranks, _)| ranks.first.number);
     let (mut runs, mut keys, mut is_cut) = (Vec::<KeptRanks>::new(), Vec::new(), false);
-    for (ranks, known) in all {
-        let KeptRanks { first_rank, count, first } = *ranks;
+    for &(shard, ranks) in &kept.runs {
+        let KeptRanks { first_rank, count, first } = ranks;
         match runs.last_mut() {
             Some(last)
                 if (last.features().end, last.first.group, last.first.factor)
@@ -130,7 +126,8 @@ pub(crate) fn runs_and_keys<'a>(
         if !is_cut {
             // The further bins of a number column are no terms, and any key will do for them.
             keys.extend((keys.len() as u64..first.number.into()).map(mix));
-            let known = known.iter().skip(first_rank as usize).take(count as usize);
+            let known =
+                first_keys(shard as usize).iter().skip(first_rank as usize).take(count as usize);
             keys.extend(known.map(|&key| u64::from_le_bytes(key)));
             is_cut = keys.len() < ranks.features().end as usize;
         }

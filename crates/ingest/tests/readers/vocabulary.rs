@@ -63,6 +63,26 @@ fn the_commonest_terms_are_kept_however_the_rows_and_the_terms_are_shared_out() 
 }
 
 #[test]
+fn a_limit_far_under_the_number_of_terms_keeps_the_first_of_those_that_no_limit_keeps() {
+    let folder = Folder::new();
+    let path = folder.write("a.tsv", lines(texts(1, 30_000, 7, 12)));
+    let all =
+        load_with(&path, &options(json!({"terms": "plain", "ngrams": 2, "min_count": 1}))).unwrap();
+    let kept = rows_by_name(all.catalogue());
+    // Every shard then has many times the terms that it ranks.
+    assert!(kept.len() > 100_000, "{}", kept.len());
+    for limit in [1, 5000] {
+        let limited =
+            options(json!({"terms": "plain", "ngrams": 2, "min_count": 1, "max_features": limit}));
+        let data = load_with(&path, &limited).unwrap();
+        assert_eq!(rows_by_name(data.catalogue()), kept[..limit]);
+        let dropped = format!("It dropped {} that", kept.len() - limit);
+        assert!(data.report().warnings[0].contains(&dropped), "{:?}", data.report());
+        assert_eq!(upload(&path, 1 << 20, 1 << 20, &limited).unwrap(), data.hash());
+    }
+}
+
+#[test]
 fn the_share_of_unknown_terms_in_new_rows_is_foreseen() {
     let folder = Folder::new();
     let path = folder.write("a.tsv", lines(texts(1, 4000, 7, 6)));
