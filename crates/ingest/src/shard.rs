@@ -333,6 +333,8 @@ pub fn count_terms(
             totals[count] = total;
             count += usize::from(is_kept(&total));
         }
+        // If it doubled, it could take more than has been asked for.
+        kept.reserve_exact(count);
         kept.extend_from_slice(&totals[..count]);
     }
     let earlier_rows = std::mem::take(&mut counter.earlier_rows);

@@ -76,7 +76,10 @@ impl ListFetching {
             };
             let member =
                 cluster.members.get(&home.node).filter(|it| it.up && !is_spared(cluster, it));
-            if member.is_some_and(|it| cluster.tasks.free_memory_bytes(it) >= STEP_MEMORY_BYTES) {
+            let member =
+                member.filter(|it| cluster.tasks.free_memory_bytes(it) >= STEP_MEMORY_BYTES);
+            if let Some(session) = member.and_then(|it| it.session) {
+                cluster.ingest_notes.note_keeper(session);
                 let buckets = even_share(parsing.buckets(), band, bands);
                 let step = Box::new(FetchTermLists { buckets, waves: waves.to_vec() }.into());
                 let task = Ingest { step, memory_bytes: STEP_MEMORY_BYTES, name: None, reading: 0 };

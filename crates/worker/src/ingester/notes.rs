@@ -122,9 +122,8 @@ impl IngestNotes {
 
     /// Keeps term lists of the current job until they have been counted.
     pub(super) fn keep_lists(&self, lists: Arc<Evictable<FetchedLists>>) {
-        if let Some(notes) = self.jobs().get_mut(&current_job()) {
-            as_metadata(|| notes.fetched_lists.push(lists));
-        }
+        let job = current_job();
+        as_metadata(|| self.jobs().entry(job).or_default().fetched_lists.push(lists));
     }
 
     /// Returns the current job's fetched term lists that have these `buckets`, for a shard to count. It forgets
