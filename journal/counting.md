@@ -55,6 +55,20 @@ These are functions' shares of profiles of ingest on one machine, in ns for a ro
 For change 7 we made up the histograms of 896 shards, which gave 4.1 million runs of ranks. Choosing, finishing and storing took 1.8 to 2.6 s before, and 0.7 to 1.5 after.
 Finding a rank in those tables took 59 to 69 ns alone, and 36 to 44 in batches.
 
+## The targets were missed
+
+These are ratios to release 0.9.0 with the same terms, in three turns on the overloaded machine. They include all other changes since, such as coded rows.
+
+| | Target | Measured |
+|---|---|---|
+| 2 million `whole` rows on 4 local nodes: processor time until the first tile | 0.55 | 0.81, 1.09, 0.90 |
+| The same: bytes sent | 0.45 | 0.72, 0.68, 0.64 |
+| Processor time of `train`, with those rows and three epochs | 0.75 | 0.89, 0.88, 0.87 |
+| The same with 4 million listings | 0.75 | 1.08, 1.08, 1.09 |
+
+Ingest is under half of `train` with listings, and their titles have few terms to find. Against release 0.10.0 that job took 0.97, 0.97 and 1.04.
+On the nodes, expanding and writing a coded row takes about 1,400 ns on each of its two holders, which is most of what the dictionaries have gained.
+
 ## The limit, and wrong guesses
 
 - **We blamed the second array.** It was the prefetches: two thirds of the loop's time was spent waiting for lines that had been asked for a whole row earlier. The processor seems to ignore much of a long burst.
