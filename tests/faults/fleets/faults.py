@@ -8,6 +8,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from .fleet import Fleet, Machine
 from .places import Bucket
 
+_BACKUPS = "state/records/backups"
+
 
 def _kill(machines: list[Machine]) -> None:
     for machine in machines:
@@ -85,13 +87,39 @@ def all_are_paused_and_others_come(fleet: Fleet) -> None:
         machine.destroy_disk()
 
 
-def a_third_is_reclaimed(fleet: Fleet) -> None:
-    for machine in (machines := _a_third(fleet)):
+def _reclaim(fleet: Fleet, machines: list[Machine]) -> list[Machine]:
+    """Returns the machines that take their place."""
+    are_all = machines == fleet.running()
+    for machine in machines:
         machine.send(SIGTERM)
     for machine in machines:
         machine.wait()
-        machine.destroy_disk()
-    fleet.start(len(machines))
+        # When all go, none can take another's copies.
+        machine.destroy_disk(was_drained=not are_all)
+    return fleet.start(len(machines))
+
+
+def a_third_is_reclaimed(fleet: Fleet) -> None:
+    _reclaim(fleet, _a_third(fleet))
+
+
+def all_are_reclaimed(fleet: Fleet) -> None:
+    machines = _reclaim(fleet, fleet.running())
+    fleet.expect_commits("after all were reclaimed")
+    has_repeated = any(re.search(r"rebuilding \d+ class blocks", it.log()) for it in machines)
+    fleet.recorder.add("expect", that="no epoch is repeated after SIGTERM", ok=not has_repeated)
+
+
+def all_are_replaced_and_backups_are_damaged(fleet: Fleet) -> None:
+    """A third of the backups get a flipped bit, and a third are cut short."""
+    _kill(machines := fleet.running())
+    fleet.recorder.add("fault", fault="backups are damaged", victims=[])
+    for name in (f"{_BACKUPS}/{it}" for it in fleet.place.names(_BACKUPS)):
+        if contents := fleet.place.read(name):
+            at = fleet.rng.randrange(len(contents))
+            flipped = contents[:at] + bytes([contents[at] ^ 1]) + contents[at + 1 :]
+            fleet.place.write(name, fleet.rng.choice([contents, flipped, contents[:at]]))
+    _replace(fleet, machines)
 
 
 def all_are_replaced_and_then_one_in_ingest(fleet: Fleet) -> None:

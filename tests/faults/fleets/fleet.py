@@ -66,14 +66,14 @@ class Machine:
         self._waiter.join(LIMIT_SECONDS)
         self._recorder.add("expect", that=f"{self.name} exits", ok=not self.is_running())
 
-    def destroy_disk(self) -> None:
+    def destroy_disk(self, was_drained: bool = False) -> None:
         """The process has ended, or is paused for good."""
         self.has_its_disk = False
         if self._watcher:
             with self._watcher.lock:
                 self._watcher.drain()
                 self._watcher.look_away()
-        how = {"by_restart": True, "was_drained": self._last_signal == "SIGTERM"}
+        how = {"by_restart": True, "was_drained": was_drained}
         self._recorder.add("destroyed", node=self.name, names="all", **how)
         shutil.rmtree(self.disk, ignore_errors=True)
 

@@ -97,6 +97,12 @@ PROFILES = {
     "run-slices": replace(
         _ROUGH, spec=replace(MULTI_SLICE, epochs=50), link_rate="100Mbit", memory="48MiB"
     ),
+    "run-backups": replace(
+        _SHORT,
+        faults=(faults.all_are_reclaimed, faults.all_are_replaced_and_backups_are_damaged),
+        last_faults=(faults.all_are_replaced_with_the_writer,),
+        in_bucket=True,
+    ),
     "run-warm": replace(_SHORT, last_faults=_ROUGH.last_faults, spec=replace(_SMALL, warm=1)),
     # The loss of one machine loses no data, so the job must finish.
     "run-changed": Profile(
