@@ -155,6 +155,21 @@ def killing(victim: Callable[[LocalCluster], str], restart: bool) -> Scenario:
     return scenario
 
 
+def losing_a_third(cluster: LocalCluster) -> dict:
+    """One zone of three is killed for good in the second epoch."""
+
+    def kill(watch: Watch) -> None:
+        nodes = cluster.status()["nodes"]
+        zone = next(it["zone"] for it in nodes if it["name"] == leader(cluster))
+        zone = next(it["zone"] for it in nodes if it["zone"] != zone)
+        assert watch.until(1.1), "the job ended before its nodes were killed"
+        faults.send([it["pid"] for it in nodes if it["zone"] == zone], signal.SIGKILL)
+
+    zones = (("--set", f"node-{it}:zone=zone-{it % 3}") for it in range(cluster.nodes))
+    cluster.up(*itertools.chain.from_iterable(zones))
+    return cluster.time_job(kill)
+
+
 def churn(cluster: LocalCluster) -> dict:
     """Twice in every epoch, any node is killed and restarted."""
 
@@ -326,6 +341,7 @@ SCENARIOS: dict[str, Scenario] = {
     "kill-leader": killing(leader, restart=False),
     "restart-worker": killing(any_worker, restart=True),
     "restart-leader": killing(leader, restart=True),
+    "lose-a-zone": losing_a_third,
     "churn": churn,
     "reclaim": reclaiming(faults.NOTICE_SECONDS),
     "reclaim-without-notice": reclaiming(0),

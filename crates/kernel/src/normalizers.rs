@@ -27,11 +27,11 @@ impl Normalizers {
     /// The memory that each row takes, in bytes.
     pub const ROW_BYTES: usize = size_of::<Normalizer>() + size_of::<u16>();
 
-    /// An arena with room for the normalizers of these example blocks. Tiles read normalizers at
+    /// An arena with room for the normalizers of example blocks with these numbers of rows. Tiles read normalizers at
     /// random, and run about a tenth faster if they are in huge pages.
-    pub fn arena_for<'a>(blocks: impl IntoIterator<Item = &'a Examples>) -> Arena {
+    pub fn arena_for(blocks: impl IntoIterator<Item = usize>) -> Arena {
         let (mut bytes, mut arrays) = (0, 0);
-        for rows in blocks.into_iter().map(Examples::rows) {
+        for rows in blocks {
             let keys = rows.div_ceil(LANES) + rows.div_ceil(LANES * LANES);
             bytes += rows * size_of::<Normalizer>() + keys * size_of::<Keys>();
             arrays += 3;

@@ -253,7 +253,7 @@ impl<'a> Engine<'a> {
         report: &(dyn Fn(u64) -> Result<()> + Sync),
     ) -> Result<Work> {
         let examples = self.examples();
-        let arena = Normalizers::arena_for(examples);
+        let arena = Normalizers::arena_for(examples.iter().map(Examples::rows));
         let prepare =
             |rows: &Examples| Ok(Normalizers::new(rows, &self.normalizers(rows.index())?, &arena));
         let normalizers = map(self.plan.workers, examples, prepare)?;

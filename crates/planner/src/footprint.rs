@@ -1,10 +1,10 @@
 //! What a job takes of a node's memory.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use rotamax_algorithm::{Layout, Normalizer, PartialSum};
 use rotamax_base::ByteSize;
-use rotamax_wire::BlockRun;
+use rotamax_wire::{BlockRun, Paging};
 
 use crate::threads::further_stack_bytes;
 
@@ -26,6 +26,15 @@ const USUAL_BLOCKS_PER_BUFFER: u64 = 16;
 pub const SPREADS_OF_EXCESS: u64 = 4;
 /// With no more `row_spread` than this, the excess fits in the memory that is kept beside a slice.
 pub const HARMLESS_ROW_SPREAD: u64 = 1 << 14;
+
+/// A paged slice keeps from the first to the second of these many sixteenths of its example blocks in memory.
+const SIXTEENTHS_IN_MEMORY: RangeInclusive<u64> = 2..=15;
+/// One in this many of those is in its window. A smaller window means more stages, and a larger one more reading.
+const BLOCKS_PER_WINDOW_BLOCK: u32 = 3;
+/// It has room for this many more: one that rounding may take, and one to index a block again.
+const SPARE_PAGED_BLOCKS: u64 = 2;
+/// Paged slices leave one part in this many of the memory for class blocks, which gather to share each read.
+const MEMORY_PER_CONVOY_BYTE: u64 = 10;
 
 /// The program, its threads' stacks, its connections, the pieces that they are moving, and a
 /// little [`Metadata`](crate::Metadata). A larger node is given larger jobs, which leave more in its heap.
@@ -105,6 +114,8 @@ pub struct SliceBudget {
     pub working_bytes: u64,
     /// With the example blocks.
     pub memory_bytes: u64,
+    /// Present if only some of the example blocks are in memory at once.
+    pub paging: Option<Paging>,
 }
 
 /// What a job takes of the memory of the nodes that hold its slices.
@@ -123,6 +134,9 @@ pub struct Footprint {
     margin_bytes: u64,
     /// The most that a solved model adds to the schedule.
     solution_bytes: u64,
+    /// If it is [paged](Self::paged_for): how many sixteenths of a slice are in memory, and the size of
+    /// the largest example block without its normalizers and partial sums.
+    paged: Option<(u64, u64)>,
 }
 
 impl Footprint {
@@ -189,6 +203,7 @@ impl Footprint {
             runner_bytes: layout.runner_bytes() + if layout.exact { 0 } else { largest },
             margin_bytes: 0,
             solution_bytes: 0,
+            paged: None,
             before,
             layout,
         }
@@ -201,6 +216,54 @@ impl Footprint {
         let even = Self { margin_bytes: self.margin_bytes, ..Self::estimated(self.layout.clone()) };
         let is_close = |(even, real): (&u64, &u64)| even.abs_diff(*real) <= side_bytes(0) / 4;
         even.before.iter().zip(&self.before).all(is_close).then_some(even)
+    }
+
+    /// The footprint with which nodes of these memories hold the data by reading as little of it from disk as
+    /// they can, if they can at all. Every row's normalizers and partial sums stay in memory.
+    pub fn paged_for(&self, memories: &[u64]) -> Option<Self> {
+        let count = u64::from(self.example_blocks());
+        let state_bytes = self.block_state_bytes();
+        let block_bytes = self.largest_block_bytes.saturating_sub(state_bytes);
+        let overhead_bytes = self.least_overhead_bytes() + SPARE_PAGED_BLOCKS * block_bytes;
+        let each_bytes = |sixteenths: u64| state_bytes + (sixteenths * block_bytes).div_ceil(16);
+        let fits = |&sixteenths: &u64| {
+            let rooms =
+                memories.iter().map(|&it| slice_budget_bytes(it).saturating_sub(overhead_bytes));
+            let blocks =
+                rooms.map(|it| (it - it / MEMORY_PER_CONVOY_BYTE) / each_bytes(sixteenths));
+            blocks.sum::<u64>() >= count
+        };
+        let sixteenths = SIXTEENTHS_IN_MEMORY.rev().find(fits)?;
+        Some(Self {
+            before: (0..=count).map(|blocks| blocks * each_bytes(sixteenths)).collect(),
+            largest_block_bytes: each_bytes(sixteenths),
+            paged: Some((sixteenths, block_bytes)),
+            layout: self.layout.clone(),
+            ..*self
+        })
+    }
+
+    /// The memory for one example block's normalizers and partial sums.
+    fn block_state_bytes(&self) -> u64 {
+        let rows = self.layout.shape.rows.div_ceil(self.example_blocks().into());
+        self.layout.normalizers(rows) * STATE_ROW_BYTES
+    }
+
+    /// What every replica needs besides its slice, its workspaces and its buffer.
+    fn fixed_bytes(&self) -> u64 {
+        self.schedule_bytes() + self.paged.map_or(0, |(_, bytes)| SPARE_PAGED_BLOCKS * bytes)
+    }
+
+    /// How a slice is paged, if it is, and the memory that its window takes.
+    fn paging(&self, slice: BlockRun) -> (Option<Paging>, u64) {
+        let Some((sixteenths, block_bytes)) = self.paged else { return (None, 0) };
+        let in_memory = (u64::from(slice.count()) * sixteenths / 16) as u32 + 1;
+        let window_blocks = (in_memory / BLOCKS_PER_WINDOW_BLOCK).max(1);
+        let paging = Paging { resident_blocks: in_memory - window_blocks, window_blocks };
+        match in_memory < slice.count() {
+            true => (Some(paging), u64::from(window_blocks) * block_bytes),
+            false => (None, 0),
+        }
     }
 
     /// The job's class blocks and laps.
@@ -225,18 +288,18 @@ impl Footprint {
 
     /// What a replica needs beside its slice to run one stage at a time.
     pub fn least_overhead_bytes(&self) -> u64 {
-        self.schedule_bytes() + self.runner_bytes + self.least_buffer_bytes + self.margin_bytes
+        self.fixed_bytes() + self.runner_bytes + self.least_buffer_bytes + self.margin_bytes
     }
 
     /// What it needs if it leaves the combining of split laps to other replicas.
     pub(crate) fn lean_overhead_bytes(&self) -> u64 {
-        self.schedule_bytes() + self.runner_bytes + self.lean_buffer_bytes
+        self.fixed_bytes() + self.runner_bytes + self.lean_buffer_bytes
     }
 
     /// What it needs to keep all its threads and its link busy.
     pub(crate) fn ample_overhead_bytes(&self, threads: u32) -> u64 {
         let runners = u64::from(threads) * self.runner_bytes;
-        self.schedule_bytes() + runners + self.ample_buffer_bytes(threads)
+        self.fixed_bytes() + runners + self.ample_buffer_bytes(threads)
     }
 
     pub(crate) fn ample_buffer_bytes(&self, threads: u32) -> u64 {
@@ -277,17 +340,19 @@ impl Footprint {
         let available = self.lean_buffer_bytes + spare - (used_threads - 1) * self.runner_bytes;
         // The rest is left for other jobs' ingest.
         let buffer_bytes = available.min((4 * self.ample_buffer_bytes(threads)).max(budget / 4));
-        let overhead = self.schedule_bytes() + used_threads * self.runner_bytes + buffer_bytes;
-        let rows = self.layout.shape.rows.div_ceil(self.example_blocks().into());
+        let overhead = self.fixed_bytes() + used_threads * self.runner_bytes + buffer_bytes;
+        let (paging, window_bytes) = self.paging(slice);
         let used_threads = used_threads as u32;
         Some(SliceBudget {
             threads: used_threads,
             window: window(used_threads),
             buffer_bytes,
             can_combine,
-            working_bytes: overhead
-                + self.layout.normalizers(rows) * u64::from(slice.count()) * STATE_ROW_BYTES,
+            working_bytes: overhead - self.paged.map_or(0, |it| it.1)
+                + window_bytes
+                + u64::from(slice.count()) * self.block_state_bytes(),
             memory_bytes: overhead + slice_bytes,
+            paging,
         })
     }
 

@@ -15,7 +15,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 23] = [
+const PHRASES: [(&str, &str); 24] = [
     ("starting step NumberFeatures", "numberings of features begun"),
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
@@ -37,6 +37,7 @@ const PHRASES: [(&str, &str); 23] = [
     ("parsed a shipped piece", "ingest: shipped pieces parsed"),
     ("adopting epoch", "recovered: epochs adopted"),
     ("starting fewer laps", "recovered: jams"),
+    ("reading part of its data from disk", "recovered: slices paged"),
     ("taking back", "recovered: legs taken back"),
     ("quarantining", "recovered: nodes quarantined"),
 ];

@@ -37,6 +37,11 @@ impl BlockRun {
         self.count
     }
 
+    /// Its first `count` blocks, unless that is none.
+    pub fn prefix(self, count: u32) -> Option<Self> {
+        (count > 0).then(|| Self { count: count.min(self.count), ..self })
+    }
+
     /// The numbers of its example blocks, in order.
     pub fn blocks(self) -> impl Iterator<Item = u32> + Clone {
         self.ranges().flatten()

@@ -213,6 +213,19 @@ pub struct Hold {
     pub is_irreplaceable: bool,
     /// The numbers of the example blocks whose objects are [stand-ins](crate::record::StandIns).
     pub stand_ins: Vec<u32>,
+    /// Present if the node has the memory for only some of the example blocks.
+    pub paging: Option<Paging>,
+    /// Where to keep the indexed forms of the others. Without it, each is indexed whenever it is read.
+    pub spool: Option<Destination>,
+}
+
+/// Which example blocks of a run are kept in memory. The rest are read from disk, a **window** at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paging {
+    /// So many of the first are kept.
+    pub resident_blocks: u32,
+    /// How many a window has. Its memory is part of [`Hold::working_bytes`].
+    pub window_blocks: u32,
 }
 
 /// Take part in a plan until this task is released, or until a later one carries on its epoch. The

@@ -258,6 +258,8 @@ mod tests {
         World::run(async |world| {
             let (node, (schedule, block)) = (world.node("a"), tiny_job());
             let hold = Hold {
+                paging: None,
+                spool: None,
                 job: 1,
                 schedule: node.put(&schedule.to_bytes()).await,
                 slice: BlockRun::new(0..1, 1),

@@ -1,10 +1,10 @@
 //! The hash ring: a circular order of the nodes that is unrelated to their names.
 //!
 //! Neighbours on the ring keep copies of the same objects and replicas of the same slices, so they should be on
-//! different machines. But a lap goes from a node to one a few places on, and uses no link if that is on the same
+//! different machines, and in different zones. But a lap goes from a node to one a few places on, and uses no link if that is on the same
 //! machine. So a few machines take turns, until each has given all its nodes: `a0 b0 c0 d0 a1 b1 c1 d1 e0 f0 ...`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
 use rotamax_wire::{NodeName, NodeSpec};
@@ -52,11 +52,11 @@ fn places<'a>(members: impl Iterator<Item = &'a NodeSpec>) -> BTreeMap<NodeName,
     let mut members = Vec::from_iter(members);
     members.sort_by_cached_key(|it| Digest::of(it.peer.name.as_bytes()));
     // Each machine's number, and how many of its nodes have been seen.
-    let mut machines: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+    let mut machines =
+        BTreeMap::from_iter(hosts_in_turn(&members).into_iter().zip((0..).map(|it| (it, 0))));
     let mut order = BTreeMap::new();
     for spec in members {
-        let next = machines.len();
-        let (machine, turn) = machines.entry(&spec.host).or_insert((next, 0));
+        let (machine, turn) = machines.get_mut(&*spec.host).expect("every machine is listed");
         order.insert((*machine / MACHINES_IN_TURN, *turn, *machine), spec);
         *turn += 1;
     }
@@ -64,10 +64,34 @@ fn places<'a>(members: impl Iterator<Item = &'a NodeSpec>) -> BTreeMap<NodeName,
     order.into_values().enumerate().map(entry).collect()
 }
 
+/// The members' machines in order, except that each zone's are spread evenly among the others'.
+fn hosts_in_turn<'a>(members: &[&'a NodeSpec]) -> Vec<&'a str> {
+    let (mut seen, mut zones) = (BTreeSet::new(), BTreeMap::<_, Vec<&str>>::new());
+    for spec in members.iter().filter(|it| seen.insert(&it.host)) {
+        zones.entry(&spec.zone).or_default().push(&spec.host);
+    }
+    let spread = |hosts: Vec<&'a str>| {
+        let count = hosts.len() as f64;
+        (0..).zip(hosts).map(move |(place, host)| ((f64::from(place) + 0.5) / count, host))
+    };
+    let mut hosts = Vec::from_iter(zones.into_values().flat_map(spread));
+    hosts.sort_by(|a, b| a.0.total_cmp(&b.0));
+    hosts.into_iter().map(|(_, host)| host).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::testing::spec;
+
+    #[test]
+    fn neighbours_are_in_different_zones() {
+        let in_zone = |it: u64| NodeSpec { zone: Some((it / 10).to_string()), ..spec(it) };
+        let specs = Vec::from_iter((0..30).map(in_zone));
+        let places = places(specs.iter());
+        let zones = BTreeMap::from_iter(specs.iter().map(|it| (places[&it.peer.name].0, &it.zone)));
+        assert!((0..30).all(|place| zones[&place] != zones[&((place + 1) % 30)]));
+    }
 
     #[test]
     fn neighbours_are_on_different_machines_and_most_fourth_neighbours_on_the_same() {

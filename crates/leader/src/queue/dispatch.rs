@@ -160,7 +160,7 @@ impl JobQueue {
             let most = job.progress().most_nodes.map_or(most, |limit| most.min(limit as usize));
             let missing_input = job.missing_input(cluster);
             let (training, epochs) = job.training_mut().expect("it was filtered for");
-            training.fit_into(&memories);
+            training.fit_into(cluster, &memories);
             let useful = if is_alone { left } else { training.useful_nodes(cluster, epochs) };
             let footprint = training.footprint();
             let length = footprint.length_from_any_of(&memories);

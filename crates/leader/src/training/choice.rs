@@ -8,7 +8,7 @@ use std::{
 };
 
 use rotamax_base::Digest;
-use rotamax_planner::{Candidate, Footprint, Placement, Problem, Throughput, slice_budget_bytes};
+use rotamax_planner::{Candidate, Placement, Problem, Throughput, slice_budget_bytes};
 use rotamax_wire::{BlockRun, NodeName, Object};
 
 use super::{Offer, SliceData, Training, rebalancing::is_crawling};
@@ -19,19 +19,6 @@ use crate::{
 };
 
 impl Training {
-    /// Keeps admission's promise that the job fits. Admission had to assume that the example blocks
-    /// are all of one size. If their real sizes do not quite fit, this goes back to that
-    /// assumption. `memories` has every node's memory, smallest first.
-    pub fn fit_into(&mut self, memories: &[u64]) {
-        let fits = |it: &Footprint| it.slice_count(memories.iter().rev().copied()).is_some();
-        if !self.is_placed()
-            && !fits(&self.footprint)
-            && let Some(even) = self.footprint.evened().filter(fits)
-        {
-            self.footprint = even;
-        }
-    }
-
     /// Whether the job is placed already, or has the data in reach to be placed.
     pub fn can_reach_data(&self, cluster: &Cluster) -> bool {
         self.is_placed() || self.has_data_in_reach(cluster)

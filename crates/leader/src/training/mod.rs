@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`choice`] | Asks the planner which nodes the job should use |
 //! | [`rebalancing`] | Drops slow nodes and takes in new ones, without waiting for the epoch to end |
+//! | [`paging`] | Has slices read from disk while the nodes cannot hold them |
 //! | [`guest`] | Places a short job beside other jobs |
 //! | [`placement`] | Knows which nodes hold each slice, and has them load it |
 //! | [`epoch`] | Runs one epoch on those nodes. It shows why that counts all mass once and cannot deadlock |
@@ -19,6 +20,7 @@ mod costs;
 mod cut_backoff;
 mod epoch;
 mod guest;
+mod paging;
 mod placement;
 mod rebalancing;
 mod remakes;
@@ -88,6 +90,8 @@ pub(super) struct Training {
     has_files: bool,
     schedule: Object,
     footprint: Footprint,
+    /// While `footprint` is [paged](paging), the one that has all the data in memory.
+    whole_footprint: Option<Footprint>,
     /// The value of `--replicas-per-slice`, if it was given.
     replicas_per_slice: Option<u32>,
     placement: SlicePlacement,
@@ -145,6 +149,7 @@ impl Training {
             costs: LapCosts::estimated(footprint.layout()),
             placement: SlicePlacement::new(job, footprint.example_blocks()),
             footprint,
+            whole_footprint: None,
             replicas_per_slice: submission.replicas_per_slice,
             forward: None,
             replay: None,
@@ -384,6 +389,12 @@ impl Training {
         let is_cut_off = |peer| cluster.members.has_broken_link(node, peer);
         if failure.input.is_some() && failure.peer.as_ref().is_some_and(is_cut_off) {
             cluster.members.quarantine(node);
+            self.placement.remove(node, &why);
+        }
+        // It may have failed to read a window, from the disks that it was told of when it loaded.
+        let is_data =
+            |input: &Digest| self.data.example_blocks.iter().any(|it| it.digest == *input);
+        if self.placement.is_paged(node) && failure.input.as_deref().is_some_and(is_data) {
             self.placement.remove(node, &why);
         }
         failure.input.iter().for_each(|input| self.note_not_cached(cluster, node, **input));

@@ -27,6 +27,7 @@ mod links;
 mod losses;
 mod outages;
 mod ownership;
+mod paging;
 mod queue;
 mod read_errors;
 mod record_log;

@@ -75,7 +75,7 @@ impl Accumulator {
         self.epoch
     }
 
-    pub fn slice(&self) -> &HeldSlice {
+    pub fn slice(&self) -> &Arc<HeldSlice> {
         &self.slice
     }
 
@@ -142,10 +142,9 @@ struct Arenas {
 
 impl Arenas {
     fn new(slice: &HeldSlice) -> Self {
-        let blocks = Vec::from_iter(slice.blocks().blocks().map(|block| slice.examples(block)));
-        let rows: usize = blocks.iter().map(|block| block.rows()).sum();
+        let (blocks, rows) = (slice.rows(), slice.rows().iter().sum::<usize>());
         let partial_sums = Arena::new(rows * size_of::<PartialSum>(), blocks.len());
-        Self { normalizers: Normalizers::arena_for(blocks), partial_sums }
+        Self { normalizers: Normalizers::arena_for(blocks.iter().copied()), partial_sums }
     }
 }
 
@@ -175,6 +174,9 @@ impl SliceExecutor {
         let arenas = Arc::new(Arenas::new(&slice));
         let runs = runs
             .into_iter()
+            .flat_map(|(blocks, shard)| slice.by_part(blocks).map(move |it| (it, shard)));
+        let runs = Vec::from_iter(runs)
+            .into_iter()
             .map(|(blocks, shard)| self.prepare_run(&slice, &arenas, epoch, blocks, shard));
         let runs =
             stream::iter(staggered(runs, token)).buffer_unordered(self.peers.calls_at_once());
@@ -199,9 +201,10 @@ impl SliceExecutor {
             Some(shard) => Some(Sections::read(&self.peers, shard, blocks.clone()).await?),
             None => None,
         };
+        let part = slice.open(blocks.start).await?;
         let (slice, arenas) = (slice.clone(), arenas.clone());
         let prepare = move |(place, block)| {
-            let (schedule, examples) = (slice.schedule(), slice.examples(block));
+            let (schedule, examples) = (slice.schedule(), part.examples(block));
             let values = match &stored {
                 Some(sections) => unpack_normalizers(sections.get(place)?, examples.rows())?,
                 None => schedule.initial_normalizers(examples),

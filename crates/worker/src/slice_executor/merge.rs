@@ -8,7 +8,7 @@ use rotamax_algorithm::{LossSum, pack_normalizers};
 use rotamax_base::Buffer;
 use rotamax_wire::{Failure, FencingToken, Merge, MergeEnd, Pull};
 
-use super::{SliceExecutor, accumulator::Accumulator};
+use super::{SliceExecutor, accumulator::Accumulator, slice::Part};
 use crate::peer_client::staggered;
 
 impl SliceExecutor {
@@ -27,25 +27,29 @@ impl SliceExecutor {
         let pulled = self.runtime.now() - began;
 
         // The next epoch is waiting, so every thread takes some of the example blocks.
-        let share = blocks.len().div_ceil(self.threads as usize);
         let mut by_source = Vec::from_iter(by_source.into_iter().map(Vec::into_iter));
-        let mut by_block =
-            blocks.map(|block| (block, by_source.iter_mut().filter_map(Iterator::next).collect()));
-        let runs = std::iter::repeat_with(|| Vec::from_iter(by_block.by_ref().take(share)));
-        let finish_run = |run: Vec<(u32, Vec<Buffer>)>| {
-            let own = own.clone();
-            self.runtime
-                .blocking(move || Vec::from_iter(run.into_iter().map(|it| finish(&own, it))))
-        };
-        let runs = Vec::from_iter(runs.take_while(|run| !run.is_empty()).map(finish_run));
         let (mut packed, mut loss) = (Vec::new(), LossSum::default());
-        for finished in join_all(runs).await.into_iter().flatten() {
-            match finished {
-                Ok((section, part)) => {
-                    packed.push(section);
-                    loss.add(part);
+        for blocks in Vec::from_iter(own.slice().by_part(blocks)) {
+            let part = Arc::new(own.slice().open(blocks.start).await?);
+            let share = blocks.len().div_ceil(self.threads as usize);
+            let mut by_block = blocks
+                .map(|block| (block, by_source.iter_mut().filter_map(Iterator::next).collect()));
+            let runs = std::iter::repeat_with(|| Vec::from_iter(by_block.by_ref().take(share)));
+            let finish_run = |run: Vec<(u32, Vec<Buffer>)>| {
+                let (own, part) = (own.clone(), part.clone());
+                let finish_all =
+                    move || Vec::from_iter(run.into_iter().map(|it| finish(&own, &part, it)));
+                self.runtime.blocking(finish_all)
+            };
+            let runs = Vec::from_iter(runs.take_while(|run| !run.is_empty()).map(finish_run));
+            for finished in join_all(runs).await.into_iter().flatten() {
+                match finished {
+                    Ok((section, sum)) => {
+                        packed.push(section);
+                        loss.add(sum);
+                    }
+                    Err(problem) => return Ok(MergeEnd::Miscounted(problem)),
                 }
-                Err(problem) => return Ok(MergeEnd::Miscounted(problem)),
             }
         }
         let shard = self.runtime.blocking(move || rotamax_ingest::sections::join(packed)).await;
@@ -61,6 +65,7 @@ impl SliceExecutor {
 /// and its loss. The error says what was miscounted.
 fn finish(
     own: &Accumulator,
+    part: &Part,
     (block, others): (u32, Vec<Buffer>),
 ) -> Result<(Vec<u8>, LossSum), String> {
     let (slice, epoch, mut total) = (own.slice(), own.epoch(), own.sum(block));
@@ -71,6 +76,6 @@ fn finish(
     let (old, partial_sums) =
         (own.normalizers(block).values(), total.complete_partial_sums().map_err(miscounted)?);
     let (new, loss) =
-        slice.schedule().next_normalizers(epoch, slice.examples(block), old, partial_sums);
+        slice.schedule().next_normalizers(epoch, part.examples(block), old, partial_sums);
     Ok((pack_normalizers(&new), loss))
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Deref,
+    ops::{Deref, Range},
     sync::{Arc, Mutex},
 };
 
@@ -12,7 +12,11 @@ use rotamax_wire::{
     BlockForm, BlockRun, Failure, FencingToken, Hold, JobId, Located, Object, Pull, SaveFromMemory,
 };
 
-use super::{Held, SliceExecutor, buffer::BlockBuffer};
+use super::{
+    Held, SliceExecutor,
+    buffer::BlockBuffer,
+    pager::{PagedBlock, Pager, Window},
+};
 use crate::memory::{CachedBlock, CachedBlockKey, MemoryPermit};
 
 /// This many example blocks are loaded at once for each thread, so that the link is busy while the threads are indexing.
@@ -25,7 +29,11 @@ pub(crate) struct HeldSlice {
     schedule: Arc<Schedule>,
     blocks: BlockRun,
     keys: Vec<CachedBlockKey>,
+    /// The example blocks that stay in memory, which are the first. The pager has any others.
     cached_blocks: Vec<Arc<CachedBlock>>,
+    pager: Option<Arc<Pager>>,
+    /// How many rows each example block has.
+    rows: Vec<usize>,
     buffer: Arc<BlockBuffer>,
     /// Workspaces that no stage is using. There are never more than stages that ran at once.
     idle_runners: Mutex<Vec<LapRunner>>,
@@ -69,8 +77,53 @@ impl HeldSlice {
         self.blocks.place_of(example_block).expect("this node holds the example block") as usize
     }
 
-    pub fn examples(&self, example_block: u32) -> &Examples {
-        &self.cached_blocks[self.place_of(example_block)].examples
+    /// How many rows each of its example blocks has.
+    pub fn rows(&self) -> &[usize] {
+        &self.rows
+    }
+
+    pub fn is_paged(&self) -> bool {
+        self.pager.is_some()
+    }
+
+    /// The pager, and an example block's place among its blocks, if it has that block.
+    fn paged_place(&self, example_block: u32) -> Option<(&Arc<Pager>, usize)> {
+        self.pager.as_ref().zip(self.place_of(example_block).checked_sub(self.cached_blocks.len()))
+    }
+
+    /// How many example blocks from this one on are in the same [`Part`]. There is no limit unless it is paged.
+    pub fn blocks_in_part(&self, example_block: u32) -> u32 {
+        match self.paged_place(example_block) {
+            Some((pager, place)) => (pager.window_end(place) - place) as u32,
+            None if self.is_paged() => {
+                (self.cached_blocks.len() - self.place_of(example_block)) as u32
+            }
+            None => u32::MAX,
+        }
+    }
+
+    /// Cuts some of its example blocks into ranges, each of which is in one [`Part`].
+    pub fn by_part(&self, mut blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        std::iter::from_fn(move || {
+            let start = Some(blocks.start).filter(|_| !blocks.is_empty())?;
+            blocks.start = blocks.end.min(start.saturating_add(self.blocks_in_part(start)));
+            Some(start..blocks.start)
+        })
+    }
+
+    /// Waits until the part that has this example block is in memory. Whoever has a part must not wait for another.
+    pub async fn open(self: &Arc<Self>, example_block: u32) -> Result<Part, Failure> {
+        let window = match self.paged_place(example_block) {
+            Some((pager, place)) => Some(pager.open(place).await?),
+            None => None,
+        };
+        Ok(Part { window, end: self.part_end(example_block), slice: self.clone() })
+    }
+
+    /// The place after the last of the part that has this example block. It names that part.
+    fn part_end(&self, example_block: u32) -> usize {
+        (self.place_of(example_block) + self.blocks_in_part(example_block) as usize)
+            .min(self.rows.len())
     }
 
     /// Calls `work` with a workspace that no other stage is using.
@@ -83,14 +136,55 @@ impl HeldSlice {
     }
 }
 
+/// Some consecutive example blocks of a slice, which are in memory for as long as this is kept. They are
+/// either all those that stay there, or one window.
+pub(crate) struct Part {
+    window: Option<Window>,
+    end: usize,
+    slice: Arc<HeldSlice>,
+}
+
+impl Part {
+    /// Whether it has this example block of its slice.
+    pub fn has(&self, example_block: u32) -> bool {
+        self.slice.part_end(example_block) == self.end
+    }
+
+    pub fn examples(&self, example_block: u32) -> &Examples {
+        match self.window.as_ref().zip(self.slice.paged_place(example_block)) {
+            Some((window, (_, place))) => window.examples(place),
+            None => &self.slice.cached_blocks[self.slice.place_of(example_block)].examples,
+        }
+    }
+}
+
+/// An example block that has been loaded.
+enum Loaded {
+    Resident(Arc<CachedBlock>),
+    /// With its number of rows.
+    Paged(PagedBlock, usize),
+}
+
 /// The bytes of an example block in memory, which a node that has no memory to spare can save without a copy.
-struct IndexedBytes(Arc<CachedBlock>);
+enum IndexedBytes {
+    Cached(Arc<CachedBlock>),
+    Passing(Examples),
+}
+
+impl IndexedBytes {
+    fn examples(&self) -> &Examples {
+        match self {
+            Self::Cached(cached) => &cached.examples,
+            Self::Passing(examples) => examples,
+        }
+    }
+}
 
 impl Deref for IndexedBytes {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.0.examples.as_bytes()
+        self.examples().as_bytes()
     }
 }
 
@@ -109,6 +203,8 @@ impl SliceExecutor {
         let keys = Vec::from_iter(hold.slice.blocks().zip(&hold.example_blocks).map(key));
         if let Some(slice) = self.unadopted().map(|epoch| epoch.slice().clone())
             && (slice.job, &slice.keys) == (hold.job, &keys)
+            && !slice.is_paged()
+            && hold.paging.is_none()
             && slice.set_working_bytes(hold.working_bytes)
         {
             return Ok(self.slices.insert(token, slice));
@@ -116,20 +212,27 @@ impl SliceExecutor {
         self.drop_unadopted();
         // The cached blocks are taken first, so that making room for the others does not evict
         // them.
-        let present = Vec::from_iter(keys.iter().map(|&key| self.memory.cached_block(key)));
+        let resident = hold.paging.map_or(keys.len(), |it| it.resident_blocks as usize);
+        let present = keys[..resident].iter().map(|&key| self.memory.cached_block(key));
+        let mut present = Vec::from_iter(present);
+        present.resize(keys.len(), None);
         let bytes = self.peers.fetch(&hold.schedule).await?;
         let schedule = Arc::new(self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?);
 
-        let loads = keys.clone().into_iter().zip(present).map(|(key, present)| {
-            let (hold, schedule) = (&hold, &schedule);
-            let load = async move {
-                match present {
-                    Some(cached_block) => Ok(cached_block),
-                    None => self.load_block(hold, schedule, key).await,
-                }
-            };
-            load.map_ok(move |cached_block| (hold.slice.place_of(key.number), cached_block))
-        });
+        let loads =
+            keys.clone().into_iter().zip(present).enumerate().map(|(place, (key, present))| {
+                let (hold, schedule) = (&hold, &schedule);
+                let load = async move {
+                    match present {
+                        Some(cached_block) => Ok(Loaded::Resident(cached_block)),
+                        None if place < resident => {
+                            self.load_block(hold, schedule, key).await.map(Loaded::Resident)
+                        }
+                        None => self.spool_block(token, hold, schedule, key).await,
+                    }
+                };
+                load.map_ok(move |loaded| (place, loaded))
+            });
         // While they are being indexed, the fetched blocks use the working memory, which is idle.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
         let at_once = (hold.working_bytes / (3 * largest)) as usize;
@@ -140,15 +243,32 @@ impl SliceExecutor {
         loads.sort_by_cached_key(|&(place, _)| token.serial.wrapping_add(place).reverse_bits());
         let loads = Vec::from_iter(loads.into_iter().map(|(_, load)| load));
         let loads = stream::iter(loads).buffer_unordered(at_once);
-        let loaded: Result<BTreeMap<_, Arc<CachedBlock>>, _> = loads.try_collect().await;
+        let loaded: Result<BTreeMap<_, Loaded>, _> = loads.try_collect().await;
         if self.store.has_originals() {
             let (store, cached) = (self.store.clone(), self.memory.cached_example_blocks());
             self.runtime.blocking(move || store.settle_originals(|it| cached.contains(it))).await;
         }
-        let loaded = loaded?;
+        let (mut cached_blocks, mut paged, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+        for loaded in loaded?.into_values() {
+            match loaded {
+                Loaded::Resident(block) => {
+                    rows.push(block.examples.rows());
+                    cached_blocks.push(block);
+                }
+                Loaded::Paged(block, count) => {
+                    rows.push(count);
+                    paged.push(block);
+                }
+            }
+        }
+        let pager = hold.paging.map(|it| {
+            let parts = (self.runtime.clone(), self.peers.clone());
+            Arc::new(Pager::new(parts, schedule.clone(), paged, it.window_blocks as usize))
+        });
 
         if !hold.is_guest {
-            *self.last_slice.lock().unwrap() = Some((hold.schedule.object.digest, hold.slice));
+            let run = hold.slice.prefix(resident as u32);
+            *self.last_slice.lock().unwrap() = run.map(|it| (hold.schedule.object.digest, it));
         }
         let slice = HeldSlice {
             job: hold.job,
@@ -157,19 +277,45 @@ impl SliceExecutor {
             blocks: hold.slice,
             keys,
             buffer: Arc::default(),
-            cached_blocks: loaded.into_values().collect(),
+            cached_blocks,
+            pager,
+            rows,
             idle_runners: Mutex::default(),
             permit: Mutex::new(permit),
         };
         Ok(self.slices.insert(token, Arc::new(slice)))
     }
 
-    async fn load_block(
+    /// Indexes an example block that is not to stay in memory, and writes it to this node's disk if it may.
+    async fn spool_block(
+        &self,
+        token: FencingToken,
+        hold: &Hold,
+        schedule: &Arc<Schedule>,
+        key: CachedBlockKey,
+    ) -> Result<Loaded, Failure> {
+        let bytes = Arc::new(match self.memory.cached_block(key) {
+            Some(cached) => IndexedBytes::Cached(cached),
+            None => IndexedBytes::Passing(self.index_block(hold, schedule, key).await?.0),
+        });
+        let (number, rows) = (key.number, bytes.examples().rows());
+        let spooled = match &hold.spool {
+            Some(to) => self.peers.save(bytes, to, token).await.ok(),
+            None => None,
+        };
+        let place = hold.slice.place_of(number).expect("it is one of the hold's");
+        let (stored, is_indexed) =
+            (hold.example_blocks[place as usize].clone(), hold.stand_ins.contains(&number));
+        Ok(Loaded::Paged(PagedBlock { number, stored, is_indexed, spooled }, rows))
+    }
+
+    /// Returns an example block, and its stored form if that is where it came from.
+    async fn index_block(
         &self,
         hold: &Hold,
         schedule: &Arc<Schedule>,
         key: CachedBlockKey,
-    ) -> Result<Arc<CachedBlock>, Failure> {
+    ) -> Result<(Examples, Option<ExampleBlock>), Failure> {
         let index = key.number;
         let place = hold.slice.place_of(index).expect("it is one of the hold's");
         let (from, schedule) = (&hold.example_blocks[place as usize], schedule.clone());
@@ -178,7 +324,7 @@ impl SliceExecutor {
             let examples = counters.time_work(&*runtime, || schedule.index(index, &block));
             examples.map(|examples| (examples, Some(block)))
         };
-        let (examples, stored) = match self.memory.take_built(from.object.digest) {
+        Ok(match self.memory.take_built(from.object.digest) {
             Some(block) => self.cores.run(move || indexed(block)).await?,
             None => match self.peers.fetch(from).await {
                 Ok(stored) if hold.stand_ins.contains(&index) => {
@@ -189,7 +335,16 @@ impl SliceExecutor {
                 }
                 Err(failure) => (self.copy_from_memory(hold, key).await.ok_or(failure)?, None),
             },
-        };
+        })
+    }
+
+    async fn load_block(
+        &self,
+        hold: &Hold,
+        schedule: &Arc<Schedule>,
+        key: CachedBlockKey,
+    ) -> Result<Arc<CachedBlock>, Failure> {
+        let (examples, stored) = self.index_block(hold, schedule, key).await?;
         let stored = match stored {
             Some(block) if hold.is_irreplaceable => {
                 let store = self.store.clone();
@@ -222,7 +377,11 @@ impl SliceExecutor {
                 let cached =
                     loaded_from.into_iter().find_map(|it| self.memory.cached_block(key(it)));
                 let Some(cached) = cached else { return Ok(None) };
-                return self.peers.save(Arc::new(IndexedBytes(cached)), &to, token).await.map(Some);
+                return self
+                    .peers
+                    .save(Arc::new(IndexedBytes::Cached(cached)), &to, token)
+                    .await
+                    .map(Some);
             }
         };
         if let Some(original) = self.memory.original(example_block.digest) {

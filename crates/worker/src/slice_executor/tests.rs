@@ -53,6 +53,8 @@ impl Replica {
             serve.boxed()
         });
         let hold = Hold {
+            paging: None,
+            spool: None,
             job: 1,
             schedule: node.put(&schedule.to_bytes()).await,
             slice: BlockRun::new(0..1, 1),

@@ -40,7 +40,7 @@ impl SlicePlacement {
                 .is_some_and(|it| it.run == run && Some(it.slice_budget) == budget)
         };
         let changes = Vec::from_iter(plan.iter().filter(|&(node, &run)| !is_as_planned(node, run)));
-        let loaded = |node| self.replicas.get(node).filter(|it| it.is_loaded()).map(|it| it.run);
+        let loaded = |node| self.replicas.get(node).filter(|it| it.is_loaded())?.resident_run();
         // For each example block, how many replicas will still have it in memory.
         let mut copies = vec![0; self.example_blocks as usize];
         self.nodes()
@@ -143,6 +143,7 @@ impl SlicePlacement {
             run,
             slice_budget: slice_budget.expect("only nodes that have room are given slices"),
             load: Load::NotBegun,
+            has_spool: false,
             throughput: USUAL_THROUGHPUT,
             straggles_since: None,
         };

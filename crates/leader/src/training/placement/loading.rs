@@ -3,7 +3,7 @@
 use rotamax_wire::{BlockRun, Hold, NodeName, Object, Peer};
 
 use super::{Load, SliceData, SlicePlacement};
-use crate::{cluster::Cluster, tasks::Fault};
+use crate::{cluster::Cluster, destinations::scratch, tasks::Fault};
 
 /// A new replica is told of at most this many nodes from whose memory it can copy example blocks.
 const MAX_MEMORY_SOURCES: usize = 8;
@@ -11,6 +11,9 @@ const MAX_MEMORY_SOURCES: usize = 8;
 /// If a job has more replicas than this, each waits for its own copy of the schedule before it
 /// loads. Otherwise they would all read it from the same two nodes.
 const MAX_READERS_OF_THE_SCHEDULE: usize = 64;
+
+/// An indexed example block is seldom more than this many times as large as its stored form.
+const SPOOLED_BYTES_PER_STORED_BYTE: u64 = 3;
 
 impl SlicePlacement {
     /// Tells each new replica to load its slices.
@@ -25,7 +28,16 @@ impl SlicePlacement {
             }
             let slice = replica.run;
             let blocks = slice.blocks().map(|block| slice_data.example_blocks[block as usize]);
+            let (paging, member) = (replica.slice_budget.paging, &cluster.members[node]);
+            let paged =
+                blocks.clone().skip(paging.map_or(usize::MAX, |it| it.resident_blocks as usize));
+            let spool_bytes = SPOOLED_BYTES_PER_STORED_BYTE * paged.map(|it| it.bytes).sum::<u64>();
+            replica.has_spool = paging.is_some()
+                && member.stored_bytes + spool_bytes < member.spec.disk_bytes / 2
+                && member.spare_copies() > u64::from(slice.count());
             let hold = Hold {
+                paging,
+                spool: replica.has_spool.then(|| scratch(&cluster.members, node, false)),
                 job: self.job,
                 schedule: cluster.locate_for(node, slice_data.schedule),
                 example_blocks: blocks.map(|block| cluster.locate_for(node, block)).collect(),
@@ -41,7 +53,7 @@ impl SlicePlacement {
                     .filter(|&it| slice.contains(it))
                     .collect(),
             };
-            changing.extend((!is_guest).then_some((node, slice)));
+            changing.extend((!is_guest).then_some((node, replica.resident_run())));
             replica.load =
                 Load::Loading(cluster.start(node, hold, replica.slice_budget.memory_bytes));
         }
@@ -49,7 +61,7 @@ impl SlicePlacement {
         // above as a source.
         for (node, next) in changing {
             let held = cluster.members[node].slice_of(slice_data.schedule);
-            let kept = held.and_then(|held| next.shared_with(held));
+            let kept = held.zip(next).and_then(|(held, next)| next.shared_with(held));
             cluster.members.set_slice(node, slice_data.schedule, kept);
         }
     }
@@ -82,7 +94,7 @@ impl SlicePlacement {
                          token {token}"
                     );
                     if self.guest_memory.is_empty() {
-                        cluster.members.set_slice(node, schedule, Some(blocks));
+                        cluster.members.set_slice(node, schedule, replica.resident_run());
                     }
                     replica.load = match std::mem::replace(&mut replica.load, Load::NotBegun) {
                         Load::Loading(handle) => Load::Loaded(handle),

@@ -53,6 +53,8 @@ struct SliceReplica {
     run: BlockRun,
     slice_budget: SliceBudget,
     load: Load,
+    /// Whether it keeps example blocks that it has no memory for on its disk, in space that nobody has reserved.
+    has_spool: bool,
     throughput: Throughput,
     /// Since when it has been a straggler, if it is one.
     straggles_since: Option<Duration>,
@@ -61,6 +63,11 @@ struct SliceReplica {
 impl SliceReplica {
     fn is_loaded(&self) -> bool {
         matches!(self.load, Load::Loaded(_))
+    }
+
+    /// The example blocks that it keeps in memory once it has loaded.
+    fn resident_run(&self) -> Option<BlockRun> {
+        self.slice_budget.paging.map_or(Some(self.run), |it| self.run.prefix(it.resident_blocks))
     }
 }
 
@@ -234,6 +241,11 @@ impl SlicePlacement {
         self.replicas.get(node).map(|replica| replica.run)
     }
 
+    /// Whether a node is a replica that reads some of its example blocks from disk.
+    pub fn is_paged(&self, node: &NodeName) -> bool {
+        self.replicas.get(node).is_some_and(|it| it.slice_budget.paging.is_some())
+    }
+
     /// Whether a replica has been lost and not replaced.
     pub fn has_vacancy(&self) -> bool {
         !self.vacancies.is_empty()
@@ -295,7 +307,7 @@ impl SlicePlacement {
     }
 
     /// Removes the replicas whose nodes have lost some of the memory that they were given, because
-    /// the metadata has grown. The queue sees to a guest's.
+    /// the metadata has grown. The queue sees to a guest's. It also removes those whose spools must give way.
     pub fn remove_crowded_replicas(&mut self, cluster: &Cluster) {
         let crowded = self.replicas.iter().filter(|(node, it)| {
             !self.is_guest()
@@ -304,6 +316,11 @@ impl SlicePlacement {
         });
         for node in Vec::from_iter(crowded.map(|(node, _)| node.clone())) {
             self.remove(&node, "its memory is needed for the records and the lists of copies");
+        }
+        let spooling = self.replicas.iter().filter(|(_, it)| it.has_spool).map(|it| it.0);
+        let is_full = |node: &&NodeName| cluster.members[*node].room_for_caches() < 0;
+        for node in Vec::from_iter(spooling.filter(is_full).cloned()) {
+            self.remove(&node, "its disk is needed for other copies");
         }
     }
 

@@ -5,14 +5,14 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use rotamax_algorithm::{ClassBlock, LapPart, LapRunner, MassList};
 use rotamax_base::{Error, Result};
 use rotamax_planner::hop_core_seconds;
-use rotamax_wire::{BlockRun, LapPosition, Leg, Spent};
+use rotamax_wire::{BlockRun, Failure, LapPosition, Leg, Spent};
 
 use super::{
     Rotation,
     batch::{Batch, Lap},
     router::Demand,
 };
-use crate::slice_executor::accumulator::Accumulator;
+use crate::slice_executor::{accumulator::Accumulator, slice::Part};
 
 /// Scoring a row takes about this many times as long as deciding whether to score it.
 const SCREENINGS_PER_SCORED_ROW: u64 = 256;
@@ -47,6 +47,13 @@ impl Rotation {
         }
     }
 
+    /// The earliest example block of this node's run at which one of a batch's legs has a tile to run.
+    fn first_block_here(&self, batch: &Batch) -> Option<u32> {
+        let legs = batch.legs().filter(|leg| self.tiles_here(leg, 0) > 0);
+        legs.map(|leg| self.next_example_block(leg))
+            .min_by_key(|&it| self.epoch.slice().place_of(it))
+    }
+
     fn expected_seconds(&self, batch: &Batch, left_blocks: u32) -> f64 {
         let seconds = |leg: &Leg| self.tiles_here(leg, left_blocks) as f32 * leg.tile_seconds;
         f64::from(batch.legs().map(seconds).sum::<f32>()) + hop_core_seconds(batch.bytes()) / 2.0
@@ -67,31 +74,57 @@ impl Rotation {
     /// How many of the run's last example blocks a batch should leave to a successor that is less busy.
     fn blocks_to_leave(&self, batch: &Batch, now: Duration) -> u32 {
         let passing = batch.legs().filter(|leg| self.blocks_ahead(leg) < leg.tiles_left());
-        let Some(ahead) = passing.map(|leg| self.blocks_ahead(leg)).min() else { return 0 };
+        let ahead = passing.map(|leg| self.blocks_ahead(leg)).min();
+        let Some(ahead) = ahead.filter(|_| !self.epoch.slice().is_paged()) else { return 0 };
         let is_suspected = |peer: &_| self.peers.is_suspected(peer);
         self.router.lock().unwrap().blocks_to_leave(batch.demand(ahead), now, is_suspected)
     }
 
-    /// Adds a batch to this node's backlog, and returns the future that runs its stage.
+    /// Adds a batch to this node's backlog, and returns the future that runs its stage. If the slices are
+    /// paged, it has one for each of their parts.
     pub(super) fn run_stage(
         self: &Arc<Self>,
         batch: Batch,
-    ) -> impl Future<Output = Result<Batch>> + use<> {
+    ) -> impl Future<Output = Result<Batch, Failure>> + use<> {
+        let first = self.run_in_one_part(batch);
+        let this = self.clone();
+        async move {
+            let mut batch = first.await?;
+            while this.epoch.slice().is_paged()
+                && this.first_block_here(&batch).is_some()
+                && !*this.is_stopped.lock()
+            {
+                batch = this.run_in_one_part(batch).await?;
+            }
+            Ok(batch)
+        }
+    }
+
+    fn run_in_one_part(
+        self: &Arc<Self>,
+        batch: Batch,
+    ) -> impl Future<Output = Result<Batch, Failure>> + use<> {
         let (most_seconds, urgency) = (self.expected_seconds(&batch, 0), self.urgency(&batch));
         self.router.lock().unwrap().add_backlog(most_seconds);
         let (this, queued_at) = (self.clone(), self.runtime.now());
         async move {
-            if batch.legs().all(|leg| this.tiles_here(leg, 0) == 0) {
+            let Some(first_block) = this.first_block_here(&batch) else {
                 this.router.lock().unwrap().add_backlog(-most_seconds);
                 return Ok(batch);
-            }
+            };
             let (rotation, accumulator) = (this.clone(), this.epoch.accumulator().await?);
+            let part = accumulator.slice().open(first_block).await?;
             let work = move || {
                 let (mut batch, began) = (batch, rotation.runtime.now());
                 let left_blocks = rotation.blocks_to_leave(&batch, began);
                 let expected_seconds = rotation.expected_seconds(&batch, left_blocks);
                 let run = |runner: &mut _| {
-                    rotation.run_laps(runner, &accumulator, &mut batch, (left_blocks, began))
+                    rotation.run_laps(
+                        runner,
+                        (&accumulator, &part),
+                        &mut batch,
+                        (left_blocks, began),
+                    )
                 };
                 let run = || accumulator.slice().with_runner(run);
                 let ran = rotation.counters.time_work(&*rotation.runtime, run);
@@ -113,19 +146,13 @@ impl Rotation {
     fn run_laps(
         &self,
         runner: &mut LapRunner,
-        accumulator: &Accumulator,
+        data: (&Accumulator, &Part),
         batch: &mut Batch,
         (left_blocks, mut began): (u32, Duration),
     ) -> Result<()> {
         let (mut mass, mut place) = (MassList::default(), 0);
         while place < batch.laps.len() && !*self.is_stopped.lock() {
-            self.run_lap(
-                runner,
-                accumulator,
-                &mut batch.laps[place],
-                &mut mass,
-                (left_blocks, began),
-            )?;
+            self.run_lap(runner, data, &mut batch.laps[place], &mut mass, (left_blocks, began))?;
             began = self.runtime.now();
             if batch.room.grow_to(batch.bytes()) {
                 place += 1;
@@ -142,7 +169,7 @@ impl Rotation {
     fn run_lap(
         &self,
         runner: &mut LapRunner,
-        accumulator: &Accumulator,
+        (accumulator, blocks): (&Accumulator, &Part),
         Lap { leg, block }: &mut Lap,
         mass: &mut MassList,
         (left_blocks, began): (u32, Duration),
@@ -151,9 +178,10 @@ impl Rotation {
         let LapPosition { class_block, part, tile: first_tile } = leg.at;
         let (first_block, count) =
             (self.next_example_block(leg), self.tiles_here(leg, left_blocks));
-        if count == 0 {
+        if count == 0 || !blocks.has(first_block) {
             return Ok(());
         }
+        let count = count.min(slice.blocks_in_part(first_block));
         let input = match block.take() {
             Some(bytes) => ClassBlock::from_buffer(Arc::unwrap_or_clone(bytes))?,
             None => slice.schedule().initial_block(class_block),
@@ -169,7 +197,7 @@ impl Rotation {
         let (all, mut rows_scored) = (self.layout().shape.example_blocks, 0);
         accumulator.begin_counting();
         for example_block in (first_block..first_block + count).map(|block| block % all) {
-            let examples = slice.examples(example_block);
+            let examples = blocks.examples(example_block);
             mass.clear();
             runner.run_tile(examples, accumulator.normalizers(example_block), mass);
             for (_, found) in mass.tiles() {
