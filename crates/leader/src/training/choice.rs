@@ -341,7 +341,9 @@ impl Training {
         let (epoch, up) = (committed_epochs.last_epoch(), cluster.members.up_count());
         let has_lost_nodes = self.placement.has_vacancy() || self.nodes().len() > most;
         let problem = self.problem(committed_epochs).steady_for(steady_seconds).keeping_cut(
-            self.is_placed() && !has_lost_nodes && !self.cut_backoff.allows_cut(epoch, up),
+            self.is_placed()
+                && !has_lost_nodes
+                && !self.cut_backoff.allows_cut([epoch, self.config.last_epoch()], up),
         );
         let as_held = if is_stored { None } else { problem.placement_as_held(&candidates, most) };
         let Some(placement) = as_held.or_else(|| problem.place(&candidates)) else { return false };

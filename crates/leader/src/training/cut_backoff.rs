@@ -32,9 +32,10 @@ impl CutBackoff {
         self.kept_through = committed_epoch + self.wait;
     }
 
-    /// Whether a new cut may be made for speed alone, now that this epoch is committed.
-    pub fn allows_cut(&self, committed_epoch: u32, nodes: usize) -> bool {
-        committed_epoch > self.kept_through
+    /// Whether a new cut may be made for speed alone, now that this epoch is committed, of so many in all.
+    /// One epoch seldom repays the loading, which the planner underestimates on a large cluster.
+    pub fn allows_cut(&self, [committed_epoch, epochs]: [u32; 2], nodes: usize) -> bool {
+        (committed_epoch > self.kept_through && committed_epoch + 1 < epochs)
             || nodes > self.most_nodes + self.most_nodes / NODES_FOR_GROWTH
     }
 }
@@ -48,12 +49,13 @@ mod tests {
         let (mut backoff, mut cuts) = (CutBackoff::default(), Vec::new());
         backoff.note_cut(0, 16);
         for epoch in 1..=20 {
-            if backoff.allows_cut(epoch, 18) {
+            if backoff.allows_cut([epoch, 30], 18) {
                 backoff.note_cut(epoch, 16);
                 cuts.push(epoch);
             }
         }
         assert_eq!(cuts, [2, 5, 10, 15, 20]);
-        assert!(!backoff.allows_cut(21, 18) && backoff.allows_cut(21, 19));
+        assert!(!backoff.allows_cut([21, 30], 18) && backoff.allows_cut([21, 30], 19));
+        assert!(backoff.allows_cut([28, 30], 16) && !backoff.allows_cut([29, 30], 16));
     }
 }
