@@ -102,6 +102,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [node-components.md](node-components.md) | A node is nine components with private state, and the simulator showed that cutting it so kept its behaviour. |
 | [leader-components.md](leader-components.md) | The leader is cut into components with private state, and costs no more for it. |
 | [retrain.md](retrain.md) | Earlier: measurements of a local cluster in which class blocks moved around fixed rings of nodes. |
+| [slices-on-disk.md](slices-on-disk.md) | Going on from disk when the nodes that are left cannot hold the data. |
 | [slow-nodes.md](slow-nodes.md) | Finding a slow node by its share of a processor, when to drop it, and why the full job must keep its second copy. |
 | [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |
 | [scale.md](scale.md) | Earlier: runs on 1,000 processes and on up to 200 machines. |

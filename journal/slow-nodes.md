@@ -38,7 +38,8 @@ A replica below a quarter of the usual speed is also dropped, between epochs, if
 ## Nodes that come and go
 
 A node that joins loads one more replica of an existing run, which disturbs no other. It waits for one review first, so that nodes which come together are placed together.
-A cluster that has grown by an eighth may be cut again whatever the backoff. A replica with notice used to be dropped at once, with its mass. It now finishes an epoch that should end within a failure timeout.
+A cluster that has grown by an eighth may be cut again whatever the backoff. No other cut for speed is made before the last epoch: on 500 machines one made that epoch take 27 to 31 s in place of 18 to 19.
+A replica with notice used to be dropped at once, with its mass. It now finishes an epoch that should end within a failure timeout.
 
 ## The second copy
 

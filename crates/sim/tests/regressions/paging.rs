@@ -4,8 +4,9 @@ use rotamax_sim::count_of;
 
 use crate::*;
 
+/// Its rows are long, so that their normalizers, which stay in memory, are a small part of its data.
 fn plan(epochs: u32) -> JobPlan {
-    JobPlan { rows: 3600, epochs, ..JobPlan::default() }
+    JobPlan { rows: 600, own_features: 20, epochs, ..JobPlan::default() }
 }
 
 /// Starts the job on three nodes that just hold it, and kills one of them after its first commit.
