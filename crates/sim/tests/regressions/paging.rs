@@ -1,12 +1,12 @@
 //! Jobs that read part of their slices from disk, because the nodes that are left cannot hold them.
 
-use rotamax_sim::count_of;
+use rotamax_sim::{Values, count_of};
 
 use crate::*;
 
 /// Its rows are long, so that their normalizers, which stay in memory, are a small part of its data.
 fn plan(epochs: u32) -> JobPlan {
-    JobPlan { rows: 600, own_features: 20, epochs, ..JobPlan::default() }
+    JobPlan { values: Values::Table, rows: 3600, epochs, ..JobPlan::default() }
 }
 
 /// Starts the job on three nodes that just hold it, and kills one of them after its first commit.
@@ -48,9 +48,13 @@ fn a_paged_job_outlasts_its_leader_and_goes_back_into_memory_when_the_node_retur
         let copies = || disk::all_copies().into_iter().filter(|it| is_scratch(&it.1)).count();
         assert!(copies() > 0, "nothing was spooled");
         cluster.boot(2);
-        let is_in_memory = async || replicas(job).len() == 3 && copies() == 0;
-        eventually("its spools are gone", is_in_memory).await;
+        let is_cut_again = async || {
+            let slices = records(job).unwrap().slices;
+            slices.len() >= 3 && replicas(job).len() == 3
+        };
+        as_soon_as("the data is cut for three nodes", is_cut_again).await;
         assert_finishes(&cluster, job).await;
+        eventually("its spools are gone", async || copies() == 0).await;
     });
 }
 

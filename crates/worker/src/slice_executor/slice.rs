@@ -168,7 +168,7 @@ enum Loaded {
 /// The bytes of an example block in memory, which a node that has no memory to spare can save without a copy.
 enum IndexedBytes {
     Cached(Arc<CachedBlock>),
-    Passing(Examples),
+    Passing(Box<Examples>),
 }
 
 impl IndexedBytes {
@@ -296,7 +296,7 @@ impl SliceExecutor {
     ) -> Result<Loaded, Failure> {
         let bytes = Arc::new(match self.memory.cached_block(key) {
             Some(cached) => IndexedBytes::Cached(cached),
-            None => IndexedBytes::Passing(self.index_block(hold, schedule, key).await?.0),
+            None => IndexedBytes::Passing(self.index_block(hold, schedule, key).await?.0.into()),
         });
         let (number, rows) = (key.number, bytes.examples().rows());
         let spooled = match &hold.spool {
