@@ -28,6 +28,11 @@ The first version kept room for four more example blocks, to index one again. Wh
 
 Neighbours on the hash ring share slices, so the ring now takes the zones in turn.
 
+## Measured
+
+`local.py lose-a-zone`, with 3M listings on nine nodes of 224 MiB, on a machine with a load of 75 to 90: 30.6 and 28.8 s, against calm runs of 10.7 and 10.8. That is 2.7 to 2.9 times, and **misses** the target of 2.5.
+Both had `train`'s bits, and no node passed 174 MiB. The wait for the lost nodes is 3 s of it. A node there has room for only about four example blocks, so a window has one, and a lap has many more stages.
+
 ## What is left
 
 - Admission does not count on this. A new job that does not fit in memory is still refused, and a slow node is not dropped if the others would have to page.

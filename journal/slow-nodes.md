@@ -41,6 +41,20 @@ A node that joins loads one more replica of an existing run, which disturbs no o
 A cluster that has grown by an eighth may be cut again whatever the backoff. No other cut for speed is made before the last epoch: on 500 machines one made that epoch take 27 to 31 s in place of 18 to 19.
 A replica with notice used to be dropped at once, with its mass. It now finishes an epoch that should end within a failure timeout.
 
+## Measured
+
+These are from `benches/cluster/local.py` on a machine with a load of 60 to 90, so they are rough. No idle machine has run them. Every run had `train`'s bits.
+
+| Seconds | Calm | With the fault | Target |
+|---|---|---|---|
+| 3M listings on nine nodes of 224 MiB: `crawling` | 10.7, 10.8 | 14.9, 13.8 | 1.3 times, **missed in one** |
+| `crawling-later` | 10.7, 10.8 | 13.4, 13.3 | 1.3 |
+| `crawling`, before ingest ran late steps twice | 9.1 | 17.9, of which 10.2 were ingest | |
+| `small` on 24 nodes, with the first form of these changes: `slow-cpu` | 11.0 | 12.1 | 1.1 |
+| `reclaim`; without notice | 11.0 | 13.7; 17.1 | 1.25; 1.5, **missed** |
+
+A busy machine flatters these ratios, because the waits are fixed and the calm run is longer. Noticing three silent waves alone takes 3.4 s. With `crawling`, ingest still takes 2 to 3 s longer.
+
 ## The second copy
 
 `whole` on 128 machines had epochs of 87, 76 and 51 s, for 22, 22 and 28 s of arithmetic. Its last laps spent 52 to 65 s in queues for hand-offs, behind a few machines whose host took half

@@ -124,7 +124,7 @@ fn a_slow_node_gets_a_slice_if_the_data_fits_twice_only_with_it() {
 #[test]
 fn a_slow_node_that_the_job_cannot_do_without_is_kept() {
     on_a_few_seeds(|| async {
-        let cluster = Cluster::start(nodes(7, 7)).await;
+        let cluster = Cluster::start(nodes(6, 6)).await;
         let (job, _) = in_second_epoch(&cluster, 2).await;
         cluster.set_slowness(sole_holder(&cluster, job).await, 4);
         assert_finishes(&cluster, job).await;
