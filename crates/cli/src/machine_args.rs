@@ -28,11 +28,12 @@ impl MachineArgs {
     pub fn given_flag(&self) -> Option<&'static str> {
         self.threads.map(|_| "--threads").or(self.memory.map(|_| "--memory"))
     }
-}
 
-impl From<MachineArgs> for Machine {
-    fn from(MachineArgs { threads, memory, kernel }: MachineArgs) -> Self {
-        Self { threads, memory_bytes: memory.map(|size| size.0), kernel }
+    /// Keeps the program's own code within a small `--memory`, and returns the machine to work on.
+    pub fn prepare(self) -> Machine {
+        let memory_bytes = self.memory.map(|size| size.0);
+        memory_bytes.into_iter().for_each(rotamax_server::process::split_code);
+        Machine { threads: self.threads, memory_bytes, kernel: self.kernel }
     }
 }
 

@@ -83,13 +83,13 @@ fn release_code() {
     }
 }
 
-/// Cuts the code and constants of a node with little `memory_bytes` into small mappings, so that
+/// Cuts the code and constants of a process with little `memory_bytes` into small mappings, so that
 /// hardly more of them is resident than it uses.
 ///
 /// When a page is first used, the kernel also maps its neighbours: 64 KiB of them, or more if the
 /// page cache has the file in larger pieces. But it stops at the ends of the mapping. Giving every
 /// other piece a different advice makes each a mapping of its own.
-pub(crate) fn split_code(memory_bytes: u64) {
+pub fn split_code(memory_bytes: u64) {
     if memory_bytes >= SPLIT_CODE_BELOW_BYTES {
         return;
     }

@@ -88,7 +88,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         (None, None) => None,
     };
     let (warm_start, _exported_parent) = parent.unzip();
-    let (format, machine) = (args.format, args.machine.into());
+    let (format, machine) = (args.format, args.machine.prepare());
     let options =
         AuditOptions { sample, format, table_version: args.table_version, machine, warm_start };
     let view = TrainingView::new();

@@ -72,7 +72,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let options = Options {
         read: args.read.over(read)?,
         bounds: args.bounds.into(),
-        machine: args.machine.into(),
+        machine: args.machine.prepare(),
         out: args.out,
         keep_epochs: args.keep_epochs,
         validation: args.validation,

@@ -182,7 +182,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         if let Some(flag) = args.on_cluster.given_flag() {
             return Err(Error::bad_input(format!("{flag} applies only with a cluster")));
         }
-        local::run(&sweep, args.machine.into())?
+        local::run(&sweep, args.machine.prepare())?
     };
     global.report(&report, Report::to_string)
 }
