@@ -20,7 +20,7 @@ At the measured 166 MB/s, two copies of 170 bytes take 32 s.
 ## Measurements
 
 `whole` with 3 million rows in 2,990 classes and `--terms plain`, as processes on an otherwise idle machine of 32 cores. 2c504cf1 and abb3a11f ran in turns, three times each, and all the runs are given.
-The second build also has [the second runs of late steps](late-steps.md). **The changes were not timed one by one,** and nothing here is from separate machines.
+The second build also has [the second runs of late steps](late-steps.md). **The changes were not timed one by one.**
 
 | | Before | After |
 |---|---|---|
@@ -46,6 +46,17 @@ By arithmetic, about 100 of those bytes are the catalogue's names, which a large
 - One link in 16 at a third was to cost 1.15 of the calm time. It costs 1.55, and cost 1.47 before. Six or seven of the twelve added seconds pass in counting, because the slow node's term lists must cross its link.
   A link is judged only once reads from it take eight times as long as others, which is late or never.
 
+**On 16 separate machines assembling gained no time.** They had 8 cores each, without AVX-512, and `whole` had 250 million rows. These are the median machine's figures for assembling, from one run of each build:
+
+| | Release 0.10.0 | ab86394e |
+|---|---|---|
+| Seconds | 49.5 | 50.1 |
+| GB sent | 12.5 | 7.3 |
+| Core-seconds in our code | 113 | 172 |
+| Core-seconds in Linux and the network | 168 | 117 |
+
+Their links carried 253 MB/s before, where the 128 machines' had carried 166. So the cores bound, and expanding the rows cost what the links saved. The fingerprints were equal.
+
 ## What was planned and not built
 
 These are judged by arithmetic, and were not timed.
@@ -62,5 +73,5 @@ The phases of ingest share one mechanism for retries and second runs, but each s
 
 ## What binds now
 
-Each of two holders expands every row, so the second copy costs processor time where it had cost bytes. That pays on real links, and not between processes on one machine.
+Each of two holders expands every row, so the second copy costs processor time where it had cost bytes. That pays only where the links bind.
 Expanding is scalar code, which is the next thing to speed up. Scattering still ends before assembling begins.
