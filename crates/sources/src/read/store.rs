@@ -255,7 +255,7 @@ pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<
     };
     Ok(Arc::new(match kind {
         Lakehouse::Delta => {
-            let hint = read_hint(&format!("{folder}{}", delta::LAST_CHECKPOINT), search.access);
+            let hint = read_hint(folder, delta::LAST_CHECKPOINT, search);
             delta::read(table, hint.as_deref(), log_after, search)?
         }
         Lakehouse::SparkStream => spark_stream::read(table, &log_after("")?, search)?,
@@ -264,8 +264,13 @@ pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<
 }
 
 /// Reads a small file without which the reader can do, if it can be read.
-fn read_hint(name: &str, access: FileAccess) -> Option<Vec<u8>> {
-    let (path, mut bytes) = (access(name).ok()?, Vec::new());
+fn read_hint(folder: &str, file: &str, search: &Search) -> Option<Vec<u8>> {
+    // A node that has asked for a missing file counts as one that cannot see the data, and its refusal as no answer.
+    if !is_in_bucket(folder) {
+        Path::new((*(search.access)(folder).ok()?).as_ref()).join(file).symlink_metadata().ok()?;
+    }
+    let name = &format!("{folder}{file}");
+    let (path, mut bytes) = ((search.access)(name).ok()?, Vec::new());
     if is_in_bucket(name) {
         return Some(cloud::bucket::Key::new(name).ok()?.read_small().ok()??.bytes.into());
     }
