@@ -48,15 +48,28 @@ impl ScoreArgs {
     }
 
     /// Runs `work` on the named models, which share the threads and the memory.
-    pub fn with_models<const N: usize, T: Send>(
+    pub fn with_models<const N: usize, T: Send, W>(
         &self,
         names: [&str; N],
         global: &Global,
-        work: impl FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
-    ) -> Result<T> {
-        let found = names.iter().map(|name| global.find_model(name.as_ref()));
-        let found = found.collect::<Result<Vec<_>>>()?.try_into().ok();
-        self.with_places(found.expect("each name has a place"), global, work)
+        work: W,
+    ) -> Result<T>
+    where
+        W: FnOnce([&dyn Scorer; N]) -> Result<T> + Send,
+    {
+        let attempt = |work: &mut Option<W>| {
+            let found = names.iter().map(|name| global.find_model(name.as_ref()));
+            let found = found.collect::<Result<Vec<_>>>()?.try_into().ok();
+            self.with_places(found.expect("each name has a place"), global, |models| {
+                work.take().expect("it has not begun")(models)
+            })
+        };
+        let mut work = Some(work);
+        match attempt(&mut work) {
+            // A job may expire after it was found and before it is opened. Its model is then in the archive.
+            Err(error) if error.kind == ErrorKind::NotFound && work.is_some() => attempt(&mut work),
+            result => result,
+        }
     }
 
     /// Like [`Self::with_models`], for models that have been found already.
