@@ -87,3 +87,21 @@ read, and not run. No limit, time-out or seed of a fault test was changed.
 | `served_model_is_replaced` | Yes. A server never gave `mean_probability`, and every row's probabilities are still compared. |
 | `tests/upgrades/release.py` | Yes. It has one more release, for which an error must name both 0.8.0 and 0.9.0. |
 | The promises DA19, SC5 and SC17 | DA19 and SC5 promise more. **SC17 promises less:** a model used to be served only if every step had passed, and now stays live if the week's labelling fails. The page's own rule forbids weakening a row. |
+
+## Release 0.11.0
+
+A reader who had made none of these changes read them, and did not run the Rust. No scenario or check of `tests/faults` that 0.10.0 had was changed.
+Most of the tests below are new in this release, and were changed after their first form.
+
+| Test | What changed | Is it as strict? |
+|---|---|---|
+| The shipping of pieces over a slow link | Six seeds of 24 cut the link to a rate of 5,000, and the job stalled. They now cut the power. One seed, with a rate of 60,000, is expected to stall | **No.** The test changed and the system did not. The stall is open, and in the README |
+| `a_paged_job_outlasts_its_leader_and_goes_back_into_memory_when_the_node_returns` | The spools had to go while the job had three replicas. Now they must go after its end. Its rows changed twice | **No.** It no longer shows that the job goes back into memory, but only that it is cut again and leaks nothing |
+| `test_a_small_child_of_a_large_parent_is_not_too_sure` | Its parent has `--epochs 11` | The bounds are the same. It **covers less,** since rows can no longer be added to its former, solved parent |
+| The known issue of added rows of few classes | Its own case, with a new class, must now be refused. New tests allow the others to lose 2 points | Yes, as the known issue had the same 2 points. A draft's bound of 1 point is not in the history |
+| The simulator's added rows | They are not drawn for a solved table, which is refused. They are drawn for vectors again, unless the job is refused as another encoder's | Stricter than in 0.10.0. But that exception steps round a **false refusal** of a tiny parent's own encoder |
+| `a_slow_node_that_the_job_cannot_do_without_is_kept` | Six nodes, and not seven | Yes. The memory, seeds and assertion are the same, and of seven nodes the job could do without one |
+| `much_of_the_term_lists_is_sent_while_pieces_are_being_parsed` | It counts bytes until the lists have been read, and not for 300 ms | Yes. The seeds and the bound are the same |
+| The paces of parsing | One laggard among eight nodes is now named, and none among five | Yes. That is the new rule, and both sides of it are asserted |
+| The limits of a message | The sizes have doubled with the limit | Yes |
+| Addresses that are refused | `hdfs://`, where they had `gs://` or `abfss://` | Yes, since those now work |
