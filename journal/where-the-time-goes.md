@@ -66,3 +66,72 @@ half of them had ended after 67, 42 and 36 s of their epochs, 90% after 76, 67 a
 
 We gave the job 490 s, and it needed 492. The times are therefore from the job's status, and not from the client. `evaluate` of 100,000 rows through the client had not ended after 45 s, so **this model's accuracy was not measured.**
 A rehearsal with the same load on four machines was refused for lack of disk, probably because the weights are reserved for in full on any cluster.
+
+## Release 0.11.0, against 0.10.0 on the same machines
+
+The questions were what [the new counting](counting.md) and shuffle gain on real links, and what binds the job afterwards. We also meant to try example blocks of 60,000 rows in place of 34,000, and **did not.**
+**Each figure is one run, and the new build went first,** so a change in the hosts' load cannot be told from a change in the program. Both builds gave the same fingerprint at each size.
+
+| Rows, machines | Build | Parse and count | Scatter and assemble | First tile | Epochs | Whole job, s | GB that a machine sent in ingest |
+|---|---|---|---|---|---|---|---|
+| 250 million, 16 with AVX2 | 0.10.0 | 57 | 63 | 128 | 33, 29, 26 | 215.8 | 17.6 |
+| | ab86394e | 38 | 62 | 107 | 34, 29, 29 | 199.0 | 10.1 |
+| 2 billion, 128 | 0.10.0 | 77 | 103 | 189 | 37, 26, 34 | 286.2 | 21.6 |
+| | 2d054076 | 53 | 77 | 136 | 55, 38, 37 | **265.3** | 11.4 |
+
+The smaller model, 4fa803f27e1c, has a top-1 of 85.40 and a log-loss of 1.160. The larger is a82c1eefa27a again. **Its accuracy is still not measured,** because `evaluate` through the client had not ended after 90 s.
+So 0.10.0 took 286 s here and 492 s above. On these machines, making the input took from 12 to 28 s.
+
+**Ingest takes 0.72 of the time, the epochs 1.33, and the whole job 0.93.** This is 2d054076 on the 128 machines:
+
+|  | Seconds | Computing | All processor time | Links | GB sent by a machine |
+| --- | --- | --- | --- | --- | --- |
+| Ingest | 136.0 | 40.4 | 70.5 | 42.0 | 11.37 |
+| Epochs | 129.1 | 47.6 | 58.1 | 24.2 | 6.55 |
+| Whole job | 265.1 | 88.0 | 128.6 | 66.2 | 17.92 |
+
+That is **2.1 times the limit of today's work, which is 129 s,** and 3.7 times that of the best design: 48 s of the epochs' computing, and 24 s to send 410 bytes a row at these links' best of 270 MB/s.
+
+| Phase | Machines | Began | 50% | 90% | Last | Ended | Tail | A step: 50%, 99% | Computing | In Linux | Network | Disk | Stolen | Idle, with work | Idle, with none | Link, MB/s | Disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Parse | 128 | 0.0 | 27.8 | 32.2 | 42.1 | 42.1 | 9.9 | 4.00, 7.98 | 40 | 22 | 7 | 0 | 4 | 22 | 5 | 76 | 0 |
+| Count | 126 | 42.1 | 48.7 | 50.2 | 52.9 | 52.8 | 2.7 | 5.23, 8.96 | 21 | 14 | 4 | 0 | 5 | 37 | 19 | 49 | 0 |
+| Number | 1 | 52.8 | 54.8 | 54.8 | 54.8 | 54.8 | 0.0 | 1.97, 1.97 | 0 | 0 | 1 | 0 | 1 | 4 | 94 | 1 | 1 |
+| Scatter | 128 | 54.8 | 65.9 | 67.1 | 74.5 | 74.5 | 7.4 | 1.71, 4.02 | 31 | 8 | 8 | 0 | 7 | 33 | 13 | 33 | 0 |
+| Assemble | 127 | 74.5 | 126.7 | 130.4 | 131.8 | 131.8 | 1.4 | 6.93, 15.44 | 35 | 16 | 13 | 1 | 6 | 24 | 6 | 141 | 13 |
+| Load | 127 | 131.8 | 139.2 | 142.5 | 184.8 | 184.8 | 42.4 | 7.07, 33.67 | 53 | 16 | 4 | 0 | 4 | 16 | 7 | 37 | 10 |
+| Epoch 1 | 126 | 136.0 | 175.4 | 178.0 | 179.0 | 190.6 | 1.0 | 0.08, 3.21 | 39 | 5 | 5 | 0 | 3 | 20 | 28 | 51 | 2 |
+| Epoch 2 | 127 | 190.6 | 221.3 | 223.2 | 224.8 | 228.5 | 1.6 | 0.08, 3.03 | 42 | 3 | 6 | 0 | 3 | 25 | 21 | 64 | 0 |
+| Epoch 3 | 127 | 228.5 | 255.7 | 257.6 | 260.9 | 265.1 | 3.3 | 0.11, 3.12 | 58 | 3 | 6 | 0 | 3 | 17 | 14 | 55 | 1 |
+
+| Phase | The last machines, against the median one | Cause |
+|---|---|---|
+| Parse | 130 and 67 stolen against 5, though they parsed only 42 and 39 pieces against 48 | Slower machines. The tail is 10 s, where 0.10.0's was 14 |
+| Count, Scatter | The same steps, with 14 to 31 stolen against 2, and then 48 to 68 against 5 | Slower machines, which must still scatter their own rows |
+| Assemble | The slow ones took 34 and 41 steps against 55 | The work is spread, and the tail is 1.4 s |
+| Load | They received 5 to 8 GB against 2, with 55 to 185 stolen against 5. The last took 53 s, and 0.10.0's took 21 | More work on slower machines |
+| Epochs 1 and 2 | One machine's hand-offs took 415 and 747 s in all against 33 and 41. It had 29 and 76 stolen, and resent 14 times as many packets | A slower machine and link, which still ran 3,158 and 2,535 stages against about 2,000 |
+| The first commit | The median merge took 1 s, and the last on that same machine 12 | The commit waits for it |
+
+For comparison, these are 0.10.0's phases on the same machines:
+
+| Phase | Machines | Began | 50% | 90% | Last | Ended | Tail | A step: 50%, 99% | Computing | In Linux | Network | Disk | Stolen | Idle, with work | Idle, with none | Link, MB/s | Disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Parse | 128 | 0.0 | 24.1 | 31.0 | 45.3 | 45.3 | 14.3 | 4.14, 8.03 | 49 | 18 | 1 | 0 | 3 | 8 | 21 | 1 | 8 |
+| Count | 126 | 45.3 | 65.7 | 71.3 | 76.7 | 76.7 | 5.5 | 18.71, 28.72 | 9 | 12 | 15 | 0 | 8 | 37 | 20 | 170 | 4 |
+| Number | 1 | 76.7 | 79.4 | 79.4 | 79.4 | 79.4 | 0.0 | 2.68, 2.68 | 0 | 0 | 1 | 0 | 1 | 3 | 95 | 1 | 0 |
+| Scatter | 128 | 79.4 | 93.7 | 96.3 | 104.3 | 104.3 | 8.0 | 2.25, 5.23 | 33 | 8 | 8 | 0 | 6 | 29 | 16 | 56 | 3 |
+| Assemble | 126 | 104.3 | 174.1 | 178.4 | 182.7 | 182.6 | 4.3 | 17.57, 45.94 | 18 | 15 | 17 | 1 | 7 | 38 | 4 | 208 | 9 |
+| Load | 126 | 182.6 | 192.3 | 196.8 | 203.8 | 203.8 | 7.1 | 8.16, 15.61 | 48 | 11 | 7 | 0 | 3 | 19 | 11 | 88 | 6 |
+| Epoch 1 | 126 | 189.0 | 221.5 | 222.4 | 223.0 | 226.2 | 0.5 | 0.08, 2.24 | 50 | 5 | 6 | 0 | 3 | 22 | 15 | 67 | 1 |
+| Epoch 2 | 126 | 226.2 | 248.9 | 249.5 | 249.9 | 252.1 | 0.3 | 0.10, 2.67 | 62 | 4 | 8 | 0 | 3 | 15 | 7 | 85 | 0 |
+| Epoch 3 | 126 | 252.1 | 277.8 | 282.0 | 283.6 | 286.1 | 1.7 | 0.13, 2.95 | 59 | 3 | 6 | 0 | 3 | 12 | 18 | 56 | 0 |
+
+## What stands in the way
+
+- **The epochs were 32 s slower, with no more computing, and we do not know whether the program or the hosts caused that.** One bad machine had the longest hand-offs, and held up the first commit for 11 s. It was given more stages than the median one,
+  and three other slow machines fetched 5 to 8 GB to load their slices. Repeat the pair of runs before building on this.
+- **Assembling is still the longest phase of ingest, at 57 s.** It sends half the bytes, and computes for 157 core-seconds on the median machine in place of 105. On 16 machines the two cancelled out.
+- Parsing and counting take 53 s, and compute for 40 and 21% of it. Linux takes another 22% during parsing.
+
+One fault has gone: 0.10.0 logged a full disk 192 times in this run, and 0.11.0 never.
