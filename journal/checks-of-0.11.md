@@ -57,3 +57,10 @@ author. And a manifest names the data's address, so the expected model must be t
 ## Not tried
 
 `gs://` and Azure, long Delta logs, scoring jobs in a bucket, the least disk, a cut network under `run`, and the checker's other profiles.
+
+## What the bug scripts found afterwards
+
+- **A wrong answer.** Reading `_last_checkpoint` asked for a file that most logs lack. A node that has asked for a missing file counts as one that cannot see the data, so its refusal of the table
+  was no answer, and 8 of 8 jobs trained on another machine's stale copy (`stale-copy-outvotes-refusing-nodes`). The file is now opened only if it is there. The same would follow if it is a link that leads out of the data roots.
+- `predict` by name failed if the job expired between being found and being opened (`advice-for-a-new-archive-expires-models`, three runs of three). It now finds the model again.
+- `train --memory 32MiB` took 34 MiB, because the kernel mapped more of the larger program. It now cuts its code into small mappings, as nodes do, and takes 23.

@@ -91,3 +91,16 @@ The changes were not timed apart, nor with a model larger than a node. No tables
 
 `evaluate` of 100,000 rows from the folder of 3 million classes still takes 204 to 216 processor seconds, against a target of 35. Loading is about 21 of them. The rest is 300 billion scores, whose
 exponentials alone would take over 35 s by the figures in [estimated-scoring.md](estimated-scoring.md). So that target needs an estimated sum, and a folder's answers must stay exact.
+
+## The release against 0.10.0, in turns
+
+These are all of the release's changes together, 037e20c0 against 2d054076, with `train --ngrams 2` on an idle AMD EPYC of 32 cores. Each job had one fingerprint in all six runs.
+The host kept the old build's runs waiting a little longer: 9 to 37 core-seconds a run, against 1 to 6.
+
+| Job | Seconds before | After | User seconds before | After |
+|---|---|---|---|---|
+| 20 million listings in 3 million classes, saved | 158.7, 140.1, 133.8 | **51.8, 53.7, 54.9** | 2,617, 2,675, 2,516 | 1,214, 1,304, 1,340 |
+| 6 million whole listings in 4,000 classes | 18.6, 15.6, 15.6 | 15.7, 16.7, 15.9 | 362, 377, 371 | 323, 345, 334 |
+| 20 million listings in 80,000 classes | 9.8, 9.3, 9.8 | 9.0, 9.8, 9.2 | 239, 225, 239 | 208, 222, 205 |
+
+The first misses its target of 45 s. The other two take a tenth less processor time, and no clearly shorter wall time.
