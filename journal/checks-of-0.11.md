@@ -64,3 +64,4 @@ author. And a manifest names the data's address, so the expected model must be t
   was no answer, and 8 of 8 jobs trained on another machine's stale copy (`stale-copy-outvotes-refusing-nodes`). The file is now opened only if it is there. The same would follow if it is a link that leads out of the data roots.
 - `predict` by name failed if the job expired between being found and being opened (`advice-for-a-new-archive-expires-models`, three runs of three). It now finds the model again.
 - `train --memory 32MiB` took 34 MiB, because the kernel mapped more of the larger program. It now cuts its code into small mappings, as nodes do, and takes 23.
+  `evaluate --memory 48MiB` took 48.2 MiB in one run of three, and now does the same.

@@ -90,9 +90,10 @@ impl ScoreArgs {
                 "--memory applies only to a model's folder, not to a compact file or a job",
             ));
         }
-        if self.memory.is_some() {
-            // The models' budgets leave nothing over for the allocator.
+        if let Some(memory) = self.memory {
+            // The models' budgets leave nothing over for the allocator, or for code that is not used.
             rotamax_base::keep_freed_mappings(0);
+            rotamax_server::process::split_code(memory.0);
         }
         let memory = match self.memory {
             None if folders <= 1 => None,
