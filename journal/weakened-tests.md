@@ -105,3 +105,6 @@ Most of the tests below are new in this release, and were changed after their fi
 | The paces of parsing | One laggard among eight nodes is now named, and none among five | Yes. That is the new rule, and both sides of it are asserted |
 | The limits of a message | The sizes have doubled with the limit | Yes |
 | Addresses that are refused | `hdfs://`, where they had `gs://` or `abfss://` | Yes, since those now work |
+
+Another reader, who had not made them either, read that release's changes to the simulator's `cluster.rs`, `faults.rs`, `job.rs`, `logs.rs`, `executor.rs` and `record_store.rs`, and to `regressions/ingest.rs`.
+They add a fault, counts and backups, follow new signatures, and share three functions. No check, limit or seed changed. With 35 kinds of fault in place of 34, a seed may draw other faults than before.
