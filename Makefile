@@ -89,7 +89,7 @@ test-ray: install-package
 test-upgrades: build install-package
 	.venv/bin/pytest --numprocesses 6 tests/upgrades
 
-# Each open bug must still show (see the README's known issues). The tests mostly wait, so several run at once.
+# Each open bug must still show (see docs/known-issues.md). The tests mostly wait, so several run at once.
 test-known-issues: build install-package
 	.venv/bin/pytest -rxfE --numprocesses 6 --dist worksteal tests/known_issues
 

@@ -21,3 +21,8 @@ These were judged by reasoning, and only the last was built.
 - Of two nodes, one with an empty mount point, neither can be believed, and the job waits.
 - With `--local-parts`, each machine's nodes are counted alone. One node on its own machine is believed the first time, since it may have a folder of its own.
 - The first version made the folder again whenever it was missing. A tester lost answers to that in two ways, so the job now records that it has one.
+
+## Exact rules of release 0.11.0
+
+- Only the nodes that see it write to it, so a job waits for a machine that has `--local-parts` and lacks the mount.
+- Without the right to delete from a bucket, it leaves a hidden `_staging-*` beside its answers.

@@ -35,3 +35,8 @@ again. So `status`, the web page, `--validation` and every warning about a `--sh
 - An error stops the job before the other pieces are counted, so that one node still reads the start of a shared file, once.
 
 No message is parsed and rewritten any more.
+
+## Exact rules of release 0.11.0
+
+- A quote that is opened by mistake spoils only its own line. With `--max-bad-rows`, a quote counts as a mistake unless it closes
+  a whole row within 256 KiB.

@@ -65,3 +65,10 @@ for NFC costs 618 M on the Cyrillic text. Not looking up the lower case of lette
 To merge them, or to refuse them, would be wrong for real data: 13 of the 78,485 file names in the kernel's set differ
 from another only so. No count of rows tells those from a slip. So they stay separate, and one warning names them, with
 the most uneven pairs first.
+
+## Exact rules of release 0.11.0
+
+- Arrow's `write_csv` and pandas' `to_json` drop a duration's unit, and `to_csv` rounds 16-bit floats. Use Parquet for those.
+- A no-break space is a space, and a control character is an error.
+- A model of an earlier release cuts text as that release did. It recorded no types, so it refuses pandas' periods in Parquet or
+  Arrow, and one of 0.2.0 also refuses Parquet's other times. The error says how to convert the column.

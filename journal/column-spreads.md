@@ -18,3 +18,10 @@ of its parent's and its own, so one narrow week does not erase it.
   every compact file.
 
 A parent without records is judged as before, because to take the child's scale wrongly costs far more than to miss it.
+
+## Exact rules of release 0.11.0
+
+- A warm start keeps the parent's scale and limits for a column that lies within the parent's range. A column that has shrunk, but
+  clearly still has its effect, is taken to be in new units. One that has grown or moved far, or has gone, is learnt afresh, and
+  the intercepts make up for the parent's weights. `--exact` goes by the new rows alone, because it seeks their optimum.
+- A parent from release 0.3.0 did not record that, so train once without it if a few such columns matter.

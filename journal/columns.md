@@ -101,3 +101,8 @@ It is now stored compactly, and admission books the summaries.
 - **Large rare columns at scattered indices,** as hashing gives, are found only if the sample has them.
 - **A column that over an eighth of the rows lack** is not centred. It does no harm, but a year then tells little.
 - **Dense rows of over 8,000 columns** are left alone, because under 16 of them fit in the sample.
+
+## Exact rules of release 0.11.0
+
+- Typical values under 1e-34 are refused, because their weights would overflow.
+- Every column that lies far from zero and that a quarter of the rows have is filled, and so are at least 16 rarer ones.

@@ -59,3 +59,9 @@ has named, as in Spark and Arrow. If any folder on the path counted, an export k
 An audit first lists the table at the version in the model's manifest, and keeps that listing if its number of files and its bytes are the
 recorded ones. That also finds a table that has been moved. Pinning the version outright would refuse a new table with the same rows, which
 passed before. A suffix such as `table@v3` was the other way to name a version, but every guard on paths would have had to know it.
+
+## Exact rules of release 0.11.0
+
+- `audit` reads the version that the model was trained on. A file that you name there must be in that version.
+- A column that a file lacks is missing in its rows. Partitions' values come from the log, whatever the files have.
+- A stream's folder is refused if another writer has added files, as shown by their names or by a `_SUCCESS`.

@@ -80,3 +80,21 @@ Single runs differed by up to 0.3 s.
 
 `ReadOptions` is still one structure. Its fields are named about 600 times in 104 files, and the protocol's encoding cannot
 flatten nested structures, so users' flat keys would need a second type.
+
+## Exact rules of release 0.11.0
+
+- CSV needs `multiline-csv` if each line of a quoted value is a whole row, and either two of them have the row's label or no other
+  value spans lines, because a stray quote and a later inch mark look the same. It needs `spark-csv` if a quoted value has `\\`,
+  and nothing shows that Spark did not write it.
+- A file with any other header is a table, so name its columns. If you do not, it is refused when a label is only on first lines,
+  and that line has usual names of columns, as in `category<TAB>title`, or stands out from the others. The rarest label stands out
+  if its text is one word or the only short one, or if it alone has capitals or spaces. Any other first line is a row, with a
+  warning if its label is the rarest. Quotes are read as in a table with tabs, except that the text of `mugs<TAB>"Hello"` keeps
+  them.
+- Marks such as `NA`, `nan`, `None`, `NULL` and `\N` are missing labels if all the others are numbers. Among words they may be
+  classes, so a text file is refused until you list those that are missing with `--missing-label NA`, or say that none is with
+  `--missing-label ''`. `NA` among country codes, `nan` among language codes and a parent model's own marks are classes, with a
+  warning.
+- A title above the header and rows of separators alone are skipped, though `predict` answers such rows. A quote within a value is
+  written `""` or, as by Spark, `\"`. Between tabs, quotes that no CSV library would write are ordinary characters.
+- Lines may end in LF, CRLF or CR, but a file cannot mix CR with the others.

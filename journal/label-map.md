@@ -39,3 +39,11 @@ lacked, and nearly anything passed. `compare` now applies the old model's map an
 
 Training now refuses too. The reader notes whether it renamed any row, which tells a misspelt old name from one that is gone. Only the pairs that the
 user gave must match. The first version checked a warm start's whole map, so that the inherited pairs hid a wrong file.
+
+## Exact rules of release 0.11.0
+
+- A model's answers are those of `predict`, renamed, and the log-loss adds the probabilities of merged classes.
+- If it keeps its parent, a merged class begins from its largest member.
+- Unless you give it a map, `compare` judges the new model by the labels that it answers, even those that the old model's map has
+  retired.
+- On a cluster, a map must be under 1 MiB.

@@ -19,3 +19,8 @@ Python runs signal handlers on its main thread only, so a check made from a trai
 never see one. Every long call therefore runs in a pool of its own, while the calling thread wakes
 every 50 ms to check for signals and draw progress (`crates/python/src/task.rs`). A pool for each
 call also survives `fork`, which a shared one does not.
+
+## Exact rules of release 0.11.0
+
+- On NFS, SMB or FUSE, or once the process's models hold 256 files, it may raise an error instead.
+- With `data_of` and a `validation` table of numbers, `submit` first waits until that job has committed an epoch.

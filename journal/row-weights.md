@@ -126,3 +126,11 @@ were sound, and 30.4, 28.6 and 26.1 if not. It must also end before the calibrat
 learnt. So as far as the classes explain the weights, text keeps the light unit, and has 62.7 again.
 
 Rows now count as switched off only beyond a gap of 4,096 times, and light classes need no rule of their own.
+
+## Exact rules of release 0.11.0
+
+- A typical row's sample weight counts as one copy, so the units of the weights do not matter. If they go by class, a light
+  class's does. Light rows may be outdated, or as sound as the rest. So a job with uneven weights tries them to the powers 1, 0.5
+  and 0 on a sample, judges each on held-out rows by their true weights, and prints its choice. That takes up to a few seconds.
+  With over 65,536 classes the power is 0.5. An `--exact` job that is not solved counts the mean weight as one copy. Give it
+  `--step 1` and more epochs if its data is dense and noisy, or its weights are uneven within a class.

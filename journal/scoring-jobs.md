@@ -93,3 +93,8 @@ of each file's name, up to 16,384 files. A new leader leaves out the others, and
 **`--validation`.** Uploaded rows are cut into parts, whose tallies a scoring job's code adds up. Each part fetches the model, so it has at least
 a byte of rows for 128 of weights. Making it a real scoring job would have changed what admission promises. So if the parts fail for good, one
 step scores all the rows as before. The gain was not measured.
+
+## Exact rules of release 0.11.0
+
+- A job whose Parquet pages fit no node is refused before any row is scored, with a `--memory` that is enough. Nodes that have no
+  memory for the model fetch it again for each batch, which is slower. Up to three jobs score at a time.

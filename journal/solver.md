@@ -54,3 +54,12 @@ lacks one column, the log-loss is 10.9, against 2.5 with steps. With a tenth of 
 Such a row needs a factor of its own, as one without a vector has. That was not tried.
 
 No rule or constant went, since larger jobs and the guard still need the steps.
+
+## Exact rules of release 0.11.0
+
+- Every epoch then has the final model, and a parent plays no part.
+- Small means at most 160 classes, 16,384 features, 260,000 weights and 4 million non-zeros, or fewer with over 64 classes.
+- A table of only numbers and categories, of 100 rows or more and without your own `C`, gets its penalties from held-out rows. Its
+  solution is kept only if it beats the default recipe there.
+- For a job that is not solved, that is a low estimate, which a cluster does not make, and which its JSON gives among the
+  `findings` and not the `warnings`. Data with tiny columns of noise, or with huge rows, is solved only if you give `C`.

@@ -57,3 +57,8 @@ weight than it has, so the estimate is now capped at that. Recall of the rare cl
 | Whole laps, seed 0 | 66 | 73 | 74 | 72 | 96 |
 
 Top-1 on 600,000 lines of Linux went from 84.68 to 84.71 by top folder, and from 71.06 to 71.04 by the first two folders. WordNet's did not change.
+
+## Exact rules of release 0.11.0
+
+- With split laps, a class of a few dozen rows that only dense numbered columns mark is learnt less well. A `part_rows` over the
+  number of rows avoids that. With a `C` of your own, the penalty means in a split lap what it does in a whole one.

@@ -101,3 +101,16 @@ with the job and not in the catalogue, whose bytes must be the same everywhere.
 
 One relative turned up: a Parquet column called `weight` was taken for a sample weight without being
 named. In a table of products it is kilograms. Tables now use it only if asked.
+
+## Exact rules of release 0.11.0
+
+- Without `indices`, the values are a dense row, but training refuses them beside an equally long list of integers, if their
+  lengths are uneven or its name has `indices`, `index` or `idx`. Name a field of a struct as `outer.inner`. Spark ML's vectors
+  are read whole: name them with `--values-column`, unless they are called `features` or are the only ones in a file without
+  `text`.
+- If all its files had `values` or `indices`, a later file needs that column too, unless its rows are dense and reach the model's
+  highest index. To start from such a model without one list, name the other.
+- A warm start on a matrix or a LIBSVM file without names takes its parent's weights and names by index. If the width has changed,
+  or the columns seem to have moved, the child gets no names, and it and its own children refuse a table that has the parent's.
+  Give it a matrix in the order of training, or train it on the table. Pass `same_indices=True` if you know that the columns are
+  in place.

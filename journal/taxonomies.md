@@ -28,3 +28,9 @@ One mistake reached the main branch. To save time, the other classes' probabilit
 class's odds, so they are now scaled from the second.
 
 Any ancestor may win, not only those above the best class. If the best class has 0.3 and another department has 0.7 in all, that department is the more useful answer.
+
+## Exact rules of release 0.11.0
+
+- `predict --min-probability P` gives an unsure row the deepest ancestor whose classes together reach `P`, and the likeliest if
+  several are as deep. That need not be an ancestor of the best class. Its probability may be up to 0.001 too low, and the search
+  can take milliseconds.

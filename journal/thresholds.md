@@ -22,3 +22,8 @@ is still slightly optimistic on sets this small.
 
 Answers are counted in a histogram of probabilities, so memory does not grow with the rows. It has steps of a millionth above 0.99, because one overconfident model
 reached 95% only at 0.999916.
+
+## Exact rules of release 0.11.0
+
+- A threshold is the lowest, from 0.5 up, that would still give its precision with one more wrong answer, so 99% takes at least 99
+  answered rows.

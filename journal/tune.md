@@ -29,3 +29,9 @@ guess was `C` from 3 to 300 and steps of 2, 8 and 32. At aa2cd95, on rows held o
 catalogue, `C = 3` lost 4.7 and 2.5 points of top-1 to the defaults, a step of 8 lost 0.8 and 0.5, and 32 lost 1.8
 and 2.1. So the values now start at `C = 10`, and the steps are 1, 2 and 4. The best trial beat the defaults by
 0.2 points on WordNet and by nothing on the catalogue, so expect little where the defaults were made to fit.
+
+## Exact rules of release 0.11.0
+
+- If most rows are copies, the figures are lower than you would see in use, and `tune` warns you.
+- Without `--validation`, a sweep is refused at the start if its last job, on all the rows, could not fit.
+- A tie goes to the lower log-loss, and then to the earlier trial.

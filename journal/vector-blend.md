@@ -42,3 +42,9 @@ a minor share may not gain either, and a new column starts with the major share 
 A new column also keeps most of its first share, because wrong labels may hide that the rows were learnt. That was meant to mend a vector
 that is filled in after being almost always missing, and did not: 68.9, against 80.5 cold. The catalogues would have to compare how
 many rows have the vector.
+
+## Exact rules of release 0.11.0
+
+- A column is judged on the rows that have it. That takes at least two epochs, even if you ask for one. An epoch's loss is that of
+  the best part. If a column's vectors differ in Euclidean length, and a sample shows that the labels do not depend on that, the
+  model scales every vector to one length. The logarithm of each one's own length is then one more feature.

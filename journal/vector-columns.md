@@ -39,3 +39,7 @@ and a long one has `...` in place of most numbers.
 
 A data frame's cells reach the readers as the text of a CSV file, and a vector goes the same way, as a JSON array of its 32-bit floats. That keeps one reader, and costs printing and
 parsing each number. Large sets should be given as Parquet.
+
+## Exact rules of release 0.11.0
+
+- A vector's number that varies far under a hundredth as much as the others hardly counts.

@@ -108,3 +108,18 @@ with under a tenth of the mean label's test rows is exempt, or a large test set 
 
 **Measurements.** All four of those models now fail. With `gate.py --seeds 4 -- --ngrams 1`, none of 12 pairs of seeds fails on
 each of those 300 classes, all of WordNet, and the place names. The constants were chosen by reasoning, and not tuned.
+
+## Exact rules of release 0.11.0
+
+- A class that is split off takes probability from the rest, so what the new model's own classes take is also allowed, up to 1 in
+  the sum for each of their rows.
+- The interval of macro recall allows for labels with few test rows, but its verdict rests on the rows that changed, so that a
+  rare label cannot hide the collapse of another.
+- Without feature names, a feature counts as lost if the new model and the rows both lack it, and it was a dense column or lies
+  past their last index.
+- A label map may be missing. The new model lacks classes of the old one, and would be worse if each had been renamed to the label
+  that most of its answers have. Or the new model and the rows have a label that the old model's map has retired, and the new
+  model lacks its new name.
+- If the comparison leaves out some of its renames, the rows are also judged with them, and the new model must pass both ways.
+- The rows cannot tell if there are under ten, or if neither model does better on them than by chance. A long tail of new labels
+  is allowed, if hundreds of other rows remain.

@@ -1,4 +1,4 @@
-"""Runs each script in `cases/`. One whose bug the README lists is expected to show it."""
+"""Runs each script in `cases/`. One whose bug is a known issue is expected to show it."""
 
 import os
 import subprocess

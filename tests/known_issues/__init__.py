@@ -1,4 +1,4 @@
-"""Tests of single bugs. The README's known issues list those that are still open.
+"""Tests of single bugs. docs/known-issues.md lists those that are still open.
 
 A test is marked with `known_issue`, and ends by passing the bug's symptom to `symptom`. It checks
 its own set-up with plain assertions. So there are three outcomes:
@@ -15,15 +15,20 @@ from pathlib import Path
 
 import pytest
 
+KNOWN_ISSUES = Path(__file__).parents[2] / "docs/known-issues.md"
+
 
 class BugShown(Exception):
     """The symptom of a known bug was seen. It is the only failure that a test here may have."""
 
 
 def open_bugs() -> set[str]:
-    """The names in the README's known issues."""
-    section = (Path(__file__).parents[2] / "README.md").read_text().partition("## Known issues")[2]
-    return set(re.findall(r"^\| `([a-z0-9-]+)` \|", section, re.MULTILINE))
+    """The names in the tables of the known issues."""
+    return bugs_in(KNOWN_ISSUES.read_text())
+
+
+def bugs_in(text: str) -> set[str]:
+    return set(re.findall(r"^\| `([a-z0-9-]+)` \|", text, re.MULTILINE))
 
 
 def known_issue(name: str, shows_always: bool = True) -> pytest.MarkDecorator:

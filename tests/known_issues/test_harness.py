@@ -4,7 +4,7 @@ import re
 import subprocess
 import sys
 
-from . import open_bugs
+from . import KNOWN_ISSUES, bugs_in, open_bugs
 from .clusters import ROOT
 
 _EVERY_OUTCOME = """
@@ -34,6 +34,12 @@ def test_each_described_bug_has_a_test_and_each_tested_bug_is_described():
         tested |= set(re.findall(marked, path.read_text()))
     cases = {path.stem for path in (ROOT / "tests/bugs/cases").glob("*.py")}
     assert tested <= open_bugs() <= tested | cases
+
+
+def test_the_readme_names_the_bugs_that_answer_wrongly_and_no_others() -> None:
+    _, section = KNOWN_ISSUES.read_text().split("\n## Wrong answers\n")
+    named = re.findall(r"^- `([a-z0-9-]+)`:", (ROOT / "README.md").read_text(), re.MULTILINE)
+    assert set(named) == bugs_in(section.partition("\n## ")[0])
 
 
 def test_only_the_symptom_is_an_expected_failure(folder, monkeypatch):

@@ -93,7 +93,7 @@ fn a_leader_that_has_restarted_does_not_wait_if_the_others_have_kept_running() {
     assert!(restarts.filter(|&has_led_again| has_led_again).count() >= 5);
 }
 
-/// A step of the usual size takes a third of the time that all the assembling does. The README lists this as open.
+/// A step of the usual size takes a third of the time that all the assembling does. This is a known issue.
 #[test]
 #[should_panic = "ingest has not ended"]
 fn ingest_over_slow_links_ends_although_no_term_is_as_long_as_a_usual_step() {

@@ -164,7 +164,7 @@ fn a_machine_parses_its_pieces_itself_if_the_nodes_that_it_ships_them_to_go() {
 }
 
 /// Two steps that count share the link, so neither gets 128 KiB within the failure timeout, and both start
-/// again together. The README lists this as open.
+/// again together. This is a known issue.
 #[test]
 #[should_panic = "job 1 is stuck"]
 fn a_job_finishes_although_its_only_files_are_behind_a_very_slow_link() {
