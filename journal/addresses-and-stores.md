@@ -53,3 +53,11 @@ the older commits. Deletion vectors were tried only in logs that the tests write
 
 A column in a folder's name is used only if the file lacks it, so no data that could be read before has changed its features. Any
 folder on the path counts, not only those under the one that was named, so that one partition can be named by itself.
+
+## Exact rules of release 0.11.0
+
+- Machines may have their own copies of `--shared` files. Each then reads all of its copy first, and the job is refused if they
+  differ, or if one machine refuses its own. A node that does not see the files, as when its volume is not mounted, reads none
+  until it does. A new job waits while half of the nodes are on machines that are down, unless two machines see the very same
+  files. An admitted job waits for files that no node sees, for as long as a machine is down or the nearest folder is empty, as a
+  mount point is. With `--local-parts` it waits for a mount only until `--forget-after`.

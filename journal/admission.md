@@ -196,3 +196,15 @@ another node to take them. A job that can save on no other machine waits, and sh
 
 The audit log, unfinished uploads and old epochs that are being read stop growing before they take memory that an admitted
 job needs. The log also [gives way](../docs/users.md#who-did-what) to a new job. A user may always have 128 copies in unfinished uploads.
+
+## Exact rules of release 0.11.0
+
+- The nodes' list of the files may take 8 MiB, which is 100,000 paths of 30 characters or 35,000 of 180. It also takes about 1 KiB
+  of memory for each file, and must fit the smallest node. With `--local-parts`, each node's list must fit an equal share of that.
+  A job with more files is refused, and jobs whose lists do not fit together take turns.
+- A path, a column's name or a label in the options may have 4,096 characters, and no control character.
+- A model of 80,000 classes takes about 3 MiB of the leader's, or that for each epoch with `--keep-epochs`.
+- A job may be kept to fewer nodes, with a warning, to make its records fit.
+- The leader holds all of it, and 20 kB for each node. Every node needs up to 280 bytes for each copy on its own disk. Metadata
+  beyond 6 MiB is taken from the node's tasks, so a node that is elected may give up its slice.
+- `RLIMIT_AS` needs about 16 MiB more than `--memory`.

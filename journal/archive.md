@@ -95,3 +95,15 @@ its normalizers. `export` therefore falls back on the archive after a failure to
 
 `delete` never touches the archive, and says where the model stays. It refuses only a parent that is still to be archived. That check is the
 client's, so a child that is submitted at the same moment can slip past it.
+
+## Exact rules of release 0.11.0
+
+- A folder that may also hold other files is first renamed to `FOLDER.damagedN`. `delete` and `cluster forget` give up after 20
+  seconds, plus one for each 10 MB to check. If the archive is slower than that, run `wait JOB` and then add `--force`.
+- Uploaded data stays until its job is deleted or expires. So do rows whose files the nodes do not find untouched when the cache
+  goes. If the archive then loses the model, `wait` fails, and such rows go only with `delete --force`.
+- `--archive none` gives up, so such a job may then expire at once. A new job that needs the caches' room is not admitted until
+  then.
+- The nodes use a folder only while it has the file `.rotamax-archive`, with the text that it had when the folder was chosen.
+  `--archive` makes that file only for a new address, because the present one may be a mount point whose volume is away. To begin
+  an empty archive at the same path, create that file yourself, and run `policy --archive` again.

@@ -427,3 +427,45 @@ That is 16.6 times as fast as a33456c. It is 1.3 times as fast as 48848879, with
 - `predict` from the compact file needs 2.5 times less processor time, but ends no sooner. It keeps only 5 of the 32 cores busy.
 - The server takes 1.6 to 1.7 times as long to start. `compact` takes 1.7 to 3 times the processor time.
 - On the small input, `evaluate`, `predict`, `compact` and `compare` are 5 to 23 ms slower, with ranges that overlap.
+
+## Later releases against 0.3.0
+
+### The cost of a retrain
+
+[`benches/learner/compare.py`](../benches/learner/README.md) times whole `train` commands on raw rows, with the default job options. A time is the
+median of three runs of commit 0fbf9546, made in turns with release 0.3.0 on a 32-core AMD EPYC with AVX2. The first two jobs have 32 threads, and the others 8.
+
+| [Data](../benches/datasets/README.md) | Processor seconds, 0.3.0 → now | Times less | Target | Top-1 | Macro recall | Log-loss |
+|---|---|---|---|---|---|---|
+| 40 million made-up listings | 1,532 → 472 | 3.2 | 4, **missed** | 90.21 → 90.21 | 89.73 → 89.78 | 0.543 → 0.544 |
+| `kernel` | 1,831 → 682 | 2.7 | 3, **missed** | 45.84 → 46.14 | 45.68 → 45.55 | 2.783 → 2.825 |
+| `short-rows` | 54 → 21 | 2.5 | 2.5, barely met | 73.40 → 73.45 | 66.05 → 66.82 | 1.438 → 1.448 |
+| `many-classes` | 220 → 88 | 2.5 | 2.5, barely met | 54.85 → 54.69 | 50.19 → 50.21 | 3.051 → 3.049 |
+| 25 smaller real sets, four at once | | 1.1 to 4.3, with a median of 1.4 | 1, met | | | |
+
+Runs of one job often differ by a quarter. Top-1 may fall by 0.2 points and macro recall by 0.5, and log-loss may rise by 2%.
+The large jobs meet that. Three of the smaller sets **miss** it, as did two of eight further sets earlier. The worst loses 0.9 points of top-1.
+
+### Scoring on one core
+
+This is `predict --threads 1` from a compact file, loading included, on an AMD EPYC with AVX2 and a busy host. The releases took turns.
+
+| Rows a second | 0.3.0 | Now | Ratio of the medians | Target | Mean and worst error of [the estimate](../docs/serving.md#compact) | Of the file's rounding |
+|---|---|---|---|---|---|---|
+| Listings, 80,000 classes | 11,700, 8,300, 9,200 | 34,700, 21,900, 29,200 | 3.16 | 3, barely met | 0.00002, 0.0005 | 0.003, 0.11 |
+| `kernel`, 78,485 classes | 9,100, 6,200, 7,200 | 25,000, 17,000, 21,600 | 2.98 | 3, **missed** | 0.00002, 0.0006 | 0.009, 0.14 |
+
+The errors are in the best label's probability. A folder is scored exactly, at about 1.5 times 0.3.0's speed, and **misses** the target.
+`compact` of the listings' model takes 4.1, 4.2 and 4.2 s. It keeps 9.5 of 32 cores busy, which **misses** the target of all.
+
+### Vectors
+
+`benches/learner/vectors.py`, with 240,000 made-up rows of 384 numbers in 16,000 classes, on a busy AMD EPYC with AVX2:
+
+| | Processor seconds | Top-1 |
+|---|---|---|
+| rotamax, three runs | 31 to 34 | 31.9 |
+| Adam on numpy, one run | 299 | 31.7 |
+| Release 0.3.0, one run | 910 | 19.7 |
+
+A tenth of the classes take 21 to 22 s. On WordNet, text gives 60.6, its MiniLM embedding 51.9, and both 62.8.

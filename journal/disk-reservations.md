@@ -62,3 +62,12 @@ not fit beside that reservation was refused, although it would often have fitted
 A job is now refused for disk only if it does not fit beside what the other jobs have stored so far, or if its uploaded files do not fit beside
 their reservations. A deferred job drops its parsed rows, and its files count as reserved. It does not hold up the jobs behind it, because
 it may be waiting for one of them. So smaller jobs can overtake it, and can take the disk that it was waiting for.
+
+## Exact rules of release 0.11.0
+
+- Disk to read the files again is reserved only if there is enough. Otherwise the job has a warning, and no later job is admitted
+  until the disks have that room, or the job is archived or deleted. `plan` leaves it out. Jobs share their temporary disk. If it
+  fills, they take turns, and `status` says which goes first.
+- Without `--disk`, the budget is what the folder holds and 90% of the free space. It rises when other programs free more, and
+  does not fall. A node that trains on uploaded data also keeps its slices' stored bytes in unnamed files, which `df` counts and
+  `du` does not. Those stay within the budget, and go as soon as a copy needs their room.

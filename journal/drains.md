@@ -74,3 +74,11 @@ node down. Ray has only a private call for that list.
 
 One of 36,000 new simulator seeds (7000752) hung. A request had passed the check of its nodes' incarnations, and waited for the next review. Two of its
 nodes restarted before that, so their new processes were drained, and nobody switched them off. The review now checks the incarnations too.
+
+## Exact rules of release 0.11.0
+
+- Among nodes that are all under notice, as after a restart of the cluster, those that were stopped earlier count as the safer
+  ones. Those that have only had SIGTERM come before those that `cluster drain` has drained. But either kind may be the one that
+  goes, so each finished model and each upload then keeps an extra copy on the node that was drained first, if that has room.
+- A drain waits while any job has yet to read its `--local-parts`, even if the node is down. It exits with status 3 if that
+  reading has stopped.

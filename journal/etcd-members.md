@@ -82,3 +82,10 @@ start and every 5 s after it, which catches a disk from before etcd was emptied,
 A member refuses a `--dir` whose folder `data` is not etcd's. It moves a log that it cannot read to `data.unreadable`, or
 to `data.unreadable.latest`. It replaces a `latest` folder only if that holds nothing but etcd's files, and otherwise adds
 a number to the name.
+
+## Exact rules of release 0.11.0
+
+- After `chown -R`, the folder counts as a copy too.
+- After an upgrade, or with new credentials, empty nodes wait for one that has kept its disk. Give that etcd
+  `--auto-compaction-retention`, or its history will reach its quota. A node then compacts it, unless other programs have keys
+  there. In that case the cluster stops, and clients are told which `etcdctl` commands to run.

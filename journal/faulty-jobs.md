@@ -45,3 +45,7 @@ The state is worked out from two things that do not depend on how training is or
 task running, and whether it says that it is waiting for something. A job that waits while others run is
 taken to be behind them, unless its own data is out of reach. The state is not stored, so a new leader takes
 6 seconds to show it again.
+
+## Exact rules of release 0.11.0
+
+- After `cancel`, the node leaves that path alone until it answers. Once 8 to 16 reads are stuck, the node reads no files at all.

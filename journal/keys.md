@@ -41,3 +41,9 @@ repeat leaves out is not noticed.
 The first rule took any name for the recorded job once that job was gone, so `--data-of repaired` got the model of the deleted
 `broken`. A tester found it. A deleted job's name is not kept, so a name now stands for that job only if it is the keyed job's own name,
 as in a weekly chain, or if no job has it. A name that no job has cannot mean other data, but a misspelt one is not noticed.
+
+## Exact rules of release 0.11.0
+
+- A repeat uploads nothing, but needs its files, to compare them. A job's name after `--warm-start` or `--data-of` keeps the
+  meaning that it had the first time.
+- A key whose job has failed gets a new job, or that job's error if it is certain to recur.

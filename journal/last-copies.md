@@ -32,3 +32,13 @@ since, so they excuse a lost example block only if the job has ended and its mod
 A recovery skipped one job number for each change that some node had seen, but counted as one change itself. Giving each
 recovery a range of numbers, as terms have, would have made them unwieldy. So a recovery now raises the count of changes to the
 number of job numbers used. A recovery that release 0.3.0 made did not do that.
+
+## Exact rules of release 0.11.0
+
+- If a copy has been bad for ten `--failure-timeout`s, and its disk is too full for a replacement, it is removed only if copies on
+  two machines have been verified. A copy that its disk refuses to remove counts again, until the leader has judged it anew.
+- A process that later takes a node's name at another address may be a clone. So no job fails for data that only the former node
+  may have, until that node returns or you run `rotamax cluster forget NAME@ADDRESS`.
+- A parent's weights can be computed again only while the parent's own job exists.
+- If no such node had spare memory or disk for the stored bytes, one saves the rounded form that it trains on. That gives its own
+  job the same model, but only in this release, and is of no use to `--data-of`.

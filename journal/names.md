@@ -40,3 +40,12 @@ for a job that had expired and for one that was deleted as bad, so the upgrade i
 A client need not reach the archive while the nodes have its model, and that should stay true. So when a job expires, the leader
 records its number in each job that would otherwise take its name. The archive is read only if the caller's newest done job has
 such a number, is of an earlier era, or does not exist.
+
+## Exact rules of release 0.11.0
+
+- Otherwise it means the one other user's who has it, and is refused if several do.
+- After `--data-of` it means the same job, apart from deleted ones and other clusters'.
+- The archive is not needed while the cluster has your last done job, unless etcd has been recovered since you submitted it. The
+  cluster remembers a job that expired unarchived for as long as it keeps that event.
+- A model that is missing keeps its name, as an error, until you remove its notes too. To move an archive by hand, move its hidden
+  files too: `.rotamax-clusters` and each `NAME/.history` say where a model is from, and whether its job was deleted.

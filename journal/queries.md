@@ -58,3 +58,8 @@ Two more runs each ended with a query that got an error, though a copy of every 
    spent its time on handshakes: it kept only 32 idle connections, and the certificates of the time took 5 ms each.
    The certificates are cheaper now, and the four runs since then had no error, which proves little. A client now
    also keeps a connection to every node. That came after these figures, and its effect has not been measured.
+
+## Exact rules of release 0.11.0
+
+- The cluster keeps that epoch while it is being read. A command may be paused for four minutes, or for 10 seconds if a disk is
+  nearly full. After that it may lose the epoch and fail.

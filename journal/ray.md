@@ -38,3 +38,12 @@ systemd, Slurm and Ray.
 - Nodes had only a soft affinity, so a replacement machine with a new address got one. A node is
   named after its machine: its old self may be cut off, and not dead. The soft affinity was a mistake: it
   [abandoned saved files](bugs/ray-restart-abandons-saved-files.md), and a supervisor now places the nodes.
+
+## Exact rules of release 0.11.0
+
+- For that, the next `start` must be by the same account, and put a node on each machine that has such files. One of the former
+  nodes may be gone. Otherwise `start` leaves the files alone, warns of them, and begins a new cluster. When a node's machine
+  returns with the same address, its node starts there again with its files, as soon as Ray has room for it. The stand-in is then
+  drained, and its CPUs and memory go back to Ray.
+- The connection file stays valid when nodes move. Besides the first nodes, it lists three ports of the supervisor, which passes
+  clients' connections on to the present ones.

@@ -70,3 +70,9 @@ The test that ties shapes to versions reads type definitions from the source wit
 | A peer can say "wait" for ever | `a_peer_that_only_says_wait_is_given_up_on` | Ten minutes at most |
 | Any exit of etcd is taken for a damaged log, and a second one deletes the disk that was set aside | `an_unexplained_exit_of_etcd_costs_a_member_neither_its_vote_nor_its_disk`, `a_damaged_log_is_replaced_and_a_second_one_does_not_overwrite_the_first` | A member rejoins only if etcd's log blames the disk, and the first disk set aside is never removed |
 | Slow uploads take the permits that saving needs | `slow_uploads_do_not_hold_up_training` | Uploads, and clients' reads, have permits of their own |
+
+## Exact rules of release 0.11.0
+
+- If you meant to begin a new cluster, but a node had an old one's folder, empty that folder, restart the node, and run `rotamax
+  cluster recover --force`.
+- Going on without one machine loses nothing, if no other has lost its disk and two could always write.

@@ -42,3 +42,8 @@ over 16 MB, which occur only beyond about 40 GB of text, are read twice instead 
 
 A submission that fails now says so, and its pieces go at once. A client that just vanishes holds them for
 a minute.
+
+## Exact rules of release 0.11.0
+
+- An upload needs a few hundred MB of memory and a steady link of a few hundred kbit/s. The list of its files may take 1 MiB,
+  which is about 3,500 with short names.

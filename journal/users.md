@@ -86,3 +86,14 @@ That program passed all 31 aimed fault scenarios. It was not run on a system old
   goes before one with many.
 - The web page has 32 connections of its own. Their readers share the copies of a long answer, and all but 2 MiB of a
   copy needs free memory.
+
+## Exact rules of release 0.11.0
+
+- Each certificate that is revoked or replaced is noted in the folder `revoked` among the credentials, so that it stays refused
+  after a restore. Every node that can write there does so. So does the command, if it has `--credentials`, or if its connection
+  file lies with them. After a restore, the records may lack the first admin. `user revoke` then says that there is no such user,
+  but bars that name all the same.
+- An archived job's copies count only if they must stay: if it is marked with `keep`, or for rows that were uploaded or whose
+  files have changed. When a new job does not fit beside its owner's other cached rows, their oldest caches go. `keep` is refused
+  if it would pass the quota, and so is a scoring job that would hold too much of others' models.
+- A job also stays while a client is reading a model that no archive has, and a scoring job until it has tidied its folder.
