@@ -20,7 +20,7 @@ LIBRARY_TESTS := $(filter-out $(COMMAND_TESTS),$(call tests_of,*))
 CARGO_TEST := cargo test --workspace $(FEATURES) --no-fail-fast
 
 .PHONY: build demo dist test test-quick lint build-tests install-package soak build-tools tools check-promises
-.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults test-kubernetes test-azure
+.PHONY: test-libraries test-commands test-python test-ray test-upgrades test-known-issues test-bugs test-promises test-faults test-kubernetes test-azure test-spark
 
 build: build-tools
 	cargo build --release
@@ -113,6 +113,11 @@ test-kubernetes: build .venv/ready
 test-azure: build .venv/ready
 	npm install --silent --prefix .scratch/azurite azurite@3.35.0
 	PATH=$(CURDIR)/.scratch/azurite/node_modules/.bin:$$PATH PYTHONPATH=$(CURDIR)/tests/bugs/beds .venv/bin/python tests/bugs/azurite.py
+
+# The manual's example on a real Spark. It needs root and Java 17, and is not part of `make test`.
+test-spark: install-package
+	.venv/bin/pip install --quiet --upgrade --target .scratch/spark pyspark
+	PYTHONPATH=$(CURDIR)/.scratch/spark unshare --net sh -c 'ip link set lo up && .venv/bin/pytest python/tests/test_pipelines.py -k Spark'
 
 SEED := 1
 check-promises: build build-tests .venv/ready
