@@ -14,5 +14,5 @@ an eighth of the memory is always open to the others.
 
 **Found by:** a tester.
 
-**It is still open.** The case passed six times, and then aborted the leader once on a busy machine. The cause is probably that
-[the permit goes too soon](jobs-on-a-bucket-still-abort-the-leader.md).
+**That was not enough.** The case passed six times, and then aborted the leader once on a busy machine.
+[The permit went too soon](jobs-on-a-bucket-still-abort-the-leader.md), which is mended too.

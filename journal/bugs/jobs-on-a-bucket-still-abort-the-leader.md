@@ -2,15 +2,18 @@
 
 **How it showed.** Sixteen jobs on 15,000 objects aborted a leader of 64 MiB.
 
-**Cause.** By reading, a job gives back its permit for a long list when the listing ends, though it holds the pieces until they have been
+**Cause.** A job gave back its permit for a long list when the listing ended, though it held the pieces until they had been
 read.
 
-**It is still open,** and no fix has been tried. The permit could pass to the pipeline, if a queued job's permit cannot then block a job
-ahead of it.
+**Fix.** The job keeps the permit for as long as it has its pieces. A job that is queued or deferred drops its whole ingest, and the permit
+with it, so it cannot block a job ahead of it.
 
 **Test.** The case of this name in `tests/bugs`.
 
 **Found by:** a tester.
 
-**An attempt that was left out.** A job held its list's memory until ingest ended. In two runs the leader then peaked at 48 of 64 MiB
-and did not abort, but the jobs did not end within the case's 225 seconds. A stall has not been ruled out.
+**The same fix was once left out.** A job held its list's memory until ingest ended. In two runs the leader then peaked at 48 of 64 MiB
+and did not abort, but the jobs did not end within the case's 225 seconds. A stall had not been ruled out.
+
+It was no stall. We counted the store's requests this time: the jobs end two by two, and the case's mock store, which is one Python process, is busy
+throughout. It served 266,000 requests, and all sixteen jobs had ended after 140 s. The leader of that debug build peaked at 59 of 64 MiB. Release 0.11.0 aborted.

@@ -14,11 +14,7 @@ LIMIT_SECONDS = 900
 # What a script's exit status means. `beds/bed.py` sets it.
 RIGHT, BUG = 0, 1
 # These open bugs are not always shown by their scripts.
-RACES = {
-    "jobs-of-many-files-abort-the-leader",
-    "jobs-on-a-bucket-still-abort-the-leader",
-    "archive-writer-passes-the-nodes-memory",
-}
+RACES = {"archive-writer-passes-the-nodes-memory"}
 
 
 def case(script: Path) -> object:

@@ -90,6 +90,7 @@ use self::{
 };
 use super::{
     cluster::Cluster,
+    file_lists::ListPermit,
     repair::{DesiredObjects, DesiredReplicas},
 };
 
@@ -123,6 +124,8 @@ pub(super) struct Ingest {
     steps: StepScheduler,
     state: State,
     listed: Option<Box<ListedFiles>>,
+    /// The pieces name every file, so they need the listing's permit for as long as they are kept.
+    list_permit: Option<ListPermit>,
     readers: Option<Box<Readers>>,
     replacements: Box<Replacements>,
     /// Present while the data is measured, because the nodes lack the disk or the memory to count it.
@@ -163,6 +166,7 @@ impl Ingest {
             steps: StepScheduler::new(false),
             state: State::Listing(Box::new(Listing::with_receipts())),
             listed: None,
+            list_permit: None,
             replacements: Box::default(),
             readers: None,
             sizing: None,
@@ -374,7 +378,7 @@ impl Ingest {
             && let cutting = plan::cutting(cx.cluster)
             && let Some(mut pieces) = listing.advance(&mut cx, cutting, is_admitted)?
         {
-            self.readers = listing.readers.take();
+            (self.readers, self.list_permit) = (listing.readers.take(), listing.permit.take());
             self.listed = listing.sources.take().map(|sources| {
                 let (input, names) = (listing.input.take(), listing.only.take());
                 Box::new(ListedFiles {
