@@ -65,3 +65,25 @@ passed before. A suffix such as `table@v3` was the other way to name a version, 
 - `audit` reads the version that the model was trained on. A file that you name there must be in that version.
 - A column that a file lacks is missing in its rows. Partitions' values come from the log, whatever the files have.
 - A stream's folder is refused if another writer has added files, as shown by their names or by a `_SUCCESS`.
+
+## Deletion vectors and column mapping
+
+Both mean that a file's bytes no longer say which rows it has. A piece now carries a *view* of its file, and the Parquet reader applies it.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| A library | `roaring` and `z85` | `delta_kernel` would only give us the same descriptors, since our own reader must still skip the rows and rename the columns |
+| Where a vector is read | By whoever opens the data file. A piece that is sent to another machine has the bitmap after its bytes | A submission has 1 MiB and a listing 8 MiB, and one vector may take 100 kB |
+| How a new vector is noticed | A hash of the view is mixed into the file's version | The survey of copies, keys, scoring plans and `run`'s pins all compare versions. Each would otherwise have needed a case, and a missed one trains on deleted rows |
+| Where the columns' names go | Every piece has them all, and a list serializes them once for each table | 150 columns take 18 kB, so a submission would have held 50 files. A listing does not know which columns a model will read |
+| How columns are renamed | The reader builds a second schema with the table's names, and chooses its columns in that | A dropped column then cannot be found under its old name, and no footer is read to see what a file lacks |
+
+The tests write vectors and sidecars themselves, and compare with what deltalake then reads. Spark's own library needs a jar that we
+could not install. So the tables that Spark wrote for `delta-kernel-rs`'s tests were read once, outside the project: all 43 that have rows and
+need reader version 2 or 3 and that deltalake reads gave deltalake's rows, in every column of text, numbers or dates. They include 16 with deletion vectors enabled, 11 with
+mapped columns and 12 with v2 checkpoints. Variant columns were left out.
+
+A vector in a bucket costs two requests when its piece is opened, and is not fetched ahead. Vectors at absolute addresses are refused, as such data files are.
+
+**An empty `.parquet` file** was reported to fail only `predict`. It failed `train` too, and both skipped it in a bucket. Both now skip it everywhere,
+unless a table's log lists it.

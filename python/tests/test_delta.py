@@ -14,6 +14,7 @@ from conftest import command
 from deltalake import DeltaTable, write_deltalake
 
 JOB = ["--text-column", "text", "--category-column", "shop", "--epochs", 1]
+ELSEWHERE = {"storageType": "p", "pathOrInlineDv": "/v.bin", "sizeInBytes": 9, "cardinality": 1}
 SHOPS = ["a b", "ü/ö=%", "plain", None]
 
 
@@ -99,7 +100,7 @@ def test_a_table_is_read_in_a_bucket_by_the_nodes_and_in_part(
         ({"protocol": {"minReaderVersion": 3, "readerFeatures": ["typeWidening"]}}, "typeWidening"),
         ({"protocol": {"minReaderVersion": 4}}, "version 4"),
         ({"metaData": {"configuration": {"delta.columnMapping.mode": "name"}}}, "columnMapping"),
-        ({"add": {"path": "a.parquet", "deletionVector": {"cardinality": 1}}}, "deletion vector"),
+        ({"add": {"path": "a.parquet", "deletionVector": ELSEWHERE}}, "absolute address"),
         ({"add": {"path": "s3://elsewhere/a.parquet"}}, "absolute address"),
         ({"remove": {"path": "file:///table/a.parquet"}}, "absolute address"),
     ],

@@ -1,5 +1,6 @@
 """Ordinary tests that a job's input is fixed once, on machines that each have their own folders."""
 
+import json
 import random
 import shutil
 import subprocess
@@ -178,6 +179,35 @@ def test_an_admitted_job_keeps_its_input(machines):
     for job in jobs:
         exported = cluster.ask("export", job["job"], "--out", "model")
         assert exported["fingerprint"] == job["fingerprint"]
+
+
+def test_deleted_rows_are_part_of_a_jobs_input(machines):
+    cluster, log = machines.cluster, Path("table/_delta_log")
+    write_rows("rows.csv")
+    write_deltalake("table", pyarrow.csv.read_csv("rows.csv"))
+    actions = map(json.loads, (log / f"{0:020}.json").read_text().splitlines())
+    (file,) = (action["add"] for action in actions if "add" in action)
+
+    def delete_two_rows(version, bitmap):
+        vector = {"storageType": "i", "pathOrInlineDv": bitmap, "sizeInBytes": 36, "cardinality": 2}
+        added = {"add": file | {"deletionVector": vector}}
+        (log / f"{version:020}.json").write_text(json.dumps(added))
+
+    delete_two_rows(1, "^Bg9^0rr910000000000iXQKl0rr91000315c8Xg0rrf3")
+    machines.copy("table")
+    words = "submit", machines.data / "table", "--shared", *JOB, "--wait"
+    job = cluster.run(*words)
+    delete_two_rows(2, "^Bg9^0rr910000000000iXQKl0rr91000315c8Xg0@@D7")
+    for node in cluster.nodes[:2]:
+        shutil.copy(log / f"{2:020}.json", node / log)
+    assert "copies of the --shared files differ" in cluster.attempt(*words).error
+
+    # With every object gone, a new leader must read the rows that the job had.
+    cluster.kill(*cluster.nodes)
+    for stored in cluster.folder.glob("nodes/*/objects/" + "?" * 64 + "*"):
+        stored.unlink()
+    machines.start(*cluster.nodes)
+    assert cluster.ask("export", job["job"], "--out", "model")["fingerprint"] == job["fingerprint"]
 
 
 @pytest.mark.parametrize("is_true_copy", [True, False])

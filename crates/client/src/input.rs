@@ -105,9 +105,13 @@ impl Input {
             part.name.len()
                 + part.added_columns.join(r#"",""#).len()
                 + part.partition_values.text_bytes()
+                + part.view.as_ref().map_or(0, |it| it.text_bytes())
         };
         let longest_names = parts.iter().map(names).max().unwrap_or(0);
-        let most_pieces = LIST_BYTES / (LIST_BYTES_PER_PIECE + longest_names);
+        let tables = parts.chunk_by(|a, b| a.table == b.table).filter_map(|it| it[0].view.as_ref());
+        let column_bytes: usize = tables.map(|it| it.column_bytes()).sum();
+        let most_pieces =
+            LIST_BYTES.saturating_sub(column_bytes) / (LIST_BYTES_PER_PIECE + longest_names);
         if parts.len() >= most_pieces {
             return Err(Error::bad_input(format!(
                 "{} files are too many to stream in; join them into fewer than {most_pieces}, or \

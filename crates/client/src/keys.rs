@@ -128,7 +128,9 @@ impl Client {
     /// Whether uploading `inputs` would give these objects. The files may have been renamed.
     async fn are_uploaded_as(&self, inputs: &[Input], uploads: &[(Piece, Object)]) -> Result<bool> {
         let is_alike = |(input, (piece, _)): (&Input, &(Piece, Object))| {
-            input.piece.bytes == piece.bytes && meaning(&input.piece.name).eq(meaning(&piece.name))
+            input.piece.bytes == piece.bytes
+                && meaning(&input.piece.name).eq(meaning(&piece.name))
+                && input.piece.has_columns_of(piece)
         };
         if inputs.len() != uploads.len() || !inputs.iter().zip(uploads).all(is_alike) {
             return Ok(false);

@@ -67,7 +67,7 @@ impl Client {
         let sample = move || LeastSize::sample(&pieces, &options, SAMPLE_BYTES);
         let sampled = self.runtime.blocking(sample).await;
         // Only these are sent as they are stored, so only their size on the nodes is known.
-        let whole = other.iter().filter(|input| input.piece.range.is_none());
+        let whole = other.iter().filter(|input| !input.piece.is_sent_in_excerpts());
         self.check_size(job, sampled, whole.map(|input| input.piece.bytes).sum()).await
     }
 

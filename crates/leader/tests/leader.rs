@@ -285,7 +285,8 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
         }))
     };
     let part = Part { name: "/data/a.svm.gz".into(), bytes: 1 << 30, ..Part::default() };
-    let on_idle_nodes = chunk_sizes_after(listing, ListParts::wrap(vec![part]));
+    let on_idle_nodes =
+        chunk_sizes_after(listing, ListParts::wrap(rotamax_wire::PartList(vec![part])));
     assert!(matches!(on_idle_nodes[..], [bytes] if bytes > 64 << 20), "{on_idle_nodes:?}");
     let layout = Layout::estimate(&submission(1).config, shape).into();
     let scheduled = ReadSchedule::wrap(Scheduled {

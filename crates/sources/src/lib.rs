@@ -56,6 +56,7 @@ pub use read::{
     text::split_line,
     transfers,
     version::{FileVersion, OwnCopies},
+    view::{FileView, shared_columns},
 };
 pub use row::{
     EncodedRow, FirstLine, LabelHash, RawRow, RowId, TermPlace, Terms, TextSize,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::Digest;
-use rotamax_sources::{ListingRules, Survey};
+use rotamax_sources::{ListingRules, Part, Survey};
 use serde::{Deserialize, Serialize};
 
 /// Find the files under some paths.
@@ -26,6 +26,18 @@ impl ListParts {
     /// See [`crate::IngestStep::users_path`].
     pub fn users_path(&self) -> Option<&str> {
         self.paths.first().map(String::as_str)
+    }
+}
+
+/// The files that a listing has found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartList(#[serde(with = "rotamax_sources::shared_columns")] pub Vec<Part>);
+
+impl std::ops::Deref for PartList {
+    type Target = [Part];
+
+    fn deref(&self) -> &[Part] {
+        &self.0
     }
 }
 

@@ -24,6 +24,7 @@ const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] = [
     from_version_7,
     from_version_8,
     from_version_9,
+    from_version_10,
 ];
 
 /// Returns the record in the version after `version`, or `None` if it stays as it is. A record that
@@ -83,6 +84,9 @@ fn from_version_8(key: &[&str], record: &mut Value) {
 
 /// Converts a record of release 0.10.0. Version 10 has only added fields that may be absent.
 fn from_version_9(_key: &[&str], _record: &mut Value) {}
+
+/// Converts a record of release 0.11.0. Version 11 has only added fields that may be absent.
+fn from_version_10(_key: &[&str], _record: &mut Value) {}
 
 /// A piece has gained a key in version 9. Two others became shorter, so that a submission holds as many pieces.
 fn shorten_keys_of_pieces(value: &mut Value) {

@@ -100,6 +100,7 @@ pub struct HoldModels {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TryReading {
     /// The pieces. There is at least one.
+    #[serde(with = "rotamax_sources::shared_columns")]
     pub pieces: Vec<Piece>,
     /// See [`ScorePart::format`].
     pub format: Format,
@@ -126,6 +127,7 @@ pub struct ScorePart {
     /// The part's number, in the order of the rows.
     pub part: u32,
     /// The pieces, in order. There is at least one.
+    #[serde(with = "rotamax_sources::shared_columns")]
     pub pieces: Vec<Piece>,
     /// Their format, as the user gave it.
     pub format: Format,

@@ -9,19 +9,19 @@ use rotamax_algorithm::{Branch, Layout, Shape};
 use rotamax_base::{Digest, request_enum};
 use rotamax_ingest::{Bounds, CountPlan, PieceSize, ReadReport};
 use rotamax_model::Metrics;
-use rotamax_sources::{Part, Piece, ReadOptions, Survey};
+use rotamax_sources::{Piece, ReadOptions, Survey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CheckAnswers, CheckOutside, Destination, HoldModels, Inherit, ListParts, Located, MakeSchedule,
-    MergeTallies, MergedTally, Object, Peer, ScorePart, ScoredPart, SurveyFiles, TendAnswers,
-    TryReading, Validate, ValidatePart,
+    MergeTallies, MergedTally, Object, PartList, Peer, ScorePart, ScoredPart, SurveyFiles,
+    TendAnswers, TryReading, Validate, ValidatePart,
 };
 
 request_enum! {
     /// Any step of ingest.
     IngestStep -> StepOutput {
-        ListParts -> Vec<Part>,
+        ListParts -> PartList,
         SurveyFiles -> Survey,
         ShipPiece -> Vec<Object>,
         Parse -> Parsed,
@@ -91,6 +91,7 @@ pub struct Regroup {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShipPiece {
     /// The piece and its [followers](Parse::followers). The reply has an object for each.
+    #[serde(with = "rotamax_sources::shared_columns")]
     pub pieces: Vec<Piece>,
     /// The step fails if the bytes are more than this.
     pub most_bytes: u64,
@@ -109,6 +110,7 @@ pub struct Parse {
     pub copy_from: Option<Located>,
     /// The small files that are read after the piece, as if they were part of it. Each comes with its
     /// bytes, if a client sent them.
+    #[serde(with = "rotamax_sources::shared_columns")]
     pub followers: Vec<(Piece, Option<Located>)>,
     /// Whether the piece stands for a parent's catalogue, whose header and pages are the followers. See
     /// [`rotamax_ingest::ParentReader`].

@@ -158,7 +158,7 @@ pub struct Submission {
     #[serde(default)]
     pub uploaded_parent: Option<crate::record::ParentRecord>,
     /// Held-out rows to score the finished model on, uploaded as those of [`Source::Uploaded`] are.
-    #[serde(default)]
+    #[serde(default, with = "rotamax_sources::shared_columns")]
     pub validation: Vec<(Piece, Object)>,
     /// The memory that reading those rows takes, as the client has measured it.
     #[serde(default)]
@@ -173,7 +173,7 @@ pub struct Submission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
     /// Pieces that the client has uploaded under `Pin::Upload(nonce)`, in order.
-    Uploaded(Vec<(Piece, Object)>),
+    Uploaded(#[serde(with = "rotamax_sources::shared_columns")] Vec<(Piece, Object)>),
     /// Paths that every node can read.
     Shared(Vec<String>),
     /// Files that are spread over the nodes' own disks, so that each node can read only some.

@@ -116,6 +116,7 @@ pub struct Validate {
     #[serde(with = "crate::located_list")]
     pub blocks: Vec<Located>,
     /// The uploaded rows, in order.
+    #[serde(with = "rotamax_sources::shared_columns")]
     pub pieces: Vec<(Piece, Located)>,
     /// If [`ValidatePart`] steps have scored the rows instead, the sums of their summaries and tallies.
     pub scored: Option<(Box<rotamax_model::PartSummary>, Located)>,

@@ -254,8 +254,10 @@ impl Listing {
                 self.agreement = Agreement::on_listed_files();
                 return self.list_shared(cx, is_admitted);
             }
-            Ok(Some(parts)) if fixed.is_none_or(|it| it.looks == Survey::of(&parts).looks) => {
-                return Ok(Some(parts.into_iter().map(|part| (part, Origin::Anywhere)).collect()));
+            Ok(Some(parts)) if fixed.is_none_or(|it| it.looks == Survey::of(&*parts).looks) => {
+                return Ok(Some(
+                    parts.0.into_iter().map(|part| (part, Origin::Anywhere)).collect(),
+                ));
             }
             Err(error) if error.kind != ErrorKind::BadInput || fixed.is_none() => {
                 return Err(error);
@@ -453,7 +455,8 @@ impl Listing {
         let (cluster, paths) = (&*cx.cluster, cx.submission.source.paths());
         let mut listed: Vec<(String, &Part, &NodeName)> = Vec::new();
         for (node, slot) in &self.local {
-            let parts = slot.output().into_iter().flatten().filter(|it| self.is_wanted(it));
+            let parts =
+                slot.output().into_iter().flat_map(|it| &it.0).filter(|it| self.is_wanted(it));
             listed.extend(parts.map(|part| (part.full_name(), part, node)));
         }
         listed.sort_by(|a, b| compare_names(&a.0, &b.0));

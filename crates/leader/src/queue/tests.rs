@@ -445,7 +445,9 @@ impl Bench {
                                 &part,
                             ]))))
                         }
-                        IngestStep::ListParts(_) => Ok(Ingest::wrap(ListParts::wrap(vec![part]))),
+                        IngestStep::ListParts(_) => {
+                            Ok(Ingest::wrap(ListParts::wrap(rotamax_wire::PartList(vec![part]))))
+                        }
                         _ if memory_bytes >= PARSING_BYTES => return true,
                         _ => Err(Failure {
                             memory_bytes: Some(PARSING_BYTES),

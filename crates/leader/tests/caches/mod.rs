@@ -11,7 +11,9 @@ pub fn list_files(task: &Task) -> Option<Outcome> {
     let files = vec![Part::default()];
     match *ingest.step {
         IngestStep::SurveyFiles(_) => Some(Ingest::wrap(SurveyFiles::wrap(Survey::of(&files)))),
-        IngestStep::ListParts(_) => Some(Ingest::wrap(ListParts::wrap(files))),
+        IngestStep::ListParts(_) => {
+            Some(Ingest::wrap(ListParts::wrap(rotamax_wire::PartList(files))))
+        }
         _ => None,
     }
 }

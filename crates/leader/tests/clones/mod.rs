@@ -165,7 +165,10 @@ fn a_clone_is_not_asked_for_a_local_part_that_the_first_node_has_listed() {
             }
             let part = Part { name: "/data/a.svm".into(), bytes: 100, ..Part::default() };
             let parts = Vec::from_iter((session == session_with_part).then_some(part));
-            let report = Report::Finished(token, Ok(Ingest::wrap(ListParts::wrap(parts))));
+            let report = Report::Finished(
+                token,
+                Ok(Ingest::wrap(ListParts::wrap(rotamax_wire::PartList(parts)))),
+            );
             steps.extend(started_steps(&mut leader, vec![Event::Reported(session, report)]));
         }
         parsers

@@ -121,7 +121,7 @@ fn large_joining(host: &str) -> [Event; 3] {
 fn job_on_local_parts(host: &str) -> Bench {
     let mut bench = Bench::new(BTreeMap::new(), host, |session, step| {
         let part = Part { name: format!("/data/{session}.svm"), bytes: 100, ..Part::default() };
-        let parts = Ingest::wrap(ListParts::wrap(vec![part]));
+        let parts = Ingest::wrap(ListParts::wrap(rotamax_wire::PartList(vec![part])));
         matches!(step, IngestStep::ListParts(_)).then_some(Ok(parts))
     });
     bench.submit(Source::Local { paths: vec!["/data".into()], parts: 2 });

@@ -9,11 +9,14 @@ pub(crate) mod ahead;
 pub(crate) mod bad_rows;
 pub(crate) mod cell_sink;
 pub(crate) mod cloud;
+mod column_map;
 pub(crate) mod column_names;
 mod commit_marks;
 mod compression;
 pub(crate) mod csr;
 pub(crate) mod data_source;
+mod deleted_rows;
+mod deletions;
 mod delta;
 mod dialect;
 pub(crate) mod evidence;
@@ -54,6 +57,7 @@ mod table_log;
 pub(crate) mod text;
 pub mod transfers;
 pub(crate) mod version;
+pub(crate) mod view;
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -242,7 +246,7 @@ pub struct LineProgress {
     pub is_text: bool,
 }
 
-/// Takes the place of a decoder whose memory has been freed.
+/// Takes the place of a decoder whose memory has been freed, or whose file has nothing.
 struct Closed(Position);
 
 impl Decoder for Closed {
@@ -318,7 +322,7 @@ impl<'a> PieceReader<'a> {
             Origin::Path | Origin::File(_) => of_file(file.as_ref().expect("it is open")),
             Origin::Stream(stream) => of_sent_stream(stream),
             Origin::Stored(stored) if is_plain_parquet(piece, &stored, options)? => {
-                parquet::Source::stored(stored, piece.range.is_some(), memory_limit.clone())
+                parquet::Source::stored(stored, piece.is_sent_in_excerpts(), memory_limit.clone())
                     .and_then(of_parquet)
             }
             Origin::Stored(stored) => of_sent_stream(Box::new(InOrder { stored, position: 0 })),

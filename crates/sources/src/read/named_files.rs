@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Fails if one of these files or objects is inside a table, unless its log is read and
-/// shows all the file's rows to be present. That table is noted in the entry. Each folder and each log
+/// has the file. That table is noted in the entry. Each folder and each log
 /// is looked at once.
 pub(super) fn check<'a>(
     entries: impl Iterator<Item = &'a mut Entry>,
@@ -52,7 +52,7 @@ pub(super) fn check<'a>(
                     tables.insert(folder.to_owned(), table.transpose()?);
                 }
                 if let Some(table) = &tables[folder] {
-                    entry.table = Some((table.clone(), table.file(file)?.partition_values.clone()));
+                    entry.put_in(table, folder, table.file(file)?);
                     break;
                 }
             }

@@ -42,14 +42,15 @@ pub(super) fn is_plain_parquet(
     stored: &Arc<dyn StoredBytes>,
     options: &ReadOptions,
 ) -> Result<bool> {
-    let detected = match piece.range {
-        Some(_) => Some(piece.format),
-        None => {
+    let detected = match piece.is_sent_in_excerpts() {
+        true => Some(piece.format),
+        false => {
             let stream = Box::new(InOrder { stored: stored.clone(), position: 0 });
             sniff::detect_plain(&piece.name, stream)?.map(|detected| detected.format)
         }
     };
     Ok(detected == Some(Format::Parquet)
+        && stored.bytes() > 0
         && matches!(options.format, Format::Auto | Format::Parquet))
 }
 
@@ -66,14 +67,14 @@ pub(super) fn decoder<'a>(
     // A name that a client has sent means nothing on a node's disk.
     let is_local = memory_limit.as_ref().is_none_or(|it| it.is_local());
     let is_local_query = purpose != Purpose::Training && is_local;
-    let (stream, detected) = match piece.range {
-        Some(_) => (stream, Detected::surely(piece.format)),
-        None if is_local_query && store::is_pipe(&piece.name) => {
-            sniff::detect_in_pipe(&piece.name, stream, memory_limit.clone()).map_err(read_error)?
-        }
-        None => sniff::detect(&piece.name, stream, memory_limit.clone()).map_err(read_error)?,
+    let (stream, detected) = if piece.is_sent_in_excerpts() {
+        (stream, Detected::surely(piece.format))
+    } else if is_local_query && store::is_pipe(&piece.name) {
+        sniff::detect_in_pipe(&piece.name, stream, memory_limit.clone()).map_err(read_error)?
+    } else {
+        sniff::detect(&piece.name, stream, memory_limit.clone()).map_err(read_error)?
     };
-    if detected.is_blank && purpose == Purpose::Training {
+    if detected.is_blank && (purpose == Purpose::Training || detected.format == Format::Parquet) {
         // No option can be at odds with a file that has no rows.
         return Ok(Opened::of(
             Box::new(libsvm::Libsvm::new(Lines::new(stream, true), options)),
@@ -85,7 +86,8 @@ pub(super) fn decoder<'a>(
         (true, ..) | (false, _, Format::Auto) => detected.format,
         (false, _, of_data_set) => of_data_set,
     };
-    let format = if options.format == Format::Auto { seen } else { options.format };
+    let is_stated = options.format != Format::Auto && piece.view.is_none();
+    let format = if is_stated { options.format } else { seen };
     if purpose == Purpose::Training && matches!(format, Format::Rows | Format::Parquet) {
         options.check_applies_to(format)?;
     }
@@ -95,7 +97,7 @@ pub(super) fn decoder<'a>(
             Ok(Opened::of(Box::new(rows_file::RowsFile::new(stream, memory_limit.as_ref())?), None))
         }
         Format::Parquet => {
-            let excerpts = piece.range.is_some() && seen == format;
+            let excerpts = piece.is_sent_in_excerpts() && seen == format;
             let source = parquet::Source::spool(stream, excerpts, memory_limit)?;
             parquet::decoder(source, piece, options, purpose, new_sink).map(Opened::parquet)
         }

@@ -7,8 +7,8 @@ use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::is_in_buck
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileAccess, FileVersion, Format, Holding, ListingRules, MemoryLimit, OpenFile, PartitionValues,
-    Piece, ReadLog, ReadOptions, Search, compare_names,
+    FileAccess, FileVersion, FileView, Format, Holding, ListingRules, MemoryLimit, OpenFile,
+    PartitionValues, Piece, ReadLog, ReadOptions, Search, compare_names,
     read::{
         ahead::queue::{FirstRead, Queued, Turn},
         cloud,
@@ -18,6 +18,7 @@ use crate::{
         snapshot::Snapshot,
         sniff::{self, Detected},
         store::{self, Entry, Kind},
+        view::shared_columns::HasView,
     },
 };
 
@@ -61,6 +62,14 @@ pub struct Part {
     pub partition_values: PartitionValues,
     /// See [`Piece::depth`].
     pub depth: u8,
+    /// See [`Piece::view`].
+    pub view: Option<Box<FileView>>,
+}
+
+impl HasView for Part {
+    fn view_mut(&mut self) -> Option<&mut FileView> {
+        self.view.as_deref_mut()
+    }
 }
 
 /// The ways of cutting a file.
@@ -302,6 +311,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
             added_columns: part.added_columns.clone(),
             partition_values: part.partition_values.clone(),
             depth: part.depth,
+            view: part.view.clone(),
             reads: ReadLog::empty(),
             ..Piece::whole(&part.name, part.bytes)
         };
@@ -363,7 +373,7 @@ fn first_read(Entry { name, kind, table, .. }: &Entry, is_looked_at: bool) -> Op
 
 /// Takes a file's size and version. If it `is_looked_at`, its start gives its format unless it is compressed.
 fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -> Result<Part> {
-    let Entry { name, kind, table, depth } = entry;
+    let Entry { name, kind, table, view, depth } = entry;
     let open = || OpenFile::open_in_turn(&name, access, (turn, None), &ReadLog::default());
     let (bytes, version, detected) = match kind {
         Kind::Pipe => (0, None, None),
@@ -390,13 +400,17 @@ fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -
         Format::Csv => Cutting::Table,
         _ => Cutting::Lines,
     };
+    let is_emptied = bytes == 0 && table.as_ref().is_some_and(|(table, _)| table.logs_partitions());
+    if is_emptied || (view.is_some() && cutting != Cutting::RowGroups) {
+        return Err(Error::bad_input("its table lists the file, but it is not Parquet").at(name));
+    }
     let lacking = table.as_ref().map(|(table, _)| lacking_columns::of(&name, table, open));
     let added_columns = lacking.transpose()?.unwrap_or_default();
     let (table, partition_values) = table.map(|(it, values)| (identity_of(&it), values)).unzip();
     Ok(Part {
         name,
         bytes,
-        version,
+        version: version.map(|it| it.toggle_view(view.as_deref())),
         contents: None,
         format,
         is_format_sure: is_sure,
@@ -405,11 +419,13 @@ fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -
         added_columns,
         partition_values: partition_values.unwrap_or_default(),
         depth,
+        view,
     })
 }
 
 fn hash_contents(part: &Part, buffer: &mut [u8], access: FileAccess) -> Result<Digest> {
-    let piece = Piece { version: part.version, ..Piece::whole(&part.name, part.bytes) };
+    let (version, view) = (part.version, part.view.clone());
+    let piece = Piece { version, view, ..Piece::whole(&part.name, part.bytes) };
     let (file, at_file) =
         (piece.open_file_through(access, &[])?, |error: Error| error.at(&part.name));
     let (mut stream, mut hasher) = (file.stream_from(0), Hasher::default());

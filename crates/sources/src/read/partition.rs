@@ -56,13 +56,19 @@ impl Partition {
         let path = Vec::from_iter(piece.name.split('/'));
         let folders = &path[..path.len() - 1];
         let (above, within) = folders.split_at(folders.len().saturating_sub(piece.depth.into()));
-        let lacking = piece.added_columns.iter().map(|name| of_log((name, None)));
         let logged = piece.partition_values.iter().map(of_log);
         Self {
             own: within.iter().filter_map(of_folder).chain(logged).collect(),
-            stand_ins: above.iter().filter_map(of_folder).chain(lacking).collect(),
+            stand_ins: above.iter().filter_map(of_folder).collect(),
             wanted: options.wanted_columns().map(str::to_owned).collect(),
         }
+        .lacking(&piece.added_columns)
+    }
+
+    /// Makes these columns missing.
+    pub fn lacking(mut self, names: &[String]) -> Self {
+        self.stand_ins.extend(names.iter().map(|it| (it.as_bytes().into(), FolderValue(None))));
+        self
     }
 
     /// The value that the column `name` has whatever the file stores, if there is one.

@@ -1,5 +1,7 @@
 //! The columns that a Delta table keeps in its log, and not in its files.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// The columns that a table's log gives for all the rows of one file. `None` is a null.
@@ -27,6 +29,13 @@ impl PartitionValues {
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&String, Option<&String>)> {
         self.0.iter().map(|(name, value)| (name, value.as_ref()))
+    }
+
+    /// Gives the columns the new `names` that they have there.
+    pub(super) fn rename(&mut self, names: &BTreeMap<&str, &str>) {
+        for (name, _) in &mut self.0 {
+            names.get(&**name).inspect(|&&new| new.clone_into(name));
+        }
     }
 
     pub(super) fn value_mut(&mut self, column: &str) -> Option<&mut String> {

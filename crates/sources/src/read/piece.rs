@@ -4,10 +4,12 @@ use rotamax_base::address::is_in_bucket;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileVersion, Format, PartitionValues, ReadAhead, ReadLog, Turn,
+    FileVersion, FileView, Format, PartitionValues, ReadAhead, ReadLog, Turn,
     read::{
         ahead::queue::{FirstRead, Queued},
+        deletions::Deletions,
         place::Position,
+        view::shared_columns::HasView,
     },
 };
 
@@ -44,6 +46,9 @@ pub struct Piece {
     /// partitions. It is 0 in a Delta table.
     #[serde(default)]
     pub depth: u8,
+    /// How the file's table sees it, unless that is as it is stored.
+    #[serde(default)]
+    pub view: Option<Box<FileView>>,
     /// What this process has read of the piece's file, which must stay as it was.
     #[serde(skip)]
     pub reads: ReadLog,
@@ -70,6 +75,7 @@ impl Piece {
             added_columns: Vec::new(),
             partition_values: PartitionValues::default(),
             depth: 0,
+            view: None,
             reads: ReadLog::default(),
             shares_row_groups: false,
             turn: Turn::default(),
@@ -81,6 +87,26 @@ impl Piece {
         self.range.map_or(0, |(start, _)| start)
     }
 
+    /// Whether [`open`](Self::open) gives something other than the whole file as it is stored.
+    pub fn is_sent_in_excerpts(&self) -> bool {
+        self.range.is_some() || self.deletions().is_some()
+    }
+
+    /// Whether the tables of the two pieces give the same names to their files' columns.
+    pub fn has_columns_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|it| it.view.as_ref()?.columns.as_ref());
+        ours == theirs
+    }
+
+    pub(super) fn deletions(&self) -> Option<&Deletions> {
+        self.view.as_ref()?.deletions.as_ref()
+    }
+
+    /// The version that the file must have, apart from what its table makes of it.
+    pub(super) fn stored_version(&self) -> Option<FileVersion> {
+        Some(self.version?.toggle_view(self.view.as_deref()))
+    }
+
     /// The position of a line that is counted from 1 at the piece's first.
     pub(crate) fn position_of(&self, line: u64) -> Position {
         match self.lines_before {
@@ -90,13 +116,19 @@ impl Piece {
     }
 }
 
+impl HasView for Piece {
+    fn view_mut(&mut self) -> Option<&mut FileView> {
+        self.view.as_deref_mut()
+    }
+}
+
 /// Says that one reader will open these pieces in this order. Those that are in buckets are then fetched
 /// ahead of it.
 pub fn queue_pieces<'a>(pieces: impl IntoIterator<Item = &'a mut Piece>, ahead: &ReadAhead) {
     let pieces = Vec::from_iter(pieces.into_iter().filter(|it| is_in_bucket(&it.name)));
     // Only a whole file's piece has the size of that file.
     let queued = |piece: &&mut Piece| {
-        let version = piece.version.filter(|_| piece.range.is_none())?;
+        let version = piece.stored_version().filter(|_| piece.range.is_none())?;
         let first_read =
             if piece.format == Format::Parquet { FirstRead::Tail } else { FirstRead::Whole };
         Some(Queued { address: piece.name.clone(), bytes: piece.bytes, version, first_read })

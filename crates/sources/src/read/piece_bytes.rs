@@ -13,6 +13,8 @@ use crate::{
     queue_pieces,
     read::{
         ahead::extents,
+        deleted_rows::OpenDeletions,
+        deletions::Deletions,
         store::{self, Handle, Stream},
     },
     transfers,
@@ -23,8 +25,8 @@ const LINE_BYTES: u64 = 32 << 10;
 
 impl Piece {
     /// Opens the bytes that a parser needs to read this piece, perhaps on another machine. They are
-    /// whole lines, or a table's records with its header, or Parquet's row groups with the footer,
-    /// or the whole file as it is stored. Reading them fails if the file has changed.
+    /// whole lines, or a table's records with its header, or Parquet's row groups with the footer and
+    /// the deleted rows, or the whole file as it is stored. Reading them fails if the file has changed.
     pub fn open(&self) -> Result<Box<dyn Read + Send>> {
         let mut piece = self.clone();
         if !piece.turn.is_queued() {
@@ -59,11 +61,13 @@ impl Piece {
 
     /// Opens the piece's file on a node, which need not be the one that listed it.
     pub fn open_file_through(&self, access: FileAccess, copies: &[OwnCopies]) -> Result<OpenFile> {
-        let mut file =
-            OpenFile::open_in_turn(&self.name, access, (&self.turn, self.version), &self.reads)?;
+        let turn = (&self.turn, self.stored_version());
+        let mut file = OpenFile::open_in_turn(&self.name, access, turn, &self.reads)?;
         if let Some(listed) = &self.version {
-            file.require(listed, copies).map_err(|error| error.at(&self.name))?;
+            let view = self.view.as_deref();
+            file.require(listed, view, copies).map_err(|error| error.at(&self.name))?;
         }
+        file.deletions = self.deletions().map(|it| open_deletions(it, access)).transpose()?;
         Ok(file)
     }
 
@@ -80,15 +84,16 @@ impl Piece {
         }
         let (piece, copies) = (self.clone(), copies.to_vec());
         let open = thread.run(move || piece.open_file_through(&access, &copies))??;
-        if let Handle::File(file) = &open.handle {
-            file.read_on(thread);
-        }
+        open.read_on(thread);
         Ok(open)
     }
 
     /// Finds the bytes that [`open`](Self::open) describes, in the piece's open file.
     pub(super) fn bytes_in(&self, file: &OpenFile) -> Result<Stream<'static>> {
-        let Some((start, end)) = self.range else { return Ok(file.stream_whole()) };
+        if !self.is_sent_in_excerpts() {
+            return Ok(file.stream_whole());
+        }
+        let (start, end) = self.range.unwrap_or((0, u64::MAX));
         if self.format == Format::Parquet {
             return parquet::extract(file, start..end);
         }
@@ -156,6 +161,21 @@ impl Piece {
             head.consume(used);
         }
     }
+}
+
+/// Opens a record of deleted rows, if `access` allows that. It makes no request to a bucket.
+fn open_deletions(deletions: &Deletions, access: FileAccess) -> Result<Arc<OpenDeletions>> {
+    let Deletions { table, record } = deletions;
+    let name = record.path().map(|path| format!("{table}{path}"));
+    let file = match name.as_deref() {
+        None => None,
+        Some(name) if is_in_bucket(name) => access(name).map(|_| None)?,
+        Some(name) => match OpenFile::open(name, access)?.handle {
+            Handle::File(file) => Some(file),
+            _ => return Err(Error::bad_input("it is not a regular file").at(name)),
+        },
+    };
+    Ok(Arc::new(OpenDeletions { record: record.clone(), name: name.unwrap_or_default(), file }))
 }
 
 /// A stream of a file's bytes, which fails at its end if the file has been written to.

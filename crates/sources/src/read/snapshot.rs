@@ -1,10 +1,17 @@
 //! One version of a table whose log says which of its folder's files are its rows.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
-use super::{lakehouse::Lakehouse, partition_values::PartitionValues, search::Search};
+use super::{
+    column_map::ColumnMap,
+    deletions::{DeletionRecord, Deletions},
+    lakehouse::Lakehouse,
+    partition_values::PartitionValues,
+    search::Search,
+    view::FileView,
+};
 
 /// The files of one version of a table.
 pub(super) struct Snapshot {
@@ -15,6 +22,8 @@ pub(super) struct Snapshot {
     /// The columns that a file would have if it were written now, if the log says so. A struct is
     /// followed by its fields, as `outer.inner`.
     pub stored_columns: Vec<String>,
+    /// It takes the place of those if the files do not call the columns as the table does.
+    pub column_map: Option<Arc<ColumnMap>>,
     /// The files, by their paths within the table's folder.
     files: BTreeMap<String, DataFile>,
 }
@@ -23,29 +32,49 @@ pub(super) struct Snapshot {
 #[derive(Default)]
 pub(super) struct DataFile {
     pub partition_values: PartitionValues,
-    /// The feature, if there is one, for which this file cannot be read by itself.
+    pub deletions: Option<DeletionRecord>,
+    /// The feature, if there is one, for which this file cannot be read.
     pub needs: Option<&'static str>,
+    /// The memory that was reserved for its texts.
+    held_bytes: usize,
+}
+
+impl DataFile {
+    pub fn new(partition_values: PartitionValues, deletions: Option<DeletionRecord>) -> Self {
+        let held_bytes = partition_values.memory_bytes()
+            + deletions.as_ref().map_or(0, DeletionRecord::text_bytes);
+        Self { partition_values, deletions, needs: None, held_bytes }
+    }
 }
 
 impl Snapshot {
     /// A version that has no files yet.
     pub fn new(kind: Lakehouse, table: &str, version: u64) -> Self {
-        let (stored_columns, files) = Default::default();
-        Self { kind, table: table.to_owned(), version, stored_columns, files }
+        let (stored_columns, column_map, files) = Default::default();
+        Self { kind, table: table.to_owned(), version, stored_columns, column_map, files }
     }
 
     pub fn add(&mut self, path: String, file: DataFile, search: &Search) -> Result<()> {
         self.remove(&path, search);
-        search.hold_item(path.len() + file.partition_values.memory_bytes())?;
+        search.hold_item(path.len() + file.held_bytes)?;
         self.files.insert(path, file);
         Ok(())
     }
 
-    /// Returns whether it had the file.
-    pub fn remove(&mut self, path: &str, search: &Search) -> bool {
-        let release =
-            |file: DataFile| search.release_item(path.len() + file.partition_values.memory_bytes());
-        self.files.remove(path).map(release).is_some()
+    pub fn remove(&mut self, path: &str, search: &Search) {
+        if let Some(file) = self.files.remove(path) {
+            search.release_item(path.len() + file.held_bytes);
+        }
+    }
+
+    pub fn get(&self, path: &str) -> Option<&DataFile> {
+        self.files.get(path)
+    }
+
+    /// How the table sees one of its files. Its other files can be opened under `folder`.
+    pub fn view_of(&self, file: &DataFile, folder: &str) -> Option<Box<FileView>> {
+        let in_folder = |record| Deletions { table: folder.to_owned(), record };
+        FileView::new(self.column_map.clone(), file.deletions.clone().map(in_folder))
     }
 
     pub fn files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
@@ -74,7 +103,7 @@ impl Snapshot {
         })
     }
 
-    /// Fails unless this version has the file, and all its rows.
+    /// Fails unless this version has the file, and it can be read.
     pub fn file(&self, path: &str) -> Result<&DataFile> {
         match self.files.get(path) {
             Some(DataFile { needs: Some(it), .. }) => Err(self.unread(&format!("{it} for {path}"))),

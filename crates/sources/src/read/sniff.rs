@@ -125,6 +125,7 @@ fn detect_unpacked<'a>(
     }
     let mut detected = format(name, &head);
     if matches!(detected.format, Format::Parquet | Format::Rows) {
+        detected.is_blank = head.is_empty();
         return Ok((Box::new(Cursor::new(head).chain(stream)), detected));
     }
     if let Some(codec) = unread_compression(name, &head) {

@@ -99,7 +99,7 @@ fn apply_batch(snapshot: &mut Snapshot, file: impl Read, search: &Search) -> Res
         let path = path_within(snapshot.identity().0, &path);
         match action {
             Action::Add => snapshot.add(path, DataFile::default(), search)?,
-            Action::Delete => _ = snapshot.remove(&path, search),
+            Action::Delete => snapshot.remove(&path, search),
         }
     }
     Ok(())

@@ -15,16 +15,20 @@ use crate::{
     read::{
         access::FileAccess,
         ahead::{ObjectFile, extents, queue::Turn},
-        cloud, delta,
+        cloud,
+        deleted_rows::OpenDeletions,
+        delta,
         lakehouse::Lakehouse,
         mounts::UNMOUNTED,
         partition_values::PartitionValues,
         read_log::{LoggedFile, ReadLog},
+        reading_thread::ReadingThread,
         search::Search,
         snapshot::{DataFile, Snapshot},
         spark_stream,
         table_log::TableLog,
         version::{FileVersion, OwnCopies, changed_file as changed},
+        view::FileView,
     },
     support::file_name::is_bookkeeping,
 };
@@ -46,17 +50,21 @@ pub struct Entry {
     pub kind: Kind,
     /// The table whose log has the file, and the columns that the log gives it.
     pub(super) table: Option<(Arc<Snapshot>, PartitionValues)>,
+    /// See [`crate::Piece::view`].
+    pub(super) view: Option<Box<FileView>>,
     /// See [`crate::Piece::depth`].
     pub(super) depth: u8,
 }
 
 impl Entry {
     fn plain(name: String, kind: Kind) -> Self {
-        Self { name, kind, table: None, depth: 0 }
+        Self { name, kind, table: None, view: None, depth: 0 }
     }
 
-    fn logged(name: String, kind: Kind, table: &Arc<Snapshot>, file: &DataFile) -> Self {
-        Self { name, kind, table: Some((table.clone(), file.partition_values.clone())), depth: 0 }
+    /// Notes that it is this `file` of a table, whose other files can be opened under `folder`.
+    pub(super) fn put_in(&mut self, table: &Arc<Snapshot>, folder: &str, file: &DataFile) {
+        self.table = Some((table.clone(), file.partition_values.clone()));
+        self.view = table.view_of(file, folder);
     }
 
     /// Adds it to `entries`, if `search` wants it.
@@ -64,7 +72,8 @@ impl Entry {
         if search.wants(&self.name) {
             let of_table =
                 self.table.as_ref().map(|it| it.0.identity().0.len() + it.1.text_bytes());
-            search.hold_files(1, self.name.len() + of_table.unwrap_or(0))?;
+            let of_view = self.view.as_deref().map_or(0, FileView::text_bytes);
+            search.hold_files(1, self.name.len() + of_table.unwrap_or(0) + of_view)?;
             entries.push(self);
         }
         Ok(())
@@ -133,7 +142,9 @@ fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Res
                     cloud::Listed { bytes, version }
                 }
             };
-            Entry::logged(name, Kind::Object(listed), &snapshot, file).add_to(entries, search)?;
+            let mut entry = Entry::plain(name, Kind::Object(listed));
+            entry.put_in(&snapshot, &table, file);
+            entry.add_to(entries, search)?;
         }
     }
     Ok(())
@@ -166,10 +177,13 @@ fn walk(name: &str, depth: usize, search: &Search, entries: &mut Vec<Entry>) -> 
                 spark_stream::check_only_writer(&snapshot, &paths.collect())?;
                 present.iter().for_each(|name| search.release_item(name.len()));
             }
-            for found in snapshot.files_under(&slashed(&real)[table.len()..]) {
+            let (named, within) = (with_slash(name), &slashed(&real)[table.len()..]);
+            for found in snapshot.files_under(within) {
                 let (rest, file) = found?;
-                let name = [&with_slash(name), rest].concat();
-                Entry::logged(name, Kind::File, &snapshot, file).add_to(entries, search)?;
+                let mut entry = Entry::plain([&named, rest].concat(), Kind::File);
+                // The name that was given leads to the table on every machine, and its real path may not.
+                entry.put_in(&snapshot, if within.is_empty() { &named } else { &table }, file);
+                entry.add_to(entries, search)?;
             }
             return Ok(());
         }
@@ -265,10 +279,6 @@ pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<
 
 /// Reads a small file without which the reader can do, if it can be read.
 fn read_hint(folder: &str, file: &str, search: &Search) -> Option<Vec<u8>> {
-    // A node that has asked for a missing file counts as one that cannot see the data, and its refusal as no answer.
-    if !is_in_bucket(folder) {
-        Path::new((*(search.access)(folder).ok()?).as_ref()).join(file).symlink_metadata().ok()?;
-    }
     let name = &format!("{folder}{file}");
     let (path, mut bytes) = ((search.access)(name).ok()?, Vec::new());
     if is_in_bucket(name) {
@@ -331,6 +341,8 @@ pub struct OpenFile {
     version: Option<FileVersion>,
     /// Whether its `ctime` had by then changed since it was listed.
     was_touched: bool,
+    /// The rows that the file's table has deleted from it.
+    pub(super) deletions: Option<Arc<OpenDeletions>>,
 }
 
 #[derive(Clone)]
@@ -369,7 +381,7 @@ impl OpenFile {
                 false => Handle::Pipe(Arc::new(file)),
             }
         };
-        Ok(Self { handle, version: None, was_touched: false })
+        Ok(Self { handle, version: None, was_touched: false, deletions: None })
     }
 
     /// Returns the file's size and its version. A pipe has neither.
@@ -385,8 +397,14 @@ impl OpenFile {
     }
 
     /// Fails unless the file has the version that was listed, or is one of the `copies`.
-    pub(super) fn require(&mut self, listed: &FileVersion, copies: &[OwnCopies]) -> Result<()> {
-        let (_, found) = self.describe()?;
+    pub(super) fn require(
+        &mut self,
+        listed: &FileVersion,
+        view: Option<&FileView>,
+        copies: &[OwnCopies],
+    ) -> Result<()> {
+        let (_, stored) = self.describe()?;
+        let found = stored.map(|it| it.toggle_view(view));
         let is_same = match (&self.handle, &found) {
             (Handle::File(_), Some(found)) => {
                 self.was_touched = listed.was_touched_before(found);
@@ -396,7 +414,7 @@ impl OpenFile {
             (Handle::Object(_), _) => found.is_none_or(|found| listed.looks_like(&found)),
             _ => false,
         };
-        self.version = found;
+        self.version = stored;
         if is_same { Ok(()) } else { Err(changed()) }
     }
 
@@ -405,11 +423,19 @@ impl OpenFile {
     pub(super) fn check_unchanged(&self) -> Result<()> {
         self.on_its_thread(|open| match (&open.handle, &open.version) {
             (Handle::File(file), Some(version)) => {
-                open.clone().require(version, &[])?;
+                open.clone().require(version, None, &[])?;
                 if file.still_has_what_was_read()? { Ok(()) } else { Err(changed()) }
             }
             _ => Ok(()),
         })
+    }
+
+    /// Has `thread` make all reads from now on.
+    pub(super) fn read_on(&self, thread: &Arc<ReadingThread>) {
+        if let Handle::File(file) = &self.handle {
+            file.read_on(thread);
+        }
+        self.deletions.iter().flat_map(|it| &it.file).for_each(|file| file.read_on(thread));
     }
 
     /// Runs `call` on the thread that reads the file, if it has one, because `call` too may hang.

@@ -16,6 +16,8 @@ use rotamax_base::Error;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
+use super::view::FileView;
+
 /// A file's sample is this many windows of this size, spread from its start to its end.
 const WINDOWS: u64 = 4;
 const WINDOW_BYTES: u64 = 4 << 10;
@@ -26,7 +28,8 @@ const WINDOW_BYTES: u64 = 4 << 10;
 /// simulated run could otherwise not be replayed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileVersion {
-    /// A hash of the size and of a sample of the bytes or, in S3, of the size and the ETag.
+    /// A hash of the size and of a sample of the bytes or, in S3, of the size and the ETag. It also covers
+    /// the file's [`FileView`], if it has one.
     sample: [u8; 8],
     /// The time of the last write, in nanoseconds.
     modified: [u8; 8],
@@ -67,6 +70,12 @@ impl FileVersion {
         // Some stores quote the tag in a header, and not in a listing.
         let sample = xxh3_64_with_seed(e_tag.trim_matches('"').as_bytes(), bytes);
         Self { sample: sample.to_le_bytes(), ..Self::default() }
+    }
+
+    /// Turns a file's own version into the one that it has in its table, or back.
+    pub(super) fn toggle_view(self, view: Option<&FileView>) -> Self {
+        let sample = u64::from_le_bytes(self.sample) ^ view.map_or(0, FileView::hash);
+        Self { sample: sample.to_le_bytes(), ..self }
     }
 
     /// Bytes that are the same in two versions only if nothing was done to the file in between.

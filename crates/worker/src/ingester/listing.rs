@@ -1,16 +1,13 @@
 //! The steps that find a job's files. They look only at what clients may have this node read.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_runtime::encoded_bytes;
-use rotamax_sources::{Part, Search, Survey, is_out_of_sight, list_parts_with, note_if_unmounted};
-use rotamax_wire::{Failure, ListParts, SurveyFiles};
+use rotamax_sources::{Search, Survey, is_out_of_sight, list_parts_with, note_if_unmounted};
+use rotamax_wire::{Failure, ListParts, PartList, SurveyFiles};
 
-use super::{StepContext, parse::unreadable};
+use super::StepContext;
 use crate::memory::Need;
 
 /// The most that the list of a job's files takes in a message.
@@ -19,7 +16,7 @@ const MOST_LIST_BYTES: u64 = 8 << 20;
 const HOPELESS_LIST_BYTES: u64 = 2 * MOST_LIST_BYTES;
 
 /// Lists the files under the job's paths.
-pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<Part>, Failure> {
+pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<PartList, Failure> {
     with_parts(cx, step, ErrorKind::BadInput, |parts| match encoded_bytes(&parts)? as u64 {
         ..=MOST_LIST_BYTES => Ok(parts),
         bytes => Err(Error::bad_input(format!(
@@ -33,7 +30,7 @@ pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<Vec<P
 
 /// Describes those files. They are not found if this node does not see them, and bad input if it refuses them.
 pub(super) async fn survey(cx: &StepContext<'_>, step: &SurveyFiles) -> Result<Survey, Failure> {
-    with_parts(cx, &step.listing, ErrorKind::NotFound, |parts| Ok(Survey::of(&parts))).await
+    with_parts(cx, &step.listing, ErrorKind::NotFound, |parts| Ok(Survey::of(&*parts))).await
 }
 
 /// Lists the files within the step's memory, and gives them to `finish` on the same thread. Files
@@ -42,16 +39,20 @@ async fn with_parts<T: Send + 'static>(
     cx: &StepContext<'_>,
     step: &ListParts,
     unseen: ErrorKind,
-    finish: fn(Vec<Part>) -> Result<T>,
+    finish: fn(PartList) -> Result<T>,
 ) -> Result<T, Failure> {
     let (machine, permit) = (cx.ingester.machine.clone(), Arc::clone(&cx.permit));
     let (seen, job, listing) = (cx.ingester.seen_files.clone(), cx.reading_id, step.clone());
     let ahead = cx.read_ahead();
     let work = move || {
         let ListParts { paths, rules, only, most_memory_bytes } = &listing;
-        let was_barred = AtomicBool::new(false);
-        let access =
-            |name: &str| machine.readable(name).inspect_err(|_| was_barred.store(true, Relaxed));
+        // The listing does without some files, so only the error that ends it shows that the data is out of sight.
+        let access = |name: &str| {
+            machine.readable(name).map_err(|error| match error.kind {
+                ErrorKind::BadInput => Error::not_found(error),
+                _ => error,
+            })
+        };
         let is_wanted = |name: &str| only.as_ref().is_none_or(|names| names.contains(name));
         let reserve = |bytes| match most_memory_bytes.filter(|&most| bytes > most) {
             Some(most) => Err(too_many_files(most)),
@@ -60,10 +61,11 @@ async fn with_parts<T: Send + 'static>(
         let search =
             Search::new(rules.clone()).through(&access).only(&is_wanted).reading_ahead(ahead);
         let listed = list_parts_with(paths, &search.within(&reserve, HOPELESS_LIST_BYTES));
-        let listed = listed.and_then(|parts| seen.note(job, &listing, &parts).map(|()| parts));
-        finish(listed.map_err(unreadable).map_err(|mut error| {
-            if error.kind == ErrorKind::BadInput
-                && (was_barred.load(Relaxed) || is_out_of_sight(&error))
+        let listed =
+            listed.and_then(|parts| seen.note(job, &listing, &parts).map(|()| PartList(parts)));
+        finish(listed.map_err(|mut error| {
+            if error.kind == ErrorKind::NotFound
+                || (error.kind == ErrorKind::BadInput && is_out_of_sight(&error))
             {
                 error.kind = unseen;
                 return note_if_unmounted(error, paths, &access);

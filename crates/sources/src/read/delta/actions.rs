@@ -14,19 +14,21 @@ use parquet::{
     schema::types::Type,
 };
 use rotamax_base::{Error, Result};
-use serde::{Deserialize, Deserializer, de::IgnoredAny};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
+use super::{schema::Metadata, vector::Descriptor};
 use crate::{
     read::{json_error, partition_values::PartitionValues, search::Search},
     support::panics::guarded,
 };
 
 /// The fields of a checkpoint that [`Action`] needs. A checkpoint's removals are of absent files.
-const CHECKPOINT_FIELDS: [(&str, &[&str]); 3] = [
+const CHECKPOINT_FIELDS: [(&str, &[&str]); 4] = [
     ("add", &["path", "partitionValues", "deletionVector"]),
     ("metaData", &["id", "schemaString", "partitionColumns", "configuration"]),
     ("protocol", &["minReaderVersion", "readerFeatures"]),
+    ("sidecar", &["path"]),
 ];
 
 /// One line of a commit, or one row of a checkpoint. The other kinds of action do not say which rows
@@ -38,12 +40,22 @@ pub(super) struct Action {
     pub protocol: Option<Box<Protocol>>,
     #[serde(rename = "metaData")]
     pub metadata: Option<Box<Metadata>>,
+    pub sidecar: Option<Box<Sidecar>>,
+}
+
+/// A file that has some of a checkpoint's actions.
+#[derive(Deserialize)]
+pub(super) struct Sidecar {
+    pub path: String,
 }
 
 impl Action {
     fn text_bytes(&self) -> usize {
         let files = self.add.iter().chain(&self.remove);
-        files.map(|file| file.path.len() + file.partition_values.memory_bytes()).sum()
+        let vector = |it: &FileAction| {
+            it.deletion_vector.as_ref().map_or(0, |it| it.path_or_inline_dv.len())
+        };
+        files.map(|it| it.path.len() + it.partition_values.memory_bytes() + vector(it)).sum()
     }
 }
 
@@ -54,7 +66,7 @@ pub(super) struct FileAction {
     pub path: String,
     #[serde(default, deserialize_with = "partition_values")]
     pub partition_values: PartitionValues,
-    pub deletion_vector: Option<IgnoredAny>,
+    pub deletion_vector: Option<Descriptor>,
 }
 
 /// By Delta's protocol, an empty string is a null of any type.
@@ -70,47 +82,14 @@ pub(super) struct Protocol {
     pub reader_features: Option<Vec<String>>,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(super) struct Metadata {
-    schema_string: Option<String>,
-    partition_columns: Option<Vec<String>>,
-    configuration: Option<BTreeMap<String, Option<String>>>,
-}
-
-impl Metadata {
-    /// See [`Snapshot::stored_columns`](crate::read::snapshot::Snapshot::stored_columns).
-    pub fn stored_columns(&self) -> Vec<String> {
-        let is_stored =
-            |name: &String| !self.partition_columns.iter().flatten().any(|it| it == name);
-        self.columns_with(|_| true).into_iter().filter(is_stored).collect()
-    }
-
-    pub fn binary_columns(&self) -> Vec<String> {
-        self.columns_with(|kind| kind == "binary")
-    }
-
-    /// The columns, and the fields of structs, that have a wanted type.
-    fn columns_with(&self, is_wanted: fn(&Value) -> bool) -> Vec<String> {
-        let schema = self.schema_string.as_ref().and_then(|it| serde_json::from_str(it).ok());
-        let schema: Value = schema.unwrap_or_default();
-        let (mut names, mut structs) = (Vec::new(), vec![(String::new(), &schema)]);
-        while let Some((prefix, kind)) = structs.pop() {
-            for field in kind["fields"].as_array().into_iter().flatten() {
-                let name = format!("{prefix}{}", field["name"].as_str().unwrap_or_default());
-                structs.push((format!("{name}."), &field["type"]));
-                names.extend(is_wanted(&field["type"]).then_some(name));
-            }
-        }
-        names
-    }
-
-    pub fn setting(&self, key: &str) -> Option<&str> {
-        self.configuration.as_ref()?.get(key)?.as_deref()
+impl Protocol {
+    pub fn allows_column_mapping(&self) -> bool {
+        self.min_reader_version == 2
+            || self.reader_features.iter().flatten().any(|it| it == "columnMapping")
     }
 }
 
-/// Gives `apply` the actions of a commit. The removals come first, because a commit that changes a
+/// Gives `apply` the actions of a commit, or of a checkpoint in JSON. The removals come first, because a commit that changes a
 /// file's deletion vector both removes the file and adds it, in any order.
 pub(super) fn read_commit(
     json: impl Read,

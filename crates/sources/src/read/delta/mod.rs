@@ -1,17 +1,26 @@
 //! Finds the files of one version of a Delta table, by replaying its log: the newest checkpoint,
 //! and then each later commit. The files themselves are ordinary Parquet.
 //!
-//! A table says which features its readers must understand. Any that is not known here to leave
-//! the files' rows as they are is refused by name. `journal/delta.md` says why no library does this.
+//! A table says which features its readers must understand. Any other than those that are
+//! known here is refused by name. `journal/delta.md` says why no library does this.
 
 mod actions;
+mod schema;
+mod vector;
+
+use std::{io::Read, sync::Arc};
 
 use percent_encoding::percent_decode_str;
 use rotamax_base::Result;
 
-use self::actions::{Action, FileAction, Metadata, Protocol};
+use self::{
+    actions::{Action, FileAction, Protocol},
+    schema::Metadata,
+    vector::Descriptor,
+};
 use super::{
-    lakehouse::Lakehouse,
+    deletions::DeletionRecord,
+    lakehouse::{Lakehouse, uuid_in},
     search::Search,
     snapshot::{DataFile, Snapshot},
     table_log::TableLog,
@@ -20,9 +29,15 @@ use super::{
 /// The names in a log have versions of this many digits.
 const VERSION_DIGITS: usize = 20;
 
-/// The features that change nothing for us, or that are refused only where they are in use.
-const KNOWN_FEATURES: [&str; 5] =
-    ["columnMapping", "deletionVectors", "timestampNtz", "vacuumProtocolCheck", "variantType"];
+/// The features that are read, or that change nothing for us.
+const KNOWN_FEATURES: [&str; 6] = [
+    "columnMapping",
+    "deletionVectors",
+    "timestampNtz",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",
+];
 
 /// The file in a log that names a recent checkpoint.
 pub(super) const LAST_CHECKPOINT: &str = "_last_checkpoint";
@@ -69,25 +84,15 @@ pub(super) fn read<'a>(
         return Err(snapshot
             .problem(format_args!("it has no version {version}, as its newest is {newest}")));
     }
-    let mut replay = Replay { snapshot, protocol: None, metadata: None, only_adds: false };
+    let (protocol, metadata, sidecars, only_adds) = Default::default();
+    let mut replay = Replay { snapshot, protocol, metadata, sidecars, only_adds };
     let (first_commit, checkpoint) = newest_checkpoint(log, version).unwrap_or_default();
+    replay.read_all(log, checkpoint.into_iter(), search)?;
+    let sidecars = std::mem::take(&mut replay.sidecars);
+    replay.read_all(log, sidecars.into_iter(), search)?;
     let commits = (first_commit..=last).map(|it| format!("{it:0VERSION_DIGITS$}.json"));
-    let lacking = log.read_each(checkpoint.into_iter().chain(commits), search, |name, file| {
-        replay.only_adds = version_shown_by(name) > Some(version);
-        let applied = file.and_then(|file| match name.ends_with(".json") {
-            true => actions::read_commit(file, search, |action| replay.apply(action, search)),
-            false => actions::read_checkpoint(file, |action| replay.apply(action, search)),
-        });
-        applied.map_err(|error| replay.snapshot.in_log(name, error))
-    })?;
-    let is_v2 = |name: &str| name.contains(".checkpoint.") && name.contains('-');
-    match lacking {
-        None => replay.finish(),
-        Some(_) if log.names().any(is_v2) => {
-            Err(replay.snapshot.unread("the feature v2Checkpoint"))
-        }
-        Some(name) => Err(replay.snapshot.problem(format_args!("its log lacks {name}"))),
-    }
+    replay.read_all(log, commits, search)?;
+    replay.finish()
 }
 
 /// The first and the last version whose files are listed. They differ only for a machine's own table, which
@@ -114,36 +119,82 @@ struct Replay {
     snapshot: Snapshot,
     protocol: Option<Protocol>,
     metadata: Option<Metadata>,
-    /// Whether the commits are past the wanted version, so that they take no file and no row away.
+    /// The names in the log of the files that the checkpoint refers to.
+    sidecars: Vec<String>,
+    /// Whether the commits are past the wanted version, so that they only add files, and change none.
     only_adds: bool,
 }
 
 impl Replay {
-    fn apply(&mut self, action: Action, search: &Search) -> Result<()> {
-        let Action { add, remove, protocol, metadata } = action;
-        let decoded = |uri: &str| percent_decode_str(uri).decode_utf8_lossy().into_owned();
-        self.protocol = protocol.map(|it| *it).or(self.protocol.take());
-        self.metadata = metadata.map(|it| *it).or(self.metadata.take());
-        if let Some(FileAction { path, .. }) = remove.as_deref()
-            && !self.only_adds
-            && !self.snapshot.remove(&decoded(path), search)
-            && is_outside(path)
-        {
-            // A table can be reached by many addresses, so this may be any of the present files.
-            self.snapshot.files_mut().for_each(|file| file.needs = Some(ABSOLUTE_ADDRESS));
+    fn read_all(
+        &mut self,
+        log: &TableLog,
+        names: impl Iterator<Item = String>,
+        search: &Search,
+    ) -> Result<()> {
+        let lacking = log.read_each(names, search, |name, file| {
+            let applied = file.and_then(|file| self.read(name, file, search));
+            applied.map_err(|error| self.snapshot.in_log(name, error))
+        })?;
+        lacking
+            .map_or(Ok(()), |name| Err(self.snapshot.problem(format_args!("its log lacks {name}"))))
+    }
+
+    fn read(&mut self, name: &str, file: impl Read, search: &Search) -> Result<()> {
+        self.only_adds = version_shown_by(name) > Some(self.snapshot.identity().1);
+        match name.ends_with(".json") {
+            true => actions::read_commit(file, search, |action| self.apply(action, search)),
+            false => actions::read_checkpoint(file, |action| self.apply(action, search)),
         }
-        let Some(add) = add.filter(|it| !self.only_adds || it.deletion_vector.is_none()) else {
+    }
+
+    fn apply(&mut self, action: Action, search: &Search) -> Result<()> {
+        let Action { add, remove, protocol, metadata, sidecar } = action;
+        self.protocol = protocol.map(|it| *it).or(self.protocol.take());
+        // Later files may have more columns, but a later name of a column is not the wanted one.
+        let is_mapped = |it: &Metadata| it.mapping_mode().is_some();
+        if let Some(metadata) = metadata
+            && !(self.only_adds && self.metadata.iter().chain([&*metadata]).any(is_mapped))
+        {
+            self.metadata = Some(*metadata);
+        }
+        if let Some(sidecar) = sidecar {
+            search.hold_item(sidecar.path.len())?;
+            let name = decoded(sidecar.path.rsplit('/').next().unwrap_or_default());
+            self.sidecars.push(format!("_sidecars/{name}"));
+        }
+        if let Some(removed) = remove.filter(|_| !self.only_adds) {
+            self.remove(&removed, search);
+        }
+        add.map_or(Ok(()), |added| self.add(*added, search))
+    }
+
+    /// A file with another deletion vector counts as another file, and stays.
+    fn remove(&mut self, removed: &FileAction, search: &Search) {
+        let (path, deletions) = (decoded(&removed.path), deletions_of(removed));
+        match self.snapshot.get(&path) {
+            Some(file) if file.deletions == deletions => self.snapshot.remove(&path, search),
+            // A table can be reached by many addresses, so this may be any of the present files.
+            None if is_outside(&removed.path) => {
+                self.snapshot.files_mut().for_each(|file| file.needs = Some(ABSOLUTE_ADDRESS));
+            }
+            _ => {}
+        }
+    }
+
+    fn add(&mut self, added: FileAction, search: &Search) -> Result<()> {
+        let (path, deletions) = (decoded(&added.path), deletions_of(&added));
+        if self.only_adds && self.snapshot.get(&path).is_some() {
             return Ok(());
-        };
-        let needs = [
-            (add.deletion_vector.is_some(), "a deletion vector"),
-            (is_outside(&add.path), ABSOLUTE_ADDRESS),
-        ];
-        let file = DataFile {
-            partition_values: add.partition_values,
-            needs: needs.into_iter().find_map(|(is_used, name)| is_used.then_some(name)),
-        };
-        self.snapshot.add(decoded(&add.path), file, search)
+        }
+        let is_elsewhere = is_outside(&added.path)
+            || added.deletion_vector.as_ref().is_some_and(Descriptor::is_absolute)
+            || deletions.as_ref().and_then(DeletionRecord::path).is_some_and(is_outside);
+        let is_unknown = added.deletion_vector.is_some() && deletions.is_none();
+        let mut file = DataFile::new(added.partition_values, deletions);
+        file.needs = (is_elsewhere.then_some(ABSOLUTE_ADDRESS))
+            .or(is_unknown.then_some("a deletion vector of an unknown storage type"));
+        self.snapshot.add(path, file, search)
     }
 
     /// Fails if the table needs a feature that is not read.
@@ -159,17 +210,40 @@ impl Replay {
         if let Some(feature) = features.find(|it| !KNOWN_FEATURES.contains(&it.as_str())) {
             return Err(snapshot.unread(&format!("the feature {feature}")));
         }
-        let mapping = metadata.setting("delta.columnMapping.mode");
-        if mapping.is_some_and(|mode| !mode.eq_ignore_ascii_case("none")) {
-            return Err(snapshot.unread("column mapping (the feature columnMapping)"));
+        let schema = metadata.schema();
+        match metadata.mapping_mode().as_deref() {
+            None => snapshot.stored_columns = schema.stored_columns(),
+            Some(mode @ ("name" | "id")) if protocol.allows_column_mapping() => {
+                let map = schema.column_map(mode == "id").ok_or_else(|| {
+                    snapshot
+                        .problem("it uses columnMapping, but its schema does not map every column")
+                })?;
+                snapshot.column_map = Some(Arc::new(map));
+                let names = schema.partition_names();
+                snapshot.files_mut().for_each(|file| file.partition_values.rename(&names));
+            }
+            // Its writer may or may not have heeded a setting that its protocol does not allow.
+            Some(mode) => {
+                let version = protocol.min_reader_version;
+                return Err(snapshot.unread(&format!(
+                    "columnMapping in the mode `{mode}`, with version {version} of the readers' protocol"
+                )));
+            }
         }
-        for column in metadata.binary_columns() {
+        for column in schema.binary_partitions() {
             let files = snapshot.files_mut();
-            files.filter_map(|it| it.partition_values.value_mut(&column)).for_each(unescape_bytes);
+            files.filter_map(|it| it.partition_values.value_mut(column)).for_each(unescape_bytes);
         }
-        snapshot.stored_columns = metadata.stored_columns();
         Ok(snapshot)
     }
+}
+
+fn decoded(uri: &str) -> String {
+    percent_decode_str(uri).decode_utf8_lossy().into_owned()
+}
+
+fn deletions_of(file: &FileAction) -> Option<DeletionRecord> {
+    file.deletion_vector.as_ref().and_then(Descriptor::record)
 }
 
 /// Some writers spell each byte of a binary value as the six characters `\u00XX`.
@@ -212,6 +286,9 @@ fn newest_checkpoint(log: &TableLog, last: u64) -> Option<(u64, Vec<String>)> {
     log.names().rev().find_map(|name| {
         let (version, parts) = match Vec::from_iter(name.split('.'))[..] {
             [version, "checkpoint", "parquet"] => (version, vec![name.to_owned()]),
+            [version, "checkpoint", id, "json" | "parquet"] if uuid_in(id) == Some(0) => {
+                (version, vec![name.to_owned()])
+            }
             [version, "checkpoint", "0000000001", count, "parquet"] => {
                 let part = |nth| format!("{version}.checkpoint.{nth:010}.{count}.parquet");
                 let parts = (1..=count.parse::<u32>().ok()?).map(part);

@@ -9,6 +9,7 @@ use rotamax_base::{Error, Result};
 
 use super::{
     column::Kind::{self, Boolean, Float, Integer, Text},
+    mapped::NamedColumns,
     vector::VectorColumn,
 };
 use crate::{ColumnKind, FeatureColumn, FeatureColumns};
@@ -271,12 +272,17 @@ pub(super) fn check_not_called_indices(name: &str) -> Result<()> {
 
 /// The name of a list of integers that is not read, and has exactly as many items as the `values` in
 /// every row group. It may hold their indices.
-pub(super) fn unread_indices(metadata: &ParquetMetaData, values: usize) -> Option<String> {
-    let schema = metadata.file_metadata().schema_descr();
+pub(super) fn unread_indices(
+    metadata: &ParquetMetaData,
+    NamedColumns { schema, stored, .. }: &NamedColumns,
+    values: usize,
+) -> Option<String> {
     let is_as_long = |other: usize| {
         let mut groups = metadata.row_groups().iter();
         metadata.row_groups().iter().any(|it| it.num_rows() > 0)
-            && groups.all(|it| it.column(other).num_values() == it.column(values).num_values())
+            && groups.all(|it| {
+                it.column(stored[other]).num_values() == it.column(stored[values]).num_values()
+            })
     };
     let mut others = (0..schema.num_columns()).filter(|&other| other != values);
     let found = others.find(|&other| INDICES.suits(schema, &[other]) && is_as_long(other))?;

@@ -7,6 +7,7 @@ mod column;
 mod cursor;
 mod decoded;
 mod lz4;
+mod mapped;
 mod meaning;
 mod outline;
 mod pages;
@@ -33,10 +34,12 @@ use rotamax_base::{Error, Result};
 use self::{
     choice::{Columns, Input, check_not_called_indices, lacks_list, unread_indices},
     column::Column,
+    mapped::NamedColumns,
     meaning::Meanings,
 };
 use super::{
-    Decoder, Lists, Outline, Position, Purpose, ReadError,
+    Closed, Decoder, Lists, Outline, Position, Purpose, ReadError,
+    deleted_rows::damaged,
     partition::{ColumnIn, Partition},
     read_error, weight_of,
 };
@@ -81,6 +84,9 @@ struct Parquet {
     columns: Option<Columns<Column>>,
     /// The number of the last row that was read, counted from 1 through the whole file.
     row: u64,
+    /// The rows that the file's table has deleted, counted from 0: the next one, and those after it.
+    next_deleted: Option<u64>,
+    later_deleted: roaring::treemap::IntoIter,
     /// The number of the piece's last row.
     last_row: u64,
     /// The number of rows before the open row group.
@@ -109,8 +115,14 @@ pub(super) fn decoder(
         let file = read_footer(&source)?;
         let metadata = file.metadata();
         let schema = metadata.file_metadata().schema_descr();
-        let partition = Partition::of(piece, options);
-        let chosen = Columns::choose(schema, &partition, options, purpose)?;
+        if schema.num_columns() == 0 && metadata.file_metadata().num_rows() == 0 {
+            return Ok(Box::new(Closed(Position::Row(0))) as _);
+        }
+        let map = piece.view.as_ref().and_then(|it| it.columns.as_deref());
+        let named = NamedColumns::of(metadata.file_metadata().schema_descr_ptr(), map)?;
+        let partition = Partition::of(piece, options).lacking(&named.lacking);
+        let by_name = Columns::choose(&named.schema, &partition, options, purpose)?;
+        let chosen = by_name.open(|index| Ok(named.stored[index]))?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = metadata.row_groups();
         let has_lists = chosen.inputs.last().is_none_or(|input| matches!(input, Input::Vector(_)));
@@ -137,8 +149,9 @@ pub(super) fn decoder(
             }
         }
         let dense_values =
-            chosen.values.filter(|_| chosen.indices.is_none() && purpose == Purpose::Training);
-        let unread_indices = dense_values.and_then(|values| unread_indices(metadata, values));
+            by_name.values.filter(|_| chosen.indices.is_none() && purpose == Purpose::Training);
+        let unread_indices =
+            dense_values.and_then(|values| unread_indices(metadata, &named, values));
         unread_indices.as_deref().map_or(Ok(()), check_not_called_indices)?;
         let mut wanted_columns = Vec::new();
         if let Some(object) = source.object() {
@@ -150,7 +163,10 @@ pub(super) fn decoder(
             }
             wanted_columns.extend(indices.iter().map(|&it| schema.column(it).path().clone()));
         }
+        let mut later_deleted = deleted_rows(&source, piece, metadata.row_groups(), first_row)?;
         Ok(Box::new(Parquet {
+            next_deleted: later_deleted.next(),
+            later_deleted,
             turn: piece.turn.clone(),
             wanted_columns,
             unread_indices,
@@ -173,6 +189,25 @@ pub(super) fn decoder(
     })
 }
 
+/// Returns the rows from `first_row` on that the piece's table has deleted, in order.
+fn deleted_rows(
+    source: &Source,
+    piece: &Piece,
+    groups: &[RowGroupMetaData],
+    first_row: u64,
+) -> Result<roaring::treemap::IntoIter> {
+    let deleted = source.deleted_rows()?;
+    if deleted.is_some() != piece.deletions().is_some() {
+        return Err(cursor::cut_short());
+    }
+    let mut deleted = deleted.unwrap_or_default();
+    if deleted.max() >= Some(groups.iter().map(rows).sum()) {
+        return Err(damaged("it has rows that the file does not"));
+    }
+    deleted.remove_range(..first_row);
+    Ok(deleted.into_iter())
+}
+
 /// Extracts the row groups that start in `range`, and the footer, for a parser on another machine.
 pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
     let source = Source::open(file, None)?;
@@ -183,7 +218,7 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
         let rows = spans.reduce(hull).unwrap_or(0..0);
         let footer = source.len() - footer_bytes(&source)?..source.len();
         source.object().inspect(|object| planning::plan_excerpt(object, rows.clone()));
-        Ok(source.excerpts([rows, footer]))
+        source.excerpts([rows, footer])
     })
 }
 
@@ -266,9 +301,26 @@ fn rows(group: &RowGroupMetaData) -> u64 {
     group.num_rows().max(0).cast_unsigned()
 }
 
+impl Parquet {
+    /// Moves on to the next row that the table has not deleted.
+    fn pass_deleted_rows(&mut self) -> Result<()> {
+        while self.next_deleted == Some(self.row) && self.row < self.last_row {
+            (self.row, self.next_deleted) = (self.row + 1, self.later_deleted.next());
+        }
+        let is_in_open_group = self.row < self.group_end.min(self.last_row);
+        let Some(columns) = self.columns.as_mut().filter(|_| is_in_open_group) else {
+            return Ok(());
+        };
+        columns.all_mut().try_for_each(|column| column.skip_to(self.row - self.group_start))
+    }
+}
+
 impl Decoder for Parquet {
     fn next_row(&mut self, row: &mut RawRow, _: usize) -> Result<bool, ReadError> {
         guarded(|| {
+            if self.next_deleted == Some(self.row) {
+                self.pass_deleted_rows()?;
+            }
             if self.row >= self.last_row {
                 return Ok(false);
             }
@@ -278,6 +330,9 @@ impl Decoder for Parquet {
                 let group = self.file.metadata().row_group(index);
                 self.group_start = self.group_end;
                 self.group_end += rows(group);
+                if self.row >= self.group_end {
+                    continue;
+                }
                 let open = |index| {
                     Column::open(group, index, &self.source, &self.meanings)?
                         .start_at(self.row - self.group_start)

@@ -14,6 +14,7 @@ use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
 };
+use roaring::RoaringTreemap;
 use rotamax_base::Result;
 
 use super::{
@@ -24,6 +25,7 @@ use crate::{
     Holding, MemoryLimit, StoredBytes,
     read::{
         ahead::ObjectFile,
+        deleted_rows::{self, OpenDeletions},
         read_error,
         read_log::{LoggedFile, ReadLog},
         store::{Handle, OpenFile, Stream},
@@ -37,12 +39,24 @@ const WINDOWS: usize = 8;
 /// or many small pages.
 const AHEAD_BYTES: u64 = 256 << 10;
 
+/// A bitmap takes up to this many times its stored size, together with that stored form.
+const BITMAP_GROWTH: u64 = 5;
+
 /// The bytes of a Parquet file, or of the excerpts of it that one piece needs.
 #[derive(Clone)]
 pub struct Source {
     len: u64,
     storage: Arc<Storage>,
     pub(super) tracker: Arc<MemoryTracker>,
+    deleted: Option<DeletedRows>,
+}
+
+/// Where the rows that a table has deleted from the file are recorded.
+#[derive(Clone)]
+enum DeletedRows {
+    InTable(Arc<OpenDeletions>),
+    /// In the stored bytes from this offset on, which is after the excerpts.
+    Sent(Arc<dyn StoredBytes>, u64),
 }
 
 /// A range of the Parquet file, and the offset at which it starts among the stored bytes.
@@ -57,7 +71,7 @@ enum Storage {
 
 impl Source {
     pub fn open(file: &OpenFile, memory_limit: Option<Arc<dyn MemoryLimit>>) -> Result<Self> {
-        match &file.handle {
+        let source = match &file.handle {
             Handle::File(file) => {
                 Self::stored(Arc::new(LocalFile(file.clone())), false, memory_limit)
             }
@@ -68,7 +82,8 @@ impl Source {
             Handle::Stdin | Handle::Pipe(_) => {
                 Self::spool(file.stream_from(0), false, memory_limit)
             }
-        }
+        };
+        Ok(Self { deleted: file.deletions.clone().map(DeletedRows::InTable), ..source? })
     }
 
     /// Reads stored bytes. They are a whole file or, if `excerpts` is set, what [`Self::excerpts`]
@@ -81,7 +96,9 @@ impl Source {
         let excerpts =
             if excerpts { find_excerpts(&*stored)? } else { vec![(0..stored.bytes(), 0)] };
         let len = excerpts.last().map_or(0, |(range, _)| range.end);
-        Ok(Self::new(len, Storage::Stored(stored, excerpts), memory_limit))
+        let end = excerpts.last().map_or(0, |(range, offset)| offset + (range.end - range.start));
+        let deleted = (end < stored.bytes()).then(|| DeletedRows::Sent(stored.clone(), end));
+        Ok(Self { deleted, ..Self::new(len, Storage::Stored(stored, excerpts), memory_limit) })
     }
 
     /// Copies a stream so that it can be read in any order. The copy is in memory on a node,
@@ -115,6 +132,22 @@ impl Source {
             len,
             storage: Arc::new(storage),
             tracker: Arc::new(MemoryTracker::new(memory_limit)),
+            deleted: None,
+        }
+    }
+
+    /// Reads the numbers of the deleted rows, if the file came with any.
+    pub(super) fn deleted_rows(&self) -> Result<Option<RoaringTreemap>> {
+        let hold = |stored_bytes: u64| self.tracker.hold(0, BITMAP_GROWTH * stored_bytes);
+        match &self.deleted {
+            None => Ok(None),
+            Some(DeletedRows::InTable(record)) => record.read(hold).map(Some),
+            Some(DeletedRows::Sent(stored, offset)) => {
+                hold(stored.bytes() - offset)?;
+                let mut bitmap = vec![0; (stored.bytes() - offset) as usize];
+                stored.read_at(*offset, &mut bitmap)?;
+                deleted_rows::from_bytes(&bitmap).map(Some)
+            }
         }
     }
 
@@ -126,13 +159,16 @@ impl Source {
         }
     }
 
-    /// Returns a stream of two ranges of the file, each as its start, its length and its bytes.
-    pub fn excerpts(&self, ranges: [Range<u64>; 2]) -> Stream<'static> {
+    /// Returns a stream of two ranges of the file, each as its start, its length and its bytes. Any
+    /// deleted rows follow them.
+    pub fn excerpts(&self, ranges: [Range<u64>; 2]) -> Result<Stream<'static>> {
+        let mut bitmap = Vec::new();
+        self.deleted_rows()?.map_or(Ok(()), |rows| rows.serialize_into(&mut bitmap))?;
         let [first, second] = ranges.map(|range| {
             let header = [range.start, range.end - range.start].map(u64::to_le_bytes).concat();
             Cursor::new(header).chain(Reader { source: self.clone(), range })
         });
-        Box::new(first.chain(second))
+        Ok(Box::new(first.chain(second).chain(Cursor::new(bitmap))))
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
