@@ -24,6 +24,7 @@ use crate::{
 pub const FETCH_LIMIT: Duration = Duration::from_secs(3);
 /// Between two tries, the leader gets this long to say where the copies are now.
 pub const REFRESH_LIMIT: Duration = Duration::from_millis(500);
+const REFRESH_LIMIT_PER_BLOCK: Duration = Duration::from_micros(30);
 /// A second storage node is asked after this long, plus the time that a slow link would need.
 const FETCH_HEDGE: Duration = Duration::from_millis(300);
 const SLOW_BYTES_PER_MS: u64 = 2_000;
@@ -140,7 +141,8 @@ impl ReadPin {
                 return Err(error.at(ModelName { job: view.job, epoch: Some(view.epoch) }));
             }
             backoff.pause(runtime).await;
-            match self.held.refresh(REFRESH_LIMIT).await {
+            let blocks = self.view().blocks.len() as u32;
+            match self.held.refresh(REFRESH_LIMIT + REFRESH_LIMIT_PER_BLOCK * blocks).await {
                 // The job was deleted or the epoch's weights were, which explains the failure.
                 Err(gone) if !is_transient(&gone) => return Err(gone),
                 _ => {}

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, time::Duration};
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_client::{Data, ModelName, NewJob};
+use rotamax_client::{Data, Model, ModelName, NewJob};
 use rotamax_wire::{AdminChange, JobId, JobState, JobView, Source};
 
 use crate::{
@@ -80,6 +80,18 @@ impl Cluster {
         require!(name.epoch.is_none_or(|asked| asked == epoch), "{name} answered as epoch {epoch}");
         promises::check_answers(name.job, (epoch, fingerprint), floor, &answers);
         Ok(epoch)
+    }
+
+    /// Scores so many `copies` of the job's queries at once. Returns their size as they are sent.
+    pub async fn query_in_bulk(&self, job: JobId, model: &Model, copies: usize) -> Result<u64> {
+        let queries = records(job).expect("the job exists").job.queries.clone();
+        let all = vec![&queries[..]; copies].concat();
+        let (answers, made) = (model.score(&all, TOP).await?, model.provenance());
+        require!(answers.len() == all.len(), "{} rows got {} answers", all.len(), answers.len());
+        for answers in answers.chunks(queries.len()) {
+            promises::check_answers(job, (made.epoch, made.fingerprint), made.epoch, answers);
+        }
+        Ok(postcard::to_stdvec(&all).expect("they can be serialized").len() as u64)
     }
 
     /// Cancels the job, which keeps its last committed model.

@@ -64,9 +64,14 @@ impl Request {
                 within("the size of a batch", bytes, 0..=MAX_BATCH_BYTES)
             }
             Self::Score(request) => {
-                within("the number of blocks", request.blocks.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
+                if !request.relayed.is_sorted_by(|a, b| a.node.name < b.node.name) {
+                    return Err(Error::bad_input("the query's nodes are not in order"));
+                }
+                let relayed = request.relayed.iter().flat_map(|share| &share.blocks);
+                let mut digests =
+                    Vec::from_iter(request.blocks.iter().chain(relayed).map(|it| &it.digest));
+                within("the number of blocks", digests.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
                 // Otherwise a short request could keep its share for far longer than a model needs.
-                let mut digests = Vec::from_iter(request.blocks.iter().map(|it| &it.digest));
                 digests.sort_unstable();
                 if digests.windows(2).any(|pair| pair[0] == pair[1]) {
                     return Err(Error::bad_input("the query names a class block twice"));
@@ -391,7 +396,7 @@ mod tests {
     fn a_query_may_name_a_block_only_once() {
         let check = |names: &[&[u8]]| {
             let blocks = Vec::from_iter(names.iter().map(|name| Object::of(name)));
-            Request::from(crate::Score { blocks, work: ScoreWork::SquaredNorms }).check()
+            Request::from(crate::Score::alone(blocks, ScoreWork::SquaredNorms)).check()
         };
         assert!(check(&[b"a", b"b", b"c"]).is_ok() && check(&[b"a", b"b", b"a"]).is_err());
     }

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use rotamax_base::{Caller, Error, ErrorKind, Result, Variant};
 use rotamax_runtime::{Connection, Frame, Responder, Runtime, Stream};
 use rotamax_wire::{
-    Ask, AskReply, ClientRequest, ListJobs, NodeName, NodeSpec, Origin, Pin, Request, Timeouts,
-    WriteBatch, WriteObject, upload_key, versions::PROTOCOL,
+    Ask, AskReply, ClientRequest, GetCluster, ListJobs, NodeName, NodeSpec, Origin, Pin, Request,
+    Timeouts, WriteBatch, WriteObject, upload_key, versions::PROTOCOL,
 };
 use tokio::sync::Notify;
 
@@ -77,7 +77,7 @@ impl Node {
             shared.memory.set_spiller(Arc::downgrade(&store) as _);
         }
         let peers = PeerClient::new(shared, network, &store);
-        let queries = QueryServer::new(shared, &store);
+        let queries = QueryServer::new(shared, &store, &peers);
         let slices = SliceExecutor::new(shared, &store, &peers);
         let tasks =
             TaskRunner::new(shared, &store, &peers, &slices, Ingester::new(shared, &store, &peers));
@@ -414,7 +414,12 @@ impl Node {
                 Box::pin(slices.serve_hand_off(Responder::new(connection, &it), it)).await
             }
             Request::Score(it) => {
-                let query = queries.serve(Responder::new(connection, &it), it, caller.name());
+                let members = async {
+                    let nodes = self.ask(GetCluster).await?.nodes.into_iter();
+                    Ok(nodes.map(|node| node.spec.peer).collect())
+                };
+                let connection = Responder::new(connection, &it);
+                let query = queries.serve(connection, it, caller.name(), members);
                 Box::pin(watchdog.guard(query)).await
             }
             Request::SaveRecords(it) => {
@@ -441,7 +446,8 @@ impl Node {
 /// Returns whether the request must be refused when it comes from a client.
 fn is_for_nodes_only(request: &Request) -> bool {
     match request {
-        Request::ReadRanges(_) | Request::Score(_) => false,
+        Request::ReadRanges(_) => false,
+        Request::Score(it) => it.relayed_for.is_some(),
         Request::Ask(Ask { passed_on_for, .. }) => passed_on_for.is_some(),
         Request::WriteObject(WriteObject { pin, sender, .. }) => {
             matches!(sender, Origin::Node(_)) || !matches!(pin, Pin::Upload(_))

@@ -84,7 +84,8 @@ struct Net {
     /// The caller and the server of every connection that there has been.
     calls: BTreeSet<[usize; 2]>,
     /// All that has been sent.
-    sent_bytes: u64,
+    /// How much each machine has sent.
+    sent_bytes: BTreeMap<usize, u64>,
 }
 
 thread_local! {
@@ -213,7 +214,12 @@ pub fn nodes_called_by(node: usize) -> usize {
 
 /// Returns how much has been sent so far, over all the connections.
 pub fn sent_bytes() -> u64 {
-    NET.with_borrow(|net| net.sent_bytes)
+    NET.with_borrow(|net| net.sent_bytes.values().sum())
+}
+
+/// Returns how much one machine has sent so far.
+pub fn sent_by(machine: usize) -> u64 {
+    NET.with_borrow(|net| net.sent_bytes.get(&machine).copied().unwrap_or(0))
 }
 
 pub(crate) fn address(node: usize) -> String {
@@ -338,7 +344,8 @@ impl Socket {
     }
 
     fn send(&self, mut bytes: Vec<u8>) {
-        NET.with_borrow_mut(|net| net.sent_bytes += bytes.len() as u64);
+        let sender = self.with(|connection| connection.ends[self.side]);
+        NET.with_borrow_mut(|net| *net.sent_bytes.entry(sender).or_default() += bytes.len() as u64);
         let (fault_rates, arrival) = (FaultRates::now(), now() + latency());
         trace::trace(arrival.as_nanos() as u64 ^ (bytes.len() as u64) << 44);
         self.with(|connection| {

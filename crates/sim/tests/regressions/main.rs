@@ -28,6 +28,7 @@ mod losses;
 mod outages;
 mod ownership;
 mod paging;
+mod queries;
 mod queue;
 mod read_errors;
 mod record_log;

@@ -244,10 +244,7 @@ fn one_users_slow_transfers_and_queries_leave_room_for_others() {
             node.store.begin_write(object, Durability::Fsynced, Pin::Upload(1)).await.unwrap();
         writer.append(&[0; 2 * PIECE_BYTES]).unwrap();
         writer.finish().unwrap();
-        let query = |bytes| Score {
-            blocks: Vec::new(),
-            work: ScoreWork::Queries { rows: 1, top: 1, bytes },
-        };
+        let query = |bytes| Score::alone(Vec::new(), ScoreWork::Queries { rows: 1, top: 1, bytes });
         let download = ReadRanges { ranges: vec![(object.digest, 0..object.bytes)] };
         for request in [upload(7).into(), download.into(), Request::from(query(16 << 20))] {
             let slow = join_all((0..40).map(|_| alone.begin("bob", request.clone()))).await;
@@ -329,7 +326,7 @@ fn long_upload() -> Request {
 
 fn long_query() -> Request {
     let work = ScoreWork::Queries { rows: 1, top: 1, bytes: 100 * PIECE_BYTES as u64 };
-    Score { blocks: Vec::new(), work }.into()
+    Score::alone(Vec::new(), work).into()
 }
 
 /// Fails unless `work` ends within a few seconds, while `attack` goes on.

@@ -8,32 +8,38 @@
 //! the memory that is set aside for queries, and each user has only a share of that. If it is
 //! slow while others wait for memory, it gives way.
 
+mod relay;
+
 use std::{
     cell::RefCell,
     sync::{Arc, Mutex},
 };
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use rotamax_algorithm::{BlockStream, LANES, STREAM_PIECE_BYTES};
-use rotamax_base::{Buffer, ByteSize, Error, Failpoint, Result};
+use rotamax_base::{Buffer, ByteSize, Error, ErrorKind, Failpoint, Result};
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
 use rotamax_planner::{query_batch_bytes, side_bytes};
 use rotamax_runtime::{Responder, Runtime};
-use rotamax_wire::{MOST_ANSWER_BYTES, Object, Score, ScoreWork, Scores};
+use rotamax_wire::{MOST_ANSWER_BYTES, Object, Peer, Score, ScoreWork, Scores};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::relay::Relay;
 use crate::{
     call::{Served, wait_for},
     host::Shared,
     memory::{Memory, MemoryPermit},
+    peer_client::PeerClient,
     shares::{Share, Shares},
     store::ObjectStore,
 };
 
-/// One turn on a thread scores at most this many class blocks, and stops once it has read this many
-/// bytes of them.
-const BLOCKS_PER_TURN: usize = 32;
-const BYTES_PER_TURN: u64 = 1 << 20;
+/// One turn on a thread scores at most this many class blocks.
+const BLOCKS_PER_TURN: usize = 64;
+/// It stops once it has read this many bytes of them for each row, within these limits. Each turn looks up
+/// every non-zero of every row, so a large batch would spend most of its time on that if its turns were short.
+const TURN_BYTES_PER_ROW: u64 = 2 << 10;
+const TURN_BYTES: [u64; 2] = [1 << 20, 32 << 20];
 /// A non-zero takes at least this much on the wire, and at most 2.5 times as much once it is read.
 const NONZERO_WIRE_BYTES: u64 = 5;
 /// A thread's tables take at most this, unless one row needs more. It is enough for two million features.
@@ -54,6 +60,8 @@ struct Scoring {
     answers_bytes: u64,
     /// The memory for one thread's tables.
     table_bytes: u64,
+    /// How many bytes of class blocks end a turn.
+    turn_bytes: u64,
 }
 
 /// The answers from the class blocks that one thread at a time has scored.
@@ -69,6 +77,7 @@ pub(crate) struct QueryServer {
     runtime: Arc<dyn Runtime>,
     memory: Arc<Memory>,
     store: Arc<ObjectStore>,
+    relay: Relay,
     /// The memory that the node has beside its slice.
     side_bytes: u64,
     /// The most that the rows and answers of a batch may take.
@@ -84,13 +93,14 @@ pub(crate) struct QueryServer {
 }
 
 impl QueryServer {
-    pub fn new(shared: &Shared, store: &Arc<ObjectStore>) -> Self {
+    pub fn new(shared: &Shared, store: &Arc<ObjectStore>, peers: &Arc<PeerClient>) -> Self {
         let side_bytes = side_bytes(shared.spec.memory_bytes);
         let threads = shared.spec.threads.div_ceil(2) as usize;
         Self {
             runtime: shared.runtime.clone(),
             memory: shared.memory.clone(),
             store: store.clone(),
+            relay: Relay::new(shared, peers),
             side_bytes,
             // A row is a little longer on the wire than a client counts it.
             most_batch_bytes: (query_batch_bytes(shared.spec.memory_bytes) / 4 * 5)
@@ -103,16 +113,18 @@ impl QueryServer {
         }
     }
 
-    /// Serves [`Score`]. The rows are received only once there is memory for them.
+    /// Serves [`Score`]. The rows are received only once there is memory for them. `members` asks the leader
+    /// which nodes there are.
     pub async fn serve(
         &self,
         mut connection: Responder<'_, Score>,
         request: Score,
-        user: &str,
+        caller: &str,
+        members: impl Future<Output = Result<Vec<Peer>>>,
     ) -> Served {
         assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
-        let Score { blocks, work } = request;
-        let reserve = self.reserve_memory(work, blocks.len(), user);
+        let (work, user) = (request.work, request.relayed_for.as_deref().unwrap_or(caller));
+        let reserve = self.reserve_memory(&request, user);
         let ((scoring, share), mut sent) = (wait_for(&mut connection, reserve).await?, None);
         let receive = async {
             connection.go_ahead().await?;
@@ -122,7 +134,21 @@ impl QueryServer {
             Ok(())
         };
         share.unless_wanted_or(|| self.memory.is_wanted(), receive).await?;
-        let score = self.score_blocks(scoring, sent, &blocks);
+        let (sent, answers_bytes) = (sent.map(Arc::new), scoring.answers_bytes);
+        let relayed = self.relay.ask(&request, (sent.clone(), answers_bytes), user, members);
+        let own = self.score_blocks(scoring, sent, &request.blocks);
+        let score = async {
+            let (others, (mut scores, permit)) = try_join(async { Ok(relayed.await) }, own).await?;
+            let merge = move || {
+                others.merge_into(&mut scores);
+                (scores, permit)
+            };
+            Ok(if request.relayed.is_empty() {
+                merge()
+            } else {
+                self.runtime.blocking(merge).await
+            })
+        };
         let (scores, _permit) = wait_for(&mut connection, score).await?;
         let send = async { Ok(connection.reply(Ok(scores)).await?) };
         share.unless_wanted_or(|| self.memory.is_wanted(), send).await
@@ -130,19 +156,16 @@ impl QueryServer {
 
     /// Takes all of a request's memory at once, so that two requests cannot wait for each other's.
     /// Only a very long row needs more later.
-    async fn reserve_memory(
-        &self,
-        work: ScoreWork,
-        blocks: usize,
-        user: &str,
-    ) -> Result<(Scoring, Share)> {
-        let (answers_bytes, sent_bytes) = match work {
-            ScoreWork::SquaredNorms => (0, 0),
+    async fn reserve_memory(&self, request: &Score, user: &str) -> Result<(Scoring, Share)> {
+        let relayed = request.relayed.iter().map(|share| share.blocks.len());
+        let (work, blocks) = (request.work, request.blocks.len() + relayed.sum::<usize>());
+        let (rows, answers_bytes, sent_bytes) = match work {
+            ScoreWork::SquaredNorms => (0, 0, 0),
             ScoreWork::Queries { rows, top, bytes } => {
                 let top = top.min(u32::try_from(blocks * LANES).unwrap_or(u32::MAX));
                 let answers = u64::from(rows).saturating_mul(row_bytes(0, top) as u64);
                 self.check_size(rows, answers, bytes)?;
-                (answers, bytes)
+                (u64::from(rows), answers, bytes)
             }
         };
         let (side_bytes, rows_bytes) = (self.side_bytes, answers_bytes + 3 * sent_bytes);
@@ -158,9 +181,20 @@ impl QueryServer {
             false => self.memory.permit_patiently(bytes).await,
         };
         let (permit, memory) = (permit.map_err(|failure| failure.error)?, self.memory.clone());
-        let selections = Vec::new();
-        let scoring =
-            Scoring { work, selections, permit, memory, rows_bytes, answers_bytes, table_bytes };
+        // Every thread should get a turn.
+        let own_bytes = request.blocks.iter().map(|it| it.bytes).fold(0, u64::saturating_add);
+        let turn_bytes = (rows * TURN_BYTES_PER_ROW).min(own_bytes / self.threads as u64);
+        let (turn_bytes, selections) = (turn_bytes.clamp(TURN_BYTES[0], TURN_BYTES[1]), Vec::new());
+        let scoring = Scoring {
+            work,
+            selections,
+            permit,
+            memory,
+            rows_bytes,
+            answers_bytes,
+            table_bytes,
+            turn_bytes,
+        };
         Ok((scoring, share))
     }
 
@@ -189,7 +223,7 @@ impl QueryServer {
     async fn score_blocks(
         &self,
         mut scoring: Scoring,
-        sent: Option<Buffer>,
+        sent: Option<Arc<Buffer>>,
         blocks: &[Object],
     ) -> Result<(Scores, MemoryPermit)> {
         if let (Some(sent), ScoreWork::Queries { rows, .. }) = (sent, scoring.work) {
@@ -201,7 +235,7 @@ impl QueryServer {
             scoring = self.runtime.blocking(select).await?;
         }
         let (mut unscored, mut turns) = (blocks, 0);
-        while turns < self.threads && !next_turn(&mut unscored).is_empty() {
+        while turns < self.threads && !next_turn(&mut unscored, scoring.turn_bytes).is_empty() {
             turns += 1;
         }
         let further = (1..turns).map_while(|_| scoring.memory_for_a_lane()).map(Some);
@@ -229,14 +263,14 @@ impl QueryServer {
         unscored: &Mutex<&[Object]>,
     ) -> Result<Lane> {
         while !(lane.further_memory.is_some() && self.memory.is_wanted()) {
-            let blocks = next_turn(&mut unscored.lock().unwrap()).to_vec();
+            let blocks = next_turn(&mut unscored.lock().unwrap(), scoring.turn_bytes).to_vec();
             if blocks.is_empty() {
                 break;
             }
             let turn = self.take_turn(scoring).await;
             let (store, scoring) = (self.store.clone(), scoring.clone());
             let score = move || {
-                let added = scoring.add(&store, &blocks, &mut lane.scores);
+                let added = scoring.add(&store, blocks, &mut lane.scores);
                 drop((scoring, turn));
                 added.map(|()| lane)
             };
@@ -263,10 +297,10 @@ fn ample_table_bytes(nonzeros: u64) -> u64 {
 }
 
 /// Takes one turn's blocks from the front of the list.
-fn next_turn<'a>(blocks: &mut &'a [Object]) -> &'a [Object] {
+fn next_turn<'a>(blocks: &mut &'a [Object], turn_bytes: u64) -> &'a [Object] {
     let mut bytes = 0_u64;
     let taken = blocks.iter().take(BLOCKS_PER_TURN).take_while(|block| {
-        let has_capacity = bytes < BYTES_PER_TURN;
+        let has_capacity = bytes < turn_bytes;
         bytes = bytes.saturating_add(block.bytes);
         has_capacity
     });
@@ -293,9 +327,30 @@ fn open_block(
     BlockStream::open_within(block.bytes, read_at, reserve)
 }
 
+/// Opens each of the blocks that this node has, in turn. The others are added to `absent`.
+fn open_present(
+    store: &Arc<ObjectStore>,
+    blocks: &[Object],
+    reserve: &dyn Fn(usize) -> Result<()>,
+    absent: &mut Vec<Object>,
+) -> impl Iterator<Item = Result<BlockStream<impl ReadAt + use<>>>> {
+    blocks.iter().filter_map(move |block| match open_block(store, block, reserve) {
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            absent.push(*block);
+            None
+        }
+        opened => Some(opened),
+    })
+}
+
 impl Scoring {
-    /// Adds the share of these blocks to `scores`.
-    fn add(&self, store: &Arc<ObjectStore>, blocks: &[Object], scores: &mut Scores) -> Result<()> {
+    /// Adds the share of these blocks to `scores`, and lists those that are absent.
+    fn add(
+        &self,
+        store: &Arc<ObjectStore>,
+        mut blocks: Vec<Object>,
+        scores: &mut Scores,
+    ) -> Result<()> {
         // Any uploaded object can be named as a block, and may claim any number of columns. The
         // table's memory allows for a front of one piece.
         let (memory, fronts) = (self.memory.clone(), RefCell::new(Vec::new()));
@@ -306,26 +361,30 @@ impl Scoring {
             }
             Ok(())
         };
-        let streams = || {
-            fronts.borrow_mut().clear();
-            blocks.iter().map(|block| open_block(store, block, &reserve))
-        };
         let ScoreWork::Queries { rows, top, .. } = self.work else {
-            for block in streams() {
+            for block in open_present(store, &blocks, &reserve, &mut scores.absent) {
                 scores.squared_norms.push(streamed_squared_norm(block?)?);
             }
             return Ok(());
         };
         scores.partials.resize(rows as usize, Partial::new(top));
         let mut partials = &mut scores.partials[..];
-        self.selections.iter().try_for_each(|selection| {
+        for (number, selection) in self.selections.iter().enumerate() {
+            fronts.borrow_mut().clear();
             let own = partials.split_off_mut(..selection.queries()).expect("one for each query");
-            selection.score(streams(), own)
-        })
+            let mut absent = Vec::new();
+            selection.score(open_present(store, &blocks, &reserve, &mut absent), own)?;
+            if number > 0 && !absent.is_empty() {
+                return Err(Error::unavailable("a class block was removed while it was read"));
+            }
+            blocks.retain(|block| !absent.contains(block));
+            scores.absent.extend(absent);
+        }
+        Ok(())
     }
 
     /// Reads the rows that were `sent`, and cuts them into selections whose tables fit.
-    fn select(&mut self, sent: Buffer, rows: u32) -> Result<()> {
+    fn select(&mut self, sent: Arc<Buffer>, rows: u32) -> Result<()> {
         let grown = self.permit.grow_to(self.rows_bytes + self.table_bytes);
         grown.map_err(|failure| failure.error)?;
         let queries = decode(sent, rows)?;
@@ -358,7 +417,7 @@ impl Scoring {
 
 /// Decodes the queries. Their count is checked first, because memory was set aside for only that
 /// many.
-fn decode(sent: Buffer, rows: u32) -> Result<Vec<Query>> {
+fn decode(sent: Arc<Buffer>, rows: u32) -> Result<Vec<Query>> {
     if postcard::from_bytes::<u32>(&sent) != Ok(rows) {
         return Err(Error::bad_input(format!(
             "the request does not hold the {rows} rows that it announced"
@@ -383,11 +442,16 @@ mod tests {
             blocks.push(node.put(schedule.initial_block(index).as_bytes()).await.object);
         }
         let (scorers, server) =
-            (Arc::new(Semaphore::new(3)), QueryServer::new(&node.shared, &node.store));
+            (Arc::new(Semaphore::new(3)), QueryServer::new(&node.shared, &node.store, &node.peers));
         let server = Arc::new(QueryServer { threads: 3, scorers, ..server });
         world.listen("a", move |connection, request| {
             let (Request::Score(it), server) = (request, server.clone()) else { unreachable!() };
-            async move { server.serve(Responder::new(connection, &it), it, "ann").await }.boxed()
+            async move {
+                server
+                    .serve(Responder::new(connection, &it), it, "ann", async { Ok(Vec::new()) })
+                    .await
+            }
+            .boxed()
         });
         (node, blocks)
     }
@@ -398,7 +462,7 @@ mod tests {
         let sent = postcard::to_stdvec(&queries).unwrap();
         let work = ScoreWork::Queries { rows, top: 4, bytes: sent.len() as u64 };
         let mut call =
-            node.peers.dialer().open_to_send("a", Score { blocks: blocks.to_vec(), work }).await?;
+            node.peers.dialer().open_to_send("a", Score::alone(blocks.to_vec(), work)).await?;
         call.sender.send_bytes(&sent).await?;
         call.next_reply().await
     }
@@ -444,12 +508,21 @@ mod tests {
     }
 
     #[test]
+    fn a_block_that_the_node_lacks_is_named_and_the_others_are_scored() {
+        World::run(async |world| {
+            let ((node, blocks), moved) = (start(world).await, Object::of(b"elsewhere"));
+            let scores = ask(&node, &[blocks[0], moved, blocks[1]], 2).await.unwrap();
+            assert_eq!(scores.absent, [moved]);
+            assert_eq!(scores.partials, ask(&node, &blocks, 2).await.unwrap().partials);
+        });
+    }
+
+    #[test]
     fn a_turn_ends_after_enough_bytes_or_blocks() {
         let block = |bytes| Object { bytes, ..Object::of(&[]) };
-        let all = [vec![block(BYTES_PER_TURN - 1), block(1)], vec![block(1); BLOCKS_PER_TURN + 1]]
-            .concat();
+        let all = [vec![block(999), block(1)], vec![block(1); BLOCKS_PER_TURN + 1]].concat();
         let mut rest = &all[..];
-        assert_eq!([(); 3].map(|()| next_turn(&mut rest).len()), [2, BLOCKS_PER_TURN, 1]);
+        assert_eq!([(); 3].map(|()| next_turn(&mut rest, 1000).len()), [2, BLOCKS_PER_TURN, 1]);
     }
 
     #[test]
