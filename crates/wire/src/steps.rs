@@ -444,7 +444,7 @@ pub struct ProfileClasses {
 pub enum OrderPart {
     /// It makes the order by itself.
     Whole,
-    /// It saves only the order within this branch.
+    /// It saves only the order within this branch, and the neighbours of its classes.
     Branch(Branch),
     /// It makes the order from what has been saved for each branch.
     Join(Vec<Located>),

@@ -3,6 +3,8 @@
 //!
 //! Every sum is made in one fixed order, so the result is the same on any machine.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use rotamax_kernel::{LANES, mix};
 use serde::{Deserialize, Serialize};
@@ -37,26 +39,27 @@ pub struct Branch {
 impl Branch {
     /// All the classes.
     pub(super) const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Its places in the order of this many classes.
+    pub(super) fn places(self, classes: usize) -> Range<usize> {
+        (0..self.count.ilog2()).rev().fold(0..classes, |group, level| {
+            let middle = group.start + left_half(group.len());
+            if self.index >> level & 1 == 0 { group.start..middle } else { middle..group.end }
+        })
+    }
 }
 
-/// Returns the numbers of the branch's classes, with similar ones next to each other.
+/// Returns the numbers of the classes at these `places` of the order, in which similar ones are next to each other.
 pub(super) fn order(
     profiles: Vec<&mut [Entry]>,
     features: u32,
-    branch: Branch,
+    places: Range<usize>,
     parallel: bool,
 ) -> Vec<u32> {
     let member = |(class, profile)| Member { class, profile, side: 0 };
-    let mut members = &mut Vec::from_iter((0..).zip(profiles).map(member))[..];
-    let (mut features, mut seed) = (features as usize, 0);
-    for level in (0..branch.count.ilog2()).rev() {
-        let ([left, right], shared) = halve(members, features, seed, parallel);
-        let side = branch.index >> level & 1;
-        features = shared;
-        (members, seed) = (if side == 0 { left } else { right }, seed_of_half(seed, side.into()));
-    }
-    order_group(members, features, seed, parallel);
-    members.iter().map(|member| member.class).collect()
+    let mut members = Vec::from_iter((0..).zip(profiles).map(member));
+    order_group(&mut members, places.clone(), features as usize, 0, parallel);
+    members[places].iter().map(|member| member.class).collect()
 }
 
 /// A class in the group that is being split.
@@ -68,16 +71,27 @@ struct Member<'a> {
     side: usize,
 }
 
-/// Puts a group of classes in order, recursively. The members' feature numbers are below
-/// `features`.
-fn order_group(members: &mut [Member], features: usize, seed: u64, parallel: bool) {
-    if members.len() <= SMALLEST_GROUP {
+/// Puts a group of classes in order, recursively, as far as it takes to fill the `wanted` places. The members'
+/// feature numbers are below `features`.
+fn order_group(
+    members: &mut [Member],
+    wanted: Range<usize>,
+    features: usize,
+    seed: u64,
+    parallel: bool,
+) {
+    if members.len() <= SMALLEST_GROUP || wanted.is_empty() {
         return;
     }
-    let side_by_side = parallel && members.len() >= PARALLEL_FROM;
-    let ([left, right], features) = halve(members, features, seed, parallel);
-    let mut order_left = || order_group(left, features, seed_of_half(seed, 0), parallel);
-    let mut order_right = || order_group(right, features, seed_of_half(seed, 1), parallel);
+    let (side_by_side, middle) =
+        (parallel && members.len() >= PARALLEL_FROM, left_half(members.len()));
+    let features = keep_shared_features(members, features, parallel);
+    split(members, middle, Centroids::new(features), seed, parallel);
+    let ((left, right), Range { start, end }) = (members.split_at_mut(middle), wanted);
+    let [on_left, on_right] =
+        [start..end.min(middle), start.saturating_sub(middle)..end.saturating_sub(middle)];
+    let order_left = || order_group(left, on_left, features, seed_of_half(seed, 0), parallel);
+    let order_right = || order_group(right, on_right, features, seed_of_half(seed, 1), parallel);
     if side_by_side {
         rayon::join(order_left, order_right);
     } else {
@@ -90,24 +104,14 @@ fn seed_of_half(seed: u64, side: u64) -> u64 {
     mix(seed ^ (1 + side))
 }
 
-/// Splits a group, unless it is one of the smallest. Returns its halves, and how many features those have.
-fn halve<'a, 'b>(
-    members: &'a mut [Member<'b>],
-    features: usize,
-    seed: u64,
-    parallel: bool,
-) -> ([&'a mut [Member<'b>]; 2], usize) {
-    if members.len() <= SMALLEST_GROUP {
-        return ([members, &mut []], features);
+/// How many of a group's members go to the left. Cuts fall between class blocks, and within a block between
+/// groups that share updates.
+fn left_half(members: usize) -> usize {
+    match members {
+        _ if members <= SMALLEST_GROUP => members,
+        ..=LANES => members.next_power_of_two() / 2,
+        _ => members.div_ceil(LANES).div_ceil(2) * LANES,
     }
-    // Cuts fall between class blocks, and within a block between groups that share updates.
-    let left = match members.len() > LANES {
-        true => members.len().div_ceil(LANES).div_ceil(2) * LANES,
-        false => members.len().next_power_of_two() / 2,
-    };
-    let features = keep_shared_features(members, features, parallel);
-    split(members, left, Centroids::new(features), seed, parallel);
-    (members.split_at_mut(left).into(), features)
 }
 
 /// Which of 32 features are in one profile or more, and in two or more.
@@ -294,7 +298,7 @@ mod tests {
             let mut profiles = Vec::from_iter(classes.map(|it| [0, 1, 2].map(|at| entry(it, at))));
             let profiles = profiles.iter_mut().map(|it| &mut it[..]).collect();
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-            pool.install(|| order(profiles, 27_000, Branch::WHOLE, threads > 1))
+            pool.install(|| order(profiles, 27_000, 0..3 * PARALLEL_SPLIT_FROM, threads > 1))
         };
         assert_eq!(order_on(1), order_on(3));
     }
@@ -302,12 +306,17 @@ mod tests {
     #[test]
     fn the_branches_end_to_end_are_the_whole_order() {
         for classes in [3, 21, 500] {
-            let order_of = |branch| {
+            let order_of = |branch: Branch| {
                 let entry =
                     |class, at: u32| pack((at * 8 + (mix(class + u64::from(at)) % 8) as u32, 0.3));
                 let mut profiles =
                     Vec::from_iter((0..classes).map(|it| [0, 1, 2, 3].map(|at| entry(it, at))));
-                order(profiles.iter_mut().map(|it| &mut it[..]).collect(), 32, branch, false)
+                order(
+                    profiles.iter_mut().map(|it| &mut it[..]).collect(),
+                    32,
+                    branch.places(classes as usize),
+                    false,
+                )
             };
             let joined =
                 Vec::from_iter((0..8).flat_map(|index| order_of(Branch { index, count: 8 })));

@@ -22,7 +22,8 @@ use std::{
     ops::{DerefMut, Range},
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Buffer, Error, Result};
+use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::vectors::VectorSummary;
@@ -53,8 +54,8 @@ impl ClassOrder {
         Self::from_branches(stats, profiles, None, parallel)
     }
 
-    /// Returns one branch's part of [`Self::classes`], as bytes for [`Self::from_branches`]. Most of the
-    /// work is in the branches, and each can run on another machine.
+    /// Returns one branch's part of [`Self::classes`] and their neighbours, as bytes for [`Self::from_branches`].
+    /// Most of the work is in the branches, and each can run on another machine.
     pub fn of_branch(
         stats: &DataStats,
         profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
@@ -63,16 +64,17 @@ impl ClassOrder {
     ) -> Result<Vec<u8>> {
         let mut profiles = Vec::from_iter(profiles);
         let (all, means) = read_profiles(stats, &mut profiles)?;
-        let best = probes::best_column(stats, &all, &means).map(|column| &means[column]);
-        let classes = order_classes(stats, all, best, branch, parallel);
-        Ok(classes.into_iter().flat_map(u32::to_le_bytes).collect())
+        let best = probes::best_column(stats, &all, &means);
+        let Ordered { classes, neighbours } =
+            Ordered::of(stats, all, (&means, best), branch, parallel);
+        Ok([classes].into_iter().chain(neighbours).flatten().flat_map(u32::to_le_bytes).collect())
     }
 
-    /// Like [`Self::from_profiles`], but takes the `branches` end to end if they have been ordered already.
+    /// Like [`Self::from_profiles`], but takes the `branches` if they have been ordered already.
     pub fn from_branches(
         stats: &DataStats,
         profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
-        branches: Option<&[u8]>,
+        branches: Option<Vec<Buffer>>,
         parallel: bool,
     ) -> Result<Self> {
         let mut profiles = Vec::from_iter(profiles);
@@ -85,14 +87,14 @@ impl ClassOrder {
                 (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
         }
         let best = probes::best_column(stats, &all, &means);
-        let classes = match branches {
-            Some(bytes) => bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
-            None => order_classes(stats, all, best.map(|it| &means[it]), Branch::WHOLE, parallel),
+        let Ordered { classes, neighbours } = match branches {
+            Some(branches) => Ordered::joined(branches, stats.classes.len(), means.len())?,
+            None => Ordered::of(stats, all, (&means, best), Branch::WHOLE, parallel),
         };
-        let summarise = |(column, means): (usize, ClassMeans)| {
-            means.into_summary(stats, (&classes, best == Some(column)), parallel)
+        let summarise = |(column, (means, found)): (usize, (ClassMeans, Vec<u32>))| {
+            means.into_summary((&classes, &found), best == Some(column))
         };
-        let vectors = means.into_iter().enumerate().map(summarise).collect();
+        let vectors = means.into_iter().zip(neighbours).enumerate().map(summarise).collect();
         Ok(Self { classes, nonzeros, vectors })
     }
 
@@ -124,6 +126,14 @@ impl ClassOrder {
         stats: &DataStats,
         blocks: impl IntoIterator<Item = &'a ExampleBlock>,
     ) -> Result<Self> {
+        Self::from_profiles(stats, Self::profiles_of_blocks(stats, blocks)?, false)
+    }
+
+    /// Runs the first two of those steps.
+    pub fn profiles_of_blocks<'a>(
+        stats: &DataStats,
+        blocks: impl IntoIterator<Item = &'a ExampleBlock>,
+    ) -> Result<Vec<Vec<u8>>> {
         let sampler = Sampler::new(stats);
         let mut sections = vec![Vec::new(); sampler.ranges() as usize];
         for (number, row) in (0..).zip(blocks.into_iter().flat_map(ExampleBlock::iter)) {
@@ -133,8 +143,7 @@ impl ClassOrder {
             }
             sampler.offer_vector(number, row.class, row.vector, &mut sections);
         }
-        let profiles = (0..).zip(&sections).map(|(range, it)| sampler.profiles(range, [it]));
-        Self::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)
+        (0..).zip(&sections).map(|(range, it)| sampler.profiles(range, [it])).collect()
     }
 
     /// Every class's number, once.
@@ -209,19 +218,68 @@ fn read_profiles<'a>(
     Ok((all, means))
 }
 
-/// Orders a branch's classes by the `means` of their vectors, or else by their features.
+/// The classes of a branch, in order.
+struct Ordered {
+    classes: Vec<u32>,
+    /// For each vector column, the neighbours of each of those classes in turn, if they have any.
+    neighbours: Vec<Vec<u32>>,
+}
+
+impl Ordered {
+    /// Neighbours are also sought beside the branch, so it orders those classes too. They are ordered by the
+    /// `best` of the `means`, if there is one.
+    fn of(
+        stats: &DataStats,
+        all: sample::Profiles,
+        (means, best): (&[ClassMeans], Option<usize>),
+        branch: Branch,
+        parallel: bool,
+    ) -> Self {
+        let (count, best) = (stats.classes.len(), best.map(|column| &means[column]));
+        let own = branch.places(count);
+        if means.is_empty() || !neighbours::exist_among(count) {
+            let classes = order_classes(stats, all, best, own, parallel);
+            return Self { classes, neighbours: vec![Vec::new(); means.len()] };
+        }
+        assert!(own.start.is_multiple_of(LANES), "no branch is smaller than a class block");
+        let searched = neighbours::searched_places(own.clone(), count);
+        let order = order_classes(stats, all, best, searched.clone(), parallel);
+        let find = |means: &ClassMeans| means.neighbours(stats, (own.clone(), &order), parallel);
+        let classes = order[own.start - searched.start..][..own.len()].to_vec();
+        Self { classes, neighbours: means.iter().map(find).collect() }
+    }
+
+    /// Joins what [`ClassOrder::of_branch`] has returned, for data with so many classes and vector columns.
+    fn joined(branches: Vec<Buffer>, classes: usize, columns: usize) -> Result<Self> {
+        let each = if neighbours::exist_among(classes) { neighbours::NEIGHBOURS } else { 0 };
+        let lists = (0..columns).map(|_| Vec::with_capacity(each * classes));
+        let mut all = Self { classes: Vec::new(), neighbours: lists.collect() };
+        for bytes in branches {
+            let mut numbers = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+            let own = numbers.len() / (1 + columns * each);
+            all.classes.extend(numbers.by_ref().take(own));
+            all.neighbours.iter_mut().for_each(|it| it.extend(numbers.by_ref().take(own * each)));
+        }
+        match all.classes.len() == classes {
+            true => Ok(all),
+            false => Err(Error::damaged("the branches of the order do not cover every class once")),
+        }
+    }
+}
+
+/// Returns the classes at these `places` of the order by the `means` of their vectors, or else by their features.
 fn order_classes(
     stats: &DataStats,
     all: sample::Profiles,
     means: Option<&ClassMeans>,
-    branch: Branch,
+    places: Range<usize>,
     parallel: bool,
 ) -> Vec<u32> {
     let Some(means) = means else {
-        return bisect::order(all.entries, stats.shape.features, branch, parallel);
+        return bisect::order(all.entries, stats.shape.features, places, parallel);
     };
     let profile = |class| Vec::from_iter((0..).zip(means.direction(class)).map(sample::pack));
     let mut profiles = Vec::from_iter((0..stats.classes.len()).map(profile));
     let profiles = profiles.iter_mut().map(Vec::as_mut_slice).collect();
-    bisect::order(profiles, means.length as u32, branch, parallel)
+    bisect::order(profiles, means.length as u32, places, parallel)
 }

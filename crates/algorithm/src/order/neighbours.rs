@@ -23,10 +23,29 @@ pub(super) struct Scale {
     pub bonus: f32,
 }
 
-/// The means of all classes, in their order. Every [`LANES`] of them make a class block.
+/// The means of the classes in a part of the order, which starts at a class block. Every [`LANES`] of them make
+/// one. Places and blocks count from that start.
 pub(super) struct OrderedMeans {
     rows: ByteRows,
     scales: Vec<Scale>,
+}
+
+/// Whether this many classes are enough to have neighbours.
+pub(super) fn exist_among(classes: usize) -> bool {
+    classes.div_ceil(LANES) > 2 * NEIGHBOURS
+}
+
+/// The places in the order of all `classes` where the neighbours of those at these `places` are sought.
+pub(super) fn searched_places(places: Range<usize>, classes: usize) -> Range<usize> {
+    let of = |place: usize| searched_blocks(place / LANES, classes);
+    of(places.start).start * LANES..classes.min(of(places.end - 1).end * LANES)
+}
+
+/// Each pair of blocks searches the same ones.
+pub(super) fn searched_blocks(block: usize, classes: usize) -> Range<usize> {
+    let end = (block / 2 * 2 + SEARCHED_BLOCKS / 2).max(SEARCHED_BLOCKS);
+    let end = end.min(classes.div_ceil(LANES));
+    end.saturating_sub(SEARCHED_BLOCKS)..end
 }
 
 /// The blocks that have been closest so far, for each class of one block.
@@ -43,9 +62,9 @@ impl OrderedMeans {
         Self { rows, scales }
     }
 
-    /// For each class of this `block`, the places of its neighbours in the order, closest first.
-    pub fn nearest(&self, block: usize) -> Vec<u32> {
-        let (first, searched) = (block * LANES, self.searched_blocks(block));
+    /// For each class of this `block`, the places of its neighbours in the `searched` blocks, closest first.
+    pub fn nearest(&self, block: usize, searched: Range<usize>) -> Vec<u32> {
+        let first = block * LANES;
         let own = &self.scales[first..self.scales.len().min(first + LANES)];
         let units: [f32; LANES] = from_fn(|lane| own.get(lane).map_or(0.0, |it| it.unit));
         let matrix = ByteMatrix::of_rows(&self.rows, first);
@@ -78,13 +97,6 @@ impl OrderedMeans {
         let mut found = Vec::with_capacity(own.len() * NEIGHBOURS);
         found.extend(places);
         found
-    }
-
-    /// Each pair of blocks searches the same ones.
-    fn searched_blocks(&self, block: usize) -> Range<usize> {
-        let end = (block / 2 * 2 + SEARCHED_BLOCKS / 2).max(SEARCHED_BLOCKS);
-        let end = end.min(self.scales.len().div_ceil(LANES));
-        end.saturating_sub(SEARCHED_BLOCKS)..end
     }
 }
 
@@ -134,7 +146,8 @@ mod tests {
             let mut wanted =
                 Vec::from_iter((first_block..).take(SEARCHED_BLOCKS).flat_map(closest));
             wanted.sort_by_key(rank);
-            let found = &means.nearest(class / LANES)[class % LANES * NEIGHBOURS..][..NEIGHBOURS];
+            let found = &means.nearest(class / LANES, searched_blocks(class / LANES, classes))
+                [class % LANES * NEIGHBOURS..][..NEIGHBOURS];
             assert!(found.iter().map(|&it| it as usize).eq(wanted.into_iter().take(NEIGHBOURS)));
         }
     }

@@ -222,22 +222,14 @@ impl ClassMeans {
         rows
     }
 
-    /// Finds each class's neighbours. Every [`LANES`] classes of the `order` make a class block.
-    pub fn into_summary(
-        self,
+    /// Finds the neighbours of each class at these `places` of the order, in turn. `order` has the classes at
+    /// the [`neighbours::searched_places`].
+    pub fn neighbours(
+        &self,
         stats: &DataStats,
-        (order, say_most): (&[u32], bool),
+        (places, order): (Range<usize>, &[u32]),
         parallel: bool,
-    ) -> VectorSummary {
-        if order.len().div_ceil(LANES) <= 2 * NEIGHBOURS {
-            return VectorSummary {
-                whitener: self.whitener,
-                signal: self.signal,
-                sketch: MeansSketch::default(),
-                say_most,
-                neighbours: Vec::new(),
-            };
-        }
+    ) -> Vec<u32> {
         let scale = |&class: &u32| {
             let rows = stats.classes[class as usize].rows.max(1);
             // Adding 2 makes every closeness positive, so that its bits can be compared.
@@ -245,23 +237,30 @@ impl ClassMeans {
             Scale { unit: self.units[class as usize], bonus }
         };
         let means = OrderedMeans::new(self.rows_of(order), order.iter().map(scale).collect());
-        let (blocks, search) = (0..order.len().div_ceil(LANES), |it| means.nearest(it));
-        let found: Vec<Vec<u32>> = match parallel {
-            true => blocks.into_par_iter().map(search).collect(),
-            false => blocks.map(search).collect(),
+        let classes = stats.classes.len();
+        let first = neighbours::searched_places(places.clone(), classes).start / LANES;
+        let search = |(number, into): (usize, &mut [u32])| {
+            let block = places.start / LANES + number;
+            let Range { start, end } = neighbours::searched_blocks(block, classes);
+            let found = means.nearest(block - first, start - first..end - first);
+            into.iter_mut().zip(found).for_each(|(class, place)| *class = order[place as usize]);
         };
-        let mut neighbours = vec![0; order.len() * NEIGHBOURS];
-        for (&class, found) in order.iter().zip(found.iter().flat_map(|it| it.chunks(NEIGHBOURS))) {
-            let own = neighbours[class as usize * NEIGHBOURS..].iter_mut().zip(found);
-            own.for_each(|(neighbour, &place)| *neighbour = order[place as usize]);
+        let mut found = vec![0; places.len() * NEIGHBOURS];
+        match parallel {
+            true => found.par_chunks_mut(LANES * NEIGHBOURS).enumerate().for_each(search),
+            false => found.chunks_mut(LANES * NEIGHBOURS).enumerate().for_each(search),
         }
-        VectorSummary {
-            whitener: self.whitener,
-            signal: self.signal,
-            sketch: MeansSketch::default(),
-            say_most,
-            neighbours,
+        found
+    }
+
+    /// `found` has the [`Self::neighbours`] of all classes, if they have any, in this `order`.
+    pub fn into_summary(self, (order, found): (&[u32], &[u32]), say_most: bool) -> VectorSummary {
+        let mut neighbours = vec![0; found.len()];
+        for (&class, found) in order.iter().zip(found.chunks(NEIGHBOURS)) {
+            neighbours[class as usize * NEIGHBOURS..][..NEIGHBOURS].copy_from_slice(found);
         }
+        let (Self { whitener, signal, .. }, sketch) = (self, MeansSketch::default());
+        VectorSummary { whitener, signal, sketch, say_most, neighbours }
     }
 }
 

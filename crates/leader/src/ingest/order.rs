@@ -207,7 +207,8 @@ fn start_order(
     let member = &cluster.members[&on.node];
     let bytes_on =
         |threads: u32| least_bytes + Sampler::further_order_bytes(data.shape, threads.into());
-    let fits = |&threads: &u32| bytes_on(threads) <= cluster.tasks.free_memory_bytes(member) / 2;
+    let spare_bytes = cluster.tasks.free_memory_bytes(member).saturating_sub(least_bytes);
+    let fits = |&threads: &u32| bytes_on(threads) - least_bytes <= spare_bytes / 2;
     let worthwhile = member.spec.threads.min(data.shape.classes / CLASSES_OF_A_THREAD);
     let threads = (2..=worthwhile).rfind(fits).unwrap_or(1);
     on.memory_bytes = bytes_on(threads);

@@ -9,6 +9,7 @@ mod forgery;
 mod known_truth;
 mod laps;
 mod optimum;
+mod order;
 mod quality;
 mod resume;
 mod rows;

@@ -90,14 +90,11 @@ pub(super) async fn order(cx: &StepContext<'_>, step: &OrderClasses) -> Result<O
     };
     let (threads, part) = (step.threads as usize, step.part.clone());
     let make = move || {
-        let branches =
-            branches.map(|all| Vec::from_iter(all.iter().flat_map(|it| it.iter().copied())));
         let order = |is_parallel| match part {
             OrderPart::Branch(branch) => {
                 ClassOrder::of_branch(&stats, profiles, branch, is_parallel)
             }
-            _ => Ok(ClassOrder::from_branches(&stats, profiles, branches.as_deref(), is_parallel)?
-                .to_bytes()),
+            _ => Ok(ClassOrder::from_branches(&stats, profiles, branches, is_parallel)?.to_bytes()),
         };
         // If the system will not start more threads, this one does the work alone.
         let pool = ThreadPoolBuilder::new().stack_size(rotamax_runtime::STACK_BYTES);
