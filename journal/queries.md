@@ -63,3 +63,30 @@ Two more runs each ended with a query that got an error, though a copy of every 
 
 - The cluster keeps that epoch while it is being read. A command may be paused for four minutes, or for 10 seconds if a disk is
   nearly full. After that it may lose the epoch and fail.
+
+## Large batches are relayed
+
+`evaluate` of 100,000 rows of `whole` took 34 s on 32 machines, and had not ended after 90 s on 128. The client sent every batch to every node that had a block,
+and merged every node's answers. On 64 local nodes it sent **6,038 MB for 100 MB of rows.** Scoring them takes 75 processor seconds, which is under a second on such a cluster.
+So the limit is one copy of the rows on the client's link, and one set of answers.
+
+| Design | Why, or why not |
+|---|---|
+| **A tree of nodes.** Each relays the rows to four others, and adds their answers to its own | Built. The client's traffic does not grow with the cluster, and a node sends the rows at most four times |
+| The nodes fetch the rows from each other, and answer the client | Not built. The answers alone would be about 1 GB from 128 nodes |
+| Upload the rows and run a scoring job | Not built. A job waits in the queue, and `predict` could not stream |
+| Keep score tables on the nodes | Not built. Decoding the blocks was 6% of the nodes' time |
+
+- **The client still owns every decision.** A node only reports which branches gave no answer, and the client deals their blocks again. A node without the memory for its branches' answers declines, and the client then asks them itself.
+- **A node calls only nodes of later names.** It holds a user's share of memory while it waits, so two batches with different trees could otherwise deadlock.
+- **A node calls only addresses that the leader has listed,** since a user writes the request.
+- **Batches that save under 4 MiB go straight to every node,** because a hedge for each node then matters more.
+- **A node names the blocks that it lacks, and scores the rest.** A finished model is moved to its copysets just when it is first evaluated. One moved block used to fail its node's whole share, and two such nodes the batch.
+- **A turn on a thread has up to 32 MiB of blocks, and not 1.** Each turn looks up every non-zero of every row, and a turn had only one or two blocks of a large model.
+
+These are single runs on 64 local nodes, with 3 million rows of `whole` in 100,000 classes, at a load of 110 to 140 on 32 cores. All gave the same figures, to the last digit.
+
+| | Seconds | MB that the client sent | The client's processor seconds | The nodes' |
+|---|---|---|---|---|
+| Release 0.11.0 | 85.7 | 6,038 | 17.8 | 348 |
+| Relayed, with long turns | 30.2, 27.0 | 104, 107 | 4.0, 4.9 | 258, 266 |

@@ -1,10 +1,12 @@
 //! Large batches of queries, which the nodes relay to each other, and models that move while they are queried.
 
+use futures::future::Either;
 use rotamax_client::Model;
 use rotamax_sim::network;
 
 use crate::*;
 
+const AWAY: Duration = Duration::from_secs(15);
 const NODES: usize = 12;
 /// So many copies of the job's queries fill a batch.
 const COPIES: usize = 2000;
@@ -44,17 +46,22 @@ fn a_relayed_batch_is_answered_whichever_node_fails_during_it() {
             let fail = async {
                 sleep(Duration::from_millis(7 * (node as u64 % 5))).await;
                 match node % 3 {
-                    0 => cluster.crash(node),
-                    1 => cluster.pause(node, sleep(seconds(20))).await,
+                    0 => {
+                        cluster.crash(node);
+                        sleep(AWAY).await;
+                    }
+                    1 => cluster.pause(node, sleep(AWAY)).await,
                     _ => {
                         let _cut = network::cut(&[node], &cluster.others(&[node]));
-                        sleep(seconds(20)).await;
+                        sleep(AWAY).await;
                     }
                 }
             };
-            let (began, answer) = (now(), cluster.query_in_bulk(job, &model, COPIES));
-            let (took, ()) = futures::join!(async { answer.await.map(|_| now() - began) }, fail);
-            assert!(took.unwrap() < seconds(15));
+            let answer = pin!(cluster.query_in_bulk(job, &model, COPIES));
+            let Either::Left((answer, _)) = select(answer, pin!(fail)).await else {
+                panic!("the batch is not answered while the node is away")
+            };
+            answer.unwrap();
         };
         simulate(node as u64, test).assert_clean();
     }
