@@ -15,6 +15,8 @@ tests:
       - { series: 'rotamax_node_disk_budget_bytes{node="n1"}', values: 100x90 }
       - { series: 'rotamax_node_damaged_copies_total{node="n1"}', values: 2x90 }
       - { series: 'rotamax_job_stalled{job_id="7"}', values: 0x90 }
+      - { series: 'rotamax_job_failed_at_seconds{job_id="5"}', values: 60x90 }
+      - { series: 'rotamax_job_archive_failed{job_id="6"}', values: 0x65 1x5 }
       - { series: 'rotamax_node_info{node="n1",version="1"}', values: 1x90 }
       - { series: 'rotamax_node_info{node="n2",version="1"}', values: 1x90 }
     promql_expr_test:
@@ -36,6 +38,8 @@ tests:
       - { series: 'rotamax_node_disk_budget_bytes{node="n1"}', values: 100x90 }
       - { series: 'rotamax_node_damaged_copies_total{node="n1"}', values: 2+1x90 }
       - { series: 'rotamax_job_stalled{job_id="7"}', values: 1x90 }
+      - { series: 'rotamax_job_failed_at_seconds{job_id="5"}', values: 0x60 3600x30 }
+      - { series: 'rotamax_job_archive_failed{job_id="6"}', values: 1x90 }
       - { series: 'rotamax_node_info{node="n1",version="1"}', values: 1x90 }
       - { series: 'rotamax_node_info{node="n2",version="2"}', values: 1x90 }
     promql_expr_test:
@@ -49,6 +53,8 @@ tests:
           - { labels: '{alertname="RotamaxDiskNearlyFull"}', value: 1 }
           - { labels: '{alertname="RotamaxDiskDamage"}', value: 1 }
           - { labels: '{alertname="RotamaxJobStalled"}', value: 1 }
+          - { labels: '{alertname="RotamaxJobFailed"}', value: 1 }
+          - { labels: '{alertname="RotamaxArchiveFailing"}', value: 1 }
           - { labels: '{alertname="RotamaxMixedVersions"}', value: 1 }
 
   - name: one node is cut off from the leader

@@ -73,6 +73,19 @@ groups:
         annotations:
           summary: "Job {{ $labels.job_id }} cannot go on. `rotamax status` says why."
 
+      - alert: RotamaxJobFailed
+        expr: time() - max by (job_id) (rotamax_job_failed_at_seconds) < 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "Job {{ $labels.job_id }} has failed in the last hour. `rotamax status` says why."
+
+      - alert: RotamaxArchiveFailing
+        expr: max by (job_id) (rotamax_job_archive_failed) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The model of job {{ $labels.job_id }} cannot be archived. `rotamax status` says why."
+
       - alert: RotamaxMixedVersions
         expr: count(count by (version) (rotamax_node_info)) > 1
         for: 1h

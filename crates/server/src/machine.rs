@@ -12,7 +12,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use rotamax_base::{Digest, Error, Result, address::is_in_bucket};
-use rotamax_sources::{CheckedPath, any_file};
+use rotamax_sources::{BucketRequests, CheckedPath, any_file};
 use rotamax_transport::{ConnectionFile, Link};
 use rotamax_wire::{
     Archive, JobId, Opened, Withdrawal, archive::MoveArchive, name_history::WriteNotes,
@@ -101,6 +101,10 @@ impl Machine for ThisMachine {
 
     fn memory_bytes(&self) -> (u64, u64) {
         process::resident_bytes(std::process::id()).unwrap_or_default()
+    }
+
+    fn bucket_requests(&self) -> BucketRequests {
+        BucketRequests::so_far()
     }
 
     fn crashed_by(&self) -> Option<JobId> {

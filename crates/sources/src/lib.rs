@@ -27,7 +27,9 @@ pub use read::{
     },
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
-    cloud::{Object as BucketObject, bucket, has_expired_credentials, strict::Creation},
+    cloud::{
+        BucketRequests, Object as BucketObject, bucket, has_expired_credentials, strict::Creation,
+    },
     column_names::find_column,
     csr::CsrRows,
     data_source::{DataSource, IN_MEMORY_FOLDER},

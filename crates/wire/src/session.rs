@@ -8,6 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rotamax_base::Digest;
+use rotamax_sources::BucketRequests;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -197,6 +198,8 @@ pub struct NodeMetrics {
     pub rejections: u64,
     /// How many copies on its disk it has found to be damaged or unreadable.
     pub damaged_copies: u64,
+    /// Its requests to buckets, without those of the process that writes to the archive.
+    pub bucket_requests: BucketRequests,
 }
 
 /// An amount of work and the time that it took. Two readings give the speed between them.

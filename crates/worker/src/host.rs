@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use rotamax_base::{Digest, Error, Result};
 use rotamax_planner::IngestScale;
 use rotamax_runtime::{Disk, Etcd, Network, Runtime};
-use rotamax_sources::CheckedPath;
+use rotamax_sources::{BucketRequests, CheckedPath};
 use rotamax_wire::{
     Archive, JobId, NodeSpec, Opened, Timeouts, Withdrawal, archive::MoveArchive,
     name_history::WriteNotes,
@@ -104,6 +104,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Returns the memory that the process uses now, and the most that it has ever used.
     fn memory_bytes(&self) -> (u64, u64);
+
+    /// Returns the totals of the process's requests to buckets.
+    fn bucket_requests(&self) -> BucketRequests {
+        BucketRequests::default()
+    }
 
     /// Returns the job whose work crashed this node's previous process, if one did.
     fn crashed_by(&self) -> Option<JobId> {

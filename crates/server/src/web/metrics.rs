@@ -23,7 +23,7 @@ const CLUSTER: [Metric<ClusterView>; 7] = [
 ];
 
 #[rustfmt::skip]
-const NODE: [Metric<NodeView>; 11] = [
+const NODE: [Metric<NodeView>; 14] = [
     ("node_up", "1 while the leader counts the node as up.", |n| Some(n.up.into())),
     ("node_straggler", "1 while the node is much slower than the others.", |n| Some(n.straggler.into())),
     ("node_memory_bytes", "The node's resident memory.", |n| Some(n.metrics.memory_bytes as f64)),
@@ -35,14 +35,23 @@ const NODE: [Metric<NodeView>; 11] = [
     ("node_arithmetic_seconds_total", "The time that the node's threads have spent on tiles.", |n| Some(n.metrics.arithmetic.seconds)),
     ("node_rejections_total", "The messages that the node refused because their senders were fenced off.", |n| Some(n.metrics.rejections as f64)),
     ("node_damaged_copies_total", "The copies on the node that were found to be damaged or unreadable.", |n| Some(n.metrics.damaged_copies as f64)),
+    ("node_bucket_requests_total", "The node's requests to buckets, with their repeats.", |n| Some(n.metrics.bucket_requests.count as f64)),
+    ("node_bucket_failures_total", "The requests that got no answer, were throttled or met an error of the store.", |n| Some(n.metrics.bucket_requests.failures as f64)),
+    ("node_bucket_wait_seconds_total", "The time until the answers to those requests began.", |n| Some(n.metrics.bucket_requests.seconds)),
 ];
 
 #[rustfmt::skip]
-const JOB: [Metric<JobView>; 12] = [
+const JOB: [Metric<JobView>; 18] = [
     ("job_committed_epoch", "The last epoch that is saved.", |j| Some(j.committed_epoch.into())),
     ("job_planned_epochs", "The epochs that the job will run.", |j| Some(j.planned_epochs.into())),
     ("job_waiting", "1 while the job is waiting for something.", |j| Some(j.waiting_for.is_some().into())),
     ("job_stalled", "1 while the job's state is stalled.", |j| Some((j.state == JobState::Stalled).into())),
+    ("job_failed_at_seconds", "When the job failed, in seconds since 1970, or else 0.", |j| Some(j.ended_at.filter(|_| j.state == JobState::Failed).unwrap_or(0) as f64)),
+    ("job_rows", "The rows of the job's data.", |j| Some(j.shape?.rows as f64)),
+    ("job_bad_rows", "The rows that could not be read, and were skipped.", |j| Some(j.bad_rows as f64)),
+    ("job_loading_seconds", "The time from submission to the first tile.", |j| j.loading_seconds),
+    ("job_awaits_archive", "1 while the finished model is still to be archived.", |j| Some(j.awaits_archive.into())),
+    ("job_archive_failed", "1 from a failed attempt to archive the model until one succeeds.", |j| Some(j.archive_error.is_some().into())),
     ("job_slices", "The slices that the job's data is cut into.", |j| Some(j.slices.len() as f64)),
     ("job_slice_replicas", "The nodes that hold the job's slices.", |j| Some(BTreeSet::from_iter(j.slices.iter().flat_map(|it| &it.replicas)).len() as f64)),
     ("job_running_loss", "The mean loss during the last epoch, while its weights changed.", |j| Some(j.epochs.last()?.loss)),
@@ -80,6 +89,14 @@ pub fn render(overview: Result<&Overview, &Error>) -> String {
     family(&mut text, "node_info", "Always 1. The label gives the node's release.", versions);
     // Prometheus keeps the label `job` for itself.
     families(&mut text, &JOB, jobs, |job| label("job_id", &job.job.to_string()));
+    let steps = jobs.iter().flat_map(|job| {
+        job.ingest_steps.iter().map(|(step, seconds)| {
+            let step = format!("{step:?}").to_lowercase();
+            (labels(&[("job_id", &job.job.to_string()), ("step", &step)]), *seconds)
+        })
+    });
+    let help = "The time from submission to the end of each step of ingest.";
+    family(&mut text, "job_ingest_step_seconds", help, steps);
     text
 }
 

@@ -157,6 +157,7 @@ impl Follower {
                 memory_bytes,
                 peak_memory_bytes,
                 damaged_copies: self.store.damaged_copies(),
+                bucket_requests: self.machine.bucket_requests(),
                 ..self.counters.totals()
             }));
             self.runtime.sleep(self.timeouts.heartbeat()).await;

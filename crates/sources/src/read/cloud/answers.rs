@@ -4,9 +4,12 @@
 //! empty object. Files would then be left out in silence. It also fails on a whole listing if one key is
 //! not a tidy path, as with two slashes in a row, so it is given the keys escaped.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
 };
 
 use async_trait::async_trait;
@@ -18,7 +21,7 @@ use object_store::{
 };
 use percent_encoding::{AsciiSet, percent_decode_str, percent_encode};
 
-use super::{flaw::Flaw, link::Link, region::Region};
+use super::{flaw::Flaw, link::Link, region::Region, requests::BucketRequests};
 
 /// Among a request's extensions, this keeps the library from sending it a second time.
 #[derive(Clone, Default)]
@@ -82,7 +85,13 @@ impl HttpService for CheckingClient {
                 || has("if-match")
                 || (matches!(request.method().as_str(), "PUT" | "POST")
                     && !has("x-amz-copy-source")));
-        let answer = self.link.send(request).await?;
+        let sent_at = Instant::now();
+        let answer = self.link.send(request).await;
+        BucketRequests::note(
+            answer.as_ref().ok().map(|it| it.status().as_u16()),
+            sent_at.elapsed(),
+        );
+        let answer = answer?;
         if answer.status() == 404 && expects_no_404 {
             let (head, body) = answer.into_parts();
             let body = body.bytes().await?;

@@ -11,6 +11,7 @@ mod listing;
 mod object;
 mod pages;
 mod region;
+mod requests;
 mod settings;
 pub(crate) mod strict;
 #[cfg(test)]
@@ -22,4 +23,5 @@ pub use self::{
     listing::{Listing, has_log, keys_starting, list, possible_tables},
     object::{FULL_REQUEST_BYTES, Object},
     pages::{Listed, Room},
+    requests::BucketRequests,
 };
