@@ -85,9 +85,9 @@ test-python: install-package
 test-ray: install-package
 	unshare --net sh -c 'ip link set lo up && .venv/bin/pytest --numprocesses 2 --dist loadfile python/tests/test_ray*.py'
 
-# What earlier releases stored must open whole.
+# What earlier releases stored must open whole. These tests mostly wait for their clusters.
 test-upgrades: build install-package
-	.venv/bin/pytest --numprocesses 6 tests/upgrades
+	.venv/bin/pytest --numprocesses 12 --dist worksteal tests/upgrades
 
 # Each open bug must still show (see docs/known-issues.md). The tests mostly wait, so several run at once.
 test-known-issues: build install-package
