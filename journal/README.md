@@ -142,6 +142,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [moved-labels.md](moved-labels.md) | How the gate measures that labels were numbered afresh. |
 | [segments.md](segments.md) | How the gate stops a lost segment, and passes a new seed among thousands. |
 | [steady-answers.md](steady-answers.md) | Keeping last week's label, and its default odds. |
+| [row-filters.md](row-filters.md) | Skipped labels, test splits, and answers within a branch. |
 | [model-store.md](model-store.md) | The store that knows the live model, and its log. |
 | [buckets.md](buckets.md) | Objects are fetched ahead into spare memory, and listings, models and answers move in parallel. |
 | [backups.md](backups.md) | A run copies its committed epochs to its state, and new machines go on from there. |

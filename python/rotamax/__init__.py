@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from ._estimator import SoftmaxClassifier
     from ._model import Comparison, Model, Predictions, train
     from ._store import Store
+    from ._tune import Tuning, tune
 
 __all__ = [
     "Client",
@@ -20,9 +21,11 @@ __all__ = [
     "Predictions",
     "SoftmaxClassifier",
     "Store",
+    "Tuning",
     "__version__",
     "errors",
     "train",
+    "tune",
 ]
 
 _MODULES = {
@@ -34,6 +37,8 @@ _MODULES = {
     "Predictions": "_model",
     "train": "_model",
     "Store": "_store",
+    "Tuning": "_tune",
+    "tune": "_tune",
 }
 
 if not TYPE_CHECKING:

@@ -5,7 +5,7 @@ import json
 import os
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike
 from . import _data, _display, _inputs, _native, _table, errors
 from ._addresses import local_path
 from ._data import StrPath
-from ._model import Comparison, Model, _warn
+from ._model import Comparison, Model, _warn, _with_warnings
 from ._native import DEFAULT_SWITCH_ODDS
 from ._progress import progress_bar
 from ._store import Store
@@ -322,6 +322,8 @@ class Client:
         *,
         id_columns: str | Sequence[str] = (),
         top: int = 1,
+        within_column: str | None = None,
+        exclude: StrPath | Iterable[Any] | None = None,
         given_label: bool = False,
         previous_column: str | None = None,
         switch_odds: float = DEFAULT_SWITCH_ODDS,
@@ -330,6 +332,7 @@ class Client:
         local_parts: int | None = None,
         local_answers: bool = False,
         priority: Literal["low", "normal", "high"] = "normal",
+        table_version: int | None = None,
         format: str = "auto",
         max_bad_rows: int | None = None,
         progress: bool = True,
@@ -341,8 +344,15 @@ class Client:
         """
         ids = _data.column_names(id_columns)
         previous = previous_column and {"name": previous_column, "switch_odds": switch_odds}
+        if label_separator is not None and all(
+            it is None for it in (min_probability, within_column, exclude)
+        ):
+            raise errors.BadInputError(
+                "a label separator needs a minimum probability, within_column or exclude"
+            )
+        columns = {"ids": ids, "top": top, "given_label": given_label, "previous": previous}
         work = {
-            "columns": {"ids": ids, "top": top, "given_label": given_label, "previous": previous},
+            "columns": columns | {"within": within_column},
             "min_probability": min_probability,
             "label_separator": label_separator,
         }
@@ -350,10 +360,12 @@ class Client:
         method = {
             "model": self._scorer(job),
             "work": {"predict": work},
+            "exclude": _data.excluded_labels(exclude) or [],
             "out": folder,
             "local_answers": local_answers,
         }
-        rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, None)
+        scoring = _data.Scoring(format, table_version, max_bad_rows=max_bad_rows)
+        rows = _rows_on_nodes(data, local_parts, priority, scoring)
         return _with_warnings(self._score({"predict": method}, rows, progress))
 
     def evaluate(
@@ -367,6 +379,9 @@ class Client:
         label_map: _data.LabelMap | None = None,
         local_parts: int | None = None,
         priority: Literal["low", "normal", "high"] = "normal",
+        skip_label: Any = (),
+        test_split: str | None = None,
+        table_version: int | None = None,
         format: str = "auto",
         max_bad_rows: int | None = None,
         progress: bool = True,
@@ -374,8 +389,10 @@ class Client:
         """Like `Model.evaluate`, but the nodes read and score `data`."""
         model = self._scorer(job)
         method = {"model": model, "per_class": per_class, "label_separator": label_separator}
-        rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
-        rows["by"] = _data.column_names(by)
+        scoring = _data.Scoring(
+            format, table_version, label_map, by, skip_label, test_split, max_bad_rows
+        )
+        rows = _rows_on_nodes(data, local_parts, priority, scoring)
         return _with_warnings(self._score({"evaluate": method}, rows, progress))
 
     def compare(
@@ -391,6 +408,9 @@ class Client:
         label_map: _data.LabelMap | None = None,
         local_parts: int | None = None,
         priority: Literal["low", "normal", "high"] = "normal",
+        skip_label: Any = (),
+        test_split: str | None = None,
+        table_version: int | None = None,
         format: str = "auto",
         max_bad_rows: int | None = None,
         progress: bool = True,
@@ -404,8 +424,10 @@ class Client:
             "tolerance": tolerance,
             "max_churn": max_churn,
         }
-        rows = _rows_on_nodes(data, local_parts, priority, format, max_bad_rows, label_map)
-        rows["by"] = _data.column_names(by)
+        scoring = _data.Scoring(
+            format, table_version, label_map, by, skip_label, test_split, max_bad_rows
+        )
+        rows = _rows_on_nodes(data, local_parts, priority, scoring)
         found, text, html, warnings = self._score({"compare": method}, rows, progress)
         _warn(warnings, stacklevel=2)
         return Comparison(found, text, html)
@@ -418,13 +440,7 @@ class Client:
         """Returns a job and an epoch, or the folder of a model that is to be sent to the nodes."""
         if isinstance(model, Store):
             return os.fspath(model)
-        if not isinstance(model, Model):
-            return self._find(model, None)
-        if model._folder is None or model.compaction:
-            raise errors.BadInputError("give a job, a store, or a model that is in a folder")
-        if Model.load(model._folder).fingerprint != model.fingerprint:
-            raise errors.BadInputError(f"{model._folder} holds another model now")
-        return os.fspath(model._folder)
+        return model._as_folder() if isinstance(model, Model) else self._find(model, None)
 
     def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None] | str:
         """Returns a job and an epoch or, if the nodes lack that model, its place in the archive."""
@@ -503,26 +519,14 @@ class Client:
 
 
 def _rows_on_nodes(
-    data: _data.Paths,
-    local_parts: int | None,
-    priority: str,
-    format: str,
-    max_bad_rows: int | None,
-    label_map: _data.LabelMap | None,
+    data: _data.Paths, local_parts: int | None, priority: str, scoring: _data.Scoring
 ) -> dict[str, Any]:
     return {
         "paths": _inputs.paths_for_nodes(_data.paths(data)),
         "local_parts": local_parts,
         "priority": priority,
-        "format": format,
-        "max_bad_rows": max_bad_rows,
-        "label_map": _data.label_lines(label_map),
+        "reading": scoring.keys(),
     }
-
-
-def _with_warnings(report: dict[str, Any]) -> dict[str, Any]:
-    _warn((column["warning"] for column in report["unseen"]), stacklevel=3)
-    return report
 
 
 def _reference(job: Job | int | str | None) -> str | None:

@@ -13,7 +13,7 @@ from scipy import sparse
 
 from . import _native
 from ._missing import is_missing, is_sequence, listed, with_nulls_plain
-from ._table import check_bytes, label_of
+from ._table import check_bytes, label_of, spelling_of
 from .errors import BadInputError
 
 StrPath = str | os.PathLike[str]
@@ -159,9 +159,66 @@ def column_names(names: str | Iterable[str]) -> list[str]:
     return [names] if isinstance(names, str) else list(names)
 
 
+def labels_listed(labels: Any) -> list[str]:
+    """One label or several, as a list. `None` among several stands for a missing one."""
+    several = (
+        [labels] if isinstance(labels, str | bytes) or not hasattr(labels, "__iter__") else labels
+    )
+    return ["" if is_missing(label) else label_of(label) for label in several]
+
+
+def excluded_labels(exclude: StrPath | Iterable[Any] | None) -> list[str] | None:
+    """The labels themselves, or those in a file. A branch keeps its spelling."""
+    if isinstance(exclude, str | os.PathLike):
+        return _native.read_label_list(os.fspath(exclude))
+    return None if exclude is None else [spelling_of(it) for it in exclude]
+
+
+class Scoring(NamedTuple):
+    """How a model reads the rows that it is given."""
+
+    format: str = "auto"
+    table_version: int | None = None
+    label_map: LabelMap | None = None
+    by: str | Iterable[str] = ()
+    skip_label: Any = ()
+    test_split: str | None = None
+    max_bad_rows: int | None = None
+
+    @property
+    def columns(self) -> list[str]:
+        """The columns that are read besides the model's."""
+        return [*column_names(self.by), *split_columns(self.test_split)]
+
+    def keys(self) -> dict[str, Any]:
+        skipped = [] if self.skip_label is None else labels_listed(self.skip_label)
+        return {
+            "format": self.format,
+            "table_version": self.table_version,
+            "max_bad_rows": self.max_bad_rows,
+            "label_map": label_lines(self.label_map),
+            "by": column_names(self.by),
+            "test_rows": {"skip_labels": skipped, "split": self.test_split},
+        }
+
+    def json(self) -> str:
+        return to_json(self.keys())
+
+
+def split_columns(test_split: Any) -> list[str]:
+    """The column of `COLUMN:N`, if that is given."""
+    if test_split is None:
+        return []
+    if not isinstance(test_split, str) or ":" not in test_split:
+        raise BadInputError("test_split must be a column and a number, such as 'seller:50'")
+    return [test_split.rpartition(":")[0]]
+
+
 def options_json(options: Mapping[str, Any]) -> str:
     """Writes a job's options as JSON. `class_weight` may be a dictionary, as in scikit-learn."""
     options = {key: value for key, value in options.items() if value is not None}
+    if "skip_label" in options:
+        options["skip_label"] = labels_listed(options["skip_label"])
     if "label_map" in options:
         options["label_map"] = label_pairs(options["label_map"])
     if (earlier := options.get("earlier_label_map")) is not None:

@@ -69,6 +69,16 @@ class Prepared:
             raise BadInputError("only files can be shared, not a matrix or a table in memory")
         return paths_for_nodes(self.rows)
 
+    @contextmanager
+    def files(self) -> Iterator[list[str]]:
+        """Yields the rows as files that the command can read."""
+        if not isinstance(self.rows, Matrix):
+            yield self.rows
+            return
+        with _temporary_file("rows") as path:
+            _native.write_matrix(self.rows, path)
+            yield [str(path)]
+
     def warn(self, report: Mapping[str, Any]) -> None:
         """Shows a job's warnings about the data, and one more for the rows that it skipped."""
         messages = list(report["warnings"])
@@ -211,6 +221,7 @@ def _add_labels_and_weights(
     features = [name for key in FEATURE_KEYS for name in _listed(options.get(key, []))]
     weight = options.get("weight_column") or inherited.get("weight_column")
     groups = _listed(options.get("group_column") or inherited.get("group_column") or [])
+    groups += _data.split_columns(options.get("test_split") or inherited.get("test_split"))
     needed = [*(features or ["text"]), *([label] if y is None or not features else [])]
     table.match_names([*needed, *groups, *([weight] if weight and sample_weight is None else [])])
     if y is None and label not in table.columns and "label_column" not in options:
@@ -229,7 +240,9 @@ def _add_labels_and_weights(
     if y is not None:
         while label in (*features, *groups):
             label += "_"
-        table.columns[label] = y if options.get("max_bad_rows") else _data.checked_labels(y)
+        skipped = _data.labels_listed(options.get("skip_label", inherited.get("skip_label", ())))
+        may_lack = options.get("max_bad_rows") or "" in skipped
+        table.columns[label] = y if may_lack else _data.checked_labels(y)
     options["label_column"] = label
     table.check_labels(label)
 
@@ -270,6 +283,16 @@ def queries(X: Any, model: Reading) -> Matrix | list[str]:
     return _table_for(X, model).json_rows(list(dict.fromkeys(model.columns)))
 
 
+def given_labels(X: Any, model: Reading) -> Any:
+    """Returns the column of a table from which the model's training took its labels."""
+    label, table = model.options["label_column"] or "label", as_table(X)
+    if table is None:
+        raise BadInputError("the rows are not a table, so given_label must be their labels")
+    table.match_names([label], model.columns)
+    table.require([label])
+    return table.columns[label]
+
+
 def is_in_memory(data: Any, y: ArrayLike | None) -> bool:
     """Whether these are labelled rows themselves, and not the names of files."""
     return y is not None or as_table(data) is not None
@@ -293,7 +316,9 @@ def test_files(
         yield _paths(data)
     elif not model.columns:
         if by:
-            raise BadInputError("by needs a model that reads a table, or test rows in Parquet")
+            raise BadInputError(
+                "by and test_split need a model that reads a table, or test rows in Parquet"
+            )
         if y is None:
             raise BadInputError("the model was trained on a matrix, so give the labels as y")
         with _temporary_file("rows") as path:
@@ -307,7 +332,9 @@ def test_files(
         if y is None:
             table.match_names([given], model.columns)
             table.require([given])
-        table.columns[label] = table.columns[given] if y is None else _data.checked_labels(y)
+        if y is not None and "" not in _data.labels_listed(model.options.get("skip_label", ())):
+            y = _data.checked_labels(y)
+        table.columns[label] = table.columns[given] if y is None else y
         table.check_labels(label)
         table.match_names(by, [*model.columns, label])
         with _temporary_file(_FRAME_FILE) as path:
@@ -322,7 +349,7 @@ def compared_files(
     y: ArrayLike | None,
     old: Reading | None,
     new: Reading,
-    by: Iterable[str] = (),
+    scoring: _data.Scoring,
 ) -> Iterator[tuple[list[str], list[str]]]:
     """Yields the new model's test files, and the old one's if it does not read the same files.
 
@@ -330,6 +357,7 @@ def compared_files(
     shared, and so is a table for two models without names that put its columns in the same places.
     Those are then checked to number their features alike.
     """
+    by, split = scoring.columns, _data.split_columns(scoring.test_split)
     if old is None:
         with test_files(data, y, new, by=by) as files:
             yield files, []
@@ -342,10 +370,10 @@ def compared_files(
         is_table = not old.features.indices or len(old.features.indices()) <= len(table.columns)
     with test_files(data, y, new, by=by) as files:
         if old_data is not None:
-            with test_files(old_data, y, old) as old_files:
+            with test_files(old_data, y, old, by=split) as old_files:
                 yield files, old_files
         elif is_table and (has_names or _numbers.differ_on(table, old.features, new.features)):
-            with test_files(data, y, old, labelled_for=new) as old_files:
+            with test_files(data, y, old, labelled_for=new, by=split) as old_files:
                 yield files, old_files
         else:
             yield files, []

@@ -7,23 +7,23 @@ import shutil
 import tempfile
 import warnings
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache, cached_property
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _data, _display, _inputs, _native
+from . import _commands, _data, _display, _inputs, _native
 from ._addresses import model_place
 from ._data import StrPath
-from ._missing import is_missing
+from ._missing import is_missing, listed
 from ._native import DEFAULT_SWITCH_ODDS
 from ._numbers import Features
 from ._progress import progress_bar
 from ._records import index_of
-from ._table import label_of
+from ._table import spelling_of, with_periods_spelt
 from .errors import BadInputError
 
 _MOST_BAD_ROWS_LISTED = 100
@@ -43,7 +43,8 @@ class _Best(NamedTuple):
     probabilities: NDArray[np.float64]
     labels: NDArray[Any]
     unseen: list[dict[str, Any]]
-    changed: list[bool | None]
+    own: list[tuple[str | None, float | None, bool | None]]
+    """Each row's own label, its probability, and whether the answer is another."""
 
 
 class Comparison(dict[str, Any]):
@@ -92,6 +93,13 @@ class Model:
         self._shape: dict[str, int] = details["shape"]
         self.compaction: dict[str, Any] | None = details["compaction"]
         """For a compact file, its `checksum`, `bytes`, `prune` and numbers of weights."""
+        self.epochs: list[dict[str, Any]] = [
+            {"epoch": epoch, "loss": loss} for epoch, loss in enumerate(native.losses(), 1)
+        ]
+        """Each epoch's running `loss`. From `train`, also its `seconds` and any `validation`.
+
+        A compact file has none, and a cluster's are in `Job.epochs`.
+        """
 
     @property
     def _native(self) -> "_native.Model":
@@ -174,6 +182,8 @@ class Model:
         X: Any,
         top: int = 5,
         *,
+        within: Iterable[Any] | None = None,
+        exclude: StrPath | Iterable[Any] | None = None,
         min_probability: float | None = None,
         label_separator: str | None = None,
         max_bad_rows: int | None = None,
@@ -186,10 +196,14 @@ class Model:
         `None` for its labels. If labels are paths with `label_separator` between their parts, such
         a row first gets the deepest ancestor whose classes together are likely enough.
 
+        `within` has a branch of that taxonomy for each row, in which its answers must be. `exclude`
+        has labels or branches that are never answered, or is the path of a file that lists them.
+
         Up to `max_bad_rows` rows that cannot be read get `None` and NaN, and a warning lists them.
         By default that is as many as the model was trained with.
         """
-        best = self._best(X, top, threads, min_probability, label_separator, max_bad_rows)
+        settings = min_probability, label_separator, max_bad_rows
+        best = self._best(X, top, threads, *settings, within=within, exclude=exclude)
         return Predictions(best.labels[best.places], best.probabilities)
 
     def predict_frame(
@@ -197,6 +211,9 @@ class Model:
         X: Any,
         top: int = 1,
         *,
+        within: Iterable[Any] | None = None,
+        exclude: StrPath | Iterable[Any] | None = None,
+        given_label: bool | Iterable[Any] = False,
         previous: Iterable[Any] | None = None,
         switch_odds: float = DEFAULT_SWITCH_ODDS,
         min_probability: float | None = None,
@@ -212,26 +229,34 @@ class Model:
 
         `previous` has each row's last answer, which stays unless the best label is `switch_odds`
         times as likely. The frame then ends with a column `changed`.
+
+        `given_label` adds each row's own label and its `given_probability`, which is low for wrong
+        labels. It is those labels, or `True` for the table's label column.
         """
         import pandas as pd
 
-        steady = None
-        if isinstance(previous, str):
-            raise BadInputError("previous must be a column of labels, and not its name")
+        own: tuple[list[str], float | None] | None = None
+        if previous is not None and given_label is not False:
+            raise BadInputError("give only one of given_label and previous")
         if previous is not None:
-            steady = (
-                ["" if is_missing(it) else label_of(it) for it in previous],
-                switch_odds,
-            )
-        best = self._best(X, top, threads, min_probability, label_separator, max_bad_rows, steady)
+            own = _cells("previous", previous), switch_odds
+        elif given_label is not False:
+            X = list(X) if isinstance(X, Iterator) else X
+            given = _inputs.given_labels(X, self._reading) if given_label is True else given_label
+            own = _cells("given_label", with_periods_spelt(given)), None
+        settings = min_probability, label_separator, max_bad_rows
+        best = self._best(X, top, threads, *settings, own, within, exclude)
         labels, probabilities = best.labels[best.places], best.probabilities
         columns = {}
         for rank in range(labels.shape[1]):
             suffix = f"_{rank + 1}" if rank else ""
             columns[f"label{suffix}"] = labels[:, rank]
             columns[f"probability{suffix}"] = probabilities[:, rank]
-        if steady is not None:
-            columns["changed"] = pd.array(best.changed, dtype="boolean")
+        if previous is not None:
+            columns["changed"] = pd.array([it[2] for it in best.own], dtype="boolean")
+        elif own is not None:
+            columns["given_label"] = np.array([it[0] for it in best.own], object)
+            columns["given_probability"] = np.array([it[1] for it in best.own], float)
         is_pandas = isinstance(X, pd.DataFrame | pd.Series)
         index = index_of(X, self._reading.columns) if is_pandas else None
         frame = pd.DataFrame(columns, index=index)
@@ -248,18 +273,21 @@ class Model:
         by: str | Iterable[str] = (),
         label_separator: str | None = None,
         label_map: _data.LabelMap | None = None,
+        skip_label: Any = (),
+        test_split: str | None = None,
+        table_version: int | None = None,
         format: str = "auto",
     ) -> dict[str, Any]:
         """Returns what `rotamax evaluate --json` prints. Its arguments are as for `train`.
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         With `by`, `segments` has the figures for each value of those columns.
+        With `test_split`, only the rows that it has kept out of training are read.
         """
-        reading = format, _data.label_lines(label_map), _data.column_names(by)
-        with _inputs.test_files(data, y, self._reading, by=reading[2]) as files:
-            report = dict(json.loads(self._native.evaluate(files, False, label_separator, reading)))
-        _warn((column["warning"] for column in report["unseen"]), stacklevel=2)
-        return report
+        rows = _data.Scoring(format, table_version, label_map, by, skip_label, test_split)
+        with _inputs.test_files(data, y, self._reading, by=rows.columns) as files:
+            report = self._native.evaluate(files, False, label_separator, rows.json())
+        return _with_warnings(json.loads(report))
 
     def evaluate_per_class(
         self,
@@ -267,12 +295,61 @@ class Model:
         y: ArrayLike | None = None,
         *,
         label_map: _data.LabelMap | None = None,
+        skip_label: Any = (),
+        test_split: str | None = None,
+        table_version: int | None = None,
         format: str = "auto",
     ) -> list[dict[str, Any]]:
         """Returns each label's figures, as `rotamax evaluate --per-class` gives them."""
-        reading = format, _data.label_lines(label_map), _data.column_names(())
-        with _inputs.test_files(data, y, self._reading) as files:
-            return list(json.loads(self._native.evaluate(files, True, None, reading))["classes"])
+        rows = _data.Scoring(format, table_version, label_map, (), skip_label, test_split)
+        with _inputs.test_files(data, y, self._reading, by=rows.columns) as files:
+            return list(
+                json.loads(self._native.evaluate(files, True, None, rows.json()))["classes"]
+            )
+
+    def audit(
+        self,
+        data: Any,
+        y: ArrayLike | None = None,
+        *,
+        sample_weight: ArrayLike | None = None,
+        feature_names: ArrayLike | None = None,
+        blocks: int | Literal["all"] | None = None,
+        sample_seed: int | None = None,
+        warm_start: "Model | StrPath | None" = None,
+        table_version: int | None = None,
+        format: str = "auto",
+        threads: int | None = None,
+        memory: int | str | None = None,
+    ) -> dict[str, Any]:
+        """Trains some class blocks again, and returns what `rotamax audit --json` prints.
+
+        The rows are given as they were to `train`. Raises `AuditFailedError` if anything differs.
+        """
+        parent = warm_start._as_folder() if isinstance(warm_start, Model) else warm_start
+        flags = {
+            "blocks": blocks,
+            "sample-seed": sample_seed,
+            "warm-start": parent,
+            "table-version": table_version,
+            "format": format,
+            "threads": threads,
+            "memory": memory,
+        }
+        given = _inputs.training_data(data, y, sample_weight, feature_names, {}, self._reading)
+        with given as prepared, prepared.files() as files:
+            return _commands.run("audit", [self._as_folder(), *files], flags)
+
+    def _as_folder(self) -> str:
+        """Returns the model's folder, once that is seen to hold this model still."""
+        if self._folder is None or self.compaction:
+            raise BadInputError("give a job, a store, or a model that is in a folder")
+        if (
+            json.loads(_native.Model(self._folder, None).provenance())["fingerprint"]
+            != self.fingerprint
+        ):
+            raise BadInputError(f"{self._folder} holds another model now")
+        return os.fspath(self._folder)
 
     def explain(self, X: Any, features: int = 8) -> list[dict[str, Any]]:
         """Returns each row's best `label`, and the `explanation` that `predict --explain` gives."""
@@ -298,6 +375,9 @@ class Model:
         label_map: _data.LabelMap | None = None,
         tolerance: float | None = None,
         max_churn: float | None = None,
+        skip_label: Any = (),
+        test_split: str | None = None,
+        table_version: int | None = None,
         format: str = "auto",
     ) -> Comparison:
         """Reports whether `new` is the same model, why not, and how both do on labelled rows.
@@ -313,19 +393,22 @@ class Model:
         """
         names, limits = (self.name, new.name), (tolerance, max_churn)
         by = _data.column_names(by)
+        rows = _data.Scoring(format, table_version, label_map, by, skip_label, test_split)
         with (
-            _inputs.compared_files(data, old_data, y, self._reading, new._reading, by) as files,
+            _inputs.compared_files(data, old_data, y, self._reading, new._reading, rows) as files,
             _inputs.unlabelled_files(unlabelled, new._reading, self._reading) as waiting,
         ):
             needing = old_data, tolerance, None if waiting else max_churn
-            if not files[0] and (by or any(it is not None for it in needing)):
-                raise BadInputError("by, old_data, tolerance and max_churn need test rows")
+            if not files[0] and (rows.columns or any(it is not None for it in needing)):
+                raise BadInputError(
+                    "by, old_data, tolerance, max_churn and test_split need test rows"
+                )
             found, text, html, problems = self._native.compare(
                 new._native,
                 names,
                 (*files, waiting),
                 limits,
-                (format, _data.label_lines(label_map), by),
+                rows.json(),
             )
         _warn(problems, stacklevel=2)
         return Comparison(found, text, html)
@@ -346,7 +429,9 @@ class Model:
         min_probability: float | None = None,
         label_separator: str | None = None,
         max_bad_rows: int | None = 0,
-        previous: tuple[list[str], float] | None = None,
+        own: tuple[list[str], float | None] | None = None,
+        within: Iterable[Any] | None = None,
+        exclude: StrPath | Iterable[Any] | None = None,
     ) -> _Best:
         if top < 1:
             raise BadInputError(f"top is {top}; it must be at least 1")
@@ -355,13 +440,18 @@ class Model:
         if max_bad_rows < 0:
             raise BadInputError(f"max_bad_rows is {max_bad_rows}; it must be at least 0")
         top, rows = min(top, len(self.labels)), _inputs.queries(X, self._reading)
-        places, probabilities, others, unseen, bad_rows, changed = self._native.predict(
-            rows, top, threads or 0, min_probability, label_separator, max_bad_rows, previous
+        limits = (
+            None if within is None else _cells("within", within),
+            _data.excluded_labels(exclude),
         )
+        best, (unseen, warning, bad_rows), own_labels = self._native.predict(
+            rows, top, threads or 0, min_probability, label_separator, max_bad_rows, own, limits
+        )
+        places, probabilities, others = best
         places, probabilities = places.reshape(-1, top), probabilities.reshape(-1, top)
         labels, columns = self.labels, json.loads(unseen)
-        messages = [column["warning"] for column in columns]
-        if bad_rows or min_probability is not None:
+        messages = [column["warning"] for column in columns] + [warning]
+        if bad_rows or min_probability is not None or limits != (None, None):
             labels = np.append(labels, np.array(others))
         if bad_rows:
             numbers, reasons = map(list, zip(*bad_rows, strict=True))
@@ -370,8 +460,11 @@ class Model:
             messages.append("\n".join([total, *reasons[:_MOST_BAD_ROWS_LISTED]]))
         _warn(messages, stacklevel=3)
         unread = {row for row, _ in bad_rows}
-        changes = [None if row in unread else it for row, it in enumerate(changed)]
-        return _Best(places, probabilities, labels, columns, changes)
+        found: list[tuple[str | None, float | None, bool | None]] = [
+            (None, None, None) if row in unread else (label or None, probability, changed)
+            for row, (label, probability, changed) in enumerate(own_labels)
+        ]
+        return _Best(places, probabilities, labels, columns, found)
 
     def __repr__(self) -> str:
         return f"<Model {self.fingerprint[:12]}: {len(self.labels)} classes, epoch {self.epoch}>"
@@ -418,6 +511,8 @@ def train(
     config: StrPath | None = None,
     out: StrPath | None = None,
     warm_start: Model | StrPath | None = None,
+    validation: Any = (),
+    validation_y: ArrayLike | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
     # It shows how far the job is. It is off because a library should be silent. Turn it on in a
@@ -433,6 +528,9 @@ def train(
     `options` are the keys of a job file, such as `C`, `exact`, `text_column` and `ngrams`, which
     override those of the file `config`, and the bounds `rows`, `features` and `classes`.
     Without `out`, the model lives in a temporary folder for as long as it is in use.
+
+    `validation` is labelled files, or rows like `data` with their labels in a column or in
+    `validation_y`. `Model.epochs` then has their figures after each epoch.
     """
     if warm_start is not None and not isinstance(warm_start, Model):
         warm_start = Model.load(warm_start)
@@ -444,27 +542,57 @@ def train(
         # With its fingerprint named, a folder that has been replaced since is an error.
         options = {"parent": warm_start.fingerprint} | options
 
+    epochs: list[dict[str, Any]] = []
+
     def write(folder: Path | str) -> None:
-        place = {
+        place: dict[str, Any] = {
             "out": folder,
             "warm_start": warm_start and warm_start._folder,
             "threads": threads or 0,
             "memory": _size(memory),
         }
         given = _inputs.training_data(data, y, sample_weight, feature_names, options, parent)
-        with given as prepared, progress_bar(progress) as show:
+        inherited = parent.options if parent else {}
+        with (
+            given as prepared,
+            _inputs.validation_files(
+                validation, validation_y, prepared, inherited, None, parent
+            ) as files,
+            progress_bar(progress) as show,
+        ):
+            place["validation"] = files
             keys = _data.options_json(prepared.options)
             report = _native.train(prepared.rows, keys, _data.to_json(place), show)
             prepared.warn(summary := json.loads(report))
+            epochs.extend(summary["epochs"])
             if reason := summary["findings"]["dropped_parent"]:
                 logging.getLogger("rotamax").warning(
                     "the parent was dropped, so the job started cold: %s", reason
                 )
 
+    model = _written(write, out)
+    model.epochs = epochs
+    return model
+
+
+def _written(write: Callable[[Path | str], object], out: StrPath | None) -> Model:
+    """Has `write` make a model at `out`, or else in a temporary folder, and opens it."""
     if out is None:
         return Model._temporary(write)
     write(model_place(out))
     return Model.load(out)
+
+
+def _cells(keyword: str, column: Any) -> list[str]:
+    if isinstance(column, str):
+        raise BadInputError(f"{keyword} must be a column of labels, and not its name")
+    values = listed(column) if hasattr(column, "__len__") else column
+    return ["" if is_missing(value) else spelling_of(value) for value in values]
+
+
+def _with_warnings(report: dict[str, Any]) -> dict[str, Any]:
+    _warn([*(it["warning"] for it in report["unseen"]), report.get("warning")], stacklevel=3)
+    return report
 
 
 def _warn(messages: Iterable[str | None], stacklevel: int) -> None:

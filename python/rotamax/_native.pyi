@@ -9,6 +9,7 @@ from ._progress import OnProgress
 
 __all__ = [
     "DEFAULT_SWITCH_ODDS",
+    "JOB_READING_KEYS",
     "Cluster",
     "Model",
     "Store",
@@ -16,9 +17,11 @@ __all__ = [
     "check_address",
     "check_output_place",
     "find_column",
+    "job_file_text",
     "label_maps_at",
     "period_text",
     "read_job_file",
+    "read_label_list",
     "read_label_map",
     "size_bytes",
     "standard_label",
@@ -28,8 +31,11 @@ __all__ = [
 ]
 __version__: str
 DEFAULT_SWITCH_ODDS: float
+JOB_READING_KEYS: list[str]
 
 def read_job_file(path: Path) -> str: ...
+def job_file_text(json: str) -> str: ...
+def read_label_list(path: str) -> list[str]: ...
 def read_label_map(path: str) -> str: ...
 def label_maps_at(path: str) -> str: ...
 def standard_label(label: str) -> str: ...
@@ -51,6 +57,7 @@ class Model:
     def place(self) -> str | None: ...
     def hold_weights(self) -> None: ...
     def streamed_bytes(self) -> int | None: ...
+    def losses(self) -> list[float]: ...
     def labels(self) -> list[str]: ...
     def read_options(self) -> str: ...
     def check_period_column(self, column: str, metadata: str) -> None: ...
@@ -67,14 +74,12 @@ class Model:
         min_probability: float | None,
         label_separator: str | None,
         max_bad_rows: int,
-        previous: tuple[list[str], float] | None,
+        own: tuple[list[str], float | None] | None,
+        limits: tuple[list[str] | None, list[str] | None],
     ) -> tuple[
-        NDArray[np.uint32],
-        NDArray[np.float64],
-        list[str | None],
-        str,
-        list[tuple[int, str]],
-        list[bool],
+        tuple[NDArray[np.uint32], NDArray[np.float64], list[str | None]],
+        tuple[str, str | None, list[tuple[int, str]]],
+        list[tuple[str, float | None, bool]],
     ]: ...
     def scores(
         self, rows: Matrix | list[str], table: NDArray[np.float32], threads: int, as_logits: bool
@@ -86,7 +91,7 @@ class Model:
         data: list[str],
         per_class: bool,
         label_separator: str | None,
-        reading: tuple[str, list[tuple[str, str]] | None, list[str]],
+        reading: str,
     ) -> str: ...
     def explain(self, rows: Matrix | list[str], most: int) -> str: ...
     def compact(self, file: Path | str, prune: float | None) -> None: ...
@@ -97,7 +102,7 @@ class Model:
         names: tuple[str, str],
         files: tuple[list[str], list[str], list[str]],
         limits: tuple[float | None, float | None],
-        reading: tuple[str, list[tuple[str, str]] | None, list[str]],
+        reading: str,
     ) -> tuple[str, str, str, list[str]]: ...
     def save(self, folder: Path | str, normalizers: bool) -> None: ...
 
@@ -113,7 +118,7 @@ class Store:
         names: tuple[str, str],
         files: tuple[list[str], list[str], list[str]],
         limits: tuple[float | None, float | None],
-        reading: tuple[str, list[tuple[str, str]] | None, list[str]],
+        reading: str,
         week: str | None,
     ) -> tuple[str, tuple[str, str, str] | None, list[str]]: ...
     def roll_back(self, model: str | None, to: str | None) -> str: ...

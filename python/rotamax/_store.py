@@ -56,6 +56,9 @@ class Store:
         old_data: Any = None,
         tolerance: float | None = None,
         max_churn: float | None = None,
+        skip_label: Any = (),
+        test_split: str | None = None,
+        table_version: int | None = None,
         format: str = "auto",
     ) -> dict[str, Any]:
         """Makes `model` live, unless the rows `test` show it to be worse than the live one.
@@ -69,11 +72,11 @@ class Store:
             if new.epoch < new.config["epochs"]:
                 raise BadInputError(f"{new.name} is not its job's last epoch; wait, or export it")
             new = Model._temporary(new.save)
-        live, columns = None if first else self.live, _data.column_names(by)
-        reading = format, _data.label_lines(label_map), columns
+        live = None if first else self.live
+        rows = _data.Scoring(format, table_version, label_map, by, skip_label, test_split)
         old = live._reading if live else None
         with (
-            _inputs.compared_files(test, old_data, y, old, new._reading, columns) as files,
+            _inputs.compared_files(test, old_data, y, old, new._reading, rows) as files,
             _inputs.unlabelled_files(unlabelled, new._reading, old) as waiting,
         ):
             if not files[0]:
@@ -84,7 +87,7 @@ class Store:
                 (self._place, new.name),
                 (*files, waiting),
                 (tolerance, max_churn),
-                reading,
+                rows.json(),
                 week,
             )
         _warn(problems, stacklevel=2)

@@ -379,5 +379,9 @@ def _spelling(value: Any) -> str:
 
 def label_of(value: Any) -> str:
     """Returns the name of the class that a label gives. It is the same for 3, 3.0 and "3"."""
-    text = _decoded("label", value) if isinstance(value, bytes) else _spelling(value)
-    return _native.standard_label(text)
+    return _native.standard_label(spelling_of(value))
+
+
+def spelling_of(value: Any) -> str:
+    """Returns a label or a branch as a CSV file would have it."""
+    return _decoded("label", value) if isinstance(value, bytes) else _spelling(value)

@@ -6,6 +6,7 @@ It needs `pip install rotamax[mlflow]`.
 import io
 import sys
 import tempfile
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,6 +15,8 @@ from typing import Any
 import mlflow.pyfunc
 import numpy as np
 import pandas as pd
+from mlflow import MlflowClient
+from mlflow.entities import Metric, Param
 from mlflow.exceptions import MlflowException
 from mlflow.models import ModelSignature
 from mlflow.models.model import ModelInfo
@@ -24,7 +27,7 @@ from mlflow.types.schema import AnyType
 from ._addresses import local_path
 from ._data import StrPath
 from ._model import Model
-from ._native import __version__, check_output_place
+from ._native import JOB_READING_KEYS, __version__, check_output_place
 from ._records import index_of
 from ._table import FEATURE_KEYS, matched_names
 
@@ -35,6 +38,7 @@ _PARAMETERS = [
     ParamSpec("min_probability", "double", 0.0),
     ParamSpec("label_separator", "string", ""),
 ]
+_METRICS = "top1", "top5", "macro_recall", "log_loss"
 _OUTPUTS = [ColSpec("string", "label"), ColSpec("double", "probability")]
 _CSV_TEXT = "rotamax_csv_text"
 """The key under which a frame that MLflow's server has parsed from CSV carries that text."""
@@ -42,16 +46,53 @@ _EXACT_ROWS = "rotamax_exact_rows"
 """The key under which one from JSON or Parquet carries a function that gives its rows as sent."""
 
 
-def log_model(model: Model, name: str = "model", *, compact: bool = True, **more: Any) -> ModelInfo:
+def log_model(
+    model: Model,
+    name: str = "model",
+    *,
+    compact: bool = True,
+    evaluation: Mapping[str, Any] | None = None,
+    **more: Any,
+) -> ModelInfo:
     """Logs the model to the active run, or to a new one.
 
     With `compact`, what is logged is the file that `Model.compact` writes. Otherwise it is the
     model as it is, without the normalizers that only an audit reads. `more` goes to
     `mlflow.pyfunc.log_model`; `registered_model_name` is one use.
+
+    The run gets the model's options, and as metrics its `epochs` and the figures of `evaluation`,
+    which is what `Model.evaluate` has returned. Their keys begin with `name`.
     """
     with _arguments(model, compact, more) as arguments:
         logged: ModelInfo = mlflow.pyfunc.log_model(name=name, **arguments)
+    if run := logged.run_id:
+        client, now = MlflowClient(), round(1000 * time.time())
+        # A parameter cannot change, and the run may have had another model of this name.
+        taken = client.get_run(run).data.params
+        options = {f"{name}.{key}": value for key, value in _options(model).items()}
+        figures = [
+            Metric(f"{name}.{key}", value, now, step)
+            for key, value, step in _figures(model, evaluation or {})
+        ]
+        new = [] if taken.keys() & options.keys() else [Param(*it) for it in options.items()]
+        client.log_batch(run, metrics=figures, params=new)
     return logged
+
+
+def _options(model: Model) -> dict[str, str]:
+    """The options that have a value, each cut to a length that every tracking store takes."""
+    read = {key: it for key, it in model._reading.options.items() if key in JOB_READING_KEYS}
+    options = model.config | {key: it for key, it in read.items() if it} | model._shape
+    return {key: str(it)[:500] for key, it in options.items() if it not in (None, {}, [])}
+
+
+def _figures(model: Model, evaluation: Mapping[str, Any]) -> Iterator[tuple[str, float, int]]:
+    """Yields each metric's name, its value and its epoch."""
+    for epoch in model.epochs:
+        yield "loss", epoch["loss"], epoch["epoch"]
+        for key in _METRICS if "validation" in epoch else ():
+            yield f"validation_{key}", epoch["validation"][key], epoch["epoch"]
+    yield from ((key, evaluation[key], model.epoch) for key in _METRICS if key in evaluation)
 
 
 def save_model(model: Model, path: StrPath, *, compact: bool = True, **more: Any) -> None:

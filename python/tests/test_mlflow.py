@@ -47,6 +47,27 @@ def test_a_logged_model_gives_the_same_answers(catalogue):
     assert answers["probability"].tolist() == expected.probabilities[:, 0].tolist()
 
 
+def test_the_run_gets_the_options_and_the_figures(catalogue):
+    model = rotamax.train(catalogue.train, validation=catalogue.test, epochs=2, min_count=2)
+    evaluation = model.evaluate(catalogue.test)
+    with mlflow.start_run() as run:
+        rotamax.mlflow.log_model(model, evaluation=evaluation)
+        rotamax.mlflow.log_model(Model.load(catalogue.model), "other")
+    client = mlflow.MlflowClient()
+    logged = client.get_run(run.info.run_id).data
+    assert [logged.params[key] for key in ("model.epochs", "model.min_count")] == ["2", "2"]
+    assert logged.params["other.epochs"] == "3"
+    assert (
+        logged.metrics["model.top1"]
+        == logged.metrics["model.validation_top1"]
+        == evaluation["top1"]
+    )
+    losses = client.get_metric_history(run.info.run_id, "model.loss")
+    assert [(it.step, it.value) for it in losses] == [
+        (it["epoch"], it["loss"]) for it in model.epochs
+    ]
+
+
 def test_answers_keep_the_index_of_a_reordered_frame(tmp_path):
     frame = pd.DataFrame({"kind": ["pet", "food"] * 20, "title": ["dog", "soup"] * 20})
     model = rotamax.train(frame, label_column="kind", text_column="title")

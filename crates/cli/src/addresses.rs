@@ -6,7 +6,7 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_A_BUCKET: [&str; 17] = [
+const MAY_BE_IN_A_BUCKET: [&str; 18] = [
     "state",
     "data",
     "old_data",
@@ -23,6 +23,7 @@ const MAY_BE_IN_A_BUCKET: [&str; 17] = [
     "html",
     "store",
     "label_map",
+    "exclude",
     "earlier_label_map",
 ];
 /// The commands whose `--out` is a result. That of the others, such as a credential, must be local.

@@ -5,12 +5,31 @@ use std::path::PathBuf;
 use rotamax_base::Result;
 use rotamax_features::QueryOptions;
 use rotamax_model::compare::{CompareOptions, Limits};
-use rotamax_sources::LabelMap;
+use rotamax_sources::{LabelMap, TestRows, TestSplit};
 
 use crate::on_nodes::for_nodes;
 
 /// The exit status when the new model may not take the old one's place.
 pub const WORSE_STATUS: u8 = 5;
+
+/// Chooses among the labelled rows. The command must have an argument `data` for them.
+#[derive(clap::Args)]
+pub struct TestRowArgs {
+    /// Leave out the rows with this label, or with none if it is '', besides those that training left
+    /// out. It may be repeated
+    #[arg(long, value_name = "LABEL", requires = "data")]
+    skip_label: Vec<String>,
+    /// Read only the rows that the same option has kept out of training, such as seller:50
+    #[arg(long, value_name = "COLUMN:N", requires = "data")]
+    test_split: Option<TestSplit>,
+}
+
+impl TestRowArgs {
+    pub fn add_to(&self, reading: QueryOptions) -> QueryOptions {
+        let (skip_labels, split) = (self.skip_label.clone(), self.test_split.clone());
+        QueryOptions { test_rows: TestRows { skip_labels, split }, ..reading }
+    }
+}
 
 /// The command must have an argument `data` for the test rows.
 #[derive(clap::Args)]
@@ -38,6 +57,8 @@ pub struct GateArgs {
     // where changed answers have a cost.
     #[arg(long, value_name = "SHARE", requires = "rows", allow_negative_numbers = true)]
     pub max_churn: Option<f64>,
+    #[command(flatten)]
+    test_rows: TestRowArgs,
 }
 
 impl GateArgs {
@@ -48,7 +69,7 @@ impl GateArgs {
     ) -> Result<CompareOptions> {
         let limits = Limits::new(self.tolerance, self.max_churn)?;
         Ok(CompareOptions {
-            reading,
+            reading: self.test_rows.add_to(reading),
             old_data: self.old_data.clone(),
             label_map,
             limits,

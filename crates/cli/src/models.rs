@@ -9,7 +9,7 @@ use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
 use rotamax_client::{Blocking, FoundModel, ModelName};
 use rotamax_features::QueryOptions;
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
-use rotamax_sources::Format;
+use rotamax_sources::{Format, TestRows};
 
 use crate::Global;
 
@@ -44,6 +44,7 @@ impl ScoreArgs {
             format: self.format,
             table_version: self.table_version,
             max_bad_rows: self.max_bad_rows,
+            test_rows: TestRows::default(),
         }
     }
 

@@ -6,7 +6,7 @@ use rotamax_algorithm::CopyKind;
 use rotamax_base::{Error, Result};
 use rotamax_model::label_maps_at;
 use rotamax_sources::{
-    CharNgrams, Format, LabelMap, ReadOptions, TermRule, TextFeatures, read_label_map,
+    CharNgrams, Format, LabelMap, ReadOptions, TermRule, TestSplit, TextFeatures, read_label_map,
 };
 
 #[derive(clap::Args)]
@@ -26,6 +26,14 @@ pub struct ReadArgs {
     /// label is a class
     #[arg(long, value_name = "LABEL")]
     missing_label: Vec<String>,
+    /// Leave out the rows with this label, such as unclassified, or with none if it is ''. Repeat it
+    /// for more. `evaluate`, `compare` and `promote` then leave them out too
+    #[arg(long, value_name = "LABEL")]
+    skip_label: Vec<String>,
+    /// In a table, leave out the rows of one value in N of this column, such as seller:50. The same
+    /// option gives those rows to `evaluate`, `compare` and `promote`
+    #[arg(long, value_name = "COLUMN:N")]
+    test_split: Option<TestSplit>,
     /// In a table, a column of text. Repeat it for more [default: text]
     #[arg(long, value_name = "NAME")]
     text_column: Vec<String>,
@@ -137,6 +145,8 @@ impl ReadArgs {
             group_column: self.group_column.clone().or(file.group_column),
             copies: self.copies.or(file.copies),
             missing_labels: columns(&self.missing_label, file.missing_labels),
+            skip_labels: columns(&self.skip_label, file.skip_labels),
+            test_split: self.test_split.clone().or(file.test_split),
             label_map: self.label_map.as_deref().map_or(Ok(file.label_map), read_label_map)?,
             text_columns: columns(&self.text_column, file.text_columns),
             category_columns: columns(&self.category_column, file.category_columns),

@@ -70,7 +70,7 @@ impl Model {
     }
 
     async fn score_batch(&self, queries: &[Query], top: u32) -> Result<Vec<Partial>> {
-        let body = postcard::to_stdvec(queries).map_err(Error::bad_input)?;
+        let body = Query::encode_all(queries);
         let work = ScoreWork::Queries { rows: queries.len() as u32, top, bytes: body.len() as u64 };
         let partials = self.gather(work, &body).await?.partials;
         let is_whole = |partial: &Partial| partial.classes_seen() == self.catalogue.shape().classes;
@@ -151,9 +151,10 @@ fn not_exactly_once() -> Error {
 fn batches(mut queries: &[Query], top: u32, most_bytes: usize) -> impl Iterator<Item = &[Query]> {
     let most_rows = MOST_ANSWER_BYTES / row_bytes(0, top);
     std::iter::from_fn(move || {
-        let mut bytes = 0;
+        let (mut bytes, mut sets) = (0, BTreeSet::new());
         let fitting = queries.iter().take(most_rows).take_while(|query| {
-            bytes += row_bytes(query.nonzeros.len(), top);
+            let new_set = query.allowed.as_ref().filter(|&it| sets.insert(it.clone()));
+            bytes += row_bytes(query.nonzeros.len(), top) + new_set.map_or(0, |it| 3 * it.bytes());
             bytes <= most_bytes
         });
         queries.split_off(..fitting.count().max(1))

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, QueryOptions, RowReader};
 use rotamax_model::{
-    Abstention, Folder, LocalModel, Metrics, PredictionReport, Provenance, Report, ReportOptions,
-    ScoredRows, Scorer, ScoringWork, Tally, Taxonomy,
+    Abstention, Exclusions, Folder, LocalModel, Metrics, PredictionReport, Provenance, Report,
+    ReportOptions, Restriction, ScoredRows, Scorer, ScoringWork, Tally, Taxonomy,
     compare::{CompareOptions, Comparison, of_counts},
 };
 use rotamax_sources::{LabelMap, ReadOptions};
@@ -107,8 +107,8 @@ impl Client {
             ModelId { job, epoch, fingerprint }
         };
         let (models, local_answers) = (models.iter().map(identify).collect(), job.local_answers);
-        let request =
-            Box::new(ScoringRequest { models, work, out, local_answers, by: job.by.clone() });
+        let (by, test_rows) = (job.by.clone(), job.reading.test_rows.clone());
+        let request = Box::new(ScoringRequest { models, work, out, local_answers, by, test_rows });
         let submission = new.submission(key, nonce, job.source.clone());
         let job = SubmitJob { submission, next_job: 0, retries: None };
         let (upload, uploaded) = (Upload::new(self, &new, key, nonce), Vec::new());
@@ -177,26 +177,35 @@ impl Blocking {
         Ok((view.job, scored.ok_or_else(another_job)?))
     }
 
-    /// Has the nodes write a model's answers to the folder `out`. `work` must be a prediction.
+    /// Has the nodes write a model's answers to the folder `out`. `work` must be a prediction, and
+    /// gets the classes of the labels to `exclude`.
     pub fn predict_on_nodes(
         &self,
         model: FoundModel,
         job: &NewScoring,
-        mut work: ScoringWork,
+        (mut work, exclude): (ScoringWork, &[String]),
         out: String,
         follow: Follow,
     ) -> Result<PredictionReport> {
         let model = self.open_for_nodes(&model)?;
         let catalogue = Catalogue::without_pages(model.header().clone());
-        if let ScoringWork::Predict { columns, min_probability, label_separator } = &mut work {
+        let mut warning = None;
+        if let ScoringWork::Predict { columns, min_probability, label_separator, excluded } =
+            &mut work
+        {
             columns.top = columns.top.min(catalogue.shape().classes);
-            let taxonomy = label_separator.as_ref().map(|it| Taxonomy::new(it, catalogue.labels()));
+            let (separator, has_branches) = (label_separator.as_deref(), columns.within.is_some());
+            (*excluded, warning) = Exclusions::of(exclude, separator, &catalogue)?;
+            Restriction::new(excluded, has_branches, separator, &catalogue)?;
+            let taxonomy =
+                min_probability.and(separator).map(|it| Taxonomy::new(it, catalogue.labels()));
             Abstention::new(*min_probability, taxonomy.transpose()?.as_ref())?;
             columns.check()?;
         }
         let (job, scored) = self.score(job, &[&model], (work, Some(out)), follow)?;
         Ok(PredictionReport {
             job: Some(job),
+            warning,
             ..PredictionReport::new(model.provenance(), &catalogue, &scored)
         })
     }
@@ -216,15 +225,15 @@ impl Blocking {
         let penalty = self.run(model.penalty())?;
         let work = ScoringWork::Evaluate { counts_confusions: options.needs_confusions() };
         let job = &NewScoring { by: options.by.to_vec(), ..job.clone() };
-        let (job, scored) = self.score(job, &[&model], (work, None), follow)?;
-        let Tally::Evaluation(measures) = self.run(self.tally(job))? else {
+        let (id, scored) = self.score(job, &[&model], (work, None), follow)?;
+        let Tally::Evaluation(measures) = self.run(self.tally(id))? else {
             return Err(another_job());
         };
         let metrics = Metrics { bad_rows: scored.bad_rows, ..measures.metrics(penalty)? };
         Report::of(
             (model.provenance(), &catalogue),
             (&measures, metrics, &scored.values[0]),
-            map,
+            (map, &job.reading.test_rows),
             options,
         )
     }
@@ -250,7 +259,8 @@ impl Blocking {
         let (old, new) =
             (self.open_with_names(&scored_with[0])?, self.open_with_names(&scored_with[1])?);
         let label_map = Some(options.label_map_for(old.catalogue(), new.catalogue())?.0);
-        let job = &NewScoring { label_map, by: options.by.clone(), ..job.clone() };
+        let reading = options.reading_for(old.catalogue(), new.catalogue());
+        let job = &NewScoring { label_map, reading, by: options.by.clone(), ..job.clone() };
         RowReader::open(&[""; 0], old.catalogue())?.numbered_for(new.catalogue())?;
         let count = |job: &NewScoring, work| {
             let (job, scored) = self.score(job, &scored_with.each_ref(), (work, None), follow)?;

@@ -1,7 +1,7 @@
 //! Warns about things in the training data that are allowed but are probably mistakes.
 
 use rotamax_base::Result;
-use rotamax_sources::{BadRows, NOT_UTF8, ReadOptions, excerpt};
+use rotamax_sources::{BadRows, Clue, NOT_UTF8, ReadOptions, excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Summary, suspects::Suspect};
@@ -100,6 +100,14 @@ impl Summary {
                 "{}: the label `{label}` became a class; if it stands for a missing label, pass \
                  --missing-label '{label}'",
                 self.lines.locate(&mark.place)
+            ));
+        }
+        if let Some(label) = options.skip_labels.iter().find(|it| !it.is_empty())
+            && !self.evidence.has(Clue::SkippedLabel)
+        {
+            warnings.push(format!(
+                "--skip-label has left no row out, as none has a label such as {}",
+                excerpt(label.as_bytes())
             ));
         }
         warnings.extend(self.header_warning());

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, path::Path};
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::{Catalogue, UnseenValues};
-use rotamax_sources::{Format, LabelMap, ValueCounts};
+use rotamax_sources::{Format, LabelMap, TestRows, ValueCounts};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -100,6 +100,9 @@ pub struct Report {
     /// The figures for each value of each column of [`ReportOptions::by`], with the most mistakes first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub segments: Vec<SegmentMetrics>,
+    /// See [`TestRows::doubt`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 /// The parts of a [`Report`] that are made only on request.
@@ -233,6 +236,7 @@ impl Report {
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
         let (catalogue, map) = (model.catalogue(), rows.label_map().clone());
         options.check(catalogue, &map)?;
+        let test_rows = rows.test_rows().clone();
         let mut answers = Answers::new(model, rows.by(options.by).labelled(), EVALUATED_TOP);
         let mut measures = Measures::new(options.needs_confusions());
         while let Some(answer) = answers.next_answer()? {
@@ -243,18 +247,24 @@ impl Report {
         Self::of(
             (model.provenance(), catalogue),
             (&measures, metrics, answers.values()),
-            &map,
+            (&map, &test_rows),
             options,
         )
+    }
+
+    /// Returns the warnings about its rows and their columns.
+    pub fn warnings(&self) -> impl Iterator<Item = &String> {
+        self.unseen.iter().flat_map(|it| &it.warning).chain(&self.warning)
     }
 
     /// Describes a model by what has been counted. Its catalogue needs no pages.
     pub fn of(
         (provenance, catalogue): (&Provenance, &Catalogue),
         (measures, metrics, values): (&Measures, Metrics, &ValueCounts),
-        map: &LabelMap,
+        (map, test_rows): (&LabelMap, &TestRows),
         options: ReportOptions,
     ) -> Result<Self> {
+        let doubt = test_rows.doubt(catalogue.options().test_split.as_ref());
         let labels = measures.evaluation.by_label.iter();
         let confusions = ConfusionMatrix::from_iter(
             labels.map(|(label, it)| (label, it.given.by_label(catalogue, map))),
@@ -266,6 +276,7 @@ impl Report {
             fingerprint: provenance.fingerprint,
             epoch: provenance.epoch,
             metrics,
+            warning: doubt.map(|it| format!("the model: {it}")),
             coverage: measures.curve.at_usual_precisions(),
             unseen: catalogue.unseen_values(values),
             levels: options

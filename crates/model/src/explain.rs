@@ -55,7 +55,7 @@ pub fn explain(
                     nonzeros.push((marker, 0.0));
                 }
             }
-            Query { class: Some(class), nonzeros }
+            Query { class: Some(class), nonzeros, allowed: None }
         })
     });
     let batch_rows = model.batch_bytes().div_ceil(row_bytes(usual.longest_probe(), 0));

@@ -30,6 +30,7 @@ mod predict;
 mod promotion;
 mod renaming;
 mod resident;
+mod restriction;
 mod scorer;
 mod scoring;
 mod segments;
@@ -68,12 +69,13 @@ pub use part::{
 pub use predict::{Abstention, Prediction, Predictions, predict};
 pub use promotion::{Judge, Judgement, LiveModel, PromoteOptions, StoreOutcome};
 use renaming::check_label_map;
+pub use restriction::{Exclusions, Restriction};
 pub use scorer::{
     Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes, score_all_classes,
 };
 pub use scoring::{
-    BlockSummary, MAX_TABLE_BLOCKS, Partial, Query, ReadAt, Row, ScoreTable, Scored, Selection,
-    TableBuilder, TableSize, Weights, streamed_squared_norm,
+    BlockSummary, ClassSet, MAX_TABLE_BLOCKS, Partial, Query, ReadAt, Row, ScoreTable, Scored,
+    Selection, TableBuilder, TableSize, Weights, streamed_squared_norm,
 };
 pub use segments::SegmentMetrics;
 pub use steady::{DEFAULT_SWITCH_ODDS, PreviousColumn, Steadiness};

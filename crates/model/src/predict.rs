@@ -25,7 +25,7 @@ pub struct Prediction<'a> {
     pub label: Option<&'a str>,
     /// The class, if the label is that of one class.
     pub class: Option<u32>,
-    /// The label's probability. If the model abstains, it is that of the row's best class.
+    /// The label's probability. If the model abstains, it is that of the row's best class, or 0 if none is allowed.
     pub probability: f64,
 }
 
@@ -69,6 +69,8 @@ pub struct Predictions<'a> {
     /// What [`predict`] gives for each row.
     pub best: Vec<Vec<Prediction<'a>>>,
     partials: Vec<Partial>,
+    /// The rows, in order, that may not be given their own label.
+    barred: Vec<usize>,
 }
 
 impl<'a> Predictions<'a> {
@@ -85,7 +87,7 @@ impl<'a> Predictions<'a> {
             let partials = score_all_classes(model, round.queries(queries), round.top)?;
             predicting.end_round(partials, labels, abstention.taxonomy);
         }
-        Ok(predicting.finish(labels))
+        Ok(predicting.finish(labels, queries))
     }
 
     /// Leaves these rows, which could not be read, without any prediction.
@@ -98,7 +100,12 @@ impl<'a> Predictions<'a> {
     /// Returns the probability of a row's own label, if it has one that the model knows.
     pub fn given_probability(&self, row: usize) -> Option<f64> {
         let score = self.partials[row].true_score()?;
-        Some(self.partials[row].probability(Scored { class: 0, score }))
+        let is_barred = self.barred.binary_search(&row).is_ok();
+        Some(if is_barred {
+            0.0
+        } else {
+            self.partials[row].probability(Scored { class: 0, score })
+        })
     }
 }
 
@@ -139,6 +146,7 @@ impl Predicting {
         if self.partials.is_none() {
             return Some(Round { others: None, top: self.top });
         }
+        self.unasked.retain(|&row| !queries[row].allowed.as_ref().is_some_and(|it| it.is_empty()));
         let rows_at_once = self.batch_bytes.div_ceil(2 * row_bytes(0, self.top)).max(1);
         self.asked = self.unasked.split_off(self.unasked.len().saturating_sub(rows_at_once));
         let others = Vec::from_iter(self.asked.iter().map(|&row| queries[row].clone()));
@@ -176,7 +184,7 @@ impl Predicting {
         }
     }
 
-    pub fn finish(self, labels: &[String]) -> Predictions<'_> {
+    pub fn finish<'a>(self, labels: &'a [String], queries: &[Query]) -> Predictions<'a> {
         let partials = self.partials.expect("the first round has ended");
         let mut best = map_in_pool(&partials, ROWS_PER_TASK, |partial| {
             let mut row = Vec::from_iter(partial.best().iter().map(|&best| Prediction {
@@ -189,10 +197,18 @@ impl Predicting {
             }
             row
         });
+        for (row, query) in best.iter_mut().zip(queries).filter(|it| it.1.allowed.is_some()) {
+            row.retain(|it| it.class.is_none_or(|class| query.allows(class)));
+            if row.is_empty() || query.allowed.as_ref().is_some_and(|it| it.is_empty()) {
+                *row = vec![Prediction { label: None, class: None, probability: 0.0 }];
+            }
+        }
         for (row, (class, bytes), probability) in self.ancestors {
             best[row][0] =
                 Prediction { label: Some(&labels[class][..bytes]), class: None, probability };
         }
-        Predictions { best, partials }
+        let is_barred =
+            |&row: &usize| queries[row].class.is_some_and(|it| !queries[row].allows(it));
+        Predictions { best, partials, barred: (0..queries.len()).filter(is_barred).collect() }
     }
 }

@@ -51,7 +51,7 @@ impl Judgement {
     /// Returns the warnings of the report.
     pub fn warnings(&self) -> Vec<String> {
         match self {
-            Self::Alone(it) => it.unseen.iter().filter_map(|it| it.warning.clone()).collect(),
+            Self::Alone(it) => it.warnings().cloned().collect(),
             Self::Compared(it) => it.warnings().collect(),
         }
     }

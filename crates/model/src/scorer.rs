@@ -209,6 +209,10 @@ impl<'a> Batches<'a> {
         self.reader.label_map()
     }
 
+    pub(crate) fn test_rows(&self) -> &rotamax_sources::TestRows {
+        self.reader.test_rows()
+    }
+
     /// Returns how many rows so far could not be read.
     pub fn bad_rows(&self) -> u64 {
         self.reader.bad_rows()

@@ -55,9 +55,10 @@ impl Taxonomy {
     /// Builds the tree of a model's `labels`. Refuses a separator that none of them has, since it
     /// is probably mistyped.
     pub fn new(separator: &str, labels: &[String]) -> Result<Self> {
+        Self::check_separator(separator, labels)?;
         let (mut ancestors, mut by_label) = (Vec::new(), HashMap::new());
         let mut nearest = vec![None; labels.len()];
-        for (class, label) in labels.iter().enumerate().filter(|_| !separator.is_empty()) {
+        for (class, label) in labels.iter().enumerate() {
             for (depth, name) in path(label, separator).enumerate().filter(|it| it.1 != label) {
                 let parent = nearest[class];
                 nearest[class] = Some(*by_label.entry(name).or_insert_with(|| {
@@ -71,12 +72,6 @@ impl Taxonomy {
                 }));
             }
         }
-        if ancestors.is_empty() {
-            return Err(Error::bad_input(format!(
-                "the label separator `{separator}` divides none of the model's labels, such as `{}`",
-                labels[labels.len() / 2]
-            )));
-        }
         for (nearest, label) in nearest.iter_mut().zip(labels) {
             // A class can be an ancestor of other classes.
             *nearest = by_label.get(&**label).copied().or(*nearest);
@@ -87,6 +82,16 @@ impl Taxonomy {
             }
         }
         Ok(Self { separator: separator.to_owned(), ancestors, nearest })
+    }
+
+    pub(crate) fn check_separator(separator: &str, labels: &[String]) -> Result<()> {
+        if separator.is_empty() || labels.iter().all(|it| path(it, separator).nth(1).is_none()) {
+            return Err(Error::bad_input(format!(
+                "the label separator `{separator}` divides none of the model's labels, such as `{}`",
+                labels[labels.len() / 2]
+            )));
+        }
+        Ok(())
     }
 
     /// Returns the text that stands between the parts of a label.

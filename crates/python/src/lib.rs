@@ -9,6 +9,7 @@ mod cluster;
 mod data;
 mod fork;
 mod model;
+mod reading;
 mod scoring;
 mod store;
 mod task;
@@ -24,6 +25,7 @@ use serde::{Serialize, de::DeserializeOwned};
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add("DEFAULT_SWITCH_ODDS", rotamax_model::DEFAULT_SWITCH_ODDS)?;
+    module.add("JOB_READING_KEYS", rotamax_sources::ReadOptions::KEYS.to_vec())?;
     module.add_function(wrap_pyfunction!(train::train, module)?)?;
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
@@ -35,6 +37,8 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(vector_text, module)?)?;
     module.add_function(wrap_pyfunction!(find_column, module)?)?;
     module.add_function(wrap_pyfunction!(read_label_map, module)?)?;
+    module.add_function(wrap_pyfunction!(read_label_list, module)?)?;
+    module.add_function(wrap_pyfunction!(train::job_file_text, module)?)?;
     module.add_function(wrap_pyfunction!(label_maps_at, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<store::Store>()?;
@@ -56,6 +60,11 @@ fn check_address(name: std::path::PathBuf, may_be_in_bucket: bool) -> PyResult<b
 #[pyfunction]
 fn check_output_place(py: Python, path: PathBuf) -> PyResult<()> {
     task::on_path(py, &path, rotamax_model::check_output_place)
+}
+
+#[pyfunction]
+fn read_label_list(py: Python, path: PathBuf) -> PyResult<Vec<String>> {
+    task::on_path(py, &path, rotamax_sources::read_label_list)
 }
 
 #[pyfunction]

@@ -9,19 +9,20 @@ use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::ClusterModel;
 use rotamax_features::Catalogue;
 use rotamax_model::{
-    Abstention, Batches, Blocks, CompactModel, Compaction, DEFAULT_PRUNE, LocalModel, Partial,
-    Parts, Provenance, Query, Report, ReportOptions, Scorer, Steadiness, Taxonomy, Weights,
-    compact,
-    compare::{CompareOptions, Limits, compare},
-    explain, predict, row_bytes,
+    Abstention, Batches, Blocks, CompactModel, Compaction, DEFAULT_PRUNE, Exclusions, LocalModel,
+    Partial, Parts, Provenance, Query, Report, ReportOptions, Restriction, Scorer, Steadiness,
+    Taxonomy, Weights, compact,
+    compare::{CompareOptions, compare},
+    explain, row_bytes,
 };
-use rotamax_sources::{CsrRows, EncodedRow, Format, LabelMap, RawRow, ValueCounts};
+use rotamax_sources::{CsrRows, EncodedRow, RawRow, ValueCounts};
 use serde_json::json;
 
 use crate::{
     data::Matrix,
     exception,
     fork::ProcessLocal,
+    reading::Reading,
     task::{Task, carry_on, on_path},
     to_json,
 };
@@ -58,15 +59,16 @@ enum RowsRef<'a> {
 type Array<'py, T> = Bound<'py, PyArray1<T>>;
 /// The number of each row that could not be read, and why.
 type BadRows = Vec<(usize, String)>;
-type Predictions<'py, 'a> =
-    (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>, String, BadRows, Vec<bool>);
+type Predictions<'py, 'a> = (
+    (Array<'py, u32>, Array<'py, f64>, Vec<Option<&'a str>>),
+    (String, Option<String>, BadRows),
+    OwnLabels,
+);
+/// Each row's own or previous label as the model spells it, its probability, and whether the answer differs.
+type OwnLabels = Vec<(String, Option<f64>, bool)>;
 
-/// The lines of a label map, each with an old label and a new one.
-pub type LabelPairs = Vec<(String, String)>;
 /// The test rows, the same with the old model's own features, and rows that need no labels.
 pub type ComparedFiles = (Vec<PathBuf>, Vec<PathBuf>, Vec<PathBuf>);
-/// The format of test rows, their label map, and the columns by which they are judged.
-pub type Reading = (String, Option<LabelPairs>, Vec<String>);
 
 #[pymethods]
 impl Model {
@@ -104,6 +106,11 @@ impl Model {
     /// Returns how many bytes of weights each call reads from disk, if they do not fit in memory.
     fn streamed_bytes(&self) -> Option<u64> {
         self.local().ok()?.streamed_bytes()
+    }
+
+    /// Returns each epoch's running loss, if the model is in a folder.
+    fn losses(&self) -> Vec<f64> {
+        self.local().map(|it| it.folder().manifest().losses.clone()).unwrap_or_default()
     }
 
     fn labels(&self) -> &[String] {
@@ -146,14 +153,13 @@ impl Model {
         (0..catalogue.shape().features).map(|feature| catalogue.feature_name(feature)).collect()
     }
 
-    /// Returns six things:
-    /// - `top` labels for each row, row after row. Each is an index into the model's labels
-    ///   followed by the third result.
-    /// - Their probabilities.
-    /// - The labels that are not classes: `None`, and then ancestors in the taxonomy.
-    /// - How much of each column the model has never seen, as JSON.
-    /// - The rows that could not be read, whose answers mean nothing.
-    /// - Whether each row's answer has changed, if there are `previous` labels with their switch odds.
+    /// `own` has a label for each row, with the switch odds if it is the previous answer. `limits` are each row's
+    /// branch and the labels to exclude. It returns:
+    /// - `top` labels for each row, row after row, their probabilities, and the labels that are not classes: `None`,
+    ///   and then ancestors in the taxonomy. Each of the first is an index into the model's labels followed by those.
+    /// - How much of each column the model has never seen as JSON, any warning about the excluded labels, and the
+    ///   rows that could not be read, whose answers mean nothing.
+    /// - What is found about the `own` labels.
     #[expect(clippy::too_many_arguments, reason = "they are those of the Python method")]
     fn predict<'py>(
         &self,
@@ -164,41 +170,41 @@ impl Model {
         min_probability: Option<f64>,
         label_separator: Option<&str>,
         max_bad_rows: u64,
-        previous: Option<(Vec<String>, f64)>,
+        own: Option<(Vec<String>, Option<f64>)>,
+        limits: (Option<Vec<String>>, Option<Vec<String>>),
     ) -> PyResult<Predictions<'py, '_>> {
-        let rows = rows.view()?;
-        if previous.as_ref().is_some_and(|it| it.0.len() != rows.len()) {
-            return Err(exception(Error::bad_input("previous must have one label for each row")));
+        let (rows, catalogue, (branches, exclude)) = (rows.view()?, self.catalogue(), limits);
+        if own.iter().map(|it| &it.0).chain(&branches).any(|it| it.len() != rows.len()) {
+            let problem = "previous, given_label and within must have one value for each row";
+            return Err(exception(Error::bad_input(problem)));
         }
-        let taxonomy = label_separator.map(|it| Taxonomy::new(it, self.labels()));
+        let only_restricts = min_probability.is_none() && (branches.is_some() || exclude.is_some());
+        let (excluded, warning) =
+            Exclusions::of(&exclude.unwrap_or_default(), label_separator, catalogue)
+                .map_err(exception)?;
+        let restriction =
+            Restriction::new(&excluded, branches.is_some(), label_separator, catalogue)
+                .map_err(exception)?;
+        let taxonomy =
+            label_separator.filter(|_| !only_restricts).map(|it| Taxonomy::new(it, self.labels()));
         let taxonomy = taxonomy.transpose().map_err(exception)?;
         let abstention = Abstention::new(min_probability, taxonomy.as_ref()).map_err(exception)?;
         let (mut places, mut probabilities, mut others) = (Vec::new(), Vec::new(), vec![None]);
-        let steady = previous.as_ref().map(|it| Steadiness::new(it.1, min_probability));
-        let (steady, mut changed) = (steady.transpose().map_err(exception)?, Vec::new());
-        let mut answer = |queries: &[Query]| {
-            let best = match steady.zip(previous.as_ref()) {
-                None => predict(self, queries, top, abstention)?,
-                Some((steady, (previous, _))) => {
-                    let mut queries = queries.to_vec();
-                    let asked = queries.iter_mut().zip(&previous[changed.len()..]);
-                    let labels = Vec::from_iter(
-                        asked.map(|(query, it)| Steadiness::ask(query, it, self.catalogue())),
-                    );
-                    let mut answers =
-                        rotamax_model::Predictions::of(self, &queries, top, abstention)?;
-                    steady.apply(&mut answers, &queries, self.labels());
-                    changed.extend(
-                        answers
-                            .best
-                            .iter()
-                            .zip(&labels)
-                            .map(|(row, it)| Steadiness::has_changed(&row[0], it)),
-                    );
-                    answers.best
-                }
-            };
-            for row in best {
+        let steady = own.as_ref().and_then(|it| Some(Steadiness::new(it.1?, min_probability)));
+        let (steady, mut own_labels) = (steady.transpose().map_err(exception)?, Vec::new());
+        let mut answer = |first: usize, mut queries: Vec<Query>| {
+            let mut labels = Vec::new();
+            for (row, query) in (first..).zip(&mut queries) {
+                restriction.apply(query, branches.as_ref().map_or("", |it| &it[row]), catalogue);
+                labels.extend(own.as_ref().map(|it| Steadiness::ask(query, &it.0[row], catalogue)));
+            }
+            let mut answers = rotamax_model::Predictions::of(self, &queries, top, abstention)?;
+            steady.inspect(|it| it.apply(&mut answers, &queries, self.labels()));
+            for (row, label) in labels.into_iter().enumerate() {
+                let has_changed = Steadiness::has_changed(&answers.best[row][0], &label);
+                own_labels.push((label, answers.given_probability(row), has_changed));
+            }
+            for row in answers.best {
                 for best in (0..top as usize).map(|rank| row.get(rank)) {
                     let other = best.filter(|it| it.class.is_none()).and_then(|it| it.label);
                     others.extend(other.map(Some));
@@ -215,22 +221,16 @@ impl Model {
             Home::Folder(model) if is_small && model.is_loaded() => {
                 let mut log = ReadLog::new(max_bad_rows);
                 let encoded = (0..rows.len()).map(|row| rows.encode(row, self.catalogue()));
-                py.detach(|| answer(&log.queries_of(0, encoded)?)).map_err(exception)?;
+                py.detach(|| answer(0, log.queries_of(0, encoded)?)).map_err(exception)?;
                 log
             }
             _ => Task::run(py, self.threads_for(rows, threads), None, |_| {
-                self.each_batch(rows, top, max_bad_rows, |_, queries| answer(queries))
+                self.each_batch(rows, top, max_bad_rows, &mut answer)
             })?,
         };
         let unseen = to_json(&self.catalogue().unseen_values(&log.counts));
-        Ok((
-            places.into_pyarray(py),
-            probabilities.into_pyarray(py),
-            others,
-            unseen,
-            log.bad_rows,
-            changed,
-        ))
+        let best = (places.into_pyarray(py), probabilities.into_pyarray(py), others);
+        Ok((best, (unseen, warning, log.bad_rows), own_labels))
     }
 
     /// Fills `table`, which has a row for each row and a column for each class.
@@ -247,8 +247,8 @@ impl Model {
             self.each_batch(rows, 0, 0, |first, queries| {
                 let table = &mut table[first * classes..][..queries.len() * classes];
                 match as_logits {
-                    true => self.local()?.fill_logits(queries, table),
-                    false => self.local()?.fill_scores(queries, table),
+                    true => self.local()?.fill_logits(&queries, table),
+                    false => self.local()?.fill_scores(&queries, table),
                 }
             })
         })
@@ -294,16 +294,16 @@ impl Model {
         data: Vec<PathBuf>,
         per_class: bool,
         label_separator: Option<&str>,
-        reading: Reading,
+        reading: &str,
     ) -> PyResult<String> {
-        let (format, pairs, by) = reading;
+        let reading = Reading::parse(reading)?;
         Task::run(py, 0, None, |_| {
-            let rows = Batches::open(&data, format.parse::<Format>()?, self.catalogue())?;
-            let rows = rows.with_label_map(pairs.map(LabelMap::new).transpose()?);
+            let rows = Batches::open(&data, reading.query_options()?, self.catalogue())?;
+            let rows = rows.with_label_map(reading.label_map()?);
             Ok(to_json(&Report::measure(
                 self,
                 rows,
-                ReportOptions { per_class, by: &by, label_separator },
+                ReportOptions { per_class, by: &reading.by, label_separator },
             )?))
         })
     }
@@ -313,7 +313,7 @@ impl Model {
         let (rows, mut all) = (rows.view()?, Vec::new());
         Task::run(py, self.threads_for(rows, 0), None, |_| {
             self.each_batch(rows, 1, 0, |_, queries| {
-                let partials = self.score(queries, 1)?;
+                let partials = self.score(&queries, 1)?;
                 let best = Vec::from_iter(partials.iter().map(|partial| partial.best()[0].class));
                 let pairs = Vec::from_iter(queries.iter().zip(best.iter().copied()));
                 all.extend(best.into_iter().zip(explain(self, &pairs, most)?));
@@ -332,20 +332,12 @@ impl Model {
         names: (String, String),
         files: ComparedFiles,
         limits: (Option<f64>, Option<f64>),
-        reading: Reading,
+        reading: &str,
     ) -> PyResult<(String, String, String, Vec<String>)> {
-        let ((data, old_data, unlabelled), (format, pairs, by)) = (files, reading);
+        let ((data, old_data, unlabelled), reading) = (files, Reading::parse(reading)?);
         Task::run(py, 0, None, |_| {
-            let limits = Limits::new(limits.0, limits.1)?;
-            let label_map = pairs.map(LabelMap::new).transpose()?;
-            let options = CompareOptions {
-                old_data,
-                label_map,
-                limits,
-                by,
-                unlabelled,
-                ..format.parse::<Format>()?.into()
-            };
+            let options =
+                CompareOptions { old_data, unlabelled, ..reading.for_comparison(limits)? };
             let found = compare((&names.0, self), (&names.1, new), &data, options)?;
             Ok((to_json(&found), found.to_string(), found.to_html(), found.warnings().collect()))
         })
@@ -416,7 +408,7 @@ impl Model {
         rows: RowsRef,
         top: u32,
         max_bad_rows: u64,
-        mut visit: impl FnMut(usize, &[Query]) -> Result<()>,
+        mut visit: impl FnMut(usize, Vec<Query>) -> Result<()>,
     ) -> Result<ReadLog> {
         let nonzeros = rows.mean_nonzeros() + self.catalogue().most_filled_nonzeros();
         let batch_rows = (self.batch_bytes() / row_bytes(nonzeros, top)).max(1);
@@ -425,7 +417,7 @@ impl Model {
             carry_on()?;
             let batch = (first..rows.len().min(first + batch_rows)).into_par_iter();
             let encoded: Vec<_> = batch.map(|row| rows.encode(row, catalogue)).collect();
-            visit(first, &log.queries_of(first, encoded)?)?;
+            visit(first, log.queries_of(first, encoded)?)?;
         }
         Ok(log)
     }

@@ -2,16 +2,11 @@
 
 use rotamax_base::Result;
 use rotamax_client::{Blocking, Follow, FoundModel, ModelName, NewScoring};
-use rotamax_features::QueryOptions;
-use rotamax_model::{
-    ReportOptions, ScoringWork,
-    compare::{CompareOptions, Limits},
-};
-use rotamax_sources::LabelMap;
+use rotamax_model::{ReportOptions, ScoringWork, compare::CompareOptions};
 use rotamax_wire::{JobId, Source};
 use serde::Deserialize;
 
-use crate::to_json;
+use crate::{reading::Reading, to_json};
 
 /// A [`FoundModel`] as Python has it.
 #[derive(Deserialize, pyo3::IntoPyObject)]
@@ -45,11 +40,7 @@ pub struct ScoringCall {
     paths: Vec<String>,
     local_parts: Option<u32>,
     priority: String,
-    format: String,
-    max_bad_rows: Option<u64>,
-    label_map: Option<crate::model::LabelPairs>,
-    #[serde(default)]
-    by: Vec<String>,
+    reading: Reading,
     method: Method,
 }
 
@@ -59,6 +50,7 @@ enum Method {
     Predict {
         model: Found,
         work: ScoringWork,
+        exclude: Vec<String>,
         out: String,
         local_answers: bool,
     },
@@ -86,19 +78,15 @@ impl ScoringCall {
                 Some(parts) => Source::Local { paths: self.paths, parts },
                 None => Source::Shared(self.paths),
             },
-            reading: QueryOptions {
-                format: self.format.parse()?,
-                table_version: None,
-                max_bad_rows: self.max_bad_rows,
-            },
-            label_map: self.label_map.map(LabelMap::new).transpose()?,
+            reading: self.reading.query_options()?,
+            label_map: self.reading.label_map()?,
             local_answers: matches!(self.method, Method::Predict { local_answers: true, .. }),
-            by: self.by,
+            by: self.reading.by.clone(),
         };
         Ok(match self.method {
-            Method::Predict { model, work, out, .. } => {
-                to_json(&cluster.predict_on_nodes(model.into(), &job, work, out, follow)?)
-            }
+            Method::Predict { model, work, exclude, out, .. } => to_json(
+                &cluster.predict_on_nodes(model.into(), &job, (work, &exclude), out, follow)?,
+            ),
             Method::Evaluate { model, per_class, label_separator } => {
                 let options = ReportOptions {
                     per_class,
@@ -108,15 +96,8 @@ impl ScoringCall {
                 to_json(&cluster.evaluate_on_nodes(model.into(), &job, options, follow)?)
             }
             Method::Compare { models, unlabelled, tolerance, max_churn } => {
-                let (limits, label_map) =
-                    (Limits::new(tolerance, max_churn)?, job.label_map.clone());
-                let options = CompareOptions {
-                    limits,
-                    label_map,
-                    by: job.by.clone(),
-                    unlabelled,
-                    ..job.reading.into()
-                };
+                let options = self.reading.for_comparison((tolerance, max_churn))?;
+                let options = CompareOptions { unlabelled, ..options };
                 let [old, new] = models.map(FoundModel::from);
                 let found = cluster.compare_on_nodes(
                     [(&old.to_string(), old), (&new.to_string(), new)],

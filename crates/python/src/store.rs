@@ -6,14 +6,15 @@ use pyo3::prelude::*;
 use rotamax_base::Error;
 use rotamax_model::{
     Batches, Folder, Judgement, ModelStore, PromoteOptions, Report, ReportOptions, Scorer,
-    compare::{CompareOptions, Limits, compare},
+    compare::{CompareOptions, compare},
 };
-use rotamax_sources::{Format, LabelMap};
+use rotamax_sources::LabelMap;
 use serde_json::json;
 
 use crate::{
     exception,
-    model::{ComparedFiles, LabelPairs, Model, Reading},
+    model::{ComparedFiles, Model},
+    reading::{LabelPairs, Reading},
     task::Task,
     to_json,
 };
@@ -51,13 +52,13 @@ impl Store {
         names: (String, String),
         files: ComparedFiles,
         limits: (Option<f64>, Option<f64>),
-        reading: Reading,
+        reading: &str,
         week: Option<String>,
     ) -> PyResult<(String, Option<Forms>, Vec<String>)> {
-        let ((data, old_data, unlabelled), (format, pairs, by)) = (files, reading);
+        let ((data, old_data, unlabelled), reading) = (files, Reading::parse(reading)?);
         Task::run(py, 0, None, |_| {
-            let (format, limits) = (format.parse::<Format>()?, Limits::new(limits.0, limits.1)?);
-            let label_map = pairs.map(LabelMap::new).transpose()?;
+            let gate = CompareOptions { old_data, unlabelled, ..reading.for_comparison(limits)? };
+            let label_map = gate.label_map.clone();
             let judge = |_: &Path, now: Option<&Path>, label_map| {
                 let fingerprint = now.map(Folder::fingerprint_at).transpose()?;
                 if now.is_some() && fingerprint != live.map(|it| it.provenance().fingerprint) {
@@ -66,14 +67,12 @@ impl Store {
                     ));
                 }
                 let Some(live) = live.filter(|_| now.is_some()) else {
-                    let rows =
-                        Batches::open(&data, format, model.catalogue())?.with_label_map(label_map);
-                    let options = ReportOptions { by: &by, ..ReportOptions::default() };
+                    let rows = Batches::open(&data, gate.reading.clone(), model.catalogue())?
+                        .with_label_map(label_map);
+                    let options = ReportOptions { by: &gate.by, ..ReportOptions::default() };
                     return Ok(Judgement::Alone(Report::measure(model, rows, options)?.into()));
                 };
-                let (old_data, by, unlabelled) = (old_data.clone(), by.clone(), unlabelled.clone());
-                let options =
-                    CompareOptions { old_data, label_map, limits, by, unlabelled, ..format.into() };
+                let options = CompareOptions { label_map, ..gate.clone() };
                 Ok(Judgement::Compared(
                     compare((&names.0, live), (&names.1, model), &data, options)?.into(),
                 ))

@@ -29,6 +29,13 @@ pub fn read_job_file(path: PathBuf) -> PyResult<String> {
     keys.map(|keys| to_json(&keys)).map_err(|error| crate::exception(error.at(path.display())))
 }
 
+/// Writes keywords as a job file.
+#[pyfunction]
+pub fn job_file_text(json: &str) -> PyResult<String> {
+    let text = || toml::to_string(&from_json::<toml::Table>(json)?).map_err(Error::bad_input);
+    text().map_err(crate::exception)
+}
+
 /// Splits Python's one set of keywords into the job's options, the reading options and the declared
 /// bounds.
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
@@ -59,6 +66,7 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
 struct Place {
     out: PathBuf,
     warm_start: Option<PathBuf>,
+    validation: Vec<PathBuf>,
     threads: usize,
     memory: Option<String>,
 }
@@ -75,11 +83,18 @@ pub fn train(
     let source = data.source()?;
     Task::run(py, 1, on_progress.as_ref(), |task| {
         let (config, read, bounds) = parse_options(options)?;
-        let Place { out, warm_start, threads, memory } = from_json(place)?;
+        let Place { out, warm_start, validation, threads, memory } = from_json(place)?;
         let memory_bytes = crate::model::parse_size(memory)?.map(|size| size.0);
         let machine = Machine { threads: NonZero::new(threads), memory_bytes, kernel: None };
-        let options =
-            Options { read, bounds, machine, out: Some(out), warm_start, ..Options::default() };
+        let options = Options {
+            read,
+            bounds,
+            machine,
+            out: Some(out),
+            warm_start,
+            validation,
+            ..Options::default()
+        };
         let epochs = OnceLock::new();
         let progress = |event: Event| {
             show(task, event, &epochs);

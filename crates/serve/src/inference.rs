@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
-use rotamax_sources::EncodedRow;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value, json, value::RawValue};
 
 use crate::{
     budget::Reservation,
+    limits::RowInBranch,
     predict::{Answer, check_row_bytes, check_rows},
     refusal::Refusal,
     served::{Model, Predictions, Wanted},
@@ -111,7 +111,7 @@ pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
         "name": name,
         "versions": [model.identity().fingerprint],
         "platform": "rotamax",
-        "inputs": inputs_of(model.scorer().catalogue()),
+        "inputs": inputs_of(model.scorer().catalogue(), model.limits.within_column.as_deref()),
         "outputs": [
             { "name": "labels", "datatype": "BYTES", "shape": [-1, -1] },
             { "name": "probabilities", "datatype": "FP32", "shape": [-1, -1] },
@@ -121,13 +121,13 @@ pub(crate) fn model_metadata(name: &str, model: &Model) -> Value {
 
 /// Returns the inputs that the model takes: columns if it was trained on a table, and otherwise whole
 /// rows.
-fn inputs_of(catalogue: &Catalogue) -> Vec<Value> {
+fn inputs_of(catalogue: &Catalogue, within_column: Option<&str>) -> Vec<Value> {
     let input = |name, datatype| json!({ "name": name, "datatype": datatype, "shape": [-1] });
     if !catalogue.has_named_columns() {
         return vec![input(ROWS_INPUT, "BYTES")];
     }
     let is_number = |name| catalogue.options().number_columns.iter().any(|column| column == name);
-    let columns = BTreeSet::from_iter(catalogue.input_columns()).into_iter();
+    let columns = BTreeSet::from_iter(catalogue.input_columns().chain(within_column)).into_iter();
     let describe = |name| match catalogue.vector_columns().find(|(column, _)| *column == name) {
         Some((_, features)) => {
             json!({ "name": name, "datatype": "FP32", "shape": [-1, features.len() - 1] })
@@ -284,20 +284,24 @@ impl<'a> Request<'a> {
         }
     }
 
-    fn encode(&self, model: &Model, tensors: &[Elements], row: usize) -> Result<EncodedRow> {
+    fn encode(&self, model: &Model, tensors: &[Elements], row: usize) -> Result<RowInBranch> {
         let (catalogue, first) = (model.scorer().catalogue(), &self.inputs[0]);
         let is_bytes = first.datatype == Datatype::Bytes;
         if self.is_whole_rows() && is_bytes && !catalogue.input_columns().eq([ROWS_INPUT]) {
             let parse = if catalogue.is_text() { Elements::cells } else { Elements::get };
-            return catalogue.encode_json(&parse(&tensors[0], row)?);
+            return model.limits.encode(parse(&tensors[0], row)?, catalogue);
         }
         if self.is_whole_rows() && !is_bytes {
+            if let Some(column) = &model.limits.within_column {
+                return Err(Error::bad_input(format!("a matrix has no `{column}`; give objects")));
+            }
             let columns = first.shape[1];
             let number = |column: usize| {
                 let number = tensors[0].get(row * columns + column)?.as_f64().map(|it| it as f32);
                 number.ok_or_else(|| Error::bad_input(format!("column {column} is not a number")))
             };
-            return catalogue.encode_dense(&(0..columns).map(number).collect::<Result<Vec<_>>>()?);
+            let values = (0..columns).map(number).collect::<Result<Vec<_>>>()?;
+            return Ok((catalogue.encode_dense(&values)?, String::new()));
         }
         let (mut object, mut text_bytes) = (Map::new(), 0);
         for (input, tensor) in self.inputs.iter().zip(tensors) {
@@ -333,7 +337,7 @@ impl<'a> Request<'a> {
             check_row_bytes(text_bytes)?;
             object.insert(input.name.clone(), value);
         }
-        catalogue.encode_json(&Value::Object(object))
+        model.limits.encode(Value::Object(object), catalogue)
     }
 }
 

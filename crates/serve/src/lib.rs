@@ -9,6 +9,7 @@
 //! | `budget` | Bounds the memory that requests and answers hold |
 //! | `pools`, `priority` | Bounds the waiting work, and keeps batches from delaying single rows |
 //! | `predict`, `inference` | The two formats of request: our own, and the Open Inference Protocol |
+//! | `limits` | Which classes a row may be given |
 //! | `served` | The model in use, and replacing it |
 
 #![warn(missing_docs)]
@@ -16,6 +17,7 @@
 mod budget;
 mod identity;
 mod inference;
+mod limits;
 mod listener;
 mod metrics;
 mod pools;
@@ -31,6 +33,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use rotamax_base::{ByteSize, Error, Result};
 
 pub use self::{
+    limits::AnswerLimits,
     listener::TlsFiles,
     served::{Model, Source},
 };
@@ -51,6 +54,8 @@ pub struct Options {
     pub max_request: ByteSize,
     /// The most memory that large requests and their answers may hold together.
     pub request_memory: ByteSize,
+    /// Which answers it may give.
+    pub limits: AnswerLimits,
 }
 
 /// Serves the model until the process gets SIGTERM or SIGINT, and then finishes the open requests.

@@ -72,7 +72,7 @@ impl<'a> Request<'a> {
     pub fn answer(&self, model: &Model, memory: &mut Reservation) -> Result<Answer, Refusal> {
         let catalogue = model.scorer().catalogue();
         let parse = if catalogue.is_text() { parse_cells } else { parse_value };
-        let encode = |row: usize| catalogue.encode_json(&parse(self.rows.kept[row])?);
+        let encode = |row: usize| model.limits.encode(parse(self.rows.kept[row])?, catalogue);
         let predictions = model.predict(self.rows(), encode, self.wanted(), memory)?;
 
         let mut bytes = serde_json::to_vec(&model.identity())?;

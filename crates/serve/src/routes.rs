@@ -74,7 +74,7 @@ impl App {
         Ok(Self {
             name: options.name.clone(),
             token,
-            served: Served::new(source, batches.clone(), metrics.clone())?,
+            served: Served::new(source, options.limits.clone(), batches.clone(), metrics.clone())?,
             budget,
             quick_requests: Pool::for_small_requests(options.threads)?,
             slow_requests: Pool::for_small_requests(options.threads)?,
@@ -350,6 +350,7 @@ mod tests {
         let options = Options {
             listen: ([127, 0, 0, 1], 0).into(),
             name: "model".into(),
+            limits: Default::default(),
             token_file: None,
             tls: None,
             threads: 1,

@@ -23,10 +23,15 @@ use rotamax_model::{
     Abstention, CompactModel, LocalModel, ModelStore, Prediction, Query, Scorer, Taxonomy, predict,
     score_all_classes, version_in_bucket,
 };
-use rotamax_sources::{EncodedRow, ValueCounts, version_of_objects};
+use rotamax_sources::{ValueCounts, version_of_objects};
 
 use crate::{
-    budget::Reservation, identity::Identity, metrics::Metrics, pools::Pool, refusal::Refusal,
+    budget::Reservation,
+    identity::Identity,
+    limits::{AnswerLimits, ModelLimits, RowInBranch},
+    metrics::Metrics,
+    pools::Pool,
+    refusal::Refusal,
 };
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -69,6 +74,7 @@ pub enum Source {
 pub struct Model {
     scorer: SharedScorer,
     identity: Identity,
+    pub(crate) limits: ModelLimits,
     /// The taxonomy for the last label separator that a request gave.
     taxonomy: Mutex<Option<Arc<Taxonomy>>>,
     /// Whether the last [`probe`](Self::probe) succeeded.
@@ -94,16 +100,17 @@ pub(crate) struct Predictions<'a> {
 }
 
 impl Model {
-    fn open(source: &Source) -> Result<Self> {
-        Self::of(match source {
+    fn open(source: &Source, limits: &AnswerLimits) -> Result<Self> {
+        let scorer: SharedScorer = match source {
             Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
             Source::Store(store) => Box::new(open_folder(store.location().path())?),
             Source::Other { open, .. } => open()?,
-        })
+        };
+        Self::of(scorer, limits)
     }
 
-    fn of(scorer: SharedScorer) -> Result<Self> {
+    fn of(scorer: SharedScorer, limits: &AnswerLimits) -> Result<Self> {
         // A model that is damaged, or cannot answer, is never made current.
         scorer.load_weights()?;
         score_all_classes(&*scorer, &[Query::default()], 1)?;
@@ -114,6 +121,7 @@ impl Model {
             checksum: scorer.compaction().map(|compaction| compaction.checksum),
         };
         Ok(Self {
+            limits: ModelLimits::new(limits, scorer.catalogue())?,
             scorer,
             identity,
             taxonomy: Mutex::default(),
@@ -158,7 +166,7 @@ impl Model {
     pub(crate) fn predict(
         &self,
         rows: usize,
-        encode: impl Fn(usize) -> Result<EncodedRow> + Sync,
+        encode: impl Fn(usize) -> Result<RowInBranch> + Sync,
         Wanted { top, min_probability, label_separator }: Wanted,
         memory: &mut Reservation,
     ) -> Result<Predictions<'_>, Refusal> {
@@ -177,8 +185,10 @@ impl Model {
             // Collected in two steps, so that the error is always that of the first bad row.
             let rows: Vec<_> = range.with_min_len(ROWS_PER_TASK).map(encode).collect();
             let rows = rows.into_iter().collect::<Result<Vec<_>>>()?;
-            rows.iter().for_each(|row| counts.add(&row.counts));
-            let queries = Vec::from_iter(rows.into_iter().map(Query::from));
+            rows.iter().for_each(|(row, _)| counts.add(&row.counts));
+            let queries = Vec::from_iter(
+                rows.into_iter().map(|row| self.limits.query_of(row, self.scorer.catalogue())),
+            );
             for row in predict(&*self.scorer, &queries, top, abstention)? {
                 best.extend((0..top as usize).map(|rank| row.get(rank).copied()));
             }
@@ -189,8 +199,8 @@ impl Model {
     }
 }
 
-fn open_on(pool: &Pool, source: Arc<Source>) -> Result<Model> {
-    pool.install(move || Model::open(&source))
+fn open_on(pool: &Pool, source: Arc<Source>, limits: AnswerLimits) -> Result<Model> {
+    pool.install(move || Model::open(&source, &limits))
 }
 
 fn open_folder(path: &Path) -> Result<LocalModel> {
@@ -269,6 +279,7 @@ impl LastRead {
 /// The current model, and its source.
 pub(crate) struct Served {
     source: Arc<Source>,
+    limits: AnswerLimits,
     current: RwLock<Arc<Model>>,
     /// The lock is held while the source is being read.
     last_read: Mutex<LastRead>,
@@ -308,12 +319,24 @@ impl Source {
 
 impl Served {
     /// Reads the first model. All models are read on the threads of `pool`.
-    pub fn new(source: Source, pool: Arc<Pool>, metrics: Arc<Metrics>) -> Result<Arc<Self>> {
+    pub fn new(
+        source: Source,
+        limits: AnswerLimits,
+        pool: Arc<Pool>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Arc<Self>> {
         let last_read = Mutex::new(LastRead { stamp: source.stamp(None), failure: None });
         let source = Arc::new(source);
-        let model = open_on(&pool, source.clone())?;
+        let model = open_on(&pool, source.clone(), limits.clone())?;
         metrics.set_model(model.identity);
-        Ok(Arc::new(Self { source, current: RwLock::new(model.into()), last_read, pool, metrics }))
+        Ok(Arc::new(Self {
+            source,
+            limits,
+            current: RwLock::new(model.into()),
+            last_read,
+            pool,
+            metrics,
+        }))
     }
 
     pub fn model(&self) -> Arc<Model> {
@@ -336,7 +359,8 @@ impl Served {
                 return Err(Error::unavailable("a model is being read already; try again"));
             };
             let stamp = self.source.stamp(None);
-            let open = AssertUnwindSafe(|| open_on(&self.pool, self.source.clone()));
+            let open =
+                AssertUnwindSafe(|| open_on(&self.pool, self.source.clone(), self.limits.clone()));
             let model = catch_unwind(open)
                 .unwrap_or_else(|_| Err(Error::internal("reading the model panicked")));
             last_read.record(stamp, model.as_ref().err(), Instant::now());
@@ -400,7 +424,8 @@ impl Served {
         let fingerprint = failed.identity.fingerprint;
         let Source::Other { open_copy, .. } = &*self.source else { return Ok(()) };
         let Some(scorer) = open_copy(fingerprint)? else { return Ok(()) };
-        let copy = self.pool.install(move || Model::of(scorer))?;
+        let limits = self.limits.clone();
+        let copy = self.pool.install(move || Model::of(scorer, &limits))?;
         let mut current = self.current.write().unwrap();
         // A reload may have replaced the model meanwhile.
         if Arc::ptr_eq(&current, failed) && copy.identity.fingerprint == fingerprint {
@@ -465,7 +490,8 @@ mod tests {
         };
         let source = Source::Other { open: Box::new(open), open_copy: Box::new(|_| Ok(None)) };
         let pool = Arc::new(Pool::for_batches(1).unwrap());
-        let served = Served::new(source, pool, Arc::new(Metrics::new())).unwrap();
+        let served =
+            Served::new(source, AnswerLimits::default(), pool, Arc::new(Metrics::new())).unwrap();
         assert_eq!(served.clone().reload().await.err().unwrap().kind, ErrorKind::Internal);
         assert!(served.reload().await.is_ok());
     }

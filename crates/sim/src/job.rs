@@ -14,7 +14,7 @@ use rotamax_ingest::{
     Summary, assemble, assemble_page, bucket_count, count_terms, sections::section,
 };
 use rotamax_kernel::mix;
-use rotamax_model::{EncoderCheck, Inheritance, Partial, Query, ScoreTable};
+use rotamax_model::{ClassSet, EncoderCheck, Inheritance, Partial, Query, ScoreTable};
 use rotamax_planner::{Footprint, Needs, StepMemory};
 use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{Measured, Object, Parsed, Priority, StoredChunk, StoredSummary};
@@ -172,6 +172,8 @@ pub struct JobPlan {
     pub copies: Option<CopyKind>,
     /// Whether the rows of a brand are held out together, if it has brands.
     pub has_groups: bool,
+    /// Whether the rows of its first class and of some brands are left out, if it is a table with titles and brands.
+    pub leaves_rows_out: bool,
 }
 
 impl Default for JobPlan {
@@ -197,6 +199,7 @@ impl Default for JobPlan {
             new_rows: None,
             copies: None,
             has_groups: false,
+            leaves_rows_out: false,
         }
     }
 }
@@ -263,6 +266,14 @@ impl JobPlan {
         let mut options = ReadOptions { copies: self.copies, ..self.values.read_options() };
         options.group_column =
             options.category_columns.first().filter(|_| self.has_groups).cloned();
+        if self.leaves_rows_out
+            && self.values == Values::Table
+            && self.classes > 3
+            && self.rows >= 30
+        {
+            (options.skip_labels, options.test_split) =
+                (vec!["0".into()], Some("brand:4".parse()?));
+        }
         if let Some(parent) = added_to {
             options = options.inheriting(&parent.header().options_for_training());
         }
@@ -318,8 +329,11 @@ impl JobPlan {
         let query = |index: u32| Query {
             class: Some(index % layout.shape.classes),
             nonzeros: (index..layout.shape.features).step_by(3).map(|f| (f, 0.5)).collect(),
+            allowed: None,
         };
-        let queries: Vec<Query> = (0..2).map(query).collect();
+        let mut queries: Vec<Query> = (0..2).map(query).collect();
+        let odd = ClassSet::of((1..layout.shape.classes).step_by(2));
+        queries[1].allowed = self.leaves_rows_out.then(|| odd.into());
         let initial = |block| match parent.as_ref().zip(schedule.parent_block(block)) {
             Some(((parent, inheritance), source)) => {
                 inheritance.inherit(&schedule, block, &parent.blocks[source as usize])

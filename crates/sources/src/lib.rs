@@ -15,8 +15,8 @@ mod support;
 
 pub use options::{
     CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, LabelMap, MissingLabels,
-    ModelColumns, NumberedTable, ParentOptions, ReadOptions, TermRule, TextFeatures,
-    is_missing_mark,
+    ModelColumns, NumberedTable, ParentOptions, ReadOptions, TermRule, TestRows, TestSplit,
+    TextFeatures, is_missing_mark,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
@@ -36,7 +36,7 @@ pub use read::{
     evidence::{Clue, Evidence},
     fasttext::{before_separator, joined_label},
     json_lines::with_nulls_for_nans,
-    label_map_file::read_label_map,
+    label_map_file::{read_label_list, read_label_map},
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
     location::Location,

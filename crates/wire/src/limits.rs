@@ -33,6 +33,8 @@ const MAX_TEXT_CHARS: usize = 4096;
 const MAX_ARCHIVE_CHARS: usize = 500;
 /// The most bytes of an error message that are kept with a job.
 const MAX_ERROR_BYTES: usize = 1000;
+/// A scoring job's record has each of these.
+const MAX_EXCLUDED_RUNS: usize = 1 << 17;
 /// The most labels for each row, and the most id columns, that a scoring job writes.
 const MAX_TOP_IN_A_JOB: u32 = 1000;
 const MAX_ID_COLUMNS: usize = 64;
@@ -215,8 +217,15 @@ impl crate::SubmitScoring {
             ));
         }
         within("the number of --by columns", request.by.len(), 0..=MAX_ID_COLUMNS)?;
+        let test_rows = Some(request.test_rows.clone());
+        rotamax_sources::ReadOptions { test_rows, ..Default::default() }.validate()?;
         let is_sound = match (&request.work, request.models.len(), &request.out) {
-            (ScoringWork::Predict { columns, min_probability, .. }, 1, Some(_)) => {
+            (ScoringWork::Predict { columns, min_probability, excluded, .. }, 1, Some(_)) => {
+                within(
+                    "the number of runs of excluded classes",
+                    excluded.runs(),
+                    0..=MAX_EXCLUDED_RUNS,
+                )?;
                 within("--top", columns.top, 1..=MAX_TOP_IN_A_JOB)?;
                 within("the number of id columns", columns.ids.len(), 0..=MAX_ID_COLUMNS)?;
                 Abstention::new(*min_probability, None).and(columns.check()).map(|()| true)?

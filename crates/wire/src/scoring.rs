@@ -24,6 +24,9 @@ pub struct ScoringRequest {
     /// For an evaluation or a comparison, the columns for each of whose values the rows are also counted.
     #[serde(default)]
     pub by: Vec<String>,
+    /// For an evaluation or a comparison, the rows that count.
+    #[serde(default)]
+    pub test_rows: rotamax_sources::TestRows,
 }
 
 /// One committed epoch of a training job.

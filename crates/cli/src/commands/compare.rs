@@ -73,21 +73,25 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
             global.check_output(path, &inputs, models).and_then(|()| output::check_store(path))
         })
     };
-    let comparison =
-        match args.nodes.prepare(&args.data, options.reading, options.label_map.clone(), global)? {
-            Some(on) => {
-                check_page(&[])?;
-                let models = [
-                    (&*args.old, on.model(&args.old, global)?),
-                    (&*args.new, on.model(&args.new, global)?),
-                ];
-                on.cluster.compare_on_nodes(models, &on.job, &options, &|job| on.follow(job))?
-            }
-            None => args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
-                check_page(&[old, new])?;
-                compare((&args.old, old), (&args.new, new), &args.data, options)
-            })?,
-        };
+    let comparison = match args.nodes.prepare(
+        &args.data,
+        options.reading.clone(),
+        options.label_map.clone(),
+        global,
+    )? {
+        Some(on) => {
+            check_page(&[])?;
+            let models = [
+                (&*args.old, on.model(&args.old, global)?),
+                (&*args.new, on.model(&args.new, global)?),
+            ];
+            on.cluster.compare_on_nodes(models, &on.job, &options, &|job| on.follow(job))?
+        }
+        None => args.scoring.with_models([&args.old, &args.new], global, |[old, new]| {
+            check_page(&[old, new])?;
+            compare((&args.old, old), (&args.new, new), &args.data, options)
+        })?,
+    };
     if let Some(path) = &args.html {
         output::replace_file(path, |mut file| {
             let page = comparison.to_html();

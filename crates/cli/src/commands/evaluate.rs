@@ -9,7 +9,7 @@ use rotamax_model::{
 };
 use rotamax_sources::read_label_map;
 
-use crate::{Global, models::ScoreArgs, on_nodes::NodeArgs, output};
+use crate::{Global, gate_args::TestRowArgs, models::ScoreArgs, on_nodes::NodeArgs, output};
 
 /// The width of the table of classes if stdout is not a terminal, as with `| less`.
 const PIPE_WIDTH: usize = 100;
@@ -45,6 +45,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
     #[command(flatten)]
+    test_rows: TestRowArgs,
+    #[command(flatten)]
     scoring: ScoreArgs,
     #[command(flatten)]
     nodes: NodeArgs,
@@ -57,21 +59,21 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         label_separator: args.label_separator.as_deref(),
     };
     let label_map = args.label_map.as_deref().map(read_label_map).transpose()?;
-    let report =
-        match args.nodes.prepare(&args.data, args.scoring.reading(), label_map.clone(), global)? {
-            Some(on) => on.cluster.evaluate_on_nodes(
-                on.model(&args.model, global)?,
-                &on.job,
-                options,
-                &|job| on.follow(job),
-            )?,
-            None => args.scoring.with_models([&args.model], global, |[model]| {
-                let rows = Batches::open(&args.data, args.scoring.reading(), model.catalogue())?;
-                Report::measure(model, rows.with_label_map(label_map), options)
-            })?,
-        };
+    let reading = args.test_rows.add_to(args.scoring.reading());
+    let report = match args.nodes.prepare(&args.data, reading.clone(), label_map.clone(), global)? {
+        Some(on) => on.cluster.evaluate_on_nodes(
+            on.model(&args.model, global)?,
+            &on.job,
+            options,
+            &|job| on.follow(job),
+        )?,
+        None => args.scoring.with_models([&args.model], global, |[model]| {
+            let rows = Batches::open(&args.data, reading, model.catalogue())?;
+            Report::measure(model, rows.with_label_map(label_map), options)
+        })?,
+    };
     global.report(&report, |report| fmt::from_fn(|f| write_report(f, report)).to_string())?;
-    output::warn(report.unseen.iter().flat_map(|column| &column.warning));
+    output::warn(report.warnings());
     Ok(())
 }
 

@@ -98,7 +98,7 @@ impl Args {
         global: &Global,
     ) -> Result<Judgement> {
         let on_nodes =
-            self.nodes.prepare(&self.data, gate.reading, gate.label_map.clone(), global)?;
+            self.nodes.prepare(&self.data, gate.reading.clone(), gate.label_map.clone(), global)?;
         let for_nodes = |path: &Path| FoundModel::Folder { path: path.to_owned(), job: None };
         let Some(live) = live else {
             let options = ReportOptions { by: &gate.by, ..ReportOptions::default() };
@@ -110,7 +110,8 @@ impl Args {
                 }
                 None => {
                     self.scoring.with_places([Place::Path(model.to_owned())], global, |[model]| {
-                        let rows = Batches::open(&self.data, gate.reading, model.catalogue())?;
+                        let rows =
+                            Batches::open(&self.data, gate.reading.clone(), model.catalogue())?;
                         Report::measure(model, rows.with_label_map(gate.label_map.clone()), options)
                     })
                 }

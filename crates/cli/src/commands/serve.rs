@@ -10,7 +10,7 @@ use std::{
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::{Blocking, FoundModel};
 use rotamax_model::{LocalModel, Scorer};
-use rotamax_serve::{Options, Source, TlsFiles, serve};
+use rotamax_serve::{AnswerLimits, Options, Source, TlsFiles, serve};
 use serde_json::json;
 
 use crate::{Global, output};
@@ -20,6 +20,7 @@ use crate::{Global, output};
 /// It takes `POST /predict` with {"rows": [...], "top": 1}, and the Open Inference Protocol of KServe
 /// and Triton. When MODEL is replaced, it switches to the new model without failing a request.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("limits").multiple(true))]
 pub struct Args {
     /// A compact file (which is fastest), a model's folder, a store or, with a cluster, JOB or JOB@EPOCH
     model: PathBuf,
@@ -39,6 +40,17 @@ pub struct Args {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// The key of each row that names its branch of the taxonomy. Only the classes of that branch are
+    /// answered, and null allows all
+    #[arg(long, value_name = "NAME", group = "limits", requires = "label_separator")]
+    within_column: Option<String>,
+    /// A file of labels that are never answered, one on each line. It is read again with each new model,
+    /// and on POST /reload
+    #[arg(long, value_name = "FILE", group = "limits")]
+    exclude: Option<PathBuf>,
+    /// The text between the parts of a label, such as ' > ', by which those two name branches
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "limits")]
+    label_separator: Option<String>,
     /// Threads for scoring [default: one for each core]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<usize>>,
@@ -92,6 +104,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         threads: threads.map_or(1, usize::from),
         max_request: args.max_request,
         request_memory: args.request_memory,
+        limits: AnswerLimits {
+            within_column: args.within_column,
+            exclude: args.exclude,
+            label_separator: args.label_separator,
+        },
     };
     let scheme = if options.tls.is_some() { "https" } else { "http" };
     serve(source, &options, |address, model| {

@@ -161,6 +161,7 @@ impl Catalogue {
             Some(options.label_name()),
             options.weight_column.as_deref(),
             options.group_column.as_deref(),
+            options.test_split.as_ref().map(|it| &*it.column),
         ];
         let is_known =
             |key: &str| others.contains(&Some(key)) || self.input_columns().any(|name| name == key);

@@ -41,15 +41,24 @@ pub struct AnswerColumns {
     /// The data's column of previous answers, if they are to be kept steady. The table then ends with [`CHANGED`].
     #[serde(default)]
     pub previous: Option<PreviousColumn>,
+    /// The data's column that names the branch in which each row's answers must be. It is not copied.
+    #[serde(default)]
+    pub within: Option<String>,
 }
 
 /// The column that says whether a row's answer differs from its previous one.
 const CHANGED: &str = "changed";
 
 impl AnswerColumns {
-    /// Returns the columns that are read as each row's ids. That of the previous answers is the last.
+    /// Returns the columns that are read as each row's ids. Those of the previous answers and the branches come last.
     pub fn read_as_ids(&self) -> Vec<String> {
-        self.ids.iter().chain(self.previous.iter().map(|it| &it.name)).cloned().collect()
+        let previous = self.previous.iter().map(|it| &it.name);
+        self.ids.iter().chain(previous).chain(&self.within).cloned().collect()
+    }
+
+    /// Returns the place among a row's ids that its branch has, if any does.
+    pub fn place_of_branch(&self) -> usize {
+        self.ids.len() + usize::from(self.previous.is_some())
     }
 
     /// If answers are kept steady, returns the place of the previous one among a row's ids, and when it stays.
@@ -167,7 +176,7 @@ impl AnswerTable {
 
     /// Adds the rows of a batch.
     pub fn write(&mut self, batch: &Batch, answers: &Predictions) -> Result<()> {
-        let AnswerColumns { ids, top, given_label, previous } = &self.columns;
+        let AnswerColumns { ids, top, given_label, previous, .. } = &self.columns;
         let mut pairs = Vec::<Pair>::new();
         for (row, best) in answers.best.iter().enumerate() {
             pairs.clear();

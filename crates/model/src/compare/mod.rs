@@ -51,6 +51,9 @@ pub struct Comparison {
     /// The classes that the label map splits, and whose parts are judged as one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub splits: Vec<String>,
+    /// A warning for each model that may have been trained on the test rows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<String>,
 }
 
 /// Compares two models, each of which comes with the name that the report should call it by. `data`
@@ -64,7 +67,8 @@ pub fn compare(
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let options: CompareOptions = options.into();
     let (map, _) = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
-    let (models, reading) = ([old.1, new.1], options.reading_for(new.1.catalogue()));
+    let (models, reading) =
+        ([old.1, new.1], options.reading_for(old.1.catalogue(), new.1.catalogue()));
     if !options.unlabelled.is_empty()
         && !options.old_data.is_empty()
         && !old.1.catalogue().is_text()
@@ -77,12 +81,12 @@ pub fn compare(
         Pairing::default().count_files(
             models,
             [&options.old_data, &data],
-            (reading, map, &options.by),
+            (reading.clone(), map, &options.by),
         )
     });
     let unlabelled = (!options.unlabelled.is_empty()).then(|| {
         // A table's version is that of the test rows.
-        let reading = rotamax_features::QueryOptions { table_version: None, ..reading };
+        let reading = rotamax_features::QueryOptions { table_version: None, ..reading.clone() };
         Pairing::unlabelled().count_files(models, [&[], &options.unlabelled], (reading, map, &[]))
     });
     of_counts(old, new, test.transpose()?, unlabelled.transpose()?.map(|it| it.0), &options)
@@ -99,7 +103,7 @@ pub fn of_counts(
 ) -> Result<Comparison> {
     let catalogues = [old.1.catalogue(), new.1.catalogue()];
     let (label_map, splits) = options.label_map_for(catalogues[0], catalogues[1])?;
-    let most_bad_rows = options.reading_for(catalogues[1]).max_bad_rows.unwrap_or(0);
+    let most_bad_rows = options.reading_for(catalogues[0], catalogues[1]).max_bad_rows.unwrap_or(0);
     let judge = |(counts, values): (Counts, [ValueCounts; 2])| {
         let models = test_set::Models {
             catalogues,
@@ -125,5 +129,16 @@ pub fn of_counts(
         test.worse.push("churn");
         test.passes = false;
     }
-    Ok(Comparison { identity: Identity::of(old, new, &label_map), test, unlabelled, splits })
+    let doubt = |(side, model): (&str, &rotamax_features::Catalogue)| {
+        let doubt = options.reading.test_rows.doubt(model.options().test_split.as_ref());
+        Some(format!("{side} model: {}", doubt.filter(|_| test.is_some())?))
+    };
+    let doubts = ["old", "new"].into_iter().zip(catalogues).filter_map(doubt).collect();
+    Ok(Comparison {
+        identity: Identity::of(old, new, &label_map),
+        test,
+        unlabelled,
+        splits,
+        doubts,
+    })
 }

@@ -42,10 +42,16 @@ impl<T: Into<QueryOptions>> From<T> for CompareOptions {
 }
 
 impl CompareOptions {
-    /// Returns how both models read the rows. They have the same limit on bad rows, by default the `new` one's.
-    pub(super) fn reading_for(&self, new: &Catalogue) -> QueryOptions {
+    /// Returns how both models read the rows. They have the same limit on bad rows, by default the `new` one's, and
+    /// leave out each label that either's training did.
+    pub fn reading_for(&self, old: &Catalogue, new: &Catalogue) -> QueryOptions {
         let most = self.reading.max_bad_rows.or(new.options().max_bad_rows).unwrap_or(0);
-        QueryOptions { max_bad_rows: Some(most), ..self.reading }
+        let mut reading = QueryOptions { max_bad_rows: Some(most), ..self.reading.clone() };
+        let skipped = &mut reading.test_rows.skip_labels;
+        skipped.extend([old, new].iter().flat_map(|it| it.options().skip_labels.clone()));
+        skipped.sort_unstable();
+        skipped.dedup();
+        reading
     }
 
     /// Returns the map that applies to a comparison of these models, and the split classes whose parts it joins.

@@ -79,7 +79,7 @@ impl Pairing {
             ));
         }
         let rows = |model, data: &[PathBuf]| {
-            let rows = RowReader::open_with(data, reading, Scorer::catalogue(model))?;
+            let rows = RowReader::open_with(data, reading.clone(), Scorer::catalogue(model))?;
             let rows = rows.with_label_map(Some(label_map.clone()));
             Result::<_>::Ok(if self.is_unlabelled {
                 rows.without_bad_rows()

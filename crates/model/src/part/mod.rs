@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::summary::{PartSummary, PredictionReport, ScoredRows, Tally};
 use crate::{
-    Abstention, AnswerColumns, AnswerTable, Batch, Batches, EVALUATED_TOP, Partial, ScoreTable,
-    ScoringPass, Steadiness, Taxonomy,
+    Abstention, AnswerColumns, AnswerTable, Batch, Batches, EVALUATED_TOP, Exclusions, Partial,
+    Restriction, ScoreTable, ScoringPass, Steadiness, Taxonomy,
     answering::{Answering, Round},
     compare::Pairing,
     evaluate::Measures,
@@ -37,6 +37,9 @@ pub enum ScoringWork {
         min_probability: Option<f64>,
         /// See [`Taxonomy::new`].
         label_separator: Option<String>,
+        /// The classes that are never answered.
+        #[serde(default)]
+        excluded: Exclusions,
     },
     /// It measures one model, as `evaluate` does.
     Evaluate {
@@ -89,6 +92,8 @@ enum Output {
         taxonomy: Option<Taxonomy>,
         /// The place of the previous answer among a row's ids, and when that stays.
         steady: Option<(usize, Steadiness)>,
+        /// The place of the branch among a row's ids, and what it allows.
+        restriction: Box<(usize, Restriction)>,
     },
     Measures(Box<Measures>),
     Pairs(Box<Pairing>),
@@ -153,16 +158,27 @@ impl PartScoring {
         };
         let sides = Vec::from_iter(models.into_iter().map(side));
         let output = match work {
-            ScoringWork::Predict { columns, min_probability, label_separator } => Output::Table {
-                table: Box::new(table.expect("predictions have a table")),
-                top: columns.top,
-                least: *min_probability,
-                steady: columns.steadiness(*min_probability)?,
-                taxonomy: label_separator
-                    .as_ref()
-                    .map(|it| Taxonomy::new(it, newest.labels()))
-                    .transpose()?,
-            },
+            ScoringWork::Predict { columns, min_probability, label_separator, excluded } => {
+                Output::Table {
+                    table: Box::new(table.expect("predictions have a table")),
+                    top: columns.top,
+                    least: *min_probability,
+                    steady: columns.steadiness(*min_probability)?,
+                    restriction: Box::new((
+                        columns.place_of_branch(),
+                        Restriction::new(
+                            excluded,
+                            columns.within.is_some(),
+                            label_separator.as_deref(),
+                            &newest,
+                        )?,
+                    )),
+                    taxonomy: min_probability
+                        .and(label_separator.as_ref())
+                        .map(|it| Taxonomy::new(it, newest.labels()))
+                        .transpose()?,
+                }
+            }
             &ScoringWork::Evaluate { counts_confusions } => {
                 Output::Measures(Box::new(Measures::new(counts_confusions)))
             }
@@ -308,7 +324,9 @@ impl PartScoring {
             pairing.note_old_features(&batch, &self.sides[0].catalogue);
         }
         let rounds = match &self.output {
-            Output::Table { least, taxonomy, steady, .. } => {
+            Output::Table { least, taxonomy, steady, restriction, .. } => {
+                let (place, restriction) = &**restriction;
+                restriction.apply_to_batch(&mut batch, *place, &self.sides[model].catalogue);
                 if let Some((place, _)) = *steady {
                     Steadiness::ask_batch(&mut batch, place, &self.sides[model].catalogue);
                 }
@@ -360,7 +378,8 @@ impl PartScoring {
         let Side { catalogue, rows, .. } = &self.sides[model];
         match (rounds, &mut self.output) {
             (Rounds::Predicting(it), Output::Table { table, steady, .. }) => {
-                let mut answers = it.finish(catalogue.labels()).without(&batch.bad_rows);
+                let mut answers =
+                    it.finish(catalogue.labels(), &batch.queries).without(&batch.bad_rows);
                 if let Some((_, steady)) = steady {
                     steady.apply(&mut answers, &batch.queries, catalogue.labels());
                 }

@@ -63,9 +63,17 @@ pub struct PredictionReport {
     pub mean_probability: Option<f64>,
     /// How much of each column the model has never seen.
     pub unseen: Vec<UnseenValues>,
+    /// See [`crate::Exclusions::of`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 impl PredictionReport {
+    /// Returns the warnings about its columns and its excluded labels.
+    pub fn warnings(&self) -> impl Iterator<Item = &String> {
+        self.unseen.iter().flat_map(|it| &it.warning).chain(&self.warning)
+    }
+
     /// Describes the rows that a model has scored. Its catalogue needs no pages.
     pub fn new(model: &Provenance, catalogue: &Catalogue, scored: &ScoredRows) -> Self {
         let ScoredRows { rows, bad_rows, rows_with_ancestor, rows_without_label, .. } = *scored;
@@ -74,6 +82,7 @@ impl PredictionReport {
         let labelled_rows = rows - rows_without_label;
         Self {
             job: None,
+            warning: None,
             mean_probability: (labelled_rows > 0)
                 .then(|| (scored.given_millionths as f64 / labelled_rows as f64).round() / 1e6),
             fingerprint: *fingerprint,

@@ -38,6 +38,17 @@ impl Columns {
         RowScale::of(&query.nonzeros, &self.gaps, self.odds_compression)
     }
 
+    /// Gives the classes that a query does not allow the score of the columns without a class.
+    #[inline(always)]
+    pub fn restrict(&self, query: &Query, scores: &mut [f32]) {
+        let Some(allowed) = &query.allowed else { return };
+        for (scores, classes) in scores.chunks_mut(LANES).zip(&self.classes) {
+            for (score, &class) in scores.iter_mut().zip(classes) {
+                *score = if allowed.contains(class) { *score } else { NO_SCORE };
+            }
+        }
+    }
+
     pub fn blocks(&self) -> usize {
         self.classes.len()
     }

@@ -98,9 +98,10 @@ impl WithSimd for Estimating<'_> {
             if let Some(column) = columns.column_of(queries[index].class) {
                 partial.set_true_score(finished(row.exact_group(column / GROUP)[column % GROUP]));
             }
-            match row.score_roughly() {
+            let query = &queries[index];
+            match if query.allowed.is_some() { None } else { row.score_roughly() } {
                 Some(error) => row.refine(error, partial),
-                None => row.report_exactly(simd, partial),
+                None => row.report_exactly(simd, query, partial),
             }
         }
     }
@@ -264,8 +265,9 @@ impl<S: Simd> Row<'_, S> {
     }
 
     #[inline(always)]
-    fn report_exactly(&mut self, simd: S, partial: &mut Partial) {
+    fn report_exactly(&mut self, simd: S, query: &Query, partial: &mut Partial) {
         self.score_exactly();
+        self.columns.restrict(query, &mut self.scores);
         let mut all_sums = [[0.0; RUN]; MAX_COLUMNS / LANES / RUN];
         let runs = self.scores.as_chunks().0.chunks(RUN).zip(self.columns.classes.chunks(RUN));
         for ((run, classes), sums) in runs.zip(&mut all_sums) {

@@ -177,6 +177,7 @@ impl Scoring<'_> {
                 scores[..classes.len()].iter_mut().for_each(|score| *score *= scale.of_scores);
             }
         }
+        columns.restrict(&self.queries[row], scores);
         let partial = match &mut self.output {
             Output::Partials(partials) => &mut partials[row],
             Output::Scores { classes, all_scores } => {
@@ -273,7 +274,7 @@ mod tests {
         let query = |row: u32| {
             let features = (0..FEATURES).filter(|feature| !(feature + row).is_multiple_of(3));
             let nonzeros = features.map(|it| (it, ((it * row) as f32).sin() * row as f32 / 4.0));
-            Query { class: Some(row * 20), nonzeros: nonzeros.collect() }
+            Query { class: Some(row * 20), nonzeros: nonzeros.collect(), allowed: None }
         };
         (0..31).map(query).collect()
     }

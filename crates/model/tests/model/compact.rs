@@ -115,7 +115,7 @@ fn representable(feature: u32, class: u32) -> f32 {
 }
 
 fn score_of(model: &CompactModel, nonzeros: &[(u32, f32)], class: u32) -> f64 {
-    let query = Query { class: Some(class), nonzeros: nonzeros.to_vec() };
+    let query = Query { class: Some(class), nonzeros: nonzeros.to_vec(), allowed: None };
     model.score(&[query], 1).unwrap()[0].true_score().unwrap().into()
 }
 
@@ -129,7 +129,7 @@ fn answers_equal_a_plain_softmax_at_any_size() {
         let rows =
             [vec![], vec![(5, 4.0)], vec![(0, -0.5), (1, 0.25), (2, 1.0), (4, -2.0), (5, 1.0)]];
         for nonzeros in rows {
-            let query = Query { class: Some(classes - 1), nonzeros };
+            let query = Query { class: Some(classes - 1), nonzeros, allowed: None };
             let scores = Vec::from_iter((0..classes).map(|it| source.exact_score(&query, it)));
             let log_sum = scores.iter().map(|score| score.exp()).sum::<f64>().ln();
             let mut ranked = Vec::from_iter(0..classes);
@@ -150,7 +150,8 @@ fn no_row_gives_a_probability_that_is_not_a_number() {
     for classes in [100, 20_000] {
         let model = Listed::new(classes, 3, representable).compact(0.0);
         let nonzeros = vec![(0, f32::MAX), (1, f32::MIN), (2, f32::NAN), (77, 1.0)];
-        let answer = &model.score(&[Query { class: Some(3), nonzeros }], classes).unwrap()[0];
+        let answer =
+            &model.score(&[Query { class: Some(3), nonzeros, allowed: None }], classes).unwrap()[0];
         let total: f64 = answer.best().iter().map(|&it| answer.probability(it)).sum();
         assert!((total - 1.0).abs() < 1e-5 && answer.loss().unwrap().is_finite(), "{total}");
     }
@@ -172,7 +173,7 @@ fn an_estimate_is_close_and_does_not_depend_on_what_else_is_asked() {
     let queries = Vec::from_iter((0..60_u32).map(|row| {
         let features = [0, 1, 2 + row % 5, 7 + row / 5 % 5];
         let nonzeros = features.map(|it| (it, ((row * 13 + it) as f32).sin() * 0.6 + 0.5));
-        Query { class: Some(row * 601), nonzeros: nonzeros.into() }
+        Query { class: Some(row * 601), nonzeros: nonzeros.into(), allowed: None }
     }));
     let model = source.compact(0.0);
     let first_alone = model.score(&queries[..1], 5).unwrap();
@@ -230,7 +231,8 @@ fn a_column_far_from_zero_keeps_its_precision() {
     let source = Listed::of_rows(&String::from_iter((0..600).map(row)), |feature, class| {
         if feature == 0 { (class as f32).sin() } else { 0.0 }
     });
-    let (model, query) = (source.compact(0.01), Query { class: None, nonzeros: vec![(0, 2003.0)] });
+    let (model, query) =
+        (source.compact(0.01), Query { class: None, nonzeros: vec![(0, 2003.0)], allowed: None });
     for class in 0..20 {
         let error = score_of(&model, &query.nonzeros, class) - source.exact_score(&query, class);
         assert!(error.abs() < 0.02, "class {class} is off by {error}");
@@ -248,7 +250,7 @@ fn a_column_is_not_pruned_away_because_another_has_large_weights() {
     let unit = |i: u32| format!("{} {}\n", i % 2, ["0:0.6 1:0.8", "0:0.8 1:-0.6"][i as usize % 2]);
     for row in [dense, rare, unit] {
         let source = Listed::of_rows(&String::from_iter((0..600).map(row)), weight);
-        let query = Query { class: None, nonzeros: vec![(1, 8.0)] };
+        let query = Query { class: None, nonzeros: vec![(1, 8.0)], allowed: None };
         let score = score_of(&source.compact(DEFAULT_PRUNE), &query.nonzeros, 0);
         assert!((score - source.exact_score(&query, 0)).abs() < 0.02, "{score}: {}", row(0));
     }
@@ -306,7 +308,7 @@ fn the_threads_change_no_byte() {
 #[test]
 fn an_opened_file_answers_alike_each_time_and_never_from_other_bytes() {
     let source = Listed::new(20_000, 6, representable);
-    let query = [Query { class: Some(7), nonzeros: vec![(0, 0.5), (2, 1.0)] }];
+    let query = [Query { class: Some(7), nonzeros: vec![(0, 0.5), (2, 1.0)], allowed: None }];
     let (expected, path) =
         (source.compact(0.0).score(&query, 5), source.scratch.path().join("model"));
     let [used, unused] = [(); 2].map(|()| CompactModel::open(&path).unwrap());

@@ -49,7 +49,9 @@ fn their_weights_are_not_rounded() {
     let model = LocalModel::open(&fixture("numbers"), None).unwrap();
     assert_eq!(model.folder().block(0).unwrap().classes().len(), 64);
     let mut scores = [0.0; 70];
-    model.fill_scores(&[Query { class: None, nonzeros: vec![(0, 1.0)] }], &mut scores).unwrap();
+    model
+        .fill_scores(&[Query { class: None, nonzeros: vec![(0, 1.0)], allowed: None }], &mut scores)
+        .unwrap();
     let expected = Vec::from_iter(weights.iter().zip(&intercepts).map(|(w, c)| w + c));
     assert_eq!(scores[..64], expected);
 }

@@ -14,7 +14,10 @@ use crate::fixture::Fixture;
 fn queries(value: impl Strategy<Value = f32>) -> impl Strategy<Value = Vec<Query>> {
     let nonzeros = prop::collection::vec((0..80_u32, value), 0..12);
     let query = (prop::option::of(0..70_u32), nonzeros);
-    prop::collection::vec(query.prop_map(|(class, nonzeros)| Query { class, nonzeros }), 1..6)
+    prop::collection::vec(
+        query.prop_map(|(class, nonzeros)| Query { class, nonzeros, allowed: None }),
+        1..6,
+    )
 }
 
 /// Computes every class's score directly, in double precision.
@@ -114,6 +117,7 @@ fn blocks_that_are_streamed_in_many_pieces_give_the_same_bits() {
     let query = |step: usize| Query {
         class: Some(3),
         nonzeros: (0..30_000).step_by(step).map(|feature| (feature, 0.01)).collect(),
+        allowed: None,
     };
     let queries = [query(1), query(7), query(1000)];
     let expected = fixture.model().score(&queries, 5).unwrap();

@@ -51,6 +51,7 @@ pub fn draw_jobs(
         new_rows: None,
         copies: None,
         has_groups: false,
+        leaves_rows_out: false,
     };
     let draw = || {
         let mut plan = draw();
@@ -91,7 +92,8 @@ pub fn draw_jobs(
     let bits = plans[0].data_seed >> 32;
     let kinds = [Some(CopyKind::Artefacts), Some(CopyKind::Recurring), None, None, None, None];
     let (copies, has_groups) = (kinds[(bits % 6) as usize], (bits / 6).is_multiple_of(3));
-    let told = |plan| JobPlan { copies, has_groups, ..plan };
+    let leaves_rows_out = (bits / 18).is_multiple_of(2);
+    let told = |plan| JobPlan { copies, has_groups, leaves_rows_out, ..plan };
     let mut jobs: Vec<_> = plans.into_iter().map(told).map(JobPlan::prepare).collect();
     if chance(0.15) {
         let (plan, parent) = (told(draw()), &jobs[0].plan);

@@ -47,7 +47,8 @@ fn senseless_queries_harm_no_node() {
         let values = [f32::NAN, f32::INFINITY, f32::MIN, f32::MAX];
         for (value, top) in values.into_iter().zip([3, 3, 0, u32::MAX]) {
             let nonzeros = vec![(u32::MAX, 1.0), (3, value), (3, value), (0, value)];
-            let _ = model.score(&[Query { class: Some(u32::MAX), nonzeros }], top).await;
+            let _ =
+                model.score(&[Query { class: Some(u32::MAX), nonzeros, allowed: None }], top).await;
         }
         assert_eq!(query(&cluster, job).await, Ok(3));
     });

@@ -9,8 +9,9 @@ use std::{
 
 use futures::future::{join, join_all};
 use rotamax_client::{Data, Input, ModelName, NewJob, NewScoring, ScoringModel, Until};
+use rotamax_features::Catalogue;
 use rotamax_kernel::hash_words;
-use rotamax_model::{AnswerColumns, ScoringWork};
+use rotamax_model::{AnswerColumns, Exclusions, ScoringWork};
 use rotamax_sim::{Cluster, Fault, JobPlan, NodePlan, eventually, now, simulate, sleep};
 use rotamax_wire::{JobId, JobState, JobView, Validation};
 use tempfile::TempDir;
@@ -22,6 +23,7 @@ struct Bed {
     cluster: Cluster,
     model: ScoringModel,
     rows: NewScoring,
+    excluded: Exclusions,
     out: TempDir,
 }
 
@@ -56,16 +58,20 @@ impl Bed {
             cluster,
             model: ScoringModel::Stored(model.into()),
             rows,
+            excluded: Exclusions::default(),
             out: TempDir::new().unwrap(),
         }
     }
 
     /// Submits predictions to the folder of this name, or without one an evaluation.
     async fn submit(&self, folder: Option<&str>) -> JobId {
-        let columns = AnswerColumns { ids: Vec::new(), top: 3, given_label: true, previous: None };
+        let (ids, previous, within) = Default::default();
+        let columns = AnswerColumns { ids, top: 3, given_label: true, previous, within };
         let work = match folder {
             Some(_) => {
-                ScoringWork::Predict { columns, min_probability: None, label_separator: None }
+                let (min_probability, label_separator) = Default::default();
+                let excluded = self.excluded.clone();
+                ScoringWork::Predict { columns, min_probability, label_separator, excluded }
             }
             None => ScoringWork::Evaluate { counts_confusions: true },
         };
@@ -86,7 +92,10 @@ impl Bed {
         for job in jobs {
             let view = self.ended(job).await;
             assert_eq!((view.state, view.error), (JobState::Done, None));
-            assert_eq!(view.scoring.unwrap().scored.rows, u64::from(JobPlan::default().rows));
+            let JobPlan { rows, classes, .. } = JobPlan::default();
+            let skipped = self.rows.reading.test_rows.skip_labels.len() as u32 * rows / classes;
+            let rows = if job == jobs[0] { rows } else { rows - skipped };
+            assert_eq!(view.scoring.unwrap().scored.rows, u64::from(rows));
         }
         eventually("the tally can be read", async || {
             self.cluster.client.tally(jobs[1]).await.is_ok()
@@ -125,7 +134,13 @@ async fn under_faults(seed: u64, node_mib: [u64; 2]) {
         ResetConnections,
     };
     let draw = |what: u64, below: u64| hash_words(&[seed, what]) % below;
-    let bed = Bed::start(node_mib[draw(0, 2) as usize]).await;
+    let mut bed = Bed::start(node_mib[draw(0, 2) as usize]).await;
+    if let (0, ScoringModel::Stored(model)) = (draw(2, 3), &bed.model) {
+        let (labels, model) =
+            (["1", "5"].map(String::from), Catalogue::without_pages(model.header().clone()));
+        bed.excluded = Exclusions::of(&labels, None, &model).unwrap().0;
+        bed.rows.reading.test_rows.skip_labels = labels.into();
+    }
     let (began, first) = (now(), [bed.submit(Some("calm")).await, bed.submit(None).await]);
     let (tally, expected) =
         (bed.tally_after(first).await, answers_in(&bed.out.path().join("calm")));

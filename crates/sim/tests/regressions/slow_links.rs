@@ -47,6 +47,7 @@ fn a_slow_link_carries_an_upload_a_query_and_a_download() {
         let row = |row: u32| Query {
             class: None,
             nonzeros: (0..40).map(|it| (it + row % 9, 0.5)).collect(),
+            allowed: None,
         };
         let queries = Vec::from_iter((0..3000).map(row));
         let expected = cluster.client.model(name).await.unwrap().score(&queries, 1).await.unwrap();
@@ -74,7 +75,8 @@ fn a_paused_node_is_still_passed_over_on_a_slow_link() {
         let (cluster, job) = finished_job(4).await;
         let slow = cluster.over_slow_link(BYTES_PER_SECOND);
         let model = slow.client.model(ModelName { job, epoch: None }).await.unwrap();
-        let query = Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect() };
+        let query =
+            Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect(), allowed: None };
         let queries = vec![query; 1500];
         // The link takes 2.75 s for the rows that one node is sent, and its answer.
         let time_for = |nodes| Duration::from_millis(2750 * nodes + 100);
@@ -102,7 +104,8 @@ fn a_node_that_pauses_in_the_middle_of_a_batch_is_soon_passed_over_on_a_fast_lin
         let (cluster, job) = finished_job(4).await;
         let model = cluster.client.model(ModelName { job, epoch: None }).await.unwrap();
         // The rows take several steps, but are too few to show that the link is fast.
-        let query = Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect() };
+        let query =
+            Query { class: None, nonzeros: (0..40).map(|it| (it, 0.5)).collect(), allowed: None };
         let queries = vec![query; 200];
         let began = now();
         model.score(&queries, 1).await.unwrap();

@@ -4,10 +4,11 @@ mod feature_columns;
 mod format;
 mod label_map;
 mod missing_labels;
+mod row_filter;
 mod stored_data;
 mod text_features;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, slice};
 
 use rotamax_algorithm::{CopyKind, RowVector};
 use rotamax_base::{Error, Result};
@@ -21,6 +22,7 @@ pub use self::{
     format::Format,
     label_map::LabelMap,
     missing_labels::{MissingLabels, is_missing_mark},
+    row_filter::{TestRows, TestSplit},
 };
 
 /// The default of [`ReadOptions::min_count`] for text. A word that only one row has can teach
@@ -31,6 +33,7 @@ const TEXT_MIN_COUNT: u64 = 2;
 const DEFAULT_MAX_FEATURES: u32 = 16_000_000;
 const MOST_COLUMNS: usize = 2048;
 const LONGEST_COLUMN_NAME_BYTES: usize = 200;
+const MOST_SKIPPED_LABEL_BYTES: usize = 16 << 10;
 const LABEL_FLAG: &str = "--label-column";
 /// The column that holds the label if none is named.
 pub(crate) const DEFAULT_LABEL_COLUMN: &str = "label";
@@ -77,6 +80,11 @@ pub struct ReadOptions {
     /// is a class. See [`MissingLabels`].
     #[serde(rename = "missing_label", deserialize_with = "one_or_many")]
     pub missing_labels: Vec<String>,
+    /// The labels whose rows are left out. The empty one stands for a missing label.
+    #[serde(rename = "skip_label", deserialize_with = "one_or_many")]
+    pub skip_labels: Vec<String>,
+    /// The rows that are left out of training, so that the model can be tested on them.
+    pub test_split: Option<TestSplit>,
     /// The new names of labels, which apply to the rows and to a warm start's parent.
     pub label_map: LabelMap,
     /// The column of a table that holds the sample weight.
@@ -159,6 +167,9 @@ pub struct ReadOptions {
     /// The columns of a table that identify each row to be predicted. A model never keeps them.
     #[serde(skip)]
     pub id_columns: Vec<String>,
+    /// It is set if the rows are read to judge a model. A model never keeps it.
+    #[serde(skip)]
+    pub test_rows: Option<TestRows>,
 }
 
 /// Columns that are called by numbers are read as names or as indices, whichever a parent needs. So a
@@ -202,7 +213,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 23] = [
+    pub const KEYS: [&str; 25] = [
         "format",
         "table_version",
         "ngrams",
@@ -215,6 +226,8 @@ impl ReadOptions {
         "first_label",
         "label_column",
         "missing_label",
+        "skip_label",
+        "test_split",
         "label_map",
         "weight_column",
         "group_column",
@@ -248,6 +261,12 @@ impl ReadOptions {
         {
             return refuse(format!(
                 "--missing-label takes up to {LONGEST_COLUMN_NAME_BYTES} bytes in all"
+            ));
+        }
+        let skipped = self.test_rows.iter().flat_map(|it| &it.skip_labels).chain(&self.skip_labels);
+        if skipped.map(|it| it.len() + 1).sum::<usize>() > MOST_SKIPPED_LABEL_BYTES {
+            return refuse(format!(
+                "--skip-label takes up to {MOST_SKIPPED_LABEL_BYTES} bytes in all"
             ));
         }
         self.validate_column_names()?;
@@ -338,6 +357,10 @@ impl ReadOptions {
             options.missing_labels.clone_from(&parent.missing_labels);
             options.mark_classes.clone_from(&parent.mark_classes);
         }
+        if self.skip_labels.is_empty() {
+            options.skip_labels.clone_from(&parent.skip_labels);
+        }
+        options.test_split = options.test_split.or_else(|| parent.test_split.clone());
         options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.terms = options.terms.or(parent.terms.filter(|_| parent.reads_text()));
@@ -411,9 +434,17 @@ impl ReadOptions {
 
     /// Whether the user, or a model of a table, has named any column.
     pub(crate) fn names_a_table(&self) -> bool {
-        self.has_feature_columns()
-            || self.given_column_flag().is_some()
-            || !self.id_columns.is_empty()
+        self.has_feature_columns() || self.given_column_flag().is_some() || self.asks_for_columns()
+    }
+
+    /// Whether a query has named columns of its own, so that it cannot read a file without any.
+    pub(crate) fn asks_for_columns(&self) -> bool {
+        !self.id_columns.is_empty() || self.split_for(false).is_some()
+    }
+
+    /// The split that applies to rows which are read as in training, or else to a query's.
+    pub(crate) fn split_for(&self, is_training: bool) -> Option<&TestSplit> {
+        if is_training { self.test_split.as_ref() } else { self.test_rows.as_ref()?.split.as_ref() }
     }
 
     /// Refuses the options that have no meaning for data in this format.
@@ -544,14 +575,15 @@ impl ReadOptions {
             .filter(|&it| it > 1 && self.copies == Some(CopyKind::Artefacts))
     }
 
-    /// The columns whose cells are read as they are, each with its flag. Any group column is the last.
+    /// The columns whose cells are read as they are, each with its flag: the ids, a split's and a group's.
     pub(crate) fn plain_columns(
         &self,
-        with_group: bool,
+        is_training: bool,
     ) -> impl Iterator<Item = (&'static str, &str)> {
-        let group = self.group_column.iter().filter(move |_| with_group);
+        let group = self.group_column.iter().filter(move |_| is_training);
+        let split = self.split_for(is_training).map(|it| ("--test-split", &*it.column));
         let ids = self.id_columns.iter().map(|name| ("--id-column", &**name));
-        ids.chain(group.map(|name| ("--group-column", &**name)))
+        ids.chain(split).chain(group.map(|name| ("--group-column", &**name)))
     }
 
     /// The most terms that are kept. There is no limit on numbered features.
@@ -591,7 +623,7 @@ impl ReadOptions {
         self.named_columns()
             .map(|(_, name)| name)
             .chain(others.into_iter().flatten())
-            .chain(self.id_columns.iter().map(String::as_str))
+            .chain(self.plain_columns(false).map(|(_, name)| name))
     }
 
     /// The rule for the terms of every text column.
@@ -616,6 +648,10 @@ impl ReadOptions {
             ("--vector-column", &self.vector_columns[..]),
             ("--weight-column", self.weight_column.as_slice()),
             ("--group-column", self.group_column.as_slice()),
+            (
+                "--test-split",
+                self.test_split.as_ref().map_or(&[], |it| slice::from_ref(&it.column)),
+            ),
             ("--indices-column", self.indices_column.as_slice()),
             ("--values-column", self.values_column.as_slice()),
         ];

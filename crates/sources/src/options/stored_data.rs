@@ -154,6 +154,17 @@ impl ReadOptions {
                     && self.missing_labels != stored.missing_labels,
             ),
             (
+                "--skip-label",
+                (is_warm_start || !self.skip_labels.is_empty())
+                    && BTreeSet::from_iter(&self.skip_labels)
+                        != BTreeSet::from_iter(&stored.skip_labels),
+            ),
+            (
+                "--test-split",
+                (is_warm_start || self.test_split.is_some())
+                    && self.test_split != stored.test_split,
+            ),
+            (
                 "--label-map",
                 (is_warm_start || !self.label_map.is_empty()) && self.label_map != stored.label_map,
             ),

@@ -149,7 +149,7 @@ impl Facts<'_> {
             _ if format == Format::Csv && !has_first_line => {
                 "the file is not in the format that the options ask for; check --format"
             }
-            _ if !self.options.id_columns.is_empty() && !has_columns => return Err(no_id_column()),
+            _ if self.options.asks_for_columns() && !has_columns => return Err(no_id_column()),
             Purpose::Query { text: false, .. } if has_columns => {
                 "the model was trained on numbered features, so it cannot read a table"
             }
@@ -161,7 +161,7 @@ impl Facts<'_> {
     /// takes plain lines, which may start with a label and a tab.
     fn starts_with_header(&self, line: &[u8]) -> Result<bool> {
         let (options, columns) = (self.options, FeatureColumns::of(self.options));
-        if !self.may_be_plain_lines() || !options.id_columns.is_empty() {
+        if !self.may_be_plain_lines() || options.asks_for_columns() {
             return Ok(true);
         }
         let (text_name, is_stated) = (&columns.all()[0].name, options.format != Format::Auto);
@@ -306,7 +306,9 @@ impl Facts<'_> {
 }
 
 pub(super) fn no_id_column() -> Error {
-    Error::bad_input("--by or --id-column needs a table with a header, or Parquet")
+    Error::bad_input(
+        "--by or --id-column needs a table with a header, or Parquet, as do --test-split and --within-column",
+    )
 }
 
 /// Whether a line is two or more words between commas or semicolons. In a sentence a space follows

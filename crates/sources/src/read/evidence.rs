@@ -83,6 +83,8 @@ pub enum Clue {
     OwnLabelInValue,
     /// A text that is not on a first line has no more words than a column's name may.
     ShortText,
+    /// A row was left out for its label.
+    SkippedLabel,
 }
 
 /// A set of clues.
@@ -90,7 +92,7 @@ pub enum Clue {
 pub(crate) struct Clues(u32);
 
 impl Clues {
-    const ALL: [Clue; 30] = [
+    const ALL: [Clue; 31] = [
         Clue::RowsAsOneValue,
         Clue::ValueOfLines,
         Clue::NeededQuotes,
@@ -121,6 +123,7 @@ impl Clues {
         Clue::LoneBackslash,
         Clue::OwnLabelInValue,
         Clue::ShortText,
+        Clue::SkippedLabel,
     ];
 
     pub fn of(clue: Clue) -> Self {

@@ -1,6 +1,6 @@
-//! Reads the file of `--label-map`.
+//! Reads the files of `--label-map` and `--exclude`.
 
-use std::path::Path;
+use std::{io::Read, path::Path};
 
 use encoding_rs_io::DecodeReaderBytes;
 use rotamax_base::{Error, Result, address};
@@ -11,11 +11,28 @@ use super::{
 };
 use crate::LabelMap;
 
-/// Reads a CSV file whose rows have an old label and its new name. It may have the header `old,new`.
-pub fn read_label_map(path: &Path) -> Result<LabelMap> {
+fn open_text(path: &Path) -> Result<(String, impl Read)> {
     let name = name_of(path)?;
     address::check_supported(&name)?;
     let text = DecodeReaderBytes::new(OpenFile::open(&name, &any_file)?.stream_from(0));
+    Ok((name, text))
+}
+
+/// Reads a file that has a label on each line. It may be in quotes, as in CSV.
+pub fn read_label_list(path: &Path) -> Result<Vec<String>> {
+    let ((name, mut file), mut text) = (open_text(path)?, String::new());
+    file.read_to_string(&mut text).map_err(|error| super::read_error(error).at(name))?;
+    let unquoted = |line: &str| match line.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        Some(inside) => inside.replace("\"\"", "\""),
+        None => line.to_owned(),
+    };
+    let lines = text.trim_start_matches('\u{feff}').split(['\n', '\r']).map(str::trim);
+    Ok(lines.filter(|it| !it.is_empty()).map(unquoted).collect())
+}
+
+/// Reads a CSV file whose rows have an old label and its new name. It may have the header `old,new`.
+pub fn read_label_map(path: &Path) -> Result<LabelMap> {
+    let (name, text) = open_text(path)?;
     let mut reader = csv::ReaderBuilder::new();
     reader.has_headers(false).flexible(true).trim(csv::Trim::All);
     let mut pairs = Vec::new();

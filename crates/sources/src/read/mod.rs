@@ -44,6 +44,7 @@ pub(crate) mod place;
 pub(crate) mod read_log;
 pub(crate) mod reading_thread;
 mod roles;
+mod row_filter;
 pub(crate) mod rows_file;
 pub(crate) mod search;
 mod snapshot;
@@ -69,6 +70,7 @@ use self::{
     evidence::{Clue, Clues, Evidence},
     open::{Opened, decoder, is_plain_parquet},
     place::{Place, Position},
+    row_filter::RowFilter,
     store::{OpenFile, Stream},
     table_doubts::{Doubt, DoubtFinding},
 };
@@ -269,6 +271,7 @@ pub struct PieceReader<'a> {
     uncomposed_text: bool,
     /// Whether a row's last id is its cell of [`ReadOptions::group_column`].
     reads_group: bool,
+    filter: RowFilter,
     missing_labels: MissingLabels,
     label_map: LabelMap,
     /// The pairs that are not inherited, if some are.
@@ -329,7 +332,8 @@ impl<'a> PieceReader<'a> {
         };
         let decoder = decoder.map_err(|error| change_of(&file).unwrap_or(error).at(&piece.name))?;
         let reads_group = options.group_column.is_some() && purpose.reads_weights();
-        Ok(Self { file, memory_limit, reads_group, ..Self::new(piece.clone(), decoder, options) })
+        let reader = Self::new(piece.clone(), decoder, options, purpose);
+        Ok(Self { file, memory_limit, reads_group, ..reader })
     }
 
     /// Reads a range of the rows of a matrix in memory.
@@ -341,10 +345,10 @@ impl<'a> PieceReader<'a> {
     ) -> Self {
         let piece = Piece { format: Format::Rows, ..Piece::whole("", 0) };
         let matrix = Opened::of(Box::new(csr::Matrix { rows, range }), None);
-        Self { memory_limit, ..Self::new(piece, matrix, options) }
+        Self { memory_limit, ..Self::new(piece, matrix, options, Purpose::Training) }
     }
 
-    fn new(piece: Piece, opened: Opened<'a>, options: &ReadOptions) -> Self {
+    fn new(piece: Piece, opened: Opened<'a>, options: &ReadOptions, purpose: Purpose) -> Self {
         let Opened { decoder, dialect, warning } = opened;
         let longest_line = LONGEST_LINE_BYTES;
         Self {
@@ -353,6 +357,7 @@ impl<'a> PieceReader<'a> {
             longest_line,
             uncomposed_text: options.uncomposed_text,
             reads_group: false,
+            filter: RowFilter::new(options, purpose.reads_weights()),
             missing_labels: MissingLabels::of(options),
             label_map: options.label_map.clone(),
             own_label_map: options.own_label_map.clone(),
@@ -397,31 +402,48 @@ impl<'a> PieceReader<'a> {
     }
 
     fn read_row(&mut self, row: &mut RawRow) -> Result<bool, ReadError> {
-        row.clear();
-        row.term_memory.begin(self.memory_limit.as_ref());
-        let is_row = self.decoder.next_row(row, self.longest_line);
-        self.last_clues = self.decoder.take_clues();
-        self.note_all(self.last_clues);
-        let is_row = is_row?;
-        if is_row {
-            if self.reads_group {
-                row.take_group();
-            }
-            respell_label(&mut row.label, self.uncomposed_text);
-            if self.missing_labels.contains(&row.label) {
-                row.label.clear();
-            } else if let Some(new) = self.label_map.new_name(&row.label) {
-                let is_own = self.own_label_map.iter().all(|it| it.new_name(&row.label).is_some());
-                new.clone_into(&mut row.label);
-                if is_own {
-                    self.note_all(Clues::of(Clue::RenamedLabel));
+        loop {
+            row.clear();
+            row.term_memory.begin(self.memory_limit.as_ref());
+            let is_row = self.decoder.next_row(row, self.longest_line);
+            self.last_clues = self.decoder.take_clues();
+            self.note_all(self.last_clues);
+            match is_row {
+                Ok(true) if self.complete(row) => {
+                    return row.tidy().map(|()| true).map_err(ReadError::BadRow);
                 }
+                Ok(true) => {}
+                Ok(false) => return change_of(&self.file).map_or(Ok(false), |it| Err(it.into())),
+                Err(ReadError::BadRow(error))
+                    if error.kind != ErrorKind::NoCapacity && self.filter.excuses(row) => {}
+                Err(error) => return Err(error),
             }
-            row.tidy().map_err(ReadError::BadRow)?;
-        } else if let Some(change) = change_of(&self.file) {
-            return Err(change.into());
         }
-        Ok(is_row)
+    }
+
+    /// Gives a row its group and its final label. Returns false if it is to be left out.
+    #[inline]
+    fn complete(&mut self, row: &mut RawRow) -> bool {
+        if self.reads_group {
+            row.take_group();
+        }
+        respell_label(&mut row.label, self.uncomposed_text);
+        let mut is_skipped = self.filter.skips(&row.label);
+        if self.missing_labels.contains(&row.label) {
+            row.label.clear();
+            is_skipped |= self.filter.skips("");
+        } else if let Some(new) = self.label_map.new_name(&row.label) {
+            let is_own = self.own_label_map.iter().all(|it| it.new_name(&row.label).is_some());
+            new.clone_into(&mut row.label);
+            is_skipped |= self.filter.skips(&row.label);
+            if is_own {
+                self.note_all(Clues::of(Clue::RenamedLabel));
+            }
+        }
+        if is_skipped {
+            self.note_all(Clues::of(Clue::SkippedLabel));
+        }
+        !is_skipped && !self.filter.splits_off(row)
     }
 
     /// The place of the row that was read last.
@@ -594,7 +616,7 @@ fn no_such_column(
 ) -> Error {
     let present = name_list(present);
     Error::bad_input(match (purpose, flag) {
-        (Purpose::Query { .. }, _) if flag != "--id-column" => {
+        (Purpose::Query { .. }, _) if !matches!(flag, "--id-column" | "--test-split") => {
             format!("the model reads a column `{name}`, but the table has only {present}")
         }
         (_, "--id-column") => {

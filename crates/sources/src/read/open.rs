@@ -92,7 +92,7 @@ pub(super) fn decoder<'a>(
         options.check_applies_to(format)?;
     }
     match format {
-        Format::Rows if !options.id_columns.is_empty() => Err(dialect::no_id_column()),
+        Format::Rows if options.asks_for_columns() => Err(dialect::no_id_column()),
         Format::Rows => {
             Ok(Opened::of(Box::new(rows_file::RowsFile::new(stream, memory_limit.as_ref())?), None))
         }

@@ -423,7 +423,7 @@ fn decode(sent: Arc<Buffer>, rows: u32) -> Result<Vec<Query>> {
             "the request does not hold the {rows} rows that it announced"
         )));
     }
-    postcard::from_bytes(&sent).map_err(Error::bad_input)
+    Query::decode_all(&sent)
 }
 
 #[cfg(test)]
@@ -458,7 +458,7 @@ mod tests {
 
     /// Sends two queries in a request that says that it has `rows` of them.
     async fn ask(node: &TestNode, blocks: &[Object], rows: u32) -> Result<Scores> {
-        let queries = vec![Query { class: Some(0), nonzeros: vec![(0, 1.0)] }; 2];
+        let queries = vec![Query { class: Some(0), nonzeros: vec![(0, 1.0)], allowed: None }; 2];
         let sent = postcard::to_stdvec(&queries).unwrap();
         let work = ScoreWork::Queries { rows, top: 4, bytes: sent.len() as u64 };
         let mut call =

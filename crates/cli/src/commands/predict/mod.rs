@@ -11,10 +11,11 @@ use std::{
 use rotamax_base::{Error, Result};
 use rotamax_features::RowReader;
 use rotamax_model::{
-    Abstention, AnswerColumns, AnswerTable, Batch, Batches, DEFAULT_SWITCH_ODDS, IdType,
-    PredictionReport, Predictions, PreviousColumn, ScoredRows, Scorer, ScoringWork, Steadiness,
-    Taxonomy, WrittenIds, is_pipe,
+    Abstention, AnswerColumns, AnswerTable, Batch, Batches, DEFAULT_SWITCH_ODDS, Exclusions,
+    IdType, PredictionReport, Predictions, PreviousColumn, Restriction, ScoredRows, Scorer,
+    ScoringWork, Steadiness, Taxonomy, WrittenIds, is_pipe,
 };
+use rotamax_sources::read_label_list;
 
 use self::printer::{Printer, Style};
 use crate::{
@@ -31,6 +32,7 @@ use crate::{
 /// best, all separated by tabs. Ties go to the earlier class. Rows need no labels. Each line from a
 /// pipe is answered as it arrives.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("uses_taxonomy").args(["min_probability", "within_column", "exclude"]).multiple(true))]
 pub struct Args {
     /// A model's folder, a compact file, a store or, with a cluster, JOB or JOB@EPOCH
     model: String,
@@ -72,8 +74,16 @@ pub struct Args {
     /// Treat labels as paths in a taxonomy, with this text between their parts, such as ' > '. A
     /// row that is under --min-probability then gets the deepest ancestor whose classes together
     /// reach that probability
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "min_probability")]
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, requires = "uses_taxonomy")]
     label_separator: Option<String>,
+    /// A column that names each row's branch of the taxonomy, such as its department. Only the classes
+    /// of that branch are answered. An empty cell allows all
+    #[arg(long, value_name = "NAME", requires = "label_separator")]
+    within_column: Option<String>,
+    /// A file of labels that are never answered, one on each line. With --label-separator, a line may
+    /// name a whole branch
+    #[arg(long, value_name = "FILE")]
+    exclude: Option<PathBuf>,
     /// Also give the words and columns that counted most for or against each label, on an indented
     /// line for each
     // It shows why a row got its answer. It is off because it adds work and lines for every answer.
@@ -89,6 +99,7 @@ pub struct Args {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let columns = |classes| args.columns(classes);
+    let exclude = &args.exclude.as_deref().map(read_label_list).transpose()?.unwrap_or_default();
     if let Some(mut on) = args.nodes.prepare(&args.data, args.scoring.reading(), None, global)? {
         on.job.local_answers = args.local_answers;
         let no_folder =
@@ -97,8 +108,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             (args.out.as_ref().ok_or_else(no_folder)?, on.model(&args.model, global)?);
         let (min_probability, label_separator) =
             (args.min_probability, args.label_separator.clone());
-        let work =
-            ScoringWork::Predict { columns: columns(u32::MAX), min_probability, label_separator };
+        let (columns, excluded) = (columns(u32::MAX), Exclusions::default());
+        let work = (
+            ScoringWork::Predict { columns, min_probability, label_separator, excluded },
+            &exclude[..],
+        );
         let written =
             on.cluster
                 .predict_on_nodes(model, &on.job, work, for_nodes(out)?, &|job| on.follow(job))?;
@@ -113,12 +127,12 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             };
             let mut printer = Printer::new(model, style, args.id_column.len(), args.explain);
             let printed =
-                args.answer_rows(model, |batch, answers| printer.write(batch, &answers.best))?;
+                args.answer_rows(model, exclude, |batch, answers| printer.write(batch, &answers.best))?;
             printer.finish(&printed)?;
-            output::warn(printed.unseen.iter().flat_map(|column| &column.warning));
+            output::warn(printed.warnings());
             return Ok(());
         };
-        global.check_output(out, &args.data, &[model])?;
+        global.check_output(out, &[&args.data, args.exclude.as_slice()].concat(), &[model])?;
         let write = |file: &File, id_types: Option<Vec<IdType>>| {
             let (columns, provenance) = (columns(model.catalogue().shape().classes), model.provenance());
             let identity = (provenance.fingerprint, provenance.epoch);
@@ -126,7 +140,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             if id_types.is_some() {
                 table.set_id_types(id_types);
             }
-            let written = args.answer_rows(model, |batch, answers| table.write(batch, answers))?;
+            let written = args.answer_rows(model, exclude, |batch, answers| table.write(batch, answers))?;
             table.finish().map(|ids| (written, ids))
         };
         let written = output::replace_file(out, |mut file| {
@@ -154,6 +168,7 @@ impl Args {
             top: self.top(classes),
             given_label: self.given_label,
             previous: self.previous_column.clone().map(previous),
+            within: self.within_column.clone(),
         }
     }
 
@@ -170,6 +185,7 @@ impl Args {
     fn answer_rows<'a>(
         &self,
         model: &'a dyn Scorer,
+        exclude: &[String],
         mut write: impl FnMut(&Batch, &Predictions<'a>) -> Result<()>,
     ) -> Result<PredictionReport> {
         let (catalogue, reading, top) = (
@@ -178,12 +194,18 @@ impl Args {
             self.top(model.catalogue().shape().classes),
         );
         let separator = self.label_separator.as_deref();
-        let taxonomy = separator.map(|it| Taxonomy::new(it, catalogue.labels())).transpose()?;
+        let (excluded, warning) = Exclusions::of(exclude, separator, catalogue)?;
+        let restriction =
+            Restriction::new(&excluded, self.within_column.is_some(), separator, catalogue)?;
+        let taxonomy =
+            self.min_probability.and(separator).map(|it| Taxonomy::new(it, catalogue.labels()));
+        let taxonomy = taxonomy.transpose()?;
         let abstention = Abstention::new(self.min_probability, taxonomy.as_ref())?;
         let mut counts = ScoredRows { values: vec![Default::default()], ..Default::default() };
         let columns = self.columns(top);
         let steady = columns.steadiness(self.min_probability)?;
         let answer = |mut batch: Batch| {
+            restriction.apply_to_batch(&mut batch, columns.place_of_branch(), catalogue);
             if let Some((place, _)) = steady {
                 Steadiness::ask_batch(&mut batch, place, catalogue);
             }
@@ -228,14 +250,17 @@ impl Args {
         if counts.bad_rows > 0 {
             tracing::warn!("bad rows that got an empty answer: {}", counts.bad_rows);
         }
-        Ok(PredictionReport::new(model.provenance(), catalogue, &counts))
+        Ok(PredictionReport {
+            warning,
+            ..PredictionReport::new(model.provenance(), catalogue, &counts)
+        })
     }
 }
 
 /// Says what was written to `out`.
 fn report(written: &PredictionReport, out: &Path, global: &Global) -> Result<()> {
     let PredictionReport { rows, rows_with_ancestor, rows_without_label, unseen, .. } = written;
-    output::warn(unseen.iter().flat_map(|column| &column.warning));
+    output::warn(written.warnings());
     let with_class = rows - rows_with_ancestor - rows_without_label;
     let ancestors = match rows_with_ancestor {
         0 => String::new(),

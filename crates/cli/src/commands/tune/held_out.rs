@@ -87,7 +87,7 @@ impl HeldOutSource {
 
     fn open<'a>(&self, catalogue: &'a Catalogue) -> Result<RowReader<'a>> {
         let (Self::Files(paths, reading) | Self::PartOf(paths, reading)) = self;
-        let reader = RowReader::open_with(paths, *reading, catalogue)?;
+        let reader = RowReader::open_with(paths, reading.clone(), catalogue)?;
         Ok(if let Self::Files(..) = self { reader } else { reader.only_held_out() })
     }
 
@@ -185,7 +185,8 @@ mod tests {
     #[test]
     fn copies_are_counted_in_a_fixed_memory() {
         for (distinct, each) in [(100, 7), (100_000, 1), (100_000, 5)] {
-            let row = |feature| Query { class: None, nonzeros: vec![(feature, 1.0)] };
+            let row =
+                |feature| Query { class: None, nonzeros: vec![(feature, 1.0)], allowed: None };
             let (rows, mut copies) = (Vec::from_iter((0..distinct).map(row)), Copies::default());
             (0..each).for_each(|_| copies.add(&rows));
             assert!((copies.mean() / f64::from(each) - 1.0).abs() < 0.03, "{}", copies.mean());

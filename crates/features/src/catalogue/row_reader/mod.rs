@@ -15,12 +15,12 @@ use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
     BadRowLog, EncodedRow, Evidence, Format, LabelMap, LineCounts, MOST_LISTED, MemoryLimit,
-    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, cut_pieces,
+    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, TestRows, cut_pieces,
     list_parts_in_turn, queue_pieces, transfers,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct QueryOptions {
     /// The layout of every file.
     pub format: Format,
@@ -28,6 +28,8 @@ pub struct QueryOptions {
     pub table_version: Option<u64>,
     /// How many rows that cannot be read are tolerated. By default, as many as in training.
     pub max_bad_rows: Option<u64>,
+    /// The rows that are read, if they need [labels](RowReader::labelled).
+    pub test_rows: TestRows,
 }
 
 impl From<Format> for QueryOptions {
@@ -59,6 +61,7 @@ pub struct RowReader<'a> {
     current: Option<PieceReader<'static>>,
     row: RawRow,
     renumbering: Option<Renumbering>,
+    test_rows: TestRows,
     only_held_out: bool,
     needs_labels: bool,
     skips_bad_rows: bool,
@@ -104,6 +107,7 @@ impl<'a> RowReader<'a> {
             current: None,
             row: RawRow::default(),
             renumbering: None,
+            test_rows: TestRows::default(),
             only_held_out: false,
             needs_labels: false,
             skips_bad_rows: false,
@@ -140,11 +144,11 @@ impl<'a> RowReader<'a> {
         Self { longest_line: Some(bytes), ..self }
     }
 
-    /// Sets the files' format, and the limit on bad rows.
+    /// Sets the files' format, the limit on bad rows, and the test rows.
     #[must_use]
     pub fn with_options(mut self, options: impl Into<QueryOptions>) -> Self {
-        let QueryOptions { format, max_bad_rows, .. } = options.into();
-        self.options.format = format;
+        let QueryOptions { format, max_bad_rows, test_rows, .. } = options.into();
+        (self.options.format, self.test_rows) = (format, test_rows);
         self.options.max_bad_rows = max_bad_rows.or(self.options.max_bad_rows);
         self
     }
@@ -154,6 +158,11 @@ impl<'a> RowReader<'a> {
     pub fn with_label_map(mut self, map: Option<LabelMap>) -> Self {
         self.options.label_map = map.unwrap_or(self.options.label_map);
         self
+    }
+
+    /// See [`QueryOptions::test_rows`].
+    pub fn test_rows(&self) -> &TestRows {
+        &self.test_rows
     }
 
     /// The map by which the rows' labels are renamed.
@@ -262,6 +271,7 @@ impl<'a> RowReader<'a> {
 
     fn open_piece(&mut self, piece: &Piece) -> Result<PieceReader<'static>> {
         let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
+        self.options.test_rows = self.needs_labels.then(|| self.test_rows.clone());
         let purpose = Purpose::Query { text, held_out };
         let mut reader = PieceReader::open(
             piece,

@@ -179,11 +179,13 @@ async fn score_rows(
         }
     }
     cx.reserve(fixed_bytes)?;
-    let options = QueryOptions { max_bad_rows: Some(step.max_bad_rows), ..step.format.into() };
+    let (max_bad_rows, test_rows) = (Some(step.max_bad_rows), step.request.test_rows.clone());
+    let options = QueryOptions { max_bad_rows, test_rows, ..step.format.into() };
     let id_columns = id_columns(&step.request);
     let with_reader = |(catalogue, loaded): (Arc<Catalogue>, _)| {
         let reader = reader_of(cx, &step.pieces, catalogue.clone());
-        let reader = reader.with_options(options).with_label_map(Some(step.label_map.clone()));
+        let reader =
+            reader.with_options(options.clone()).with_label_map(Some(step.label_map.clone()));
         (reader.with_id_columns(id_columns.clone()).within(cx.permit.clone()), catalogue, loaded)
     };
     let (models, work) =

@@ -1,0 +1,164 @@
+//! Restricts a row's answers to a branch of the taxonomy, and keeps excluded classes out of them. The classes that
+//! are left share all the probability.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+};
+
+use rotamax_base::{Error, Result};
+use rotamax_features::Catalogue;
+use rotamax_sources::{composed, excerpt, standard_label};
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, ClassSet, Query, Taxonomy};
+
+/// A smaller branch is found again for each row, so that few sets are kept however many classes there are.
+const FEWEST_KEPT_CLASSES: usize = 16;
+
+/// The classes of one model that are never answered, as the lengths of runs: allowed, excluded, allowed and so on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Exclusions(Vec<u32>);
+
+impl Exclusions {
+    /// Finds the classes that have these labels or, with a `separator`, are under them. The model may have lost a
+    /// label since the list was made, so one that it lacks gives only a warning.
+    pub fn of(
+        labels: &[String],
+        separator: Option<&str>,
+        model: &Catalogue,
+    ) -> Result<(Self, Option<String>)> {
+        if labels.is_empty() {
+            return Ok(Default::default());
+        }
+        let branches = separator.map(|it| Branches::new(it, model)).transpose()?;
+        let (mut is_excluded, mut unknown) = (vec![false; model.labels().len()], Vec::new());
+        for label in labels {
+            let classes = match &branches {
+                Some(branches) => branches.classes_under(label, model),
+                None => Vec::from_iter(model.class_of(standard_label(label))),
+            };
+            unknown.extend(classes.is_empty().then_some(label));
+            classes.into_iter().for_each(|class| is_excluded[class as usize] = true);
+        }
+        if !is_excluded.contains(&false) {
+            return Err(Error::bad_input("every class of the model is excluded"));
+        }
+        let warning = unknown.first().map(|first| {
+            let (count, first) = (unknown.len(), excerpt(first.as_bytes()));
+            format!(
+                "the model lacks {count} of the {} excluded labels, such as {first}",
+                labels.len()
+            )
+        });
+        let runs = is_excluded.chunk_by(|a, b| a == b).map(|run| run.len() as u32);
+        Ok((Self(is_excluded[0].then_some(0).into_iter().chain(runs).collect()), warning))
+    }
+
+    /// Returns how many numbers it has.
+    pub fn runs(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the other classes among so many, if any is excluded.
+    fn rest(&self, classes: u32) -> Option<ClassSet> {
+        let runs = self.0.iter().scan(0, |end: &mut u32, &length| {
+            let start = std::mem::replace(end, end.saturating_add(length).min(classes));
+            Some(start..*end)
+        });
+        (self.0.len() > 1).then(|| ClassSet::of(runs.step_by(2).flatten()))
+    }
+}
+
+/// Finds the classes of a branch.
+struct Branches {
+    separator: String,
+    /// The classes, in the order of their labels.
+    sorted: Vec<u32>,
+}
+
+impl Branches {
+    fn new(separator: &str, model: &Catalogue) -> Result<Self> {
+        let labels = model.labels();
+        Taxonomy::check_separator(separator, labels)?;
+        let mut sorted = Vec::from_iter(0..labels.len() as u32);
+        sorted.sort_by_key(|&class| &labels[class as usize]);
+        Ok(Self { separator: separator.to_owned(), sorted })
+    }
+
+    /// Returns the classes that are at or below `branch`.
+    fn classes_under(&self, branch: &str, model: &Catalogue) -> Vec<u32> {
+        let label = |class: &u32| &*model.labels()[*class as usize];
+        let under = |branch: &str| {
+            let from = &self.sorted[self.sorted.partition_point(|it| label(it) < branch)..];
+            let is_below = |class: &&u32| {
+                let rest = &label(class)[branch.len()..];
+                [rest, rest.trim_start()]
+                    .iter()
+                    .any(|it| it.is_empty() || it.starts_with(&self.separator))
+            };
+            let starting = &from[..from.partition_point(|it| label(it).starts_with(branch))];
+            Vec::from_iter(starting.iter().filter(is_below).copied())
+        };
+        let found = under(&composed(branch.trim()));
+        // A number may be spelt `12.0`, but the code `12.10` is not `12.1`.
+        let standard = found.is_empty().then(|| standard_label(branch));
+        let is_same = |it: &String| !it.is_empty() && (self.separator != "." || !it.contains('.'));
+        standard.filter(is_same).map_or(found, |it| under(&it))
+    }
+}
+
+/// Says which classes each row may be given.
+pub struct Restriction {
+    unexcluded: Option<Arc<ClassSet>>,
+    branches: Option<Branches>,
+    kept: Mutex<HashMap<String, Arc<ClassSet>>>,
+}
+
+impl Restriction {
+    /// If rows name their branches, `has_branches` is set, and the `separator` is needed.
+    pub fn new(
+        excluded: &Exclusions,
+        has_branches: bool,
+        separator: Option<&str>,
+        model: &Catalogue,
+    ) -> Result<Self> {
+        if has_branches && separator.is_none() {
+            return Err(Error::bad_input(
+                "a branch is the start of a label, so give the label separator too, such as ' > '",
+            ));
+        }
+        let branches = separator.filter(|_| has_branches).map(|it| Branches::new(it, model));
+        let unexcluded = excluded.rest(model.shape().classes).map(Arc::new);
+        Ok(Self { unexcluded, branches: branches.transpose()?, kept: Mutex::default() })
+    }
+
+    /// Restricts the query of a row that names this `branch`. A blank one is the whole taxonomy, and one that the
+    /// model lacks has no class.
+    pub fn apply(&self, query: &mut Query, branch: &str, model: &Catalogue) {
+        let Some(branches) = self.branches.as_ref().filter(|_| !branch.trim().is_empty()) else {
+            return query.allowed.clone_from(&self.unexcluded);
+        };
+        let known = self.kept.lock().unwrap().get(branch.trim()).cloned();
+        query.allowed = known.or_else(|| {
+            let mut classes = branches.classes_under(branch, model);
+            // Clients choose the spellings, so only that of the model is kept.
+            let is_kept = classes.len() >= FEWEST_KEPT_CLASSES
+                && model.labels()[classes[0] as usize].starts_with(branch.trim());
+            classes.retain(|&class| self.unexcluded.as_ref().is_none_or(|it| it.contains(class)));
+            let set = Arc::new(ClassSet::of(classes.into_iter()));
+            if is_kept {
+                self.kept.lock().unwrap().insert(branch.trim().to_owned(), set.clone());
+            }
+            Some(set)
+        });
+    }
+
+    /// Does that for each row of a batch. Any branch is at this `place` among a row's ids.
+    pub fn apply_to_batch(&self, batch: &mut Batch, place: usize, model: &Catalogue) {
+        for (query, ids) in batch.queries.iter_mut().zip(&batch.ids) {
+            let branch = ids.get(place).map(|it| it.to_bytes()).unwrap_or_default();
+            self.apply(query, &String::from_utf8_lossy(&branch), model);
+        }
+    }
+}

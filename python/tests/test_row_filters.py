@@ -1,0 +1,171 @@
+"""`--skip-label` and `--test-split` give what a file of only the wanted rows gives."""
+
+import subprocess
+import warnings
+from pathlib import Path
+from typing import Any
+
+import pandas as pd
+import pytest
+from conftest import command
+
+import rotamax
+from rotamax import Client, Model
+from rotamax.errors import BadInputError
+
+COLUMNS = {"text_column": "title", "number_column": "price", "epochs": 2}
+JOB = ["--text-column", "title", "--number-column", "price", "--epochs", 2]
+SPLIT = ["--test-split", "seller:4"]
+FILTERS = ["--skip-label", "unclassified", *SPLIT]
+# Stored models rely on the hash, so these must never change.
+TEST_SELLERS = [3, 5, 7, 8, 10, 17, 18]
+
+
+class Table:
+    def __init__(self, folder: Path) -> None:
+        numbers = range(3000)
+        self.rows = pd.DataFrame(
+            {
+                "label": ["unclassified" if n % 7 == 0 else f"k{n % 5}" for n in numbers],
+                "title": [f"w{n % 5 if n % 11 else 9} x{n % 13}" for n in numbers],
+                "price": [n % 5 + n % 3 for n in numbers],
+                "seller": pd.array([n % 23 or None for n in numbers], "Int64"),
+            }
+        )
+        labelled = self.rows[self.rows.label != "unclassified"]
+        is_test = labelled.seller.isin(TEST_SELLERS)
+        self.whole, self.train, self.test = (folder / f"{it}.parquet" for it in "abc")
+        self.rows.to_parquet(self.whole)
+        labelled[~is_test].to_parquet(self.train)
+        labelled[is_test].to_parquet(self.test)
+        self.model, self.other = folder / "model", folder / "other"
+        self.fingerprint = command("train", self.train, *JOB, "--no-save")["fingerprint"]
+        command("train", self.whole, *JOB, *FILTERS, "--out", self.model)
+        command("train", self.whole, *JOB, *SPLIT, "--seed", 1, "--out", self.other)
+
+
+@pytest.fixture(scope="module")
+def table(tmp_path_factory: pytest.TempPathFactory) -> Table:
+    return Table(tmp_path_factory.mktemp("filters"))
+
+
+def without_warnings(report: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in report.items() if key not in ("warning", "doubts")}
+
+
+def test_training_leaves_the_same_rows_out_everywhere(
+    table: Table, tmp_path: Path, cluster: Path, store: Any
+) -> None:
+    csv, lines = tmp_path / "rows.csv", tmp_path / "rows.jsonl"
+    # Its sellers are spelt `3.0`.
+    table.rows.astype({"seller": float}).to_csv(csv, index=False)
+    table.rows.to_json(lines, orient="records", lines=True)
+    store.put("filters/rows.parquet", table.whole.read_bytes())
+    for data in table.whole, csv, lines, "s3://shop/filters/":
+        done = command("train", data, *JOB, *FILTERS, "--no-save")
+        assert (done["fingerprint"], done["warnings"]) == (table.fingerprint, [])
+    for shared in [], ["--shared"]:
+        job = command("submit", csv, *JOB, *FILTERS, *shared, "--wait", "--cluster", cluster)
+        assert job["fingerprint"] == table.fingerprint
+    with pytest.raises(subprocess.CalledProcessError):
+        command("submit", "--data-of", job["job"], "--test-split", "seller:5", "--cluster", cluster)
+    in_python = rotamax.train(
+        table.rows, skip_label="unclassified", test_split="seller:4", **COLUMNS
+    )
+    assert in_python.fingerprint == table.fingerprint
+    assert command("audit", table.model, table.whole)["passed"]
+
+
+def test_a_warm_start_and_a_tuning_never_see_the_test_rows(table: Table, tmp_path: Path) -> None:
+    start = "--warm-start", table.model, "--epochs", 1, "--no-save"
+    assert (
+        len({command("train", it, *start)["fingerprint"] for it in (table.whole, table.train)}) == 1
+    )
+    tuning = *JOB, "--try", "C=3,30", "--out", tmp_path / "best"
+    assert command("tune", table.whole, *FILTERS, *tuning) == command("tune", table.train, *tuning)
+
+
+def test_the_test_rows_are_judged_here_and_on_the_nodes(
+    table: Table, tmp_path: Path, cluster: Path
+) -> None:
+    alone = without_warnings(command("evaluate", table.model, table.test, "--by", "seller"))
+    pair = without_warnings(command("compare", table.other, table.model, table.test))
+    for where in [], ["--shared", "--cluster", cluster]:
+        assert (
+            command("evaluate", table.model, table.whole, "--by", "seller", *SPLIT, *where) == alone
+        )
+        assert command("compare", table.other, table.model, table.whole, *SPLIT, *where) == pair
+    # A model that has forgotten to skip a label gains nothing by it.
+    swapped = command("compare", table.model, table.other, table.whole, *SPLIT)
+    assert swapped["test"]["rows"] == alone["rows"]
+    skipping = command("evaluate", table.other, table.whole, *FILTERS)
+    assert skipping["rows"] == alone["rows"]
+    first = command(
+        "promote", table.model, tmp_path / "s", "--test", table.whole, *SPLIT, "--first"
+    )
+    assert first["report"]["top1"] == alone["top1"]
+    assert len(command("predict", table.model, table.whole)["predictions"]) == len(table.rows)
+
+
+def test_python_judges_the_same_rows(table: Table, tmp_path: Path, cluster: Path) -> None:
+    model, other, split = Model.load(table.model), Model.load(table.other), "seller:4"
+    alone = command("evaluate", table.model, table.whole, *SPLIT)
+    pair = command("compare", table.other, table.model, table.whole, *SPLIT)["test"]
+    assert Client(cluster).evaluate(model, table.whole, test_split=split, progress=False) == alone
+    for rows in table.whole, table.rows:
+        assert model.evaluate(rows, test_split=split) == alone
+        assert other.compare(model, rows, test_split=split)["test"]["top1"] == pair["top1"]
+    store = rotamax.Store(tmp_path / "store")
+    store.promote(other, table.rows, test_split=split, first=True)
+    assert (
+        store.promote(model, table.rows, test_split=split)["report"]["test"]["rows"]
+        == alone["rows"]
+    )
+
+
+def test_rows_that_may_have_been_learnt_give_a_warning(table: Table) -> None:
+    model = Model.load(table.model)
+    for split in None, "seller:3":
+        with pytest.warns(UserWarning, match="too good"):
+            model.evaluate(table.whole, test_split=split)
+        with pytest.warns(UserWarning, match="too good"):
+            model.compare(model, table.whole, test_split=split)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", ".*too good")
+        model.evaluate(table.whole, test_split="seller:8")
+
+
+def test_a_row_that_is_left_out_may_be_bad_or_have_no_label(table: Table) -> None:
+    rows = table.rows.astype({"price": object})
+    rows.loc[(rows.label == "unclassified") | rows.seller.isin(TEST_SELLERS), "price"] = "dear"
+    options: dict[str, Any] = {"test_split": "seller:4", **COLUMNS}
+    assert (
+        rotamax.train(rows, skip_label="unclassified", **options).fingerprint == table.fingerprint
+    )
+    labels = table.rows.label.where(table.rows.label != "unclassified")
+    for skipped in "", [None]:
+        model = rotamax.train(table.rows, labels, skip_label=skipped, **options)
+        assert model.fingerprint == table.fingerprint
+
+
+def test_mistaken_filters_are_refused_or_named(table: Table, catalogue: Any) -> None:
+    with pytest.warns(UserWarning, match="has left no row out"):
+        rotamax.train(table.whole, skip_label="Unclassified", **COLUMNS)
+    for split, problem in ("seller:1", "from 2 up"), ("sellr:4", "no column `sellr`"):
+        with pytest.raises(BadInputError, match=problem):
+            rotamax.train(table.whole, test_split=split, **COLUMNS)
+        with pytest.raises(BadInputError, match=problem):
+            Model.load(table.model).evaluate(table.whole, test_split=split)
+    with pytest.raises(BadInputError, match="test-split"):
+        rotamax.train(catalogue.train, test_split="seller:4")
+    with pytest.raises(BadInputError, match="test-split"):
+        rotamax.train(catalogue.X, catalogue.y, test_split="seller:4")
+    with pytest.raises(BadInputError, match="test-split"):
+        Model.load(catalogue.model).evaluate(catalogue.test, test_split="seller:4")
+
+
+def test_a_label_is_skipped_in_a_matrix_and_in_libsvm(catalogue: Any) -> None:
+    kept = catalogue.y != catalogue.y[0]
+    expected = rotamax.train(catalogue.X[kept], catalogue.y[kept], epochs=1).fingerprint
+    for data in (catalogue.X, catalogue.y), (catalogue.train,):
+        assert rotamax.train(*data, skip_label=catalogue.y[0], epochs=1).fingerprint == expected
