@@ -34,8 +34,17 @@ impl Buffer {
     /// Allocates `len` zero bytes. In a buffer of over 16 MiB, pages that are never written take no
     /// memory.
     pub fn zeroed(len: usize) -> Self {
+        Self::allocate(len, true)
+    }
+
+    /// Allocates `len` bytes that may have been another buffer's. The caller must overwrite all that it uses.
+    pub fn with_any_contents(len: usize) -> Self {
+        Self::allocate(len, false)
+    }
+
+    fn allocate(len: usize, zeroed: bool) -> Self {
         if len >= MAPPED_FROM_BYTES {
-            let start = if is_refused_on_purpose() { None } else { mapping::allocate(len, true) };
+            let start = if is_refused_on_purpose() { None } else { mapping::allocate(len, zeroed) };
             let Some(start) = start else {
                 assert!(!job_memory::is_own_fault(len), "out of memory");
                 panic!("{NODE_IS_OUT_OF_MEMORY}");
@@ -50,17 +59,17 @@ impl Buffer {
         Self { start, len, capacity, heap }
     }
 
-    /// Like [`Self::zeroed`], but takes every page fault now, so that whoever fills the buffer has none.
+    /// Like [`Self::with_any_contents`], but takes every page fault now, so that whoever fills the buffer has none.
     pub fn resident(len: usize) -> Self {
         const SMALLEST_PAGE_BYTES: usize = 4096;
-        let mut buffer = Self::zeroed(len);
+        let mut buffer = Self::with_any_contents(len);
         buffer.iter_mut().step_by(SMALLEST_PAGE_BYTES).for_each(|it| *it = std::hint::black_box(0));
         buffer
     }
 
     /// Allocates a buffer and copies `bytes` into it.
     pub fn copy_of(bytes: &[u8]) -> Self {
-        let mut buffer = Self::zeroed(bytes.len());
+        let mut buffer = Self::with_any_contents(bytes.len());
         buffer.copy_from_slice(bytes);
         buffer
     }

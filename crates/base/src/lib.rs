@@ -12,6 +12,7 @@ mod caller;
 mod digest;
 mod error;
 mod failpoint;
+mod freed_pages;
 pub mod guard;
 mod heap_holes;
 pub mod interruption;
@@ -36,7 +37,9 @@ pub use failpoint::Failpoint;
 pub use heap_holes::trim_heap;
 pub use job_scope::{JobScope, Panic};
 pub use log::Log;
-pub use mapping::{keep_freed_mappings, lend_to_allocator};
+pub use mapping::{
+    keep_freed_mappings, lend_to_allocator, lend_unreserved_memory, release_unused_pages,
+};
 pub use request::{Replies, RequestEnum, Variant};
 pub use size::ByteSize;
 pub use table::text_table;

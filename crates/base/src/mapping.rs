@@ -1,19 +1,21 @@
-//! Memory mappings (`mmap`) for large allocations, and a cache of the freed ones.
+//! Memory mappings (`mmap`) for large allocations, and the reuse of their pages.
 //!
-//! A hard memory budget cannot be kept on a fragmented heap, so large allocations stay out of it.
-//! But a new mapping costs a page fault for every 4 KiB, and an epoch frees and allocates the same
-//! sizes over and over. So a bounded number of bytes of freed mappings is kept for reuse.
+//! A hard memory budget cannot be kept on a fragmented heap, so large allocations stay out of it. But the
+//! system clears every new page, and a virtual machine may have to fetch it from its host, which costs more than
+//! most steps spend on filling it. So a bounded number of freed bytes stay mapped, and any of them can be
+//! given back at any time. See journal/memory-reuse.md.
 
 use std::{
-    collections::BTreeSet,
+    ops::Range,
     ptr::{NonNull, null_mut, with_exposed_provenance_mut},
     sync::{
         Mutex, MutexGuard,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use crate::{
+    freed_pages::FreedPages,
     heap_holes,
     job_memory::{add_mapping, remove_mapping},
 };
@@ -22,88 +24,83 @@ use crate::{
 /// have them.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Freed mappings that are larger than this are not kept. They cause few page faults for their
-/// size, and may never be written in full.
-const LARGEST_KEPT_BYTES: usize = 16 << 20;
+/// A new mapping is made of whole huge pages if this much more may be kept. What is left over is kept.
+const AMPLE_BYTES: usize = 32 * HUGE_PAGE_BYTES;
 
-/// The most bytes of freed mappings that the process may keep.
+/// Zeroed allocations that are larger than this get new pages, because they may never be written in full.
+const LARGEST_CLEARED_BYTES: usize = 16 << 20;
+
+/// The most bytes of freed pages that the process may keep.
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// It may keep this much more, because a task has that memory and is not using it.
 static LENT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
+/// And this much more for a while, because no task has that memory.
+static UNRESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+fn lasting_limit_bytes() -> usize {
+    LIMIT_BYTES.load(Relaxed) + LENT_BYTES.load(Relaxed)
+}
+
 fn limit_bytes() -> usize {
-    LIMIT_BYTES.load(Ordering::Relaxed) + LENT_BYTES.load(Ordering::Relaxed)
+    lasting_limit_bytes() + UNRESERVED_BYTES.load(Relaxed)
 }
 
-/// The freed mappings that are kept for reuse.
-struct FreedMappings {
-    bytes: usize,
-    /// The length and the address of each mapping. The tree's nodes are small, so allocating one
-    /// never calls back into this module.
-    by_length: BTreeSet<(usize, usize)>,
+/// The process's freed pages, unless another thread goes on using them. Nobody waits long for the lock,
+/// because in a forked child it may be held for ever by a thread that only the parent has.
+fn freed_pages() -> Option<MutexGuard<'static, FreedPages>> {
+    const TRIES: usize = 256;
+    static FREED: Mutex<FreedPages> = Mutex::new(FreedPages::new());
+    (0..TRIES).find_map(|_| FREED.try_lock().inspect_err(|_| std::hint::spin_loop()).ok())
 }
 
-impl FreedMappings {
-    /// The process's freed mappings, unless another thread is using them. Nobody waits for the
-    /// lock, because in a forked child it may be held for ever by a thread that only the parent
-    /// has.
-    fn try_lock() -> Option<MutexGuard<'static, Self>> {
-        static FREED: Mutex<FreedMappings> =
-            Mutex::new(FreedMappings { bytes: 0, by_length: BTreeSet::new() });
-        FREED.try_lock().ok()
-    }
-
-    /// Removes and returns the shortest mapping that has at least `length` bytes, unless it is more
-    /// than twice that long. If there is none, it returns the longest that has at least half as many.
-    fn take(&mut self, length: usize) -> Option<(usize, usize)> {
-        let longer = self.by_length.range((length, 0)..(2 * length + 1, 0)).next();
-        // A mapping that has grown is not aligned for huge pages.
-        let shorter = || self.by_length.range((length / 2, 0)..(length, 0)).next_back();
-        let found = *longer.or_else(|| shorter().filter(|_| length < 2 * HUGE_PAGE_BYTES))?;
-        self.by_length.remove(&found);
-        self.bytes -= found.0;
-        Some(found)
-    }
-
-    /// Removes and returns all the mappings if keeping `length` more bytes would exceed the limit.
-    /// Otherwise mappings of sizes that are no longer requested would stay for ever.
-    fn make_room(&mut self, length: usize) -> BTreeSet<(usize, usize)> {
-        if self.bytes.saturating_add(length) <= limit_bytes() {
-            return BTreeSet::new();
-        }
-        self.bytes = 0;
-        std::mem::take(&mut self.by_length)
-    }
-}
-
-/// Lets the process keep up to `limit_bytes` of freed mappings for reuse. Until this is called, it
+/// Lets the process keep up to `limit_bytes` of freed pages for reuse. Until this is called, it
 /// keeps none.
 pub fn keep_freed_mappings(limit_bytes: u64) {
-    LIMIT_BYTES.store(limit_bytes as usize, Ordering::Relaxed);
-    make_room(0);
+    set_limit(&LIMIT_BYTES, limit_bytes);
 }
 
-/// Lets the process keep `bytes` more of freed mappings than [`keep_freed_mappings`] has allowed, until this
+/// Lets the process keep `bytes` more of freed pages than [`keep_freed_mappings`] has allowed, until this
 /// is called again. The caller must have that much memory to spare.
 pub fn lend_to_allocator(bytes: u64) {
-    if LENT_BYTES.swap(bytes as usize, Ordering::Relaxed) > bytes as usize {
-        make_room(0);
+    set_limit(&LENT_BYTES, bytes);
+}
+
+/// Like [`lend_to_allocator`], for the part of a node's budget that nothing has reserved. A process that
+/// keeps no freed pages of its own takes none of it. Call [`release_unused_pages`] now and then.
+pub fn lend_unreserved_memory(bytes: u64) {
+    if LIMIT_BYTES.load(Relaxed) > 0 {
+        set_limit(&UNRESERVED_BYTES, bytes);
     }
 }
 
-/// Unmaps the freed mappings if keeping `length` more bytes would exceed the limit.
-fn make_room(length: usize) {
-    let unwanted = FreedMappings::try_lock().map(|mut freed| freed.make_room(length));
-    unwanted.into_iter().flatten().for_each(unmap);
+/// Gives back the [unreserved memory](lend_unreserved_memory) that has not been needed since the last call.
+pub fn release_unused_pages() {
+    let needed = freed_pages().map(|mut freed| freed.bytes() - freed.take_unused_bytes());
+    needed.into_iter().for_each(|bytes| keep_at_most(bytes.max(lasting_limit_bytes())));
 }
 
-/// Calls `ask` to get memory from the system. If that fails, unmaps the freed mappings and calls it
+fn set_limit(limit: &AtomicUsize, bytes: u64) {
+    if limit.swap(bytes as usize, Relaxed) > bytes as usize {
+        keep_at_most(limit_bytes());
+    }
+}
+
+/// Unmaps the freed pages beyond this many bytes.
+fn keep_at_most(bytes: usize) {
+    let bytes = bytes - bytes % whole_pages(1);
+    while let Some(excess) = freed_pages().and_then(|mut freed| freed.take_excess(bytes)) {
+        unmap(excess);
+    }
+}
+
+/// Calls `ask` to get memory from the system. If that fails, unmaps the freed pages and calls it
 /// once more.
 #[inline]
 pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNull<u8>> {
     ask().or_else(|| {
-        make_room(usize::MAX);
+        keep_at_most(0);
         ask()
     })
 }
@@ -111,12 +108,13 @@ pub(crate) fn with_retry(ask: impl Fn() -> Option<NonNull<u8>>) -> Option<NonNul
 /// Returns `bytes` bytes with [`heap_holes::ALIGNMENT`], or nothing if the system refuses. They may
 /// hold old contents unless `zeroed` is set.
 pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
-    let reused = reuse(bytes);
+    let length = whole_pages(bytes);
+    let reused = if zeroed && bytes > LARGEST_CLEARED_BYTES { None } else { reuse(length) };
     if let Some(start) = reused.filter(|_| zeroed) {
         // SAFETY: the mapping has at least `bytes` writable bytes, and nothing else refers to it.
         unsafe { start.write_bytes(0, bytes) };
     }
-    let start = reused.or_else(|| with_retry(|| map(whole_pages(bytes))));
+    let start = reused.or_else(|| map_huge_pages(length)).or_else(|| with_retry(|| map(length)));
     let start = start.or_else(|| heap_holes::allocate(bytes))?;
     add_mapping(start.addr().get(), bytes);
     Some(start)
@@ -126,21 +124,13 @@ pub(crate) fn allocate(bytes: usize, zeroed: bool) -> Option<NonNull<u8>> {
 ///
 /// `start` came from [`allocate`] or [`resize`] with this many `bytes`, and is not used again.
 pub(crate) unsafe fn free(start: NonNull<u8>, bytes: usize) {
-    let (length, address) = (whole_pages(bytes), start.as_ptr().expose_provenance());
+    let address = start.as_ptr().expose_provenance();
     remove_mapping(address);
     if heap_holes::contains(start) {
         // SAFETY: the caller gives it up.
         return unsafe { heap_holes::free(start) };
     }
-    let is_wanted = length <= LARGEST_KEPT_BYTES.min(limit_bytes() / 4);
-    let Some(mut freed) = is_wanted.then(FreedMappings::try_lock).flatten() else {
-        return unmap((length, address));
-    };
-    let unwanted = freed.make_room(length);
-    freed.by_length.insert((length, address));
-    freed.bytes += length;
-    drop(freed);
-    unwanted.into_iter().for_each(unmap);
+    keep_or_unmap(address..address + whole_pages(bytes));
 }
 
 /// Changes a mapping's length, and keeps its contents. If the system refuses, the old one stays.
@@ -158,43 +148,63 @@ pub(crate) unsafe fn resize(start: NonNull<u8>, old: usize, new: usize) -> Optio
     if heap_holes::contains(start) {
         return allocate(new, false).inspect(move_to);
     }
-    if let Some(larger) = (new_length > old_length).then(|| reuse(new)).flatten() {
+    let address = start.as_ptr().expose_provenance();
+    let (old_end, new_end) = (address + old_length, address + new_length);
+    if new_end <= old_end || freed_pages().is_some_and(|mut it| it.take_at(old_end..new_end)) {
+        keep_or_unmap(new_end..old_end);
+        add_mapping(address, new);
+        return Some(start);
+    }
+    if let Some(larger) = reuse(new_length) {
         move_to(&larger);
         add_mapping(larger.addr().get(), new);
         return Some(larger);
     }
-    // SAFETY: the range is one whole mapping, which the caller gives up.
+    // SAFETY: the range is mapped, and the caller gives it up.
     let remap = || unsafe {
         libc::mremap(start.as_ptr().cast(), old_length, new_length, libc::MREMAP_MAYMOVE)
     };
-    remove_mapping(start.addr().get());
-    let moved = with_retry(|| mapped(remap()));
+    remove_mapping(address);
+    // Pages that have been joined from several mappings cannot be moved, however much memory there is.
+    let is_joined = || std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT);
+    let moved = match mapped(remap()) {
+        None if !is_joined() => with_retry(|| mapped(remap())),
+        moved => moved,
+    };
     let (kept, bytes) = moved.map_or((start, old), |moved| (moved, new));
     add_mapping(kept.addr().get(), bytes);
     let moved = moved.inspect(|start| ask_for_huge_pages(*start, new_length));
     moved.or_else(|| allocate(new, false).inspect(move_to))
 }
 
-/// Takes a freed mapping from the cache, if one fits, and cuts or extends it to the pages that `bytes` need.
-fn reuse(bytes: usize) -> Option<NonNull<u8>> {
-    let wanted = whole_pages(bytes);
-    let (length, address) = FreedMappings::try_lock()?.take(wanted)?;
-    let start = with_exposed_provenance_mut::<u8>(address);
-    if length >= wanted {
-        unmap((length - wanted, address + wanted));
-        return NonNull::new(start);
+fn reuse(length: usize) -> Option<NonNull<u8>> {
+    NonNull::new(with_exposed_provenance_mut(freed_pages()?.take(length)?))
+}
+
+/// This module must have mapped the pages, and nothing may refer to them.
+fn keep_or_unmap(pages: Range<usize>) {
+    let is_wanted = (1..=limit_bytes() / 4).contains(&pages.len());
+    let Some(mut freed) = is_wanted.then(freed_pages).flatten() else { return unmap(pages) };
+    freed.add(pages);
+    let is_too_much = freed.bytes() > limit_bytes();
+    drop(freed);
+    if is_too_much {
+        keep_at_most(limit_bytes());
     }
-    // SAFETY: the range is one whole mapping, to which nothing refers.
-    let extended =
-        mapped(unsafe { libc::mremap(start.cast(), length, wanted, libc::MREMAP_MAYMOVE) });
-    if extended.is_none() {
-        unmap((length, address));
-    }
-    extended
+}
+
+/// Makes a new mapping that has only huge pages, if there is ample room to keep what is left of the last.
+fn map_huge_pages(length: usize) -> Option<NonNull<u8>> {
+    let is_ample = freed_pages()?.bytes() + AMPLE_BYTES <= limit_bytes();
+    let whole = length.checked_next_multiple_of(HUGE_PAGE_BYTES).filter(|_| is_ample)?;
+    let start = map(whole)?;
+    let address = start.as_ptr().expose_provenance();
+    keep_or_unmap(address + length..address + whole);
+    Some(start)
 }
 
 /// Makes a new mapping. A large one is mapped with slack and then trimmed, so that it starts on a
-/// huge page.
+/// huge page. Linux puts each mapping below the last, so it starts as late as it can, and may touch that.
 fn map(length: usize) -> Option<NonNull<u8>> {
     let slack = if length >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { 0 };
     let (access, kind) =
@@ -202,9 +212,9 @@ fn map(length: usize) -> Option<NonNull<u8>> {
     // SAFETY: a new anonymous mapping overlaps nothing.
     let whole = mapped(unsafe { libc::mmap(null_mut(), length + slack, access, kind, -1, 0) })?;
     let address = whole.as_ptr().expose_provenance();
-    let before = address.wrapping_neg() % slack.max(1);
-    unmap((before, address));
-    unmap((slack - before, address + before + length));
+    let before = slack - address % slack.max(1);
+    unmap(address..address + before);
+    unmap(address + before + length..address + slack + length);
     // SAFETY: `before` is at most the slack, so the result is within the mapping.
     let start = unsafe { whole.add(before) };
     ask_for_huge_pages(start, length);
@@ -225,10 +235,10 @@ fn ask_for_huge_pages(start: NonNull<u8>, length: usize) {
 }
 
 /// Returns pages to the system. This module must have mapped them, and nothing may refer to them.
-fn unmap((length, address): (usize, usize)) {
-    if length > 0 {
+fn unmap(pages: Range<usize>) {
+    if !pages.is_empty() {
         // SAFETY: every caller passes such pages.
-        unsafe { libc::munmap(with_exposed_provenance_mut(address), length) };
+        unsafe { libc::munmap(with_exposed_provenance_mut(pages.start), pages.len()) };
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rotamax_base::{Buffer, JobScope, MappingAllocator, job_memory, keep_freed_mappings};
+use rotamax_base::{
+    Buffer, JobScope, MappingAllocator, job_memory, keep_freed_mappings, lend_unreserved_memory,
+    release_unused_pages,
+};
 
 #[global_allocator]
 static ALLOCATOR: MappingAllocator = MappingAllocator;
@@ -17,6 +20,7 @@ fn data_bytes() -> usize {
 #[test]
 fn the_allocator_keeps_its_promises() {
     large_allocations_are_reused_and_take_little_more_than_their_length();
+    unreserved_memory_is_kept_only_until_it_is_reserved_or_goes_unused();
     kept_mappings_are_given_up_before_an_allocation_fails();
     large_allocations_get_the_memory_that_small_ones_have_left();
     a_forked_child_can_allocate_whatever_the_other_threads_were_doing();
@@ -32,16 +36,14 @@ fn large_allocations_are_reused_and_take_little_more_than_their_length() {
 
     // Of 60 MiB that are freed, no more than the limit stays.
     keep_freed_mappings(16 << 20);
-    let last = buffers[19].as_ptr();
     drop(buffers);
     assert!((len..17 << 20).contains(&(data_bytes() - before)));
 
-    // What is reused is zeroed, and gives back the pages that it does not need.
+    // What is reused is zeroed, and leaves the pages that it does not need to others.
     let kept = data_bytes();
-    let reused = Vec::from_iter((0..5).map(|_| Buffer::zeroed(2 << 20)));
-    assert!(reused.iter().any(|buffer| buffer.as_ptr() == last));
+    let reused = Vec::from_iter((0..20).map(|_| Buffer::zeroed(512 << 10)));
     assert!(reused.iter().all(|buffer| buffer.iter().all(|&byte| byte == 0)));
-    assert!(data_bytes() < kept - (4 << 20));
+    assert!(data_bytes() <= kept + (256 << 10));
     drop(reused);
 
     // A vector keeps its contents as it moves from the heap to a kept mapping, to new ones and back.
@@ -56,6 +58,28 @@ fn large_allocations_are_reused_and_take_little_more_than_their_length() {
     }
     keep_freed_mappings(0);
     assert!(data_bytes() < before + (1 << 20));
+}
+
+fn unreserved_memory_is_kept_only_until_it_is_reserved_or_goes_unused() {
+    let before = data_bytes();
+    let kept_mib = || data_bytes().saturating_sub(before) >> 20;
+    keep_freed_mappings(1 << 20);
+    lend_unreserved_memory(400 << 20);
+    drop(Vec::from_iter((0..200).map(|_| Buffer::zeroed(1 << 20))));
+    // The pages of many small buffers make a large one.
+    let large = Buffer::with_any_contents(30 << 20);
+    assert!((200..=203).contains(&kept_mib()), "{} MiB", kept_mib());
+    drop(large);
+    lend_unreserved_memory(100 << 20);
+    assert!((100..=102).contains(&kept_mib()), "{} MiB", kept_mib());
+    release_unused_pages();
+    drop(Vec::from_iter((0..20).map(|_| Buffer::zeroed(1 << 20))));
+    release_unused_pages();
+    assert!((20..=21).contains(&kept_mib()), "{} MiB", kept_mib());
+    release_unused_pages();
+    assert!(kept_mib() <= 2);
+    lend_unreserved_memory(0);
+    keep_freed_mappings(0);
 }
 
 /// Whether `work` returns true in a forked child, within ten seconds.

@@ -60,7 +60,8 @@ pub(crate) fn allow_many_sockets() {
 /// Returns free heap memory to the system twice a second. The holes that a burst of small
 /// allocations leaves would otherwise stay resident, and count against the budget.
 ///
-/// A node that is near its `memory_bytes` also gives back the program's own pages now and then.
+/// A node that is near its `memory_bytes` also gives back the program's own pages now and then. Every ten
+/// seconds it gives back the freed pages that it has not needed in that time.
 pub(crate) async fn trim_heap(memory_bytes: u64) {
     for turn in (0..TRIMS_PER_RELEASE_OF_CODE).cycle() {
         let margin_bytes =
@@ -71,6 +72,9 @@ pub(crate) async fn trim_heap(memory_bytes: u64) {
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
         rotamax_base::trim_heap();
+        if turn == 0 {
+            tokio::task::spawn_blocking(rotamax_base::release_unused_pages);
+        }
     }
 }
 
