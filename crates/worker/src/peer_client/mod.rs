@@ -9,6 +9,7 @@
 
 mod read;
 mod save;
+mod slow_peers;
 mod suspected;
 #[cfg(test)]
 mod tests;
@@ -23,7 +24,7 @@ use rotamax_wire::{
     versions::PROTOCOL,
 };
 
-use self::suspected::SuspectedPeers;
+use self::{slow_peers::SlowPeers, suspected::SuspectedPeers};
 use crate::{host::Shared, metrics::Counters, store::ObjectStore};
 
 /// How many batches one task reads or writes at once.
@@ -41,6 +42,7 @@ pub(crate) struct PeerClient {
     store: Arc<ObjectStore>,
     dialer: Dialer,
     suspected: SuspectedPeers,
+    slow: SlowPeers,
 }
 
 impl PeerClient {
@@ -49,13 +51,15 @@ impl PeerClient {
         // In the shuffle, each of a node's tasks calls the same hundred peers or so. A handshake
         // costs as much as moving a megabyte, so the connections to all of them stay open.
         let idle_connections = (spec.memory_bytes >> 20).clamp(32, 1024) as usize;
+        let dialer =
+            || Dialer::new(network.clone(), runtime.clone(), PROTOCOL, timeouts.failure_timeout);
         Arc::new(Self {
             spec: spec.clone(),
             runtime: runtime.clone(),
             counters: counters.clone(),
             store: store.clone(),
-            dialer: Dialer::new(network, runtime.clone(), PROTOCOL, timeouts.failure_timeout)
-                .keeping_idle(idle_connections),
+            dialer: dialer().keeping_idle(idle_connections),
+            slow: SlowPeers::new(dialer(), runtime.clone(), timeouts.failure_timeout),
             suspected: SuspectedPeers::new(runtime.clone(), timeouts.failure_timeout),
         })
     }

@@ -38,13 +38,19 @@ impl PeerClient {
     async fn read_remote(&self, storage_node: &Peer, ranges: Ranges) -> Result<Buffer> {
         let length: u64 = ranges.iter().map(|(_, range)| range.end - range.start).sum();
         let mut bytes = match length as usize {
-            length @ ..LARGE_READ_BYTES => Buffer::zeroed(length),
+            length @ ..LARGE_READ_BYTES => Buffer::with_any_contents(length),
             length => self.runtime.blocking(move || Buffer::resident(length)).await,
         };
+        if let Some(turn) = self.slow.turn_of(storage_node) {
+            let read = self.slow.read((storage_node, turn), ReadRanges { ranges }, &mut bytes);
+            return Box::pin(read).await.map(|()| bytes);
+        }
+        let began = self.runtime.now();
         let (mut call, ()) = self.dialer.open(storage_node, ReadRanges { ranges }).await?;
         for piece in bytes.chunks_mut(PIECE_BYTES) {
-            call.next_reply().await?;
-            call.receiver.receive_bytes(piece).await?;
+            let note = |_: &Error| self.slow.note_broken_read(storage_node, began);
+            call.next_reply().await.inspect_err(note)?;
+            call.receiver.receive_bytes(piece).await.inspect_err(note)?;
         }
         call.end();
         Ok(bytes)
