@@ -73,6 +73,18 @@ impl Cluster {
         path.to_string_lossy().into_owned()
     }
 
+    /// Deals the job's files out to the first `hosts` machines, and returns the folder that only each can read.
+    pub fn deal_out(&self, hosts: usize, job: &TinyJob) -> Vec<String> {
+        let put = |host| {
+            let folder = self.put_only_on(host, job);
+            for (_, (name, _)) in job.parts.iter().enumerate().filter(|it| it.0 % hosts != host) {
+                fs::remove_file(Path::new(&folder).join(name)).expect("it has been written");
+            }
+            folder
+        };
+        (0..hosts).map(put).collect()
+    }
+
     /// Changes the files that the nodes read for a job which still needs them. The job cannot finish.
     pub fn change_files_before_they_are_stored(&self, job: JobId, files: Files) {
         let records = promises::records(job).expect("it has been submitted");

@@ -2,6 +2,7 @@
 //! been lost.
 
 mod fetched_by;
+mod outlook;
 mod paces;
 mod shipments;
 mod summaries;
@@ -26,9 +27,7 @@ use rotamax_wire::{
 
 pub(super) use self::paces::most_laggards;
 use self::{
-    fetched_by::FetchedBy,
-    paces::Paces,
-    shipments::{MachineProgress, Shipments},
+    fetched_by::FetchedBy, outlook::MachineProgress, paces::Paces, shipments::Shipments,
     summaries::SummaryTree,
 };
 use super::{
@@ -567,13 +566,17 @@ impl Parsing {
         if self.first_bad_piece.is_some() || !self.shipments.is_due(cx.cluster) {
             return Ok(());
         }
-        let Self { pieces, lanes, shipments, plan, .. } = self;
+        let Self { pieces, lanes, shipments, plan, paces, .. } = self;
         let progress = |lane: &BTreeSet<usize>| {
             let Origin::Machine(nodes) = &pieces[*lane.first()?].input.origin else { return None };
             let own = lane.iter().filter(|&&it| !shipments.has(it)).map(|&it| (it, &pieces[it]));
             let waiting = own.clone().filter(|(_, it)| it.slot.is_idle());
+            let running = own.clone().filter(|(_, it)| it.slot.task().is_some());
+            let paces = nodes.iter().filter_map(|it| paces.as_ref()?.step_seconds_per_byte(it));
             Some(MachineProgress {
                 nodes,
+                step_seconds_per_byte: paces.reduce(f64::max),
+                running_bytes: running.map(|(_, it)| it.bytes).sum(),
                 parsed_bytes: own.filter(|(_, it)| it.is_tried()).map(|(_, it)| it.bytes).sum(),
                 waiting: waiting.map(|(number, it)| (number, it.bytes)).collect(),
             })

@@ -24,6 +24,8 @@ struct Pace {
     bytes: u64,
     /// The times of its steps, added up.
     step_time: Duration,
+    /// The seconds that a step has lately taken for each byte.
+    recent: f64,
     /// When its first step began, and when its last ended.
     began: Duration,
     ended: Duration,
@@ -54,8 +56,19 @@ impl Paces {
     ) {
         let pace = self.0.entry(node).or_insert(Pace { threads, began, ..Pace::default() });
         (pace.began, pace.ended) = (pace.began.min(began), ended);
+        let latest = (ended - began).as_secs_f64() / bytes.max(1) as f64;
+        // This averages over about one round of pieces.
+        let weight =
+            bytes as f64 / (pace.bytes + bytes).min(bytes * u64::from(threads)).max(1) as f64;
+        pace.recent += weight * (latest - pace.recent);
         pace.bytes += bytes;
         pace.step_time += ended - began;
+    }
+
+    /// The seconds that one of the node's steps is likely to take for a byte, if it has ended any.
+    pub fn step_seconds_per_byte(&self, node: &NodeName) -> Option<f64> {
+        let pace = self.0.get(node)?;
+        Some(pace.recent.max(pace.step_time.as_secs_f64() / pace.bytes.max(1) as f64))
     }
 
     /// The nodes that lag, slowest first, each with the time that its parsing took.

@@ -1,4 +1,5 @@
-//! Has a machine that is behind with its own files *ship* its last pieces to nodes that have parsed theirs.
+//! Has a machine that is behind with its own files *ship* its last pieces to nodes that have parsed theirs, or
+//! that [soon will have](super::outlook).
 //!
 //! Sending a piece's bytes takes a machine about a tenth of the work of parsing it, and the links are nearly idle
 //! meanwhile. The other node then also scatters those rows, and serves them. No shipment is needed: if anything about
@@ -12,6 +13,7 @@ use std::{
 use rotamax_sources::Piece;
 use rotamax_wire::{Destination, Durability, NodeName, Object, ShipPiece};
 
+use super::outlook::{MachineProgress, Outlook};
 use crate::{
     cluster::Cluster,
     ingest::{
@@ -25,19 +27,11 @@ use crate::{
 /// A piece is shipped only if it would otherwise wait for this many heartbeats.
 const LEAST_HEARTBEATS_OF_WAITING: f64 = 2.0;
 
-/// How far one machine has got with its own files.
-pub(super) struct MachineProgress<'a> {
-    pub nodes: &'a [NodeName],
-    /// The size of the pieces that it has parsed itself.
-    pub parsed_bytes: u64,
-    /// The number and the size of each piece that is neither begun nor shipped, in order.
-    pub waiting: Vec<(usize, u64)>,
-}
-
 struct Shipment {
     /// The first node of the machine that has the piece.
     from: NodeName,
     to: NodeName,
+    bytes: u64,
     /// If the bytes have not arrived by then, the machine would have parsed them sooner than it sends them.
     deadline: Duration,
     slot: Slot<ShipPiece>,
@@ -98,7 +92,7 @@ impl Shipments {
 
     /// Collects the steps that have ended, and forgets the shipments that have failed.
     pub fn collect(&mut self, cx: &mut Context) {
-        self.by_piece.retain(|_, Shipment { from, to, deadline, slot, is_begun }| {
+        self.by_piece.retain(|_, Shipment { from, to, deadline, slot, is_begun, .. }| {
             if let Some(Ok(objects)) = cx.steps.collect_aside(cx.cluster, slot) {
                 slot.adopt(objects);
             }
@@ -139,6 +133,7 @@ impl Shipments {
         let wait = |it: &MachineProgress| {
             pace(it) * it.waiting.iter().rev().skip(1).map(|it| it.1).sum::<u64>() as f64
         };
+        let mut outlook = self.outlook(cx.cluster, &machines);
         let mut behind = Vec::from_iter(machines.into_iter().filter(|it| !it.waiting.is_empty()));
         let mut helpers = self.helpers(cx.cluster, &behind);
         behind.retain(|it| !self.stopped.contains(&it.nodes[0]));
@@ -153,7 +148,9 @@ impl Shipments {
             let is_sending =
                 |it: &&Shipment| it.from == machine.nodes[0] && it.slot.task().is_some();
             // Each shipment takes the place of a step that parses.
-            for _ in self.by_piece.values().filter(is_sending).count() as u32..threads.div_ceil(2) {
+            for sending in
+                self.by_piece.values().filter(is_sending).count() as u32..threads.div_ceil(2)
+            {
                 let Some(&(number, bytes)) = machine.waiting.last() else { break };
                 let step_seconds = pace(&machine) * (bytes * u64::from(threads)) as f64;
                 let least_seconds = LEAST_HEARTBEATS_OF_WAITING * heartbeat.as_secs_f64();
@@ -162,20 +159,42 @@ impl Shipments {
                 else {
                     break;
                 };
-                let Some(to) = helpers.pop() else { return };
-                let deadline = cx.cluster.now + heartbeat + Duration::from_secs_f64(step_seconds);
+                // A busy helper is in no hurry, so fewer pieces are sent to those at once, and may take longer.
+                let busy_helper = || {
+                    let can_help = |it: &_| {
+                        cx.cluster.members.get(it).is_some_and(|it| can_help(cx.cluster, it))
+                    };
+                    let has_place = sending < threads.div_ceil(4);
+                    let to = has_place
+                        .then(|| outlook.find_helper(&machine.nodes[0], bytes, can_help))??;
+                    Some((to, wait(&machine).min(2.0 * step_seconds)))
+                };
+                let idle_helper = helpers.pop().map(|to| (to, step_seconds));
+                let Some((to, seconds)) = idle_helper.or_else(busy_helper) else { break };
+                let deadline = cx.cluster.now + heartbeat + Duration::from_secs_f64(seconds);
                 let (from, slot) = (machine.nodes[0].clone(), start(cx, pieces, (&sender, &to)));
                 if slot.task().is_none() {
                     break;
                 }
                 self.by_piece
-                    .insert(number, Shipment { from, to, deadline, slot, is_begun: false });
+                    .insert(number, Shipment { from, to, bytes, deadline, slot, is_begun: false });
                 machine.waiting.pop();
             }
         }
     }
 
-    /// The nodes that have a core with nothing to do and ample disk, least busy last.
+    fn outlook(&self, cluster: &Cluster, machines: &[MachineProgress]) -> Outlook {
+        let mut shipped_bytes: BTreeMap<&NodeName, u64> = BTreeMap::new();
+        self.by_piece.values().for_each(|it| *shipped_bytes.entry(&it.to).or_default() += it.bytes);
+        Outlook::new(machines, |machine| {
+            let up =
+                machine.nodes.iter().filter_map(|it| cluster.members.get(it).filter(|it| it.up));
+            let shipped = machine.nodes.iter().filter_map(|it| shipped_bytes.get(it));
+            (up.map(|it| it.spec.threads + 1).sum(), shipped.sum())
+        })
+    }
+
+    /// The nodes that have a core with nothing to do and can help, least busy last.
     fn helpers(&self, cluster: &Cluster, behind: &[MachineProgress]) -> Vec<NodeName> {
         let behind = BTreeSet::from_iter(behind.iter().flat_map(|it| it.nodes));
         let mut awaited: BTreeMap<&NodeName, u32> = BTreeMap::new();
@@ -185,11 +204,7 @@ impl Shipments {
         let steps =
             |it: &Member| cluster.tasks.ingest_steps(it) + awaited.get(it.name()).unwrap_or(&0);
         let mut helpers = Vec::from_iter(cluster.members.up().filter(|it| {
-            steps(it) < it.spec.threads
-                && !behind.contains(it.name())
-                && !is_spared(cluster, it)
-                && it.link_failures.is_empty()
-                && cluster.members.spare_disk_bytes(it) > it.spec.disk_bytes / 3
+            steps(it) < it.spec.threads && !behind.contains(it.name()) && can_help(cluster, it)
         }));
         helpers.sort_by_key(|it| std::cmp::Reverse(steps(it) * 64 / it.spec.threads));
         helpers.into_iter().map(|it| it.name().clone()).collect()
@@ -202,6 +217,14 @@ impl Shipments {
             DesiredReplicas::KEPT,
         );
     }
+}
+
+/// Whether a node is sound, and has ample disk.
+fn can_help(cluster: &Cluster, member: &Member) -> bool {
+    member.up
+        && !is_spared(cluster, member)
+        && member.link_failures.is_empty()
+        && cluster.members.spare_disk_bytes(member) > member.spec.disk_bytes / 3
 }
 
 /// Starts to ship a piece, if its node has the memory free.
