@@ -109,7 +109,7 @@ fn prefetched<'a>(rows: &[RunRow<'a>]) -> impl Iterator<Item = RunRow<'a>> {
 
 /// Returns the buffer of a block whose rows, which take this many `bytes`, are all in their stored form.
 fn copy_rows(rows: &[RunRow], bytes: usize) -> Buffer {
-    let mut buffer = Buffer::zeroed(ExampleBlock::HEADER_BYTES + bytes);
+    let mut buffer = Buffer::with_any_contents(ExampleBlock::HEADER_BYTES + bytes);
     let mut rest = &mut buffer[ExampleBlock::HEADER_BYTES..];
     for RunRow { bytes, .. } in prefetched(rows) {
         rest.split_off_mut(..bytes.len()).expect("the rows were measured").copy_from_slice(bytes);
@@ -121,7 +121,8 @@ fn copy_rows(rows: &[RunRow], bytes: usize) -> Buffer {
 fn expand_rows(rows: &[RunRow], usual_bytes: usize, expansion: Expansion) -> Result<Buffer> {
     let capacity = ExampleBlock::HEADER_BYTES + usual_bytes + usual_bytes / 32;
     (expansion.reserve)(capacity)?;
-    let (mut buffer, mut ends) = (Buffer::zeroed(capacity), Vec::with_capacity(rows.len() + 1));
+    let (mut buffer, mut ends) =
+        (Buffer::with_any_contents(capacity), Vec::with_capacity(rows.len() + 1));
     ends.push(ExampleBlock::HEADER_BYTES);
     let mut append = |bytes: &[u8]| -> Result<()> {
         let (start, end) = (ends[ends.len() - 1], ends[ends.len() - 1] + bytes.len());

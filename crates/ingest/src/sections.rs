@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use rotamax_base::{Error, Result};
+use rotamax_kernel::prefetch;
 
 const OFFSET_BYTES: usize = size_of::<u64>();
 
@@ -58,6 +59,17 @@ impl<B: AsRef<[u8]>> SectionRange<B> {
 
 fn damaged() -> Error {
     Error::damaged("the index of an object that ingest made is damaged")
+}
+
+/// Joins the same section of many objects. Each may have only a row or two, so they are prefetched.
+pub fn concat(sections: &[&[u8]]) -> Vec<u8> {
+    const AHEAD: usize = 8;
+    let mut joined = Vec::with_capacity(sections.iter().map(|it| it.len()).sum());
+    for (place, section) in sections.iter().enumerate() {
+        sections.get(place + AHEAD).inspect(|it| prefetch(it.as_ptr(), (it.len() + 63).min(512)));
+        joined.extend_from_slice(section);
+    }
+    joined
 }
 
 /// Makes an object that has these sections.

@@ -31,7 +31,7 @@ const PHRASES: [(&str, &str); 24] = [
     ("starts its step again", "recovered: full disks, by starting over"),
     ("etcd returned damaged records", "recovered: damaged records mended"),
     ("adopting the ingest", "ingest: adoptions"),
-    ("counting a shard with", "ingest: shards counted from fetched lists"),
+    ("a step finds prefetched", "ingest: steps that found their sections prefetched"),
     ("repeating a late step", "ingest: late steps repeated"),
     ("mirroring from relays", "ingest: mirrors that read relays"),
     ("parsed a shipped piece", "ingest: shipped pieces parsed"),

@@ -39,7 +39,7 @@ fn the_first_seeds_keep_every_promise() {
         "ingest: receipts checked",
         "ingest: steps Regroup begun",
         "ingest: late steps repeated",
-        "ingest: shards counted from fetched lists",
+        "ingest: steps that found their sections prefetched",
         "drains: finished",
         "drains: unfinished",
         "drains: checked for last copies",

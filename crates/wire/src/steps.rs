@@ -26,7 +26,7 @@ request_enum! {
         ShipPiece -> Vec<Object>,
         Parse -> Parsed,
         MergeSummaries -> StoredSummary,
-        FetchTermLists -> (),
+        Prefetch -> (),
         CountTerms -> Object,
         NumberFeatures -> NumberingResult,
         FindExcess -> Excess,
@@ -206,12 +206,12 @@ pub struct MergeSummaries {
     pub to: Destination,
 }
 
-/// Read some sections of some term lists, and keep them in spare memory for [`CountTerms`].
+/// Read some sections of some term lists or runs, and keep them in spare memory for [`CountTerms`] or [`Assemble`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchTermLists {
+pub struct Prefetch {
     /// The sections.
-    pub buckets: Range<u32>,
-    /// The lists. Their positions mean nothing.
+    pub sections: Range<u32>,
+    /// The sources. Their positions mean nothing.
     pub waves: Vec<Arc<[SourcesAt]>>,
 }
 

@@ -185,6 +185,12 @@ impl Assembly {
             .collect()
     }
 
+    /// Each home with its example blocks, if the data is large and no step has been started.
+    pub fn untouched_bands(&self) -> Option<Vec<(NodeName, Range<u32>)>> {
+        (self.is_large && self.missing == self.assembled.len() && !self.is_running())
+            .then(|| self.homes.bands())
+    }
+
     pub fn arrivals(&self) -> &[(u32, Object)] {
         &self.arrivals
     }

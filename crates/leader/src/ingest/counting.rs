@@ -10,15 +10,15 @@ use rotamax_base::Result;
 use rotamax_ingest::{counting_memory_bytes, rank_bytes, usual_counting_memory_bytes};
 use rotamax_planner::side_bytes;
 use rotamax_wire::{
-    CountTerms, Durability, NumberFeatures, NumberingResult, Object, Sources, StepName,
+    CountTerms, Durability, NodeName, NumberFeatures, NumberingResult, Object, Sources, StepName,
 };
 
 use super::{
     Context,
     advice::TooLarge,
     exchange::{Exchange, Unit},
-    list_fetching::ListFetching,
     parsing::{Parsing, Product},
+    prefetching::{Makers, Prefetching},
     reach::{has_at_hand, is_bypassed, is_large},
     steps::{Picked, Slot, even_share, is_spared, part_bytes, scratch_durability},
 };
@@ -42,7 +42,7 @@ const HISTOGRAM_BYTES: u64 = 16 << 10;
 pub(super) struct Counting {
     /// Each has an equal share of the buckets. They are chosen once every piece has been parsed.
     shards: Vec<Slot<CountTerms>>,
-    fetching: ListFetching,
+    fetching: Prefetching,
     term_lists: Exchange,
     ranks: Exchange,
     /// Whether every piece has been scattered at some time.
@@ -54,7 +54,10 @@ impl Counting {
     /// Collects the steps that have ended, and forgets the outputs that have been lost.
     pub fn collect(&mut self, cx: &mut Context, parsing: &mut Parsing) -> Result<()> {
         let mut has_lists = None;
-        self.fetching.advance(cx.cluster, parsing);
+        match parsing.is_complete() {
+            true => self.fetching.stop(cx.cluster),
+            false => self.fetching.advance(cx.cluster, parsing),
+        }
         for slot in &mut self.shards {
             cx.steps.collect(cx.cluster, slot)?;
             // Reading through a slow link is quicker than parsing everything again.
@@ -298,6 +301,26 @@ impl Counting {
                 .add([&data.numbering, &data.row_stats, &data.term_table], DesiredReplicas::KEPT);
             desired.add(data.objects(), DesiredReplicas::urgently(replicas));
         }
+    }
+}
+
+impl Makers for Parsing {
+    fn pieces(&self) -> usize {
+        self.piece_count()
+    }
+
+    fn sources_of(&self, piece: usize) -> Option<Vec<Object>> {
+        Some(self.output(piece)?.chunks.iter().map(|chunk| chunk.term_list).collect())
+    }
+
+    fn bands(&self, cluster: &Cluster) -> Vec<(NodeName, Range<u32>)> {
+        let (members, buckets) = (&cluster.members, self.buckets());
+        if members.up_count() > buckets as usize {
+            return Vec::new();
+        }
+        let sound = members.hash_ring().iter().filter(|it| !is_spared(cluster, &members[*it]));
+        let homes = sound.clone().count();
+        sound.cloned().zip((0..homes).map(|band| even_share(buckets, band, homes))).collect()
     }
 }
 

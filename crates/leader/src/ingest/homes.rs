@@ -76,6 +76,14 @@ impl Homes {
         (share + homes - 1) % homes
     }
 
+    /// Each home, with its example blocks.
+    pub fn bands(&self) -> Vec<(NodeName, Range<u32>)> {
+        let homes = self.nodes.len();
+        let start = |share: usize| (share * self.example_blocks).div_ceil(homes) as u32;
+        let shares = (1..=homes).map(|next| next % homes);
+        self.nodes.iter().cloned().zip(shares.map(|it| start(it)..start(it + 1))).collect()
+    }
+
     /// Notes that a section is neither assembled nor being assembled.
     pub fn want(&mut self, section: u32) {
         let home = self.of(section);
@@ -157,6 +165,16 @@ mod tests {
         assert_eq!([0; 4].map(&mut take), [Some(10..11), Some(3..5), Some(5..6), None]);
         assert_eq!([2; 3].map(&mut take), [Some(9..10), Some(0..1), Some(2..3)]);
         assert_eq!([1; 2].map(take), [Some(11..12), Some(6..8)]);
+    }
+
+    #[test]
+    fn a_band_has_the_example_blocks_of_its_home() {
+        for (nodes, blocks) in [(3, 10), (7, 4), (1, 2)] {
+            let homes = Homes::of_nodes((0..nodes).map(node).collect(), blocks, 1);
+            for (home, (_, band)) in homes.bands().into_iter().enumerate() {
+                assert!(band.eq((0..blocks as u32).filter(|&block| homes.of(block) == home)));
+            }
+        }
     }
 
     #[test]

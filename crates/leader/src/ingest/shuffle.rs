@@ -1,7 +1,10 @@
 //! Each node scatters the chunks that it parsed into runs. The example blocks and the pages of the
 //! catalogue are then assembled from their sections of all the runs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rotamax_algorithm::Shape;
 use rotamax_base::{Digest, Result};
@@ -21,6 +24,7 @@ use super::{
     order::ClassOrdering,
     parsing::{Parsing, Product},
     plan::digest_of,
+    prefetching::{Makers, Prefetching},
     preloading::Preloading,
     reach::{has_at_hand, is_hard_to_reach},
     row_coding::memory_if_coded,
@@ -58,8 +62,27 @@ pub(super) struct Shuffle {
     /// that depends on how many shards the terms were counted in.
     runs_digest: Digest,
     runs: Exchange,
+    /// It is `None` once every piece has been scattered at some time.
+    prefetching: Option<Prefetching>,
     assembly: Assembly,
     ordering: ClassOrdering,
+}
+
+/// The steps that scatter, and what their runs are for.
+struct RunMakers<'a>(&'a [Slot<Scatter>], &'a Assembly);
+
+impl Makers for RunMakers<'_> {
+    fn pieces(&self) -> usize {
+        self.0.len()
+    }
+
+    fn sources_of(&self, piece: usize) -> Option<Vec<Object>> {
+        self.0[piece].output().cloned()
+    }
+
+    fn bands(&self, _: &Cluster) -> Vec<(NodeName, Range<u32>)> {
+        self.1.untouched_bands().unwrap_or_default()
+    }
 }
 
 impl Shuffle {
@@ -85,6 +108,7 @@ impl Shuffle {
             codes_rows,
             runs_digest: digest_of(&(parsing.digest(), codes_rows.then_some(data.term_table))),
             runs: Exchange::default(),
+            prefetching: Some(Prefetching::default()),
             assembly: Assembly::new(cluster, data.shape, spare_nodes),
             ordering: ClassOrdering::default(),
         }
@@ -234,8 +258,12 @@ impl Shuffle {
             cx.making_way(self.runs.has_grid(), |cx| self.scatter(cx, parsing, counting, data))?;
         if standing == Standing::Done {
             counting.note_scattered();
+            self.prefetching.take().into_iter().for_each(|mut it| it.stop(cx.cluster));
         } else {
             self.assembly.note_lost_runs();
+        }
+        if let Some(prefetching) = &mut self.prefetching {
+            prefetching.advance(cx.cluster, &RunMakers(&self.scatters, &self.assembly));
         }
         if standing == Standing::Waiting && !has_readers && !self.runs.has_grid() {
             return Ok(false);
@@ -387,6 +415,6 @@ fn pick_scatterer(cx: &mut Context, parsed: &Parsed, data: &NumberedData) -> Opt
         steps.pick_any(cluster, memory_bytes)
     } else {
         storage_nodes.retain(|storage_node| cluster.spread(data.numbering, storage_node));
-        steps.pick(cluster, &storage_nodes, memory_bytes)
+        steps.pick_for_waiting(cluster, &storage_nodes, memory_bytes)
     }
 }

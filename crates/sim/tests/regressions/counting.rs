@@ -52,9 +52,9 @@ fn much_of_the_term_lists_is_sent_while_pieces_are_being_parsed() {
 fn a_job_is_unchanged_if_a_node_is_lost_with_the_lists_that_it_has_made_and_fetched() {
     on_many_seeds(|| async {
         let (cluster, job) = start_job(nodes(FETCHING, seconds(1)), job_of(3000)).await;
-        as_soon_as("two waves", async || count_of("ingest: steps FetchTermLists begun") > 4).await;
+        as_soon_as("two waves", async || count_of("ingest: steps Prefetch begun") > 4).await;
         cluster.crash(cluster.others(&[cluster.leader().await])[0]);
         assert_finishes(&cluster, job).await;
-        assert!(count_of("ingest: shards counted from fetched lists") > 0);
+        assert!(count_of("ingest: steps that found their sections prefetched") > 0);
     });
 }

@@ -12,6 +12,7 @@ use crate::{
 
 const RELAYED: &str = "ingest: mirrors that read relays";
 const PARSED_ELSEWHERE: &str = "ingest: shipped pieces parsed";
+const PREFETCHED: &str = "ingest: steps that found their sections prefetched";
 const REPEATED: &str = "ingest: late steps repeated";
 
 /// Nodes that take the paths of large jobs.
@@ -56,6 +57,37 @@ fn a_job_finishes_whichever_node_goes_while_relays_are_being_read() {
                 }
             }
             assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}
+
+/// Scatters many pieces slowly enough for their runs to be fetched meanwhile.
+async fn start_scattering() -> (Cluster, JobId) {
+    let scale = IngestScale { most_peers: 64, ..IngestScale::MINIATURE };
+    let plan = |it| NodePlan { scale, longest_work: seconds(1), threads: 1, ..it };
+    let plans = acting_large(4).into_iter().map(plan).collect();
+    let started = start_job(plans, JobPlan { parts: 48, ..text_job(Values::Text) }).await;
+    as_soon_as("a piece is being scattered", async || steps("Scatter") > 0).await;
+    started
+}
+
+#[test]
+fn runs_are_fetched_while_others_are_being_made_whichever_node_goes_meanwhile() {
+    for seed in 0..9 {
+        let regression_test = async move {
+            let (cluster, job) = start_scattering().await;
+            let (waves, found) = (steps("Prefetch"), count_of(PREFETCHED));
+            as_soon_as("runs are being fetched", async || steps("Prefetch") > waves + 4).await;
+            assert_eq!(steps("Assemble"), 0);
+            let victim = seed as usize % 4;
+            match seed / 4 {
+                0 => cluster.crash(victim),
+                1 => cluster.pause(victim, sleep(seconds(5))).await,
+                _ => {}
+            }
+            assert_finishes(&cluster, job).await;
+            assert!(seed < 8 || count_of(PREFETCHED) > found);
         };
         simulate(seed, regression_test).assert_clean();
     }
@@ -163,10 +195,33 @@ fn a_machine_parses_its_pieces_itself_if_the_nodes_that_it_ships_them_to_go() {
     }
 }
 
-/// Two steps that count share the link, so neither gets 128 KiB within the failure timeout, and both start
-/// again together. This is a known issue.
+/// Two steps that count share the link, so neither gets 128 KiB within the failure timeout.
 #[test]
-#[should_panic = "job 1 is stuck"]
 fn a_job_finishes_although_its_only_files_are_behind_a_very_slow_link() {
-    strike_while_shipping(0, async |_| network::limit_rate(5, 60_000));
+    for seed in 0..8 {
+        strike_while_shipping(seed, async |_| network::limit_rate(5, 60_000));
+    }
+}
+
+#[test]
+fn a_slow_machine_ships_pieces_while_all_others_are_still_busy_with_their_own() {
+    const MACHINES: usize = 5;
+    const PARTS: u32 = 200;
+    for seed in 0..4 {
+        let regression_test = async move {
+            let plans = nodes(MACHINES, seconds(1)).into_iter();
+            let mut plans = Vec::from_iter(plans.map(|it| NodePlan { threads: 1, ..it }));
+            plans[4].longest_work = seconds(3);
+            let plan = JobPlan { parts: PARTS, ..long_job(Values::Table) }.prepare();
+            let cluster = Cluster::start(plans).await;
+            let source = Source::Local { paths: cluster.deal_out(MACHINES, &plan), parts: PARTS };
+            let job = cluster.submit_with(&plan, Some(source), None).await.unwrap();
+            as_soon_as("a piece is being shipped", async || steps("ShipPiece") > 0).await;
+            let begun = steps("Parse");
+            as_soon_as("every piece is parsed", async || steps("CountTerms") > 0).await;
+            assert!(3 * begun < 2 * steps("Parse"), "{begun} of {}", steps("Parse"));
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
 }

@@ -4,28 +4,25 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{DataStats, ExampleBlock};
-use rotamax_base::Buffer;
-use rotamax_ingest::{Expansion, TermTable, assemble_page};
-use rotamax_wire::{
-    Assemble, Assembled, AssembledSections, Destination, Failure, Object, SectionSource,
-};
+use rotamax_ingest::{Expansion, TermTable, assemble_page, sections};
+use rotamax_wire::{Assemble, Assembled, AssembledSections, Failure, SectionSource};
 
-use super::{StepContext, gathered::Gathered, shuffle::read_stats, sources::Indexes};
-use crate::memory::{GrowingPermit, Need};
+use super::{SharedBytes, StepContext, gathered::Gathered, shuffle::read_stats, sources::Indexes};
+use crate::memory::{GrowingPermit, Need, Permitted};
 
 /// One section of all the runs.
-#[derive(Clone)]
 enum Section {
     /// It is at this place among those that the step has gathered.
     Gathered(Arc<Gathered>, usize),
-    Relayed(Arc<Buffer>),
+    /// Its parts are end to end.
+    Joined(SharedBytes),
 }
 
 impl Section {
     fn parts(&self) -> Vec<&[u8]> {
         match self {
             Self::Gathered(gathered, place) => gathered.sections(*place).collect(),
-            Self::Relayed(joined) => vec![joined],
+            Self::Joined(joined) => vec![joined],
         }
     }
 }
@@ -33,7 +30,7 @@ impl Section {
 /// What all of a step's sections are built with.
 struct Builder {
     stats: Arc<DataStats>,
-    table: Option<Arc<TermTable>>,
+    table: Option<Arc<Permitted<TermTable>>>,
     permit: Arc<GrowingPermit>,
     /// How many sections are built at once.
     at_once: u64,
@@ -59,8 +56,7 @@ pub(super) async fn assemble(
     step: &Assemble,
 ) -> Result<AssembledSections, Failure> {
     let (stats, stats_bytes) = read_stats(cx, &step.stats).await?;
-    let fixed_bytes = stats_bytes + step.term_table.as_ref().map_or(0, |it| it.1);
-    cx.reserve(fixed_bytes)?;
+    cx.reserve(stats_bytes)?;
     let at_once = step.sections.len().min(2) as u64;
     // Rescaling can make a block larger than its sections.
     let mut expected_bytes = match stats.columns.is_empty() {
@@ -70,7 +66,7 @@ pub(super) async fn assemble(
     // A block is held twice while it is built.
     let mut working_bytes = |largest: Option<u64>| {
         expected_bytes = expected_bytes.max(largest.unwrap_or(0));
-        fixed_bytes + 2 * at_once * expected_bytes
+        stats_bytes + 2 * at_once * expected_bytes
     };
     let gather = async {
         match &step.from {
@@ -90,38 +86,39 @@ pub(super) async fn assemble(
     let make = async |place: usize| {
         let section = match (&gathered, &step.from) {
             (None, SectionSource::Relays(relays)) => {
-                let relay = &relays[place];
-                let joined = cx.ingester.peers.read_part(relay, 0..relay.object.bytes).await?;
-                Section::Relayed(Arc::new(joined))
+                Section::Joined(cx.read_shared(&relays[place]).await?)
             }
             _ => Section::Gathered(gathered.clone().expect("the runs have been read"), place),
         };
-        let relay = match &step.relay_to {
-            Some(to) => save_relay(cx, section.clone(), to).await,
-            None => None,
+        let Some(to) = &step.relay_to else {
+            return Ok((build(cx, step, builder.clone(), (place, section)).await?, None));
         };
-        Ok::<_, Failure>((build(cx, step, builder.clone(), (place, section)).await?, relay))
+        let joined = Arc::new(cx.compute(move || sections::concat(&section.parts())).await);
+        let made =
+            build(cx, step, builder.clone(), (place, Section::Joined(joined.clone()))).await?;
+        // The step can do without its relays, so a failure to save one is not an error.
+        Ok::<_, Failure>((made, cx.save(Arc::unwrap_or_clone(joined), to).await.ok()))
     };
     let makes = stream::iter(Vec::from_iter((0..step.sections.len()).map(&make)));
     let (made, relays): (_, Vec<_>) = makes.buffered(at_once as usize).try_collect().await?;
     Ok(AssembledSections { made, relays: relays.into_iter().collect() })
 }
 
+/// The table keeps the memory of the step that makes it, and the other steps give theirs back.
 async fn share_table(
     cx: &StepContext<'_>,
     step: &Assemble,
-) -> Result<Option<Arc<TermTable>>, Failure> {
-    let Some((table, _)) = &step.term_table else { return Ok(None) };
+) -> Result<Option<Arc<Permitted<TermTable>>>, Failure> {
+    let Some((table, memory_bytes)) = &step.term_table else { return Ok(None) };
+    cx.reserve_for(Need::Shared, *memory_bytes)?;
     let make = async {
         let bytes = cx.fetch(table).await?;
-        Ok(cx.compute(move || TermTable::from_bytes(&bytes)).await?)
+        let table = cx.compute(move || TermTable::from_bytes(&bytes)).await?;
+        Ok(Permitted::new(table, cx.permit.hand_over(Need::Shared)))
     };
-    cx.ingester.term_table.get(table.object.digest, make).await.map(Some)
-}
-
-/// Saves a section as one object. The step can do without that, so a failure is not an error.
-async fn save_relay(cx: &StepContext<'_>, section: Section, to: &Destination) -> Option<Object> {
-    cx.save(cx.compute(move || section.parts().concat()).await, to).await.ok()
+    let table = cx.ingester.term_table.get(table.object.digest, make).await?;
+    drop(cx.permit.hand_over(Need::Shared));
+    Ok(Some(table))
 }
 
 /// Builds and saves what is made from the section at this `place` among the step's.
@@ -136,7 +133,7 @@ async fn build(
         let page = cx.compute(move || assemble_page(shape, page, section.parts())).await?;
         return Ok(Assembled { object: cx.save(page, to).await?, rows: 0, nonzeros: 0 });
     }
-    let block = cx.compute(move || builder.block(&section)).await?;
+    let block = cx.compute_in_turn(move || builder.block(&section)).await?;
     let (rows, nonzeros) = (block.rows() as u64, block.nonzeros());
     let object = match step.will_index {
         true => cx.save_and_keep(block, to).await?,

@@ -6,13 +6,14 @@
 
 mod assemble;
 mod counting;
-mod fetched_lists;
 mod gathered;
 mod inherit;
 mod listing;
 mod notes;
 mod numbering;
 mod parse;
+mod prefetch;
+mod prefetched;
 mod preload;
 mod schedule;
 mod scoring;
@@ -25,7 +26,10 @@ mod sources;
 mod tests;
 mod validate;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Deref, Range},
+    sync::Arc,
+};
 
 use rotamax_algorithm::{ExampleBlock, Schedule};
 use rotamax_base::{Buffer, Digest, Variant};
@@ -41,14 +45,16 @@ pub(crate) use self::notes::IngestNotes;
 use self::{
     gathered::Gathered,
     notes::current_job,
+    prefetched::Taken,
     seen_files::{ReadingId, SeenFiles},
     shared_value::SharedValue,
     source_threads::{SourceThreads, StallReports},
     sources::{Indexes, SPARE_READS, SourceReader},
 };
 use crate::{
+    cores::Cores,
     host::{Machine, Shared},
-    memory::{BuiltBlock, GrowingPermit, Memory, Need},
+    memory::{BuiltBlock, GrowingPermit, Memory, Need, Permitted},
     metrics::Counters,
     peer_client::PeerClient,
     reports::Reports,
@@ -69,11 +75,13 @@ pub(crate) struct Ingester {
     seen_files: Arc<SeenFiles>,
     /// Its key is the hash of its numbering, and whether it codes rows.
     scatterer: SharedValue<(Digest, bool), Scatterer>,
-    term_table: SharedValue<Digest, TermTable>,
+    term_table: SharedValue<Digest, Permitted<TermTable>>,
     /// Limits the reads of sections that are under way, over all the steps.
     read_turns: tokio::sync::Semaphore,
     source_threads: SourceThreads,
     threads: u32,
+    /// See [`StepContext::compute_in_turn`].
+    cores: Cores,
     held_models: scoring::HeldModels,
 }
 
@@ -94,6 +102,7 @@ impl Ingester {
             read_turns: tokio::sync::Semaphore::new(shared.spec.threads as usize + SPARE_READS),
             source_threads: SourceThreads::new(shared),
             threads: shared.spec.threads,
+            cores: Cores::new(shared.runtime.clone(), shared.spec.threads),
             held_models: scoring::HeldModels::new(shared.spec.threads),
         }
     }
@@ -152,7 +161,7 @@ impl Ingester {
             IngestStep::MergeSummaries(it) => {
                 output_of(it, numbering::merge_summaries(cx, it)).await
             }
-            IngestStep::FetchTermLists(it) => output_of(it, counting::fetch(cx, it)).await,
+            IngestStep::Prefetch(it) => output_of(it, prefetch::prefetch(cx, it)).await,
             IngestStep::CountTerms(it) => output_of(it, counting::count(cx, it)).await,
             IngestStep::NumberFeatures(it) => output_of(it, numbering::number(cx, it)).await,
             IngestStep::FindExcess(it) => output_of(it, numbering::find_excess(cx, it)).await,
@@ -188,6 +197,8 @@ async fn output_of<S: Variant<Of = IngestStep>>(
     Box::pin(work).await.map(S::wrap)
 }
 
+type SharedBytes = Arc<dyn Deref<Target = [u8]> + Send + Sync>;
+
 /// What a running step uses to read, compute and save.
 struct StepContext<'a> {
     ingester: &'a Ingester,
@@ -206,16 +217,32 @@ impl StepContext<'_> {
     /// Makes sure that the step may use this much memory, beside any other [`Need`] that it has
     /// set.
     fn reserve(&self, bytes: u64) -> Result<(), Failure> {
-        let reserved = self.permit.set(Need::Fixed, bytes);
+        self.reserve_for(Need::Fixed, bytes)
+    }
+
+    fn reserve_for(&self, need: Need, bytes: u64) -> Result<(), Failure> {
+        let reserved = self.permit.set(need, bytes);
         reserved.map_err(|error| self.permit.take_shortage().unwrap_or(error.into()))
     }
 
     /// Runs slow work on another thread, which keeps the step's memory permit until it is done.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.ingester.runtime.blocking(self.timed(work)).await
+    }
+
+    /// Like [`compute`](Self::compute), for short work of which a node may have much more than it has cores. If
+    /// all of that ran at once, the threads that serve the connections would get too little time to fill the links.
+    async fn compute_in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.ingester.cores.run(self.timed(work)).await
+    }
+
+    fn timed<T: Send, F: FnOnce() -> T + Send>(&self, work: F) -> impl FnOnce() -> T + use<T, F> {
         let permit = self.permit.clone();
         let (runtime, counters) = (self.ingester.runtime.clone(), self.ingester.counters.clone());
-        let timed = move || (counters.time_work(&*runtime, work), permit).0;
-        self.ingester.runtime.blocking(timed).await
+        move || (counters.time_work(&*runtime, work), permit).0
     }
 
     /// Like [`compute`](Self::compute), for work that reads a user's own files if `path` names any.
@@ -240,6 +267,14 @@ impl StepContext<'_> {
 
     async fn fetch(&self, object: &Located) -> Result<Buffer, Failure> {
         self.ingester.peers.fetch(object).await
+    }
+
+    /// Reads a whole object without checking its hash, and without a copy if it is in this node's memory.
+    async fn read_shared(&self, from: &Located) -> Result<SharedBytes, Failure> {
+        Ok(match self.ingester.store.bytes_in_memory(from.object.digest) {
+            Some(bytes) => bytes,
+            None => Arc::new(self.ingester.peers.read_part(from, 0..from.object.bytes).await?),
+        })
     }
 
     async fn fetch_many(&self, objects: &[Located]) -> Result<Vec<Buffer>, Failure> {
@@ -270,9 +305,27 @@ impl StepContext<'_> {
         other_bytes: impl FnOnce(&Indexes) -> u64,
     ) -> Result<Arc<Gathered>, Failure> {
         let reader = SourceReader::new(self.ingester, self.token, sources, &self.stalls.reports);
+        let reader = reader.having(self.take_prefetched(sources, sections.clone()).await);
         let indexes = reader.indexes(sections).await?;
         self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
         reader.gather(indexes, turns).await.map(Arc::new)
+    }
+
+    /// Copies what the node has prefetched of these sections, so that it can be evicted while the step runs.
+    async fn take_prefetched(&self, sources: &Sources, sections: Range<u32>) -> Option<Taken> {
+        /// So little is copied sooner than another thread could begin.
+        const LITTLE_BYTES: usize = 1 << 20;
+        let (parts, digests) = self.ingester.notes.take_prefetched(sources, &sections)?;
+        let most_bytes = self.permit.bytes();
+        let is_little = parts.iter().map(|part| part.bytes()).sum::<usize>() <= LITTLE_BYTES;
+        let take = move || {
+            let parts = parts.iter().map(|part| &***part).collect();
+            prefetched::take(parts, &digests, sections, most_bytes)
+        };
+        let taken = if is_little { take() } else { self.compute(take).await }?;
+        let (count, all) = (taken.offsets.len(), sources.positions.len());
+        tracing::debug!(target: "decisions", "a step finds prefetched sections of {count} of its {all} sources");
+        Some(taken)
     }
 
     /// Saves an object that the step has made. A scratch copy on this node stays in memory if it can.
@@ -312,7 +365,7 @@ impl StepContext<'_> {
         to: &Destination,
     ) -> Result<Object, Failure> {
         let Ingester { memory, peers, .. } = self.ingester;
-        let Some(_permit) = memory.spare_permit(block.as_bytes().len() as u64) else {
+        let Some(_permit) = memory.block_permit(block.as_bytes().len() as u64) else {
             return self.save_block(block.into_buffer(), to).await;
         };
         let built = Arc::new(BuiltBlock { block, _permit });

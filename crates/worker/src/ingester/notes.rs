@@ -8,21 +8,23 @@ use std::{
 
 use rotamax_base::{Digest, Error, JobScope, Result, job_memory::as_metadata};
 use rotamax_wire::{
-    IngestNote, JobId, NodeName, Peer, ReadingPlan, Receipt, Remembered, Report, SourcesAt,
-    StepName, StepOutput,
+    IngestNote, JobId, NodeName, Peer, ReadingPlan, Receipt, Remembered, Report, Sources,
+    SourcesAt, StepName, StepOutput,
 };
 
-use super::fetched_lists::FetchedLists;
+use super::prefetched::Prefetched;
 use crate::{
     memory::{Evictable, Permitted},
     reports::Reports,
 };
 
+type PrefetchedParts = Vec<Arc<Permitted<Prefetched>>>;
+
 #[derive(Default)]
 struct JobNotes {
     /// The lists of sources, by their numbers. Each has the hash and the node of each position.
     source_lists: BTreeMap<u64, BTreeMap<u32, (Digest, Peer)>>,
-    fetched_lists: Vec<Arc<Evictable<FetchedLists>>>,
+    prefetched: Vec<Arc<Evictable<Prefetched>>>,
     plan: Option<Box<ReadingPlan>>,
     receipts: Vec<Receipt>,
     /// The receipts of listings, which may be long, in the compact form of a message.
@@ -49,7 +51,7 @@ impl JobNotes {
     }
 }
 
-/// The lists of sources and the fetched term lists last for one session. The plans and the receipts last until a leader says that
+/// The lists of sources and the prefetched sections last for one session. The plans and the receipts last until a leader says that
 /// their job's ingest has ended.
 #[derive(Default)]
 pub(crate) struct IngestNotes {
@@ -103,7 +105,7 @@ impl IngestNotes {
         self.set_leaving(false, reports);
         self.jobs().retain(|&job, notes| {
             notes.source_lists.clear();
-            notes.fetched_lists.clear();
+            notes.prefetched.clear();
             notes.remembered().for_each(|it| reports.send(Report::Remembered(job, it)));
             notes.plan.is_some() || !notes.receipts.is_empty() || !notes.listings.is_empty()
         });
@@ -120,24 +122,36 @@ impl IngestNotes {
         });
     }
 
-    /// Keeps term lists of the current job until they have been counted.
-    pub(super) fn keep_lists(&self, lists: Arc<Evictable<FetchedLists>>) {
+    /// Keeps sections of the current job until its steps have read them.
+    pub(super) fn keep_prefetched(&self, part: Arc<Evictable<Prefetched>>) {
         let job = current_job();
-        as_metadata(|| self.jobs().entry(job).or_default().fetched_lists.push(lists));
+        as_metadata(|| self.jobs().entry(job).or_default().prefetched.push(part));
     }
 
-    /// Returns the current job's fetched term lists that have these `buckets`, for a shard to count. It forgets
-    /// those that no other shard needs.
-    pub(super) fn take_lists(&self, buckets: &Range<u32>) -> Vec<Arc<Permitted<FetchedLists>>> {
+    /// Returns the parts that have some of these `sections` of the current job's `sources`, if there are any, and
+    /// the hash of the source at each position. It forgets the parts that no other step needs.
+    pub(super) fn take_prefetched(
+        &self,
+        sources: &Sources,
+        sections: &Range<u32>,
+    ) -> Option<(PrefetchedParts, BTreeMap<u32, Digest>)> {
         let (mut jobs, mut taken) = (self.jobs(), Vec::new());
-        for notes in jobs.get_mut(&current_job()).into_iter() {
-            notes.fetched_lists.retain(|lists| {
-                let Some(lists) = lists.get() else { return false };
-                taken.extend(lists.give(buckets).then(|| lists.clone()));
-                lists.is_wanted()
-            });
+        let notes = jobs.get_mut(&current_job())?;
+        if sources.band_start.is_some() || notes.prefetched.is_empty() {
+            return None;
         }
-        taken
+        let list =
+            || notes.source_lists.get(&sources.list).map(|it| it.range(sources.positions.clone()));
+        let digests = BTreeMap::from_iter(list()?.map(|(&position, it)| (position, it.0)));
+        let mut sorted = Vec::from_iter(digests.values().map(Digest::prefix));
+        sorted.sort_unstable();
+        let is_wanted = |source: &Digest| sorted.binary_search(&source.prefix()).is_ok();
+        notes.prefetched.retain(|part| {
+            let Some(part) = part.get() else { return false };
+            taken.extend(part.give(sections, is_wanted).then(|| part.clone()));
+            part.is_wanted()
+        });
+        (!taken.is_empty()).then_some((taken, digests))
     }
 
     /// Returns the sources of one of the current job's lists whose positions are wanted, grouped by

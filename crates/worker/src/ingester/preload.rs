@@ -14,7 +14,7 @@ pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), 
     let (memory, schedule) =
         (&cx.ingester.memory, &Arc::new(cx.fetch_schedule(&step.schedule).await?));
     let load = |(number, object): (u32, Object)| async move {
-        if !memory.has_to_spare(2 * object.bytes) {
+        if !memory.make_room_for_blocks(2 * object.bytes) {
             return Ok(());
         }
         let block = match memory.take_built(object.digest) {
@@ -33,7 +33,7 @@ pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), 
         // The thread keeps the block itself, because the step is stopped as soon as ingest ends.
         let index = move || {
             let examples = schedule.index(number, &block)?;
-            if let Some(permit) = memory.spare_permit(examples.memory_bytes() as u64)
+            if let Some(permit) = memory.block_permit(examples.memory_bytes() as u64)
                 && memory.cached_block(key).is_none()
             {
                 memory.keep(key, examples, permit);
@@ -44,7 +44,7 @@ pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), 
             }
             Ok(())
         };
-        cx.compute(index).await
+        cx.compute_in_turn(index).await
     };
     let blocks = stream::iter(step.example_blocks.clone()).map(Ok);
     blocks.try_for_each_concurrent(step.threads as usize, load).await

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use rotamax_wire::Failure;
 use tokio::sync::Mutex;
 
-/// The latest value with its key, for as long as some step is using it. Each of them has a permit for it.
+/// The latest value with its key, for as long as some step is using it. Either it has a permit, or each of them has.
 pub(super) struct SharedValue<K, T>(Mutex<Option<(K, Weak<T>)>>);
 
 impl<K, T> Default for SharedValue<K, T> {

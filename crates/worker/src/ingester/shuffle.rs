@@ -39,10 +39,10 @@ pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<
         let first = step.first_chunk + runs.len() as u32;
         let ranks = cx.gather(&step.shards, first..first + chunks.len() as u32, |_| 0).await?;
         for (place, chunk) in chunks.iter().enumerate() {
-            let rows = cx.ingester.peers.read_part(chunk, 0..chunk.object.bytes).await?;
+            let rows = cx.read_shared(chunk).await?;
             let (scatterer, ranks) = (scatterer.clone(), ranks.clone());
             let scatter = move || scatterer.scatter(&rows, &Vec::from_iter(ranks.sections(place)));
-            let run = cx.compute(scatter).await?;
+            let run = cx.compute_in_turn(scatter).await?;
             runs.push(cx.save(run.bytes, &step.to).await?);
         }
     }

@@ -14,7 +14,7 @@ use rotamax_ingest::sections::{index_range, read_offsets};
 use rotamax_wire::{Failure, FencingToken, Report, Sources, SourcesAt};
 use tokio::sync::Semaphore;
 
-use super::{Ingester, gathered::Gathered};
+use super::{Ingester, gathered::Gathered, prefetched::Taken};
 use crate::{peer_client::staggered, reports::Reports, store::Ranges};
 
 /// A step that waits for its sources fails once it has read none for this many failure timeouts.
@@ -61,8 +61,8 @@ pub(super) struct SourceReader<'a> {
     token: FencingToken,
     sources: &'a Sources,
     reports: &'a Reports,
-    /// The positions that the step has no need to read.
-    skipped: BTreeSet<u32>,
+    /// The sections that the step has no need to read.
+    taken: Option<Taken>,
     /// The time and the bytes of the reads from other nodes that have ended in this pass.
     ended: Mutex<(Duration, u64)>,
 }
@@ -75,19 +75,12 @@ impl<'a> SourceReader<'a> {
         sources: &'a Sources,
         reports: &'a Reports,
     ) -> Self {
-        Self {
-            ingester,
-            token,
-            sources,
-            reports,
-            skipped: BTreeSet::new(),
-            ended: Mutex::default(),
-        }
+        Self { ingester, token, sources, reports, taken: None, ended: Mutex::default() }
     }
 
-    /// Leaves out the sources at these positions. They must not have been regrouped.
-    pub fn skipping(self, skipped: BTreeSet<u32>) -> Self {
-        Self { skipped, ..self }
+    /// Gives it the sections of some sources, which it then does not read. They must not have been regrouped.
+    pub fn having(self, taken: Option<Taken>) -> Self {
+        Self { taken, ..self }
     }
 
     /// Finds where these sections lie in every source.
@@ -107,15 +100,16 @@ impl<'a> SourceReader<'a> {
         let offsets = self
             .read_from_every_node(&Semaphore::new(self.ingester.peers.calls_at_once()), read)
             .await?;
+        let taken = self.taken.iter().flat_map(|it| it.offsets.clone());
         Ok(Indexes {
-            offsets: offsets.into_iter().flatten().collect(),
+            offsets: offsets.into_iter().flatten().chain(taken).collect(),
             sections: sections.len(),
             regrouped_sources: self.sources.band_start.map_or(0, |_| self.sources.positions.len()),
         })
     }
 
     /// Reads the sections themselves, each node's in one of the `turns`.
-    pub async fn gather(&self, indexes: Indexes, turns: &Semaphore) -> Result<Gathered, Failure> {
+    pub async fn gather(self, indexes: Indexes, turns: &Semaphore) -> Result<Gathered, Failure> {
         let read = |at: SourcesAt| {
             let range = |&(position, digest): &(u32, _)| {
                 let offsets = &indexes.offsets[&position];
@@ -123,9 +117,11 @@ impl<'a> SourceReader<'a> {
             };
             let ranges = at.objects.iter().map(range).collect();
             let positions = Vec::from_iter(at.objects.iter().map(|it| it.0));
-            async move { Ok((self.read(&at, ranges).await?, positions)) }
+            let reader = &self;
+            async move { Ok((reader.read(&at, ranges).await?, positions)) }
         };
-        let buffers = self.read_from_every_node(turns, read).await?;
+        let mut buffers = self.read_from_every_node(turns, read).await?;
+        buffers.extend(self.taken.map(|it| (it.bytes, it.offsets.into_keys().collect())));
         let gathered = Gathered::new(buffers, &indexes.offsets, indexes.sections);
         Ok(match self.sources.band_start {
             Some(_) => gathered.ungrouped(self.sources.positions.clone())?,
@@ -183,8 +179,8 @@ impl<'a> SourceReader<'a> {
         let timeout = MOST_TIMEOUTS_OF_WAITING * timeouts.failure_timeout;
         let (mut deadline, mut results) = (runtime.now() + timeout, Vec::new());
         let is_wanted = |at| sources.band_start.is_some() || sources.positions.contains(&at);
-        let mut nodes =
-            notes.sources(sources.list, |at| is_wanted(at) && !self.skipped.contains(&at))?;
+        let is_taken = |at| self.taken.as_ref().is_some_and(|it| it.offsets.contains_key(&at));
+        let mut nodes = notes.sources(sources.list, |at| is_wanted(at) && !is_taken(at))?;
         loop {
             let attempt = |at: SourcesAt| async {
                 let turn = turns.acquire().await;

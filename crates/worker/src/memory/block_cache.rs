@@ -139,8 +139,12 @@ impl BlockCache {
 
     fn evict_one_block(&mut self) -> bool {
         self.evict_one_that_no_slice_needs()
-            || self.originals.extract_if(.., |_, it| is_idle(it)).next().is_some()
+            || self.evict_one_original()
             || self.blocks.extract_if(.., |_, it| is_idle(it)).next().is_some()
+    }
+
+    pub fn evict_one_original(&mut self) -> bool {
+        self.originals.extract_if(.., |_, it| is_idle(it)).next().is_some()
     }
 
     /// Evicts a block of an earlier job, or else one that has not been indexed. Returns whether there was one.

@@ -16,6 +16,12 @@ pub(crate) struct Permitted<T> {
     _permit: MemoryPermit,
 }
 
+impl<T> Permitted<T> {
+    pub fn new(value: T, permit: MemoryPermit) -> Self {
+        Self { value, _permit: permit }
+    }
+}
+
 impl<T> Deref for Permitted<T> {
     type Target = T;
 
@@ -26,7 +32,7 @@ impl<T> Deref for Permitted<T> {
 
 impl<T> Evictable<T> {
     pub(super) fn new(value: T, permit: MemoryPermit) -> Self {
-        Self(Mutex::new(Some(Arc::new(Permitted { value, _permit: permit }))))
+        Self(Mutex::new(Some(Arc::new(Permitted::new(value, permit)))))
     }
 
     /// The value, unless it has been evicted. It is not evicted while the result exists.

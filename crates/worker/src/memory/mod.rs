@@ -59,6 +59,12 @@ struct Used {
     waiting: usize,
 }
 
+impl Used {
+    fn overhead_bytes(&self) -> u64 {
+        self.leader_bytes.max(overhead_bytes(self.list_bytes))
+    }
+}
+
 /// Counts in [`Used::waiting`] for as long as it exists.
 struct Waiting<'a>(&'a Memory);
 
@@ -151,7 +157,24 @@ impl Memory {
     /// Whether nothing else wants this much memory now. A margin saves most tasks that start or grow from
     /// waiting until it is given back.
     pub fn has_to_spare(&self, bytes: u64) -> bool {
-        !self.is_wanted() && !self.is_crowded_by(bytes + task_budget_bytes(self.memory_bytes) / 8)
+        const AMPLE_MARGIN_BYTES: u64 = 512 << 20;
+        let budget_bytes = task_budget_bytes(self.memory_bytes);
+        let margin_bytes = AMPLE_MARGIN_BYTES.clamp(budget_bytes / 32, budget_bytes / 8);
+        !self.is_wanted() && !self.is_crowded_by(bytes + margin_bytes)
+    }
+
+    /// Like [`has_to_spare`](Self::has_to_spare), for example blocks that the node is to train on. They displace
+    /// the stored bytes of others, which only save time after a double failure.
+    pub fn make_room_for_blocks(&self, bytes: u64) -> bool {
+        let evict = || self.cached_blocks.lock().unwrap().evict_one_original();
+        while !self.has_to_spare(bytes) && !self.is_wanted() && evict() {}
+        self.has_to_spare(bytes)
+    }
+
+    /// Takes spare memory for such a block.
+    pub fn block_permit(self: &Arc<Self>, bytes: u64) -> Option<MemoryPermit> {
+        self.make_room_for_blocks(bytes);
+        self.spare_permit(bytes)
     }
 
     pub fn is_half_empty(&self) -> bool {
@@ -298,20 +321,31 @@ impl Memory {
         let fits = used.permit_bytes + bytes <= budget_bytes;
         if fits {
             used.permit_bytes += bytes;
+            self.lend_unreserved(&used);
         }
         fits
     }
 
+    /// Lets the allocator keep freed pages in the memory that no permit has. It gives them back before a permit
+    /// that needs them is granted.
+    fn lend_unreserved(&self, used: &Used) {
+        let unreserved = self.comfortable_bytes(used).saturating_sub(used.permit_bytes);
+        rotamax_base::lend_unreserved_memory(unreserved);
+    }
+
+    /// The node is nearly full if its permits have more than this.
+    fn comfortable_bytes(&self, used: &Used) -> u64 {
+        slice_budget_bytes(self.memory_bytes.saturating_sub(used.overhead_bytes()))
+    }
+
     fn overhead_bytes(&self) -> u64 {
-        let used = self.used.lock().unwrap();
-        used.leader_bytes.max(overhead_bytes(used.list_bytes))
+        self.used.lock().unwrap().overhead_bytes()
     }
 
     /// Whether `bytes` more would leave the node nearly full.
     fn is_crowded_by(&self, bytes: u64) -> bool {
-        let comfortable =
-            slice_budget_bytes(self.memory_bytes.saturating_sub(self.overhead_bytes()));
-        self.used.lock().unwrap().permit_bytes + bytes > comfortable
+        let used = self.used.lock().unwrap();
+        used.permit_bytes + bytes > self.comfortable_bytes(&used)
     }
 
     /// Evicts from the cache until `bytes` more leave the node short of quite full. Returns whether they do.
@@ -404,7 +438,10 @@ impl MemoryPermit {
     /// Gives back all but this much.
     pub fn shrink_to(&mut self, bytes: u64) {
         let bytes = bytes.min(self.bytes);
-        self.memory.used.lock().unwrap().permit_bytes -= self.bytes - bytes;
+        let mut used = self.memory.used.lock().unwrap();
+        used.permit_bytes -= self.bytes - bytes;
+        self.memory.lend_unreserved(&used);
+        drop(used);
         self.set_bytes(bytes);
         self.memory.freed.notify_waiters();
     }
@@ -436,6 +473,8 @@ pub(crate) enum Need {
     Reader(Holding),
     /// What the step scores the rows with.
     Work,
+    /// A value that steps share, until the step [hands its memory over](GrowingPermit::hand_over).
+    Shared,
     /// The threads that were started for the step: their stacks, and a reading thread's buffer.
     Thread,
 }
@@ -493,6 +532,14 @@ impl GrowingPermit {
         }
         needs.bytes.insert(need, bytes);
         Ok(())
+    }
+
+    /// Ends a need, and returns its part of the permit as a permit of its own.
+    pub fn hand_over(&self, need: Need) -> MemoryPermit {
+        let Needs { permit, bytes, .. } = &mut *self.0.lock().unwrap();
+        let bytes = bytes.remove(&need).unwrap_or(0);
+        permit.set_bytes(permit.bytes - bytes);
+        permit.memory.permit_for_taken(bytes)
     }
 
     /// Gives back whatever the step was granted and has not asked for.
@@ -592,6 +639,24 @@ mod tests {
         assert_eq!((blocks(), originals()), ([false, true, true], [false, true]));
         let _work = permit(9 << 20);
         assert_eq!((blocks(), originals()), ([false, true, true], [false, false]));
+    }
+
+    #[test]
+    fn a_block_to_train_on_displaces_stored_bytes_and_a_shared_value_is_counted_once() {
+        let memory = Arc::new(Memory::new(256 << 20));
+        let (digest, most) = (Digest::of(&[]), memory.budget_bytes() * 2 / 3);
+        memory.keep_original(digest, Buffer::zeroed(most as usize));
+        assert!(memory.spare_permit(most).is_none() && memory.original(digest).is_some());
+        assert!(memory.block_permit(most).is_some() && memory.original(digest).is_none());
+
+        let step = || GrowingPermit::new(memory.permit(most / 2).now_or_never().unwrap().unwrap());
+        let steps = [step(), step()];
+        let [value, duplicate] = steps.each_ref().map(|step| {
+            step.set(Need::Shared, most / 2 - 100).unwrap();
+            step.hand_over(Need::Shared)
+        });
+        drop(duplicate);
+        assert_eq!(memory.used.lock().unwrap().permit_bytes, value.bytes + 200);
     }
 
     #[test]

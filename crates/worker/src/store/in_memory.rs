@@ -49,10 +49,10 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// Whether this object can be read without waiting for the disk.
-    pub(super) fn is_in_memory(&self, digest: Digest) -> bool {
+    /// The object's bytes, if they can be read without waiting for the disk.
+    pub fn bytes_in_memory(&self, digest: Digest) -> Option<Arc<Unwritten>> {
         let file = self.inventory().find(digest);
-        file.is_some_and(|file| self.in_memory.get(&file).is_some())
+        self.in_memory.get(&file?)
     }
 
     /// Frees a withdrawn copy if it is in memory, and returns whether it was.

@@ -41,7 +41,10 @@ impl RangeReader {
             bytes = bytes.saturating_sub(range.end - range.start);
             before > 0
         };
-        self.ranges.iter().take_while(is_needed).all(|it| self.store.is_in_memory(it.0))
+        self.ranges
+            .iter()
+            .take_while(is_needed)
+            .all(|it| self.store.bytes_in_memory(it.0).is_some())
     }
 
     /// Fills `into` with the next bytes, and may block. `into` must not be longer than what is

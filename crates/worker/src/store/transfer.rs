@@ -17,7 +17,7 @@ impl ObjectStore {
     /// Reads these ranges of the objects on this disk, and returns their bytes end to end.
     pub async fn read_ranges(self: &Arc<Self>, ranges: Ranges) -> Result<Buffer> {
         let mut reader = RangeReader::new(self.clone(), ranges);
-        let mut bytes = Buffer::zeroed(reader.bytes_left() as usize);
+        let mut bytes = Buffer::with_any_contents(reader.bytes_left() as usize);
         self.runtime.blocking(move || reader.fill(&mut bytes).map(|()| bytes)).await
     }
 

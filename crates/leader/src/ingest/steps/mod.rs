@@ -64,6 +64,8 @@ pub(super) struct StepScheduler {
     pub needs_laggards: bool,
     /// See [`Self::make_way`].
     makes_way: bool,
+    /// Whether [`Self::pick_for_waiting`] is picking.
+    is_for_waiting: bool,
     /// It is `None` unless [`Self::begin_round`] is being called.
     least_busy: RefCell<Option<LeastBusy>>,
 }
@@ -123,6 +125,7 @@ impl StepScheduler {
             blocked: RefCell::default(),
             needs_laggards: false,
             makes_way: false,
+            is_for_waiting: false,
             least_busy: RefCell::default(),
         }
     }
@@ -182,6 +185,20 @@ impl StepScheduler {
         self.pick_within(cluster, nodes, memory_bytes, u64::MAX)
     }
 
+    /// Like [`pick`](Self::pick), for a step that waits for other nodes about as long as it computes. A node may
+    /// run half as many of those again, which still leaves places to [make way](Self::make_way).
+    pub fn pick_for_waiting(
+        &mut self,
+        cluster: &Cluster,
+        nodes: &[NodeName],
+        memory_bytes: u64,
+    ) -> Option<Picked> {
+        self.is_for_waiting = true;
+        let picked = self.pick(cluster, nodes, memory_bytes);
+        self.is_for_waiting = false;
+        picked
+    }
+
     /// Like [`pick`](Self::pick), for a step that only nodes with at most `most_bytes` for tasks can run. It
     /// gets no more than that, whatever other steps have needed.
     pub fn pick_within<'a>(
@@ -237,8 +254,11 @@ impl StepScheduler {
 
     /// Whether the node has a core and this much memory for a step now.
     fn is_free(&self, cluster: &Cluster, member: &Member, bytes: u64) -> bool {
-        let has_spare_place =
-            || self.makes_way && cluster.tasks.ingest_steps(member) < 2 * (member.spec.threads + 1);
+        let (steps, threads) = (cluster.tasks.ingest_steps(member), member.spec.threads);
+        let has_spare_place = || {
+            (self.makes_way && steps < 2 * (threads + 1))
+                || (self.is_for_waiting && steps <= threads + threads / 2)
+        };
         let has_room = (cluster.tasks.has_place_for_step(member) || has_spare_place())
             && cluster.tasks.free_memory_bytes(member) >= bytes;
         cluster.now >= self.faults.backoff_until()
