@@ -218,7 +218,7 @@ impl<'a> Row<'a> {
     }
 
     /// Takes a row off the front of `body`, or returns `None` if no row starts there.
-    #[inline]
+    #[inline(always)]
     pub fn take(body: &mut &'a [u8]) -> Option<Self> {
         let flags = *body.split_off_first()?;
         let coding = RowCoding::from_byte(flags & !(HAS_WEIGHT | HAS_VECTOR))?;

@@ -55,7 +55,7 @@ impl<'a> RowVector<'a> {
     }
 
     /// Takes a vector off the front of `body`, or returns `None` if no sound one starts there.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn take(body: &mut &'a [u8]) -> Option<Self> {
         let present = u32::try_from(varint::take(body)?).ok()?;
         let numbers = usize::try_from(varint::take(body)?).ok()?;

@@ -185,8 +185,7 @@ impl Dictionary {
     ) -> (Vec<u8>, Vec<u32>) {
         let slots = self.table.take_used();
         radix::sort_nearly_sorted(slots, |slot| prefix_of(slot.key));
-        // This also brings the entries into the cache.
-        count_rows(&mut self.about, occurrences);
+        count_many_rows(&mut self.about[..self.terms], occurrences);
         let about = &self.about;
         let describe = |slot: &Slot<u64>| {
             let About { rows, group, size } = about[local_number(slot.value)];
@@ -213,6 +212,20 @@ impl Dictionary {
 #[inline]
 fn count_rows(about: &mut [About], occurrences: &[u32]) {
     occurrences.iter().for_each(|&it| about[it as usize / 2].rows += 1 - it % 2);
+}
+
+/// Does what [`count_rows`] does, with counts of one byte, which are few enough to stay in the cache.
+fn count_many_rows(about: &mut [About], occurrences: &[u32]) {
+    let mut counts = vec![0_u8; about.len()];
+    for &occurrence in occurrences {
+        let term = occurrence as usize / 2;
+        let (count, has_wrapped) = counts[term].overflowing_add(1 - occurrence as u8 % 2);
+        counts[term] = count;
+        if has_wrapped {
+            about[term].rows += 1 << u8::BITS;
+        }
+    }
+    about.iter_mut().zip(counts).for_each(|(about, count)| about.rows += u32::from(count));
 }
 
 #[inline(never)]

@@ -200,8 +200,7 @@ impl<'a> Batch<'a> {
         let sought = &sought[..sought_count];
         sought.iter().take(AHEAD).for_each(|it| table.runs.prefetch(it.0));
         for &place in &rare[..rare_count] {
-            factors[place] = Some(table.factors.feature(features[place].min(u32::MAX - 1)).factor)
-                .filter(|&it| it != 0.0)?;
+            factors[place] = Some(table.factor_of_rare(features[place])).filter(|&it| it != 0.0)?;
         }
         for (number, &(key, place)) in sought.iter().enumerate() {
             sought.get(number + AHEAD).inspect(|ahead| table.runs.prefetch(ahead.0));

@@ -173,7 +173,12 @@ pub struct TermTable {
     runs: Table<Run>,
     /// The factors of all features.
     factors: RankFinder,
+    /// For each [`STRETCH`] of features, the factor that they share, or else zero. Rare features mostly do.
+    shared_factors: Vec<f32>,
 }
+
+/// A few bytes for this many features stay in the cache, and the tables of a [`RankFinder`] do not.
+const STRETCH: u32 = 1024;
 
 impl TermTable {
     /// The stored form of the table whose first features have these `keys`, which must all differ.
@@ -205,6 +210,12 @@ impl TermTable {
                 .ok_or_else(|| Error::damaged("the table of the commonest terms is damaged"))?;
         let mut first_bins = vec![0; groups.len()];
         kept.iter().for_each(|it| first_bins[usize::from(it.first.group)] = it.first.number);
+        let mut shared_factors = vec![0.0; (features / STRETCH) as usize];
+        for ranks in &kept {
+            let end = ranks.first_rank.saturating_add(ranks.count).min(features);
+            let stretches = ranks.first_rank.div_ceil(STRETCH) as usize..(end / STRETCH) as usize;
+            shared_factors.get_mut(stretches).unwrap_or_default().fill(ranks.first.factor);
+        }
         let factors = RankFinder::new(kept);
         let word = |(feature, &key)| Word {
             key: u64::from_le_bytes(key),
@@ -218,7 +229,26 @@ impl TermTable {
             runs.find_by(word.key, |_| true).value = Run { feature, factor: word.factor.to_bits() };
         }
         let (weighings, wide_bytes) = (Weighing::of_all(&groups), tags::wide_bytes(features));
-        Ok(Self { groups, rule, weighings, first_bins, wide_bytes, words, runs, factors })
+        Ok(Self {
+            groups,
+            rule,
+            weighings,
+            first_bins,
+            wide_bytes,
+            words,
+            runs,
+            factors,
+            shared_factors,
+        })
+    }
+
+    /// It is zero if there is no such feature.
+    #[inline(always)]
+    fn factor_of_rare(&self, feature: u32) -> f32 {
+        match self.shared_factors.get((feature / STRETCH) as usize) {
+            Some(&factor) if factor != 0.0 => factor,
+            _ => self.factors.feature(feature.min(u32::MAX - 1)).factor,
+        }
     }
 
     /// Calls `each` with the non-zeros of each of these coded rows, in order.

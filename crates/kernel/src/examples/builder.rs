@@ -22,7 +22,8 @@ pub struct ExamplesBuilder {
     /// The root mean square of each row's values.
     sizes: Vec<f32>,
     nonzeros: usize,
-    has_negative_values: bool,
+    /// The rows that have a negative value.
+    negative_rows: Vec<u16>,
     vectors: VectorRowsBuilder,
 }
 
@@ -38,7 +39,7 @@ impl ExamplesBuilder {
             ),
             sizes: Vec::with_capacity(rows),
             nonzeros: 0,
-            has_negative_values: false,
+            negative_rows: Vec::new(),
             vectors: VectorRowsBuilder::default(),
         }
     }
@@ -72,7 +73,9 @@ impl ExamplesBuilder {
             halves.iter_mut().zip(values).for_each(|(half, value)| *half = rounded(value) as i16);
         }
         self.nonzeros += features.len();
-        self.has_negative_values |= values.iter().fold(false, |any, &value| any | (value < 0.0));
+        if values.iter().fold(false, |any, &value| any | (value < 0.0)) {
+            self.negative_rows.push(self.sizes.len() as u16);
+        }
         self.sizes.push((squared_norm / values.len().max(1) as f32).sqrt().clamp(1e-30, 1e30));
         let squared_norm = HalfFloat::at_least(squared_norm);
         self.heads.push(RowHead { start, target, value_unit, squared_norm });
@@ -94,8 +97,8 @@ impl ExamplesBuilder {
         let relative_size =
             |size: &f32| (32.0 * size / typical_value + 0.5).clamp(1.0, 255.0) as u8;
         let relative_sizes = Vec::from_iter(self.sizes.iter().map(relative_size));
-        let [mut positive, mut negative] =
-            [(1.0, true), (-1.0, self.has_negative_values)].map(|(sign, occurs)| {
+        let [mut positive, mut negative] = [(1.0, true), (-1.0, !self.negative_rows.is_empty())]
+            .map(|(sign, occurs)| {
                 let entries = OfOneSign { rows: &self, sign, features: hinted_features };
                 if hinted_features > 0 && occurs {
                     Kernel::fastest().dispatch(entries)
@@ -179,11 +182,19 @@ impl Entries for OfOneSign<'_> {
     #[inline(always)]
     fn for_each_batch(&self, mut visit: impl FnMut(&[Entry])) {
         let ExamplesBuilder { format, heads, words, sizes, .. } = self.rows;
+        let mut negative_rows = self.rows.negative_rows.iter().peekable();
         for (row, size) in sizes.iter().enumerate() {
+            if self.sign < 0.0 && negative_rows.next_if(|&&it| usize::from(it) == row).is_none() {
+                continue;
+            }
             let factor = self.sign * heads[row].value_unit() / size;
             let nonzeros = Nonzeros::of_row(*format, heads, words, row);
             for start in (0..nonzeros.len()).step_by(UNPACKED_AT_ONCE) {
                 let (features, values) = nonzeros.chunk(start);
+                // A row of text may have one negative value, such as the trend of a number.
+                if self.sign < 0.0 && values.iter().fold(true, |all, &value| all & (value >= 0)) {
+                    continue;
+                }
                 let mut batch = [Entry::default(); UNPACKED_AT_ONCE];
                 for i in 0..UNPACKED_AT_ONCE {
                     let value = f32::from(values[i]) * factor;
