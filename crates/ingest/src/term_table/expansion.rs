@@ -1,5 +1,4 @@
-//! Expands coded rows some at a time, so that the cache misses of their terms overlap. A processor waits if it is asked
-//! for many lines at once, so one batch's runs are prefetched a few at a time, while the batch before is written.
+//! Expands coded rows some at a time, so that the cache misses of their terms overlap.
 
 use std::ops::Range;
 
@@ -16,8 +15,8 @@ use super::{
 
 /// A batch ends once it has this many terms and other fields.
 const BATCH_TERMS: usize = 1024;
-/// One of the next batch's runs is prefetched for each this many terms.
-const TERMS_FOR_A_PREFETCH: usize = 3;
+/// Entries of the table are prefetched this many terms ahead.
+const AHEAD: usize = 32;
 
 /// A part of a row.
 enum Field {
@@ -45,10 +44,8 @@ pub(super) struct Batch<'a> {
     repeats: Vec<(usize, u64)>,
     /// The key and the place of each run that the table has.
     sought: Vec<(u64, usize)>,
-    sought_count: usize,
     /// The places of the other terms that are used, and that are not words of the table.
     rare: Vec<usize>,
-    rare_count: usize,
     /// The keys of one text's words, and of the runs that start at them.
     keys: [Vec<u64>; 2],
     padded: Vec<u8>,
@@ -59,31 +56,12 @@ impl<'a> Batch<'a> {
     pub fn new(table: &'a TermTable) -> Self {
         let (fields, tags, features, factors, repeats, sought, rare, keys, padded, row) =
             Default::default();
-        let (sought_count, rare_count) = (0, 0);
-        Self {
-            table,
-            fields,
-            tags,
-            features,
-            factors,
-            repeats,
-            sought,
-            sought_count,
-            rare,
-            rare_count,
-            keys,
-            padded,
-            row,
-        }
+        Self { table, fields, tags, features, factors, repeats, sought, rare, keys, padded, row }
     }
 
     #[inline(always)]
     pub fn is_full(&self) -> bool {
         self.tags.len() + self.fields.len() >= BATCH_TERMS
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.fields.is_empty()
     }
 
     /// Reads a coded row.
@@ -151,18 +129,10 @@ impl<'a> Batch<'a> {
         Some(())
     }
 
-    /// Gives `each` the rows that have been added, and forgets them. The words of this batch and of the `next`
-    /// must have been [looked up](Self::look_up_words).
+    /// Gives `each` the rows that have been added, and forgets them.
     #[inline(always)]
-    pub fn finish(
-        &mut self,
-        next: &Self,
-        each: &mut impl FnMut(&mut PaddedRow) -> Result<()>,
-    ) -> Result<()> {
-        self.look_up_others().ok_or_else(damaged)?;
-        let mut later = next.sought[..next.sought_count].iter();
-        let mut prefetch_one =
-            || later.next().into_iter().for_each(|it| next.table.runs.prefetch(it.0));
+    pub fn finish(&mut self, each: &mut impl FnMut(&mut PaddedRow) -> Result<()>) -> Result<()> {
+        self.look_up().ok_or_else(damaged)?;
         let Self { fields, features, factors, repeats, row, .. } = self;
         for field in fields.drain(..) {
             match field {
@@ -172,13 +142,7 @@ impl<'a> Batch<'a> {
                         (0..count).for_each(|_| factors[place] += once);
                     }
                     let terms = start..start + shape.terms;
-                    add_scaled(
-                        &features[terms.clone()],
-                        &factors[terms],
-                        scale,
-                        row,
-                        &mut prefetch_one,
-                    );
+                    add_scaled(&features[terms.clone()], &factors[terms], scale, row);
                 }
                 Field::Nonzero(feature, value) => row.push(feature, value),
                 Field::EndOfRow => {
@@ -187,16 +151,15 @@ impl<'a> Batch<'a> {
                 }
             }
         }
-        later.for_each(|it| next.table.runs.prefetch(it.0));
         self.tags.clear();
         self.features.clear();
         self.repeats.clear();
         Ok(())
     }
 
-    /// Finds the factors of the table's words, and lists the other terms that are used.
+    /// Finds every term's feature and factor. Returns `None` if one that is used has none.
     #[inline(always)]
-    pub fn look_up_words(&mut self) {
+    fn look_up(&mut self) -> Option<()> {
         let Self { table, fields, tags, features, factors, sought, rare, keys, .. } = self;
         let ([of_words, of_runs], table_terms) = (keys, table.words.len() - 1);
         factors.clear();
@@ -234,17 +197,13 @@ impl<'a> Batch<'a> {
                 first_run += shape.words - last_word;
             }
         }
-        (self.sought_count, self.rare_count) = (sought_count, rare_count);
-    }
-
-    /// Finds the features and the factors of those other terms. Returns `None` if one has none.
-    #[inline(always)]
-    fn look_up_others(&mut self) -> Option<()> {
-        let Self { table, features, factors, .. } = self;
-        for &place in &self.rare[..self.rare_count] {
+        let sought = &sought[..sought_count];
+        sought.iter().take(AHEAD).for_each(|it| table.runs.prefetch(it.0));
+        for &place in &rare[..rare_count] {
             factors[place] = Some(table.factor_of_rare(features[place])).filter(|&it| it != 0.0)?;
         }
-        for &(key, place) in &self.sought[..self.sought_count] {
+        for (number, &(key, place)) in sought.iter().enumerate() {
+            sought.get(number + AHEAD).inspect(|ahead| table.runs.prefetch(ahead.0));
             let run = table.runs.get(key)?;
             (features[place], factors[place]) = (run.feature, f32::from_bits(run.factor));
         }
@@ -254,25 +213,12 @@ impl<'a> Batch<'a> {
 
 /// Appends the terms whose factors are not zero, with values whose length is `scale`.
 #[inline(always)]
-fn add_scaled(
-    features: &[u32],
-    factors: &[f32],
-    scale: f32,
-    row: &mut PaddedRow,
-    prefetch_one: &mut impl FnMut(),
-) {
+fn add_scaled(features: &[u32], factors: &[f32], scale: f32, row: &mut PaddedRow) {
     let ((kept_features, values), mut kept, mut squares) = (row.room(features.len()), 0, 0.0);
     let values = &mut values[..kept_features.len()];
-    let mut add = |(&feature, &factor): (&u32, &f32)| {
+    for (&feature, &factor) in features.iter().zip(factors) {
         (kept_features[kept], values[kept]) = (feature, factor);
         (kept, squares) = (kept + usize::from(factor.to_bits() != 0), squares + factor * factor);
-    };
-    let (features, last_features) = features.as_chunks::<TERMS_FOR_A_PREFETCH>();
-    let (factors, last_factors) = factors.as_chunks::<TERMS_FOR_A_PREFETCH>();
-    for (features, factors) in features.iter().zip(factors) {
-        prefetch_one();
-        features.iter().zip(factors).for_each(&mut add);
     }
-    last_features.iter().zip(last_factors).for_each(add);
     row.keep_scaled(kept, scale / f32::sqrt(squares));
 }

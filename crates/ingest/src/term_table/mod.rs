@@ -261,21 +261,14 @@ impl TermTable {
         pulp::Arch::new().dispatch(
             #[inline(always)]
             || {
-                let [mut batch, mut last] = [(); 2].map(|()| Box::new(Batch::new(self)));
-                let mut rows = rows.fuse();
-                loop {
-                    while !batch.is_full()
-                        && let Some(row) = rows.next()
-                    {
-                        batch.add(row)?;
+                let mut batch = Batch::new(self);
+                for row in rows {
+                    batch.add(row)?;
+                    if batch.is_full() {
+                        batch.finish(&mut each)?;
                     }
-                    batch.look_up_words();
-                    last.finish(&batch, &mut each)?;
-                    if batch.is_empty() {
-                        return Ok(());
-                    }
-                    std::mem::swap(&mut batch, &mut last);
                 }
+                batch.finish(&mut each)
             },
         )
     }
