@@ -1,6 +1,6 @@
 //! Real folders, from which the nodes read a job's data for themselves, and which can change.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use rotamax_wire::{JobId, Source};
 use tempfile::TempDir;
@@ -73,16 +73,18 @@ impl Cluster {
         path.to_string_lossy().into_owned()
     }
 
-    /// Deals the job's files out to the first `hosts` machines, and returns the folder that only each can read.
-    pub fn deal_out(&self, hosts: usize, job: &TinyJob) -> Vec<String> {
-        let put = |host| {
-            let folder = self.put_only_on(host, job);
-            for (_, (name, _)) in job.parts.iter().enumerate().filter(|it| it.0 % hosts != host) {
-                fs::remove_file(Path::new(&folder).join(name)).expect("it has been written");
+    /// Deals the job's files out to these `hosts` in turn, and returns the folders that only one machine can read.
+    /// The files are [grown](Files::Grown), so the job cannot finish.
+    pub fn deal_out_grown(&self, hosts: &[usize], job: &TinyJob) -> Vec<String> {
+        let folders = BTreeMap::from_iter(hosts.iter().map(|&it| (it, self.put_only_on(it, job))));
+        for (host, folder) in &folders {
+            Files::Grown.write(job, Path::new(folder));
+            let others = job.parts.iter().zip(hosts.iter().cycle()).filter(|it| it.1 != host);
+            for ((name, _), _) in others {
+                fs::remove_file(Path::new(folder).join(name)).expect("it has been written");
             }
-            folder
-        };
-        (0..hosts).map(put).collect()
+        }
+        folders.into_values().collect()
     }
 
     /// Changes the files that the nodes read for a job which still needs them. The job cannot finish.

@@ -15,7 +15,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 24] = [
+const PHRASES: [(&str, &str); 25] = [
     ("starting step NumberFeatures", "numberings of features begun"),
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
@@ -34,6 +34,7 @@ const PHRASES: [(&str, &str); 24] = [
     ("a step finds prefetched", "ingest: steps that found their sections prefetched"),
     ("repeating a late step", "ingest: late steps repeated"),
     ("mirroring from relays", "ingest: mirrors that read relays"),
+    ("shipping a piece to a busy node", "ingest: pieces shipped to busy nodes"),
     ("parsed a shipped piece", "ingest: shipped pieces parsed"),
     ("adopting epoch", "recovered: epochs adopted"),
     ("starting fewer laps", "recovered: jams"),

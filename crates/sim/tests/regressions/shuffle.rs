@@ -203,25 +203,19 @@ fn a_job_finishes_although_its_only_files_are_behind_a_very_slow_link() {
     }
 }
 
+/// The first of three machines has three times the files of each other.
 #[test]
-fn a_slow_machine_ships_pieces_while_all_others_are_still_busy_with_their_own() {
-    const MACHINES: usize = 5;
-    const PARTS: u32 = 200;
-    for seed in 0..4 {
-        let regression_test = async move {
-            let plans = nodes(MACHINES, seconds(1)).into_iter();
-            let mut plans = Vec::from_iter(plans.map(|it| NodePlan { threads: 1, ..it }));
-            plans[4].longest_work = seconds(3);
-            let plan = JobPlan { parts: PARTS, ..long_job(Values::Table) }.prepare();
-            let cluster = Cluster::start(plans).await;
-            let source = Source::Local { paths: cluster.deal_out(MACHINES, &plan), parts: PARTS };
-            let job = cluster.submit_with(&plan, Some(source), None).await.unwrap();
-            as_soon_as("a piece is being shipped", async || steps("ShipPiece") > 0).await;
-            let begun = steps("Parse");
-            as_soon_as("every piece is parsed", async || steps("CountTerms") > 0).await;
-            assert!(3 * begun < 2 * steps("Parse"), "{begun} of {}", steps("Parse"));
-            assert_finishes(&cluster, job).await;
-        };
-        simulate(seed, regression_test).assert_clean();
-    }
+fn a_machine_that_will_be_last_ships_pieces_to_others_that_are_still_busy_with_their_own() {
+    let regression_test = async {
+        let plans = nodes(3, seconds(1)).into_iter();
+        let plan = |it| NodePlan { threads: 1, slice_budget: 256 << 20, ..it };
+        let cluster = Cluster::start(plans.map(plan).collect()).await;
+        let plan = JobPlan { rows: 8000, parts: 40, ..long_job(Values::Counts) }.prepare();
+        let source =
+            Source::Local { paths: cluster.deal_out_grown(&[0, 0, 0, 1, 2], &plan), parts: 40 };
+        cluster.submit_with(&plan, Some(source), None).await.unwrap();
+        as_soon_as("a piece is parsed elsewhere", async || count_of(PARSED_ELSEWHERE) > 0).await;
+        assert!(count_of("ingest: pieces shipped to busy nodes") > 0);
+    };
+    simulate(0, regression_test).assert_clean();
 }

@@ -167,6 +167,7 @@ impl Shipments {
                     let has_place = sending < threads.div_ceil(4);
                     let to = has_place
                         .then(|| outlook.find_helper(&machine.nodes[0], bytes, can_help))??;
+                    tracing::debug!(target: "decisions", "shipping a piece to a busy node: {number} to {to}");
                     Some((to, wait(&machine).min(2.0 * step_seconds)))
                 };
                 let idle_helper = helpers.pop().map(|to| (to, step_seconds));
