@@ -2,7 +2,8 @@
 
 use std::hint::select_unpredictable;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use rotamax_base::Buffer;
 
 use crate::{nonzero_lanes, prefetch, set_bits};
 
@@ -119,6 +120,7 @@ impl IndexArrays {
     #[inline(always)]
     pub fn new(features: u32, entries: &impl Entries) -> Self {
         let (sorted, ends) = sort_by_range(features.div_ceil(RANGE_FEATURES), entries);
+        let sorted: &[u32] = cast_slice(&sorted);
         let rows = ends.last().map_or(0, |&end| end as usize);
         let groups = features.div_ceil(32) as usize;
         let most_words = rows.min(features as usize) + rows + rows / 32 + LIST_CHUNK;
@@ -224,7 +226,7 @@ impl IndexArrays {
 
 /// Returns the packed entries in the order of their ranges, and where each of the `ranges` ends.
 #[inline(always)]
-fn sort_by_range(ranges: u32, entries: &impl Entries) -> (Vec<u32>, Vec<u32>) {
+fn sort_by_range(ranges: u32, entries: &impl Entries) -> (Buffer, Vec<u32>) {
     const ENTRIES_IN_A_LINE: usize = 16;
     // The entries that are left out get a last range, because no processor could predict a branch.
     let mut places = vec![0_u32; ranges as usize + 1];
@@ -233,7 +235,8 @@ fn sort_by_range(ranges: u32, entries: &impl Entries) -> (Vec<u32>, Vec<u32>) {
         |batch| batch.iter().for_each(|entry| places[entry.range.min(ranges) as usize] += 1),
     );
     let count = places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
-    let mut sorted = vec![0; count as usize];
+    let mut buffer = Buffer::with_any_contents(size_of::<u32>() * count as usize);
+    let sorted: &mut [u32] = cast_slice_mut(&mut buffer);
     entries.for_each_batch(
         #[inline(always)]
         |batch| {
@@ -247,7 +250,7 @@ fn sort_by_range(ranges: u32, entries: &impl Entries) -> (Vec<u32>, Vec<u32>) {
         },
     );
     places.pop();
-    (sorted, places)
+    (buffer, places)
 }
 
 impl DirectoryEntry {

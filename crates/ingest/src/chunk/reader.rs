@@ -67,12 +67,17 @@ pub(super) fn pack(numbers: &[u32], width: usize, out: &mut Vec<u8>) {
 }
 
 /// Undoes [`pack`].
+#[inline(always)]
 fn unpack(bytes: &[u8], width: usize) -> Vec<u32> {
     let count = bytes.len() / width;
     let (low, high) = bytes.split_at(2 * count);
-    let mut numbers =
-        Vec::from_iter(low.as_chunks().0.iter().map(|&it| u32::from(u16::from_le_bytes(it))));
-    for (byte, plane) in (2..).zip(high.chunks(count.max(1))) {
+    let low = low.as_chunks().0.iter().map(|&it| u32::from(u16::from_le_bytes(it)));
+    let mut planes = high.chunks(count.max(1));
+    let mut numbers = match planes.next() {
+        Some(third) => Vec::from_iter(low.zip(third).map(|(low, &it)| low | u32::from(it) << 16)),
+        None => Vec::from_iter(low),
+    };
+    for (byte, plane) in (3..).zip(planes) {
         numbers
             .iter_mut()
             .zip(plane)
@@ -119,12 +124,14 @@ impl<'a> ChunkReader<'a> {
     }
 
     /// The local number of each term of the chunk's term list.
+    #[inline(always)]
     pub fn local_numbers(&self) -> Vec<u32> {
         unpack(self.local_numbers, self.width)
     }
 
     /// The terms of all the rows of text. Each is twice its local number, plus 1 if its row has had the
     /// term before.
+    #[inline(always)]
     pub fn occurrences(&self) -> Vec<u32> {
         unpack(self.occurrences, self.width)
     }

@@ -56,10 +56,13 @@ impl Examples {
             end = start + array.len();
             *range = [start as u64, end as u64];
         }
-        let mut buffer = Buffer::zeroed(end);
+        let mut buffer = Buffer::with_any_contents(end);
         buffer[..size_of::<Header>()].copy_from_slice(bytes_of(&header));
+        let mut written = size_of::<Header>();
         for ([start, end], array) in header.arrays.into_iter().zip(arrays) {
-            buffer[start as usize..end as usize].copy_from_slice(array);
+            buffer[written..start as usize].fill(0);
+            written = end as usize;
+            buffer[start as usize..written].copy_from_slice(array);
         }
         Self { buffer, header }
     }
