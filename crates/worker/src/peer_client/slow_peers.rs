@@ -21,7 +21,7 @@ const REMEMBERED_TIMEOUTS: u32 = 20;
 const AMPLE_PIECES: u32 = 32;
 
 /// Held by the read whose turn it is.
-type Turn = Arc<tokio::sync::Mutex<()>>;
+type ReadingTurn = Arc<tokio::sync::Mutex<()>>;
 
 /// See the [module](self).
 pub(super) struct SlowPeers {
@@ -29,7 +29,7 @@ pub(super) struct SlowPeers {
     runtime: Arc<dyn Runtime>,
     failure_timeout: Duration,
     /// Each has the time at which it is to be forgotten.
-    peers: Mutex<BTreeMap<NodeName, (Duration, Turn)>>,
+    peers: Mutex<BTreeMap<NodeName, (Duration, ReadingTurn)>>,
 }
 
 impl SlowPeers {
@@ -49,7 +49,7 @@ impl SlowPeers {
     }
 
     /// If the peer is slow, returns what [`Self::read`] needs.
-    pub fn turn_of(&self, peer: &Peer) -> Option<Turn> {
+    pub fn turn_of(&self, peer: &Peer) -> Option<ReadingTurn> {
         let (now, peers) = (self.runtime.now(), self.peers.lock().unwrap());
         peers.get(&peer.name).filter(|it| now < it.0).map(|it| it.1.clone())
     }
@@ -57,7 +57,7 @@ impl SlowPeers {
     /// Waits for the earlier reads from this peer, and then fills `bytes`.
     pub async fn read(
         &self,
-        (peer, turn): (&Peer, Turn),
+        (peer, turn): (&Peer, ReadingTurn),
         request: ReadRanges,
         bytes: &mut [u8],
     ) -> Result<()> {

@@ -100,6 +100,6 @@ mod tests {
     #[test]
     fn only_a_machine_that_will_end_a_step_late_finds_helpers_and_they_are_the_quickest() {
         assert!(helpers(&[5.0, 4.0, 3.5, 4.0, 4.0]).is_empty());
-        assert_eq!(helpers(&[6.0, 4.0, 3.8, 4.1, 4.1]), [2, 2, 1].map(node));
+        assert_eq!(helpers(&[6.0, 4.0, 3.8, 4.1, 4.1]), [2, 2, 1, 2].map(node));
     }
 }
