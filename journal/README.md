@@ -111,6 +111,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [two-billion-rows.md](two-billion-rows.md) | Ingest reserves only the disk that it has alive at once, each holder assembles its own copy of a block, and slow machines are spared. |
 | [compact-shuffle.md](compact-shuffle.md) | Rows of text cross the network as their words, and a block's home relays them to its second holder. |
 | [late-steps.md](late-steps.md) | Idle nodes repeat the late steps of ingest, and parse pieces of a slow machine's files. |
+| [overlapping-the-shuffle.md](overlapping-the-shuffle.md) | Runs are fetched during scattering, freed pages are reused, and a slow machine ships its pieces early. |
 | [adopting-ingest.md](adopting-ingest.md) | Nodes keep receipts for their steps, so that a new leader need not begin an ingest again. |
 | [indexing-ahead.md](indexing-ahead.md) | Example blocks are indexed while others are assembled, and the classes are ordered on several nodes. |
 

@@ -3,7 +3,7 @@
 //! A hard memory budget cannot be kept on a fragmented heap, so large allocations stay out of it. But the
 //! system clears every new page, and a virtual machine may have to fetch it from its host, which costs more than
 //! most steps spend on filling it. So a bounded number of freed bytes stay mapped, and any of them can be
-//! given back at any time. See journal/memory-reuse.md.
+//! given back at any time. See journal/memory-reuse.md and journal/overlapping-the-shuffle.md.
 
 use std::{
     ops::Range,
