@@ -214,7 +214,7 @@ fn a_machine_that_will_be_last_ships_pieces_to_others_that_are_still_busy_with_t
         let source =
             Source::Local { paths: cluster.deal_out_grown(&[0, 0, 0, 1, 2], &plan), parts: 40 };
         cluster.submit_with(&plan, Some(source), None).await.unwrap();
-        as_soon_as("a piece is parsed elsewhere", async || count_of(PARSED_ELSEWHERE) > 0).await;
+        as_soon_as("a piece is being shipped", async || steps("ShipPiece") > 0).await;
         assert!(count_of("ingest: pieces shipped to busy nodes") > 0);
     };
     simulate(0, regression_test).assert_clean();

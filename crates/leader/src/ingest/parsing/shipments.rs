@@ -159,7 +159,7 @@ impl Shipments {
                 else {
                     break;
                 };
-                // A busy helper is in no hurry, so fewer pieces are sent to those at once, and may take longer.
+                // A busy helper is in no hurry, so fewer pieces are sent to those at once, and each has until its turn.
                 let busy_helper = || {
                     let can_help = |it: &_| {
                         cx.cluster.members.get(it).is_some_and(|it| can_help(cx.cluster, it))
@@ -168,7 +168,7 @@ impl Shipments {
                     let to = has_place
                         .then(|| outlook.find_helper(&machine.nodes[0], bytes, can_help))??;
                     tracing::debug!(target: "decisions", "shipping a piece to a busy node: {number} to {to}");
-                    Some((to, wait(&machine).min(2.0 * step_seconds)))
+                    Some((to, wait(&machine)))
                 };
                 let idle_helper = helpers.pop().map(|to| (to, step_seconds));
                 let Some((to, seconds)) = idle_helper.or_else(busy_helper) else { break };
