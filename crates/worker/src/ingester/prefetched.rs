@@ -28,6 +28,9 @@ pub(super) struct Taken {
     pub offsets: BTreeMap<u32, Vec<u64>>,
 }
 
+/// A part's bytes, with the offsets of some sections of one source in them.
+type SectionsInPart<'a> = (&'a Buffer, &'a [u64]);
+
 impl Prefetched {
     /// `bytes` has these `sections` of the sources end to end. Each source comes with the offsets that they
     /// have in it, and that of their end.
@@ -89,7 +92,7 @@ pub(super) fn take(
 ) -> Option<Taken> {
     parts.sort_by_key(|part| part.sections.start);
     // For each source, the next section that it lacks, and where those before it are.
-    let mut found: BTreeMap<Digest, (u32, Vec<(&Buffer, &[u64])>)> = BTreeMap::new();
+    let mut found: BTreeMap<Digest, (u32, Vec<SectionsInPart>)> = BTreeMap::new();
     for part in parts {
         for (place, &source) in part.sources.iter().enumerate() {
             let (next, pieces) = found.entry(source).or_insert((sections.start, Vec::new()));
