@@ -89,9 +89,10 @@ def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | No
     memory = (args.memory_mib or int(MEMORY_SHARE * all_memory / count) >> 20) << 20
     threads = args.threads or max(os.cpu_count() // count, 1)
     disk = (args.disk_mib or 0) << 20 or shutil.disk_usage(args.dir).free * 9 // 10 // count
-    shared = ["--credentials", args.credentials, "--etcd", etcd_addresses(args.hosts)]
+    shared = ["--credentials", args.credentials]
+    shared += ["--state", args.state] if args.state else ["--etcd", etcd_addresses(args.hosts)]
     found = {}
-    if args.index < ETCD_MEMBERS:
+    if args.index < ETCD_MEMBERS and not args.state:
         etcd = ["etcd", "--dir", (args.etcd_dir or args.dir) / "etcd", *shared]
         found["etcd"] = (
             [*etcd, "--advertise", f"{host}:{ETCD_PORT}", "--listen", args.listen],
@@ -112,18 +113,17 @@ def commands(args: argparse.Namespace) -> dict[str, tuple[list[object], int | No
 def run(args: argparse.Namespace) -> None:
     """Runs the nodes, and an etcd member on the first three machines, until it is terminated.
 
-    It starts from empty folders but for the data. Like a service manager, it starts again any
-    process that ends. Every second it records what the machine has used.
+    Without --resume, it starts from empty folders but for the data. Like a service manager, it
+    starts again any process that ends. Every second it records what the machine has used.
     """
-    # If a new, empty etcd met one of the old nodes, the cluster would wait to be recovered.
-    if (args.dir / "runner.pid").exists():
-        sys.exit("an earlier `run` has not been stopped; first use `stop` on every machine")
-    for folder in (args.logs, args.dir / "data"):
+    if not args.resume:
+        # If a new, empty etcd met one of the old nodes, the cluster would wait to be recovered.
+        if (args.dir / "runner.pid").exists():
+            sys.exit("an earlier `run` has not been stopped; first use `stop` on every machine")
+        for folder in (args.dir / "nodes", args.dir / "pids", (args.etcd_dir or args.dir) / "etcd"):
+            shutil.rmtree(folder, ignore_errors=True)
+    for folder in (args.logs, args.dir / "data", args.dir / "nodes", args.dir / "pids"):
         folder.mkdir(parents=True, exist_ok=True)
-    for folder in ("nodes", "pids"):
-        shutil.rmtree(args.dir / folder, ignore_errors=True)
-        (args.dir / folder).mkdir(parents=True)
-    shutil.rmtree((args.etcd_dir or args.dir) / "etcd", ignore_errors=True)
     if args.bad_day and bad_day_role(args.index) == "cut off":
         os.setgid(faults.CUT_OFF_GROUP)
     with stoppable(args.dir / "runner.pid"):
@@ -238,6 +238,13 @@ def lose(args: argparse.Namespace) -> None:
         destroy(args)
 
 
+def await_commit(args: argparse.Namespace) -> None:
+    """Returns as soon as the running job has committed --epoch, so that a fault may follow."""
+    if not watch(args).until_committed(args.epoch):
+        sys.exit("the job has ended")
+    log(f"epoch {args.epoch} is committed")
+
+
 def reclaim(args: argparse.Namespace) -> None:
     """Takes this machine's nodes and their disks in one of three waves of the next job.
 
@@ -339,6 +346,8 @@ def main() -> None:
         *(hosts, index, logs),
         ("--credentials", dict(type=Path, required=True)),
         ("--etcd-dir", dict(type=Path, help="a folder on another disk, if there is one")),
+        ("--state", dict(help="keep the records under this new prefix of a bucket, not in etcd")),
+        ("--resume", dict(action="store_true", help="keep the folders, as after a loss of power")),
         ("--nodes", dict(type=int, default=1, help="on this machine")),
         ("--threads", dict(type=int, help="of each node [default: its share of the cores]")),
         ("--memory-mib", dict(type=int, help="of each node [default: its share of the memory]")),
@@ -369,6 +378,7 @@ def main() -> None:
         cluster,
         ("--after-seconds", dict(type=float, default=1, help="from the start of training")),
     )
+    command(await_commit, cluster, ("--epoch", dict(type=int, required=True)))
     command(
         reclaim,
         *(index, cluster),

@@ -93,6 +93,16 @@ class Watch:
             return self._until_parsed()
         return self._until(lambda job: share * job["planned_epochs"])
 
+    def until_committed(self, epoch: int) -> bool:
+        """Waits until that epoch is committed. It is false if the job ends first."""
+        while self.sleep(self._poll_seconds):
+            job = self.status()
+            if job.get("state") in ENDED_STATES:
+                return False
+            if job.get("committed_epoch", 0) >= epoch:
+                return True
+        return False
+
     def _until_parsed(self) -> bool:
         while self.sleep(self._poll_seconds):
             job = self.status()

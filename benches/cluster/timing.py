@@ -55,7 +55,7 @@ class Progress(threading.Thread):
     def __init__(self, watch: Watch, prints: bool):
         super().__init__(daemon=True)
         self._watch, self._prints = watch, prints
-        self._timeline, self._slices = [], []
+        self._timeline, self._slices, self._epochs = [], [], []
 
     def run(self) -> None:
         began = time.monotonic()
@@ -63,6 +63,7 @@ class Progress(threading.Thread):
             if "job" not in (job := self._watch.status()):
                 continue
             self._slices = job["slices"] or self._slices
+            self._epochs.append(job["committed_epoch"])
             stage = f"at epoch {job['committed_epoch']}"
             if job["state"] == "loading" and job.get("ingest_steps"):
                 stage = f"after {max(job['ingest_steps'], key=lambda step: step[1])[0]}"
@@ -75,6 +76,8 @@ class Progress(threading.Thread):
     def result(self) -> dict:
         """This part of the run's record. Stop the watch first."""
         self.join()
+        if self._epochs != sorted(self._epochs):
+            sys.exit(f"FAILED: the counter of epochs went back: {self._timeline}")
         nodes = {node for each in self._slices for node in each["replicas"]}
         return {"timeline": self._timeline, "slices": len(self._slices), "nodes_used": len(nodes)}
 
