@@ -88,7 +88,7 @@ impl StoredModel {
         let header = self.stored_header().await?;
         let mut writer = CatalogueWriter::create(out, self.header.clone(), &header)?;
         drop(header);
-        let mut pages = std::pin::pin!(self.pages());
+        let mut pages = std::pin::pin!(crate::model::pages(&self.read_pin));
         while let Some(page) = pages.try_next().await? {
             writer.push(&page)?;
         }

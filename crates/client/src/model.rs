@@ -4,7 +4,7 @@ use std::{ops::Deref, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::{Layout, Schedule, fingerprint};
-use rotamax_base::{Buffer, Error, Result};
+use rotamax_base::{Buffer, Digest, Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 use rotamax_model::Provenance;
 
@@ -37,17 +37,67 @@ impl Client {
     }
 
     pub(crate) async fn open_pinned(&self, read_pin: ReadPin) -> Result<StoredModel> {
-        let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
+        let front = self.read_front(&read_pin).await?;
+        StoredModel::new(read_pin, front)
+    }
+
+    /// Downloads and decodes the header of the catalogue and the schedule, side by side.
+    async fn read_front(&self, read_pin: &ReadPin) -> Result<Front> {
         let has_limits = read_pin.view().config.has_limits();
         let has_earlier_data = read_pin.view().has_earlier_data;
-        let read = move || -> Result<_> {
-            let mut header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
-            header.has_earlier_blocks |= has_earlier_data;
-            Ok((header.prediction_digest(), header))
+        let header = async {
+            let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
+            let read = move || -> Result<_> {
+                let mut header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
+                header.has_earlier_blocks |= has_earlier_data;
+                Ok((header.prediction_digest(), header))
+            };
+            self.runtime.blocking(read).await
         };
-        let (header_digest, header) = self.runtime.blocking(read).await?;
-        let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
-        let schedule = self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await?;
+        let schedule = async {
+            let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
+            self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await
+        };
+        // Of two errors, the header's says more about a model of another release.
+        let (header, schedule) = futures::join!(header, schedule);
+        let (header_digest, header) = header?;
+        Ok(Front { header_digest, header, schedule: schedule? })
+    }
+
+    /// Like [`Self::stored_model`], but also downloads the whole catalogue.
+    pub async fn model(&self, name: ModelName) -> Result<Model> {
+        let read_pin = ReadPin::take(self, name).await?;
+        let join = async |mut bytes: Vec<u8>, page: Buffer| {
+            bytes.extend_from_slice(&page);
+            Ok(bytes)
+        };
+        let (front, pages) =
+            futures::join!(self.read_front(&read_pin), pages(&read_pin).try_fold(Vec::new(), join));
+        let (stored, pages) = (StoredModel::new(read_pin, front?)?, pages?);
+        let header = stored.header.clone();
+        let read = move || Catalogue::new(CatalogueHeader::clone(&header), pages);
+        Ok(Model { catalogue: self.runtime.blocking(read).await?, stored })
+    }
+}
+
+/// All that is read of a model before it counts as open.
+struct Front {
+    header_digest: Digest,
+    header: CatalogueHeader,
+    schedule: Schedule,
+}
+
+/// Downloads the pages of the catalogue, in order.
+pub(crate) fn pages(read_pin: &ReadPin) -> impl Stream<Item = Result<Buffer>> {
+    let parts = &read_pin.view().catalogue;
+    let largest = parts[1..].iter().map(|page| page.object.bytes).fold(1, u64::max);
+    let fetch = |part| read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
+    let at_once = (PAGE_MEMORY_BYTES / largest).clamp(1, PARALLEL_PAGES);
+    stream::iter(Vec::from_iter((1..parts.len()).map(fetch))).buffered(at_once as usize)
+}
+
+impl StoredModel {
+    fn new(read_pin: ReadPin, Front { header_digest, header, schedule }: Front) -> Result<Self> {
         let view = read_pin.view();
         // Each page and each block is checked against its digest when it is fetched.
         let pages = view.catalogue[1..].iter().map(|page| page.object.digest);
@@ -64,31 +114,7 @@ impl Client {
             config: view.config.clone(),
             sources: view.sources.clone(),
         };
-        Ok(StoredModel { read_pin, header: header.into(), schedule: schedule.into(), provenance })
-    }
-
-    /// Like [`Self::stored_model`], but also downloads the whole catalogue.
-    pub async fn model(&self, name: ModelName) -> Result<Model> {
-        let stored = self.stored_model(name).await?;
-        let join = async |mut bytes: Vec<u8>, page: Buffer| {
-            bytes.extend_from_slice(&page);
-            Ok(bytes)
-        };
-        let (pages, header) =
-            (stored.pages().try_fold(Vec::new(), join).await?, stored.header.clone());
-        let read = move || Catalogue::new(CatalogueHeader::clone(&header), pages);
-        Ok(Model { catalogue: self.runtime.blocking(read).await?, stored })
-    }
-}
-
-impl StoredModel {
-    /// Downloads the pages of the catalogue, in order.
-    pub(crate) fn pages(&self) -> impl Stream<Item = Result<Buffer>> {
-        let parts = &self.read_pin.view().catalogue;
-        let largest = parts[1..].iter().map(|page| page.object.bytes).fold(1, u64::max);
-        let fetch = |part| self.read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
-        let at_once = (PAGE_MEMORY_BYTES / largest).clamp(1, PARALLEL_PAGES);
-        stream::iter(Vec::from_iter((1..parts.len()).map(fetch))).buffered(at_once as usize)
+        Ok(Self { read_pin, header: header.into(), schedule: schedule.into(), provenance })
     }
 
     /// Calls `visit` with each page of the catalogue in turn. Only one is in memory at a time.

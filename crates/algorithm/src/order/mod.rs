@@ -23,7 +23,6 @@ use std::{
 };
 
 use rotamax_base::{Buffer, Error, Result};
-use rotamax_kernel::LANES;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::vectors::VectorSummary;
@@ -51,51 +50,60 @@ impl ClassOrder {
         profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
         parallel: bool,
     ) -> Result<Self> {
-        Self::from_branches(stats, profiles, None, parallel)
+        let mut whole = Ordered::of(stats, profiles, Branch::WHOLE, parallel)?;
+        let neighbours = std::mem::take(&mut whole.neighbours);
+        let mut order = Self::empty(stats, std::mem::take(&mut whole.vectors));
+        order.add(&whole, neighbours.into_iter().flatten())?;
+        order.finish(stats)
     }
 
-    /// Returns one branch's part of [`Self::classes`] and their neighbours, as bytes for [`Self::from_branches`].
-    /// Most of the work is in the branches, and each can run on another machine.
+    /// Returns one branch's part of the order, as bytes for [`Self::from_branches`]. Nearly all the work is in
+    /// the branches, and each can run on another machine.
     pub fn of_branch(
         stats: &DataStats,
         profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
         branch: Branch,
         parallel: bool,
     ) -> Result<Vec<u8>> {
-        let mut profiles = Vec::from_iter(profiles);
-        let (all, means) = read_profiles(stats, &mut profiles)?;
-        let best = probes::best_column(stats, &all, &means);
-        let Ordered { classes, neighbours } =
-            Ordered::of(stats, all, (&means, best), branch, parallel);
-        Ok([classes].into_iter().chain(neighbours).flatten().flat_map(u32::to_le_bytes).collect())
+        let part = Ordered::of(stats, profiles, branch, parallel)?;
+        let mut bytes = postcard::to_stdvec(&part).expect("it can be serialized");
+        bytes.extend(part.neighbours.iter().flatten().flat_map(|class| class.to_le_bytes()));
+        Ok(bytes)
     }
 
-    /// Like [`Self::from_profiles`], but takes the `branches` if they have been ordered already.
-    pub fn from_branches(
-        stats: &DataStats,
-        profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
-        branches: Option<Vec<Buffer>>,
-        parallel: bool,
-    ) -> Result<Self> {
-        let mut profiles = Vec::from_iter(profiles);
-        let (mut all, means) = read_profiles(stats, &mut profiles)?;
-        // The estimates must not add up to more than the truth, which admission has relied on.
-        let mut nonzeros = std::mem::take(&mut all.nonzeros);
-        let estimated: u128 = nonzeros.iter().map(|&count| u128::from(count)).sum();
-        for count in &mut nonzeros {
-            *count =
-                (u128::from(*count) * u128::from(stats.shape.nonzeros) / estimated.max(1)) as u64;
+    /// Gives the same as [`Self::from_profiles`], from all the `branches` in turn.
+    pub fn from_branches(stats: &DataStats, branches: Vec<Buffer>) -> Result<Self> {
+        let mut order = None;
+        for bytes in branches {
+            let (mut part, rest): (Ordered, _) =
+                postcard::take_from_bytes(&bytes).map_err(|_| damaged())?;
+            let neighbours = rest.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+            let vectors = std::mem::take(&mut part.vectors);
+            order.get_or_insert_with(|| Self::empty(stats, vectors)).add(&part, neighbours)?;
         }
-        let best = probes::best_column(stats, &all, &means);
-        let Ordered { classes, neighbours } = match branches {
-            Some(branches) => Ordered::joined(branches, stats.classes.len(), means.len())?,
-            None => Ordered::of(stats, all, (&means, best), Branch::WHOLE, parallel),
-        };
-        let summarise = |(column, (means, found)): (usize, (ClassMeans, Vec<u32>))| {
-            means.into_summary((&classes, &found), best == Some(column))
-        };
-        let vectors = means.into_iter().zip(neighbours).enumerate().map(summarise).collect();
-        Ok(Self { classes, nonzeros, vectors })
+        order.ok_or_else(damaged)?.finish(stats)
+    }
+
+    fn empty(stats: &DataStats, mut vectors: Vec<VectorSummary>) -> Self {
+        let classes = stats.classes.len();
+        vectors.iter_mut().for_each(|summary| summary.make_room_for_neighbours(classes));
+        Self { classes: Vec::with_capacity(classes), nonzeros: vec![0; classes], vectors }
+    }
+
+    /// Adds the next branch, with its [`Ordered::neighbours`] end to end.
+    fn add(&mut self, part: &Ordered, mut neighbours: impl Iterator<Item = u32>) -> Result<()> {
+        for (&class, &count) in part.classes.iter().zip(&part.nonzeros) {
+            *self.nonzeros.get_mut(class as usize).ok_or_else(damaged)? = count;
+        }
+        self.classes.extend(&part.classes);
+        self.vectors.iter_mut().for_each(|it| it.set_neighbours(&part.classes, &mut neighbours));
+        Ok(())
+    }
+
+    fn finish(mut self, stats: &DataStats) -> Result<Self> {
+        // The estimates must not add up to more than the truth, which admission has relied on.
+        self.scale_nonzeros_to(stats.shape.nonzeros);
+        if self.classes.len() == self.nonzeros.len() { Ok(self) } else { Err(damaged()) }
     }
 
     /// The most bytes that the order has for the vector columns of data of this shape, in memory or
@@ -153,9 +161,16 @@ impl ClassOrder {
 
     /// The same order, for a part of the rows that has this many `nonzeros`.
     pub(crate) fn for_nonzeros(&self, nonzeros: u64) -> Self {
+        let mut order = self.clone();
+        order.scale_nonzeros_to(nonzeros);
+        order
+    }
+
+    fn scale_nonzeros_to(&mut self, total: u64) {
         let all = self.nonzeros.iter().map(|&it| u128::from(it)).sum::<u128>().max(1);
-        let part_of = |&count: &u64| (u128::from(count) * u128::from(nonzeros) / all) as u64;
-        Self { nonzeros: self.nonzeros.iter().map(part_of).collect(), ..self.clone() }
+        for count in &mut self.nonzeros {
+            *count = (u128::from(*count) * u128::from(total) / all) as u64;
+        }
     }
 
     pub(crate) fn nonzeros_of(&self, class: u32) -> u64 {
@@ -173,7 +188,6 @@ impl ClassOrder {
 
     /// Reads what [`Self::to_bytes`] wrote.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let damaged = || Error::damaged("the order of the classes is damaged");
         let (recipe, rest) = postcard::take_from_bytes::<u32>(bytes).map_err(|_| damaged())?;
         check_stored_recipe(recipe)?;
         let (mut order, mut rest): (Self, _) =
@@ -194,6 +208,10 @@ impl ClassOrder {
             Err(damaged())
         }
     }
+}
+
+fn damaged() -> Error {
+    Error::damaged("the order of the classes is damaged")
 }
 
 /// Reads all the profiles, and the means of the classes' vectors in each column.
@@ -218,52 +236,50 @@ fn read_profiles<'a>(
     Ok((all, means))
 }
 
-/// The classes of a branch, in order.
+/// One branch's part of a [`ClassOrder`].
+#[derive(Serialize, Deserialize)]
 struct Ordered {
     classes: Vec<u32>,
-    /// For each vector column, the neighbours of each of those classes in turn, if they have any.
+    /// The sample's estimate for each of those classes.
+    nonzeros: Vec<u64>,
+    /// They have no neighbours yet, and are the same in every branch.
+    vectors: Vec<VectorSummary>,
+    /// For each vector column, the neighbours of each class in turn, if the classes have any.
+    #[serde(skip)]
     neighbours: Vec<Vec<u32>>,
 }
 
 impl Ordered {
-    /// Neighbours are also sought beside the branch, so it orders those classes too. They are ordered by the
-    /// `best` of the `means`, if there is one.
     fn of(
         stats: &DataStats,
-        all: sample::Profiles,
-        (means, best): (&[ClassMeans], Option<usize>),
+        profiles: impl IntoIterator<Item = impl DerefMut<Target = [u8]>>,
         branch: Branch,
         parallel: bool,
-    ) -> Self {
-        let (count, best) = (stats.classes.len(), best.map(|column| &means[column]));
-        let own = branch.places(count);
-        if means.is_empty() || !neighbours::exist_among(count) {
-            let classes = order_classes(stats, all, best, own, parallel);
-            return Self { classes, neighbours: vec![Vec::new(); means.len()] };
-        }
-        assert!(own.start.is_multiple_of(LANES), "no branch is smaller than a class block");
-        let searched = neighbours::searched_places(own.clone(), count);
-        let order = order_classes(stats, all, best, searched.clone(), parallel);
+    ) -> Result<Self> {
+        let mut profiles = Vec::from_iter(profiles);
+        let (mut all, means) = read_profiles(stats, &mut profiles)?;
+        let (best, nonzeros) =
+            (probes::best_column(stats, &all, &means), std::mem::take(&mut all.nonzeros));
+        let own = branch.places(nonzeros.len());
+        // Neighbours are also sought beside the branch, so those classes are put in order too.
+        let has_neighbours = !means.is_empty() && neighbours::exist_among(nonzeros.len());
+        let searched = match has_neighbours {
+            true => neighbours::searched_places(own.clone(), nonzeros.len()),
+            false => own.clone(),
+        };
+        let order =
+            order_classes(stats, all, best.map(|it| &means[it]), searched.clone(), parallel);
         let find = |means: &ClassMeans| means.neighbours(stats, (own.clone(), &order), parallel);
+        let neighbours = means.iter().filter(|_| has_neighbours).map(find).collect();
         let classes = order[own.start - searched.start..][..own.len()].to_vec();
-        Self { classes, neighbours: means.iter().map(find).collect() }
-    }
-
-    /// Joins what [`ClassOrder::of_branch`] has returned, for data with so many classes and vector columns.
-    fn joined(branches: Vec<Buffer>, classes: usize, columns: usize) -> Result<Self> {
-        let each = if neighbours::exist_among(classes) { neighbours::NEIGHBOURS } else { 0 };
-        let lists = (0..columns).map(|_| Vec::with_capacity(each * classes));
-        let mut all = Self { classes: Vec::new(), neighbours: lists.collect() };
-        for bytes in branches {
-            let mut numbers = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes);
-            let own = numbers.len() / (1 + columns * each);
-            all.classes.extend(numbers.by_ref().take(own));
-            all.neighbours.iter_mut().for_each(|it| it.extend(numbers.by_ref().take(own * each)));
-        }
-        match all.classes.len() == classes {
-            true => Ok(all),
-            false => Err(Error::damaged("the branches of the order do not cover every class once")),
-        }
+        let summarise =
+            |(column, means): (usize, ClassMeans)| means.into_summary(best == Some(column));
+        Ok(Self {
+            nonzeros: classes.iter().map(|&class| nonzeros[class as usize]).collect(),
+            classes,
+            vectors: means.into_iter().enumerate().map(summarise).collect(),
+            neighbours,
+        })
     }
 }
 

@@ -237,6 +237,7 @@ impl ClassMeans {
             Scale { unit: self.units[class as usize], bonus }
         };
         let means = OrderedMeans::new(self.rows_of(order), order.iter().map(scale).collect());
+        assert!(places.start.is_multiple_of(LANES), "no branch is smaller than a class block");
         let classes = stats.classes.len();
         let first = neighbours::searched_places(places.clone(), classes).start / LANES;
         let search = |(number, into): (usize, &mut [u32])| {
@@ -253,14 +254,10 @@ impl ClassMeans {
         found
     }
 
-    /// `found` has the [`Self::neighbours`] of all classes, if they have any, in this `order`.
-    pub fn into_summary(self, (order, found): (&[u32], &[u32]), say_most: bool) -> VectorSummary {
-        let mut neighbours = vec![0; found.len()];
-        for (&class, found) in order.iter().zip(found.chunks(NEIGHBOURS)) {
-            neighbours[class as usize * NEIGHBOURS..][..NEIGHBOURS].copy_from_slice(found);
-        }
+    /// Returns the summary, as yet without neighbours.
+    pub fn into_summary(self, say_most: bool) -> VectorSummary {
         let (Self { whitener, signal, .. }, sketch) = (self, MeansSketch::default());
-        VectorSummary { whitener, signal, sketch, say_most, neighbours }
+        VectorSummary { whitener, signal, sketch, say_most, neighbours: Vec::new() }
     }
 }
 
@@ -323,6 +320,27 @@ impl VectorSummary {
     /// What the summary of several columns together says of the one at these `places`.
     pub(super) fn restricted_to(&self, places: Range<usize>) -> Self {
         Self { whitener: Whitener::identity(places.len()), ..self.clone() }
+    }
+
+    /// Does nothing if this many classes are too few to have any.
+    pub(super) fn make_room_for_neighbours(&mut self, classes: usize) {
+        self.neighbours =
+            vec![0; if neighbours::exist_among(classes) { classes * NEIGHBOURS } else { 0 }];
+    }
+
+    /// Takes the neighbours of each of these `classes` in turn.
+    pub(super) fn set_neighbours(
+        &mut self,
+        classes: &[u32],
+        found: &mut impl Iterator<Item = u32>,
+    ) {
+        for &class in classes {
+            let Some(own) = self.neighbours.as_chunks_mut::<NEIGHBOURS>().0.get_mut(class as usize)
+            else {
+                return;
+            };
+            own.iter_mut().zip(&mut *found).for_each(|(place, other)| *place = other);
+        }
     }
 
     pub fn has_neighbours(&self) -> bool {

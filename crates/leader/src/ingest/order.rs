@@ -24,8 +24,10 @@ use crate::{
     repair::{DesiredObjects, DesiredReplicas},
 };
 
-/// Each of these tasks calls every node that has runs, so there are no more than this.
-const MAX_PROFILE_TASKS: u32 = 32;
+/// Each of these tasks calls every node that has runs. So there are no more than the first of these, or up to the
+/// second if each still has this many bytes of samples.
+const MAX_PROFILE_TASKS: [u64; 2] = [32, 128];
+const SAMPLE_BYTES_OF_A_TASK: u64 = 32 << 20;
 /// Putting fewer classes than this in order is not worth another thread.
 const CLASSES_OF_A_THREAD: u32 = 2048;
 
@@ -209,7 +211,10 @@ fn start_order(
         |threads: u32| least_bytes + Sampler::further_order_bytes(data.shape, threads.into());
     let spare_bytes = cluster.tasks.free_memory_bytes(member).saturating_sub(least_bytes);
     let fits = |&threads: &u32| bytes_on(threads) - least_bytes <= spare_bytes / 2;
-    let worthwhile = member.spec.threads.min(data.shape.classes / CLASSES_OF_A_THREAD);
+    let worthwhile = match part {
+        OrderPart::Join(_) => 1,
+        _ => member.spec.threads.min(data.shape.classes / CLASSES_OF_A_THREAD),
+    };
     let threads = (2..=worthwhile).rfind(fits).unwrap_or(1);
     on.memory_bytes = bytes_on(threads);
     let order_bytes =
@@ -247,7 +252,8 @@ fn profile_steps(cluster: &Cluster, data: &NumberedData) -> usize {
     let ranges = data.order.ranges;
     let to_fit =
         (8 * data.order.sample_bytes).div_ceil(cluster.members.largest_task_bytes().max(1));
-    let tasks =
-        cluster.members.up().map(|member| member.spec.threads).sum::<u32>().min(MAX_PROFILE_TASKS);
-    u64::from(tasks).max(to_fit).clamp(1, ranges.into()) as usize
+    let most = (data.order.sample_bytes / SAMPLE_BYTES_OF_A_TASK)
+        .clamp(MAX_PROFILE_TASKS[0], MAX_PROFILE_TASKS[1]);
+    let threads = cluster.members.up().map(|member| member.spec.threads).sum::<u32>();
+    u64::from(threads).min(most).max(to_fit).clamp(1, ranges.into()) as usize
 }

@@ -30,8 +30,8 @@ fn the_branches_give_the_order_and_the_neighbours_that_one_machine_finds() {
             ClassOrder::of_branch(stats, profiles.clone(), Branch { index, count: 4 }, true);
         Buffer::copy_of(&bytes.unwrap())
     };
-    let branches = Some((0..4).map(branch).collect());
-    let joined = ClassOrder::from_branches(stats, profiles.clone(), branches, true).unwrap();
+    let branches = (0..4).map(branch).collect();
+    let joined = ClassOrder::from_branches(stats, branches).unwrap();
     assert!(joined.to_bytes().len() > 64 * joined.classes().len(), "the classes have neighbours");
     assert!(joined == ClassOrder::from_profiles(stats, profiles, true).unwrap());
 }

@@ -1,5 +1,7 @@
 //! A set of features that numbers its members consecutively.
 
+use rotamax_kernel::set_bits;
+
 /// A bitmap of features with running counts. It takes two bits for each feature of the model, and
 /// finds a member's rank in one read.
 #[derive(Clone, Debug)]
@@ -44,6 +46,14 @@ impl FeatureSet {
     #[inline(always)]
     pub fn prefetch(&self, feature: u32) {
         rotamax_kernel::prefetch(self.words.as_ptr().wrapping_add(feature as usize / 32), 1);
+    }
+
+    /// Returns the members in rising order.
+    pub fn members(&self) -> impl Iterator<Item = u32> {
+        let words = (0..=u32::MAX).step_by(32).zip(&self.words);
+        words.flat_map(|(first, word): (u32, _)| {
+            set_bits(word.present).map(move |bit| first + bit as u32)
+        })
     }
 
     pub fn len(&self) -> u32 {

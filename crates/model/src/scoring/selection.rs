@@ -5,7 +5,7 @@ use rotamax_algorithm::{BlockStream, FeatureWeights, LANES, STREAM_PIECE_BYTES};
 use rotamax_base::Result;
 
 use super::{
-    Partial, Query, TableBuilder, TableSize,
+    FeatureSet, Partial, Query, TableBuilder, TableSize,
     weights::{Squares, with_row},
 };
 
@@ -31,18 +31,26 @@ impl Selection {
     /// Cuts the queries into runs that can each be scored in `bytes` of memory. A query that alone
     /// needs more is a run of its own.
     pub fn cut(mut queries: Vec<Query>, bytes: usize) -> Vec<Self> {
-        let nonzeros = queries.iter().flat_map(|query| &query.nonzeros);
-        let mut features: Vec<u32> = nonzeros.map(|&(feature, _)| feature).collect();
+        let used = || queries.iter().flat_map(|query| &query.nonzeros).map(|&(feature, _)| feature);
+        let end = used().max().and_then(|last| last.checked_add(1));
+        // A bitmap numbers the features many times faster, if it is no larger than a list of them.
+        let list_bytes = queries.iter().map(|query| 4 * query.nonzeros.len() as u64).sum();
+        let end = end.filter(|&end| FeatureSet::memory_bytes(end) <= list_bytes);
+        let set = end.map(|end| FeatureSet::new(end, used()));
+        let mut features =
+            set.as_ref().map_or_else(|| Vec::from_iter(used()), |it| it.members().collect());
         features.sort_unstable();
         features.dedup();
         features.shrink_to_fit();
         if queries.len() > 1 && Self::memory_bytes(features.len()) > bytes {
-            drop(features);
+            drop((features, set));
             let later = queries.split_off(queries.len() / 2);
             return [queries, later].into_iter().flat_map(|it| Self::cut(it, bytes)).collect();
         }
         for (feature, _) in queries.iter_mut().flat_map(|query| &mut query.nonzeros) {
-            *feature = features.partition_point(|known| known < feature) as u32;
+            let rank = set.as_ref().and_then(|set| set.rank(*feature));
+            *feature =
+                rank.unwrap_or_else(|| features.partition_point(|known| known < feature)) as u32;
         }
         vec![Self { queries, features, memory_bytes: bytes }]
     }

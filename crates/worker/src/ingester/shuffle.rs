@@ -82,19 +82,20 @@ pub(super) async fn profile(
 
 /// Puts the classes in order by their profiles, and saves the order.
 pub(super) async fn order(cx: &StepContext<'_>, step: &OrderClasses) -> Result<Object, Failure> {
-    let ((stats, _), profiles) =
-        futures::try_join!(read_stats(cx, &step.stats), cx.fetch_many(&step.profiles))?;
-    let branches = match &step.part {
-        OrderPart::Join(branches) => Some(cx.fetch_many(branches).await?),
-        _ => None,
+    let inputs = match &step.part {
+        OrderPart::Join(branches) => branches,
+        _ => &step.profiles,
     };
+    let ((stats, _), inputs) =
+        futures::try_join!(read_stats(cx, &step.stats), cx.fetch_many(inputs))?;
     let (threads, part) = (step.threads as usize, step.part.clone());
     let make = move || {
         let order = |is_parallel| match part {
-            OrderPart::Branch(branch) => {
-                ClassOrder::of_branch(&stats, profiles, branch, is_parallel)
+            OrderPart::Whole => {
+                Ok(ClassOrder::from_profiles(&stats, inputs, is_parallel)?.to_bytes())
             }
-            _ => Ok(ClassOrder::from_branches(&stats, profiles, branches, is_parallel)?.to_bytes()),
+            OrderPart::Branch(branch) => ClassOrder::of_branch(&stats, inputs, branch, is_parallel),
+            OrderPart::Join(_) => Ok(ClassOrder::from_branches(&stats, inputs)?.to_bytes()),
         };
         // If the system will not start more threads, this one does the work alone.
         let pool = ThreadPoolBuilder::new().stack_size(rotamax_runtime::STACK_BYTES);
