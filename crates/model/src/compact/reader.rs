@@ -150,11 +150,10 @@ impl CompactModel {
             first_vector_feature,
             start: sections.lists.start,
             has_wide_entries: header.version == 1,
-            // An earlier release's file goes on giving that release's probabilities. The time of a vector
-            // column is in its product of matrices, which estimating would not save.
-            estimates: header.version >= 5
+            // An earlier release's file goes on giving that release's probabilities.
+            estimates: header.version >= if first_vector_feature < shape.features { 10 } else { 5 }
                 && shape.classes >= ESTIMATED_FROM_CLASSES
-                && first_vector_feature == shape.features
+                && !is_matrix
                 && whitened.is_empty(),
             whitened,
         };

@@ -170,6 +170,6 @@ impl SortedBuilder {
 
     /// Like [`Self::finish`], for a table that [estimates](super::estimate).
     pub fn finish_to_estimate(self, columns: Columns, features: u32) -> Result<ScoreTable> {
-        Ok(ScoreTable::estimating(columns, self.lists.finish(features)?))
+        self.finish(columns, features).map(ScoreTable::estimating)
     }
 }

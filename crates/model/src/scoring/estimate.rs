@@ -4,9 +4,12 @@
 //! their exponentials. So every class first gets a rough score in [steps](super::steps), whose error has a
 //! known bound. Any class that may be among the best, or is a large part of the sum, is then scored exactly.
 //! The labels and their order are those of exact scoring, and only the rest of the sum is an estimate.
+//! A vector's product is exact for every class, and takes the place of the intercepts.
 //!
 //! What counts as large depends on the earlier tables. So a query must meet the tables in order, and a
 //! cluster could not share them out. Its probabilities depend neither on its label nor on `top`.
+
+use std::borrow::Cow;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use pulp::{Simd, WithSimd};
@@ -19,9 +22,10 @@ use super::{
     entries::MAX_COLUMNS,
     groups::{GROUP, Multiples, Weighted, read_group},
     lists::{Lists, Lookahead},
+    matrix::{Matrix, ROWS_AT_ONCE},
     steps::{
         Arithmetic, NOTHING, RANGE, STEPS_PER_DOUBLING, STRIP, Strip, Totals, VECTOR,
-        factor_in_steps, steps_of, steps_of_sum,
+        factor_in_steps, steps_of, steps_of_sum, write_steps,
     },
 };
 
@@ -40,7 +44,7 @@ pub(super) fn width_of(classes: usize) -> usize {
 }
 
 /// A table's intercepts in steps.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct RoughIntercepts {
     strips: Vec<Strip>,
     /// The least intercept and the greatest.
@@ -64,6 +68,7 @@ pub(super) struct Estimating<'a> {
     pub columns: &'a Columns,
     pub intercepts: &'a RoughIntercepts,
     pub lists: &'a Lists,
+    pub matrix: Option<&'a Matrix>,
     pub queries: &'a [Query],
     pub partials: &'a mut [Partial],
 }
@@ -73,11 +78,15 @@ impl WithSimd for Estimating<'_> {
 
     #[inline(always)]
     fn with_simd<S: Simd>(self, simd: S) {
-        let Self { columns, intercepts, lists, queries, partials } = self;
+        let Self { columns, intercepts, lists, matrix, queries, partials } = self;
         let mut row = Row {
             arithmetic: Arithmetic::new(simd),
             columns,
-            intercepts,
+            start: Start {
+                exact: Cow::Borrowed(&columns.intercepts),
+                first: 0,
+                rough: Cow::Borrowed(intercepts),
+            },
             terms: Vec::new(),
             factors: Vec::new(),
             dense: Vec::new(),
@@ -90,11 +99,15 @@ impl WithSimd for Estimating<'_> {
             let (terms, _) = lookahead.advance(round);
             let Some(index) = round.checked_sub(Lookahead::ROUNDS) else { continue };
             let partial = &mut partials[index];
+            let scale = columns.scale_of(&queries[index]);
+            if let Some(matrix) = matrix {
+                row.start.multiply(simd, (matrix, columns), (queries, index), scale.of_scores);
+            }
             row.terms.clear();
             for &(list, value) in terms {
-                row.terms.push(Weighted::new(list, value, width));
+                row.terms.push(Weighted::new(list, value * scale.of_scores, width));
             }
-            partial.expect(columns.class_count(), columns.odds_compression);
+            partial.expect(columns.class_count(), scale.odds_compression);
             if let Some(column) = columns.column_of(queries[index].class) {
                 partial.set_true_score(finished(row.exact_group(column / GROUP)[column % GROUP]));
             }
@@ -107,11 +120,52 @@ impl WithSimd for Estimating<'_> {
     }
 }
 
+/// The scores to which a query's lists are added: the intercepts, with the product of any vector.
+struct Start<'a> {
+    /// This query's begin at `first`. Those of the next few follow.
+    exact: Cow<'a, [f32]>,
+    first: usize,
+    rough: Cow<'a, RoughIntercepts>,
+}
+
+impl Start<'_> {
+    /// Moves on to the next query, which has this `index`, and whose scores are multiplied by `factor`.
+    #[inline(always)]
+    fn multiply(
+        &mut self,
+        simd: impl Simd,
+        (matrix, columns): (&Matrix, &Columns),
+        (queries, index): (&[Query], usize),
+        factor: f32,
+    ) {
+        let (exact, rough) = (self.exact.to_mut(), self.rough.to_mut());
+        if index.is_multiple_of(ROWS_AT_ONCE) {
+            matrix.multiply(
+                simd,
+                &queries[index..queries.len().min(index + ROWS_AT_ONCE)],
+                columns,
+                exact,
+            );
+        }
+        self.first = index % ROWS_AT_ONCE * columns.intercepts.len();
+        let scores = &mut exact[self.first..][..columns.class_count() as usize];
+        if factor != 1.0 {
+            scores.iter_mut().for_each(|score| *score *= factor);
+        }
+        rough.range = write_steps(scores, cast_slice_mut(&mut rough.strips));
+    }
+
+    #[inline(always)]
+    fn exact(&self, columns: &Columns) -> &[f32] {
+        &self.exact[self.first..][..columns.intercepts.len()]
+    }
+}
+
 /// One query's state.
 struct Row<'a, S> {
     arithmetic: Arithmetic<S>,
     columns: &'a Columns,
-    intercepts: &'a RoughIntercepts,
+    start: Start<'a>,
     terms: Vec<Weighted<'a>>,
     /// Each term's [`factor_in_steps`], and the dense terms again with theirs.
     factors: Vec<i16>,
@@ -128,7 +182,7 @@ impl<S: Simd> Row<'_, S> {
     /// hold this query's scores.
     #[inline(always)]
     fn score_roughly(&mut self) -> Option<u16> {
-        let ([mut least, mut greatest], arithmetic) = (self.intercepts.range, self.arithmetic);
+        let ([mut least, mut greatest], arithmetic) = (self.start.rough.range, self.arithmetic);
         self.factors.clear();
         self.dense.clear();
         for term in &self.terms {
@@ -145,9 +199,9 @@ impl<S: Simd> Row<'_, S> {
             return None;
         }
         let mut passes = self.dense.chunks(DENSE_LISTS_AT_ONCE);
-        let first = passes.next().unwrap_or_default();
+        let (first, start) = (passes.next().unwrap_or_default(), &self.start.rough.strips[..]);
         for (place, strip) in self.strips.iter_mut().enumerate() {
-            *strip = with_lists(arithmetic, self.intercepts.strips[place], place, first);
+            *strip = with_lists(arithmetic, start[place], place, first);
         }
         for lists in passes {
             for (place, strip) in self.strips.iter_mut().enumerate() {
@@ -248,7 +302,7 @@ impl<S: Simd> Row<'_, S> {
 
     #[inline(always)]
     fn exact_group(&self, group: usize) -> [f32; GROUP] {
-        let intercepts = self.columns.intercepts.as_chunks().0.get(group);
+        let intercepts = self.start.exact(self.columns).as_chunks().0.get(group);
         let mut scores = [intercepts.copied().unwrap_or_default()];
         for term in &self.terms {
             term.add_exactly(group, &mut scores);
@@ -258,7 +312,7 @@ impl<S: Simd> Row<'_, S> {
 
     #[inline(always)]
     fn score_exactly(&mut self) {
-        self.scores.clone_from(&self.columns.intercepts);
+        self.start.exact(self.columns).clone_into(&mut self.scores);
         for term in &self.terms {
             term.add_exactly(0, self.scores.as_chunks_mut().0);
         }

@@ -1,11 +1,13 @@
 //! The weights of a model's vector columns. Every row has all their features, and every class has a
 //! weight for each, so they are scored as a product of matrices, several rows at a time.
 
+use std::borrow::Cow;
+
 use pulp::Simd;
 use rotamax_algorithm::FeatureWeights;
 use rotamax_kernel::{LANES, WeightRow};
 
-use super::Query;
+use super::{Columns, Query};
 
 /// So many queries share each conversion of a row of weights.
 pub(super) const ROWS_AT_ONCE: usize = 12;
@@ -60,9 +62,11 @@ impl Matrix {
         &self,
         simd: S,
         queries: &[Query],
-        intercepts: &[f32],
+        columns: &Columns,
         scores: &mut Vec<f32>,
     ) {
+        let (queries, intercepts) =
+            (&*with_scaled_values(queries, columns), &columns.intercepts[..]);
         // Two vectors of sums for each query must fit in the registers, of which only AVX-512 has 32.
         match queries.len() {
             ..=2 => self.multiply_by::<S, 2>(simd, queries, intercepts, scores),
@@ -127,4 +131,16 @@ impl Matrix {
         }
         values
     }
+}
+
+/// Applies each query's [`rotamax_algorithm::RowScale::of_values`].
+fn with_scaled_values<'a>(queries: &'a [Query], columns: &Columns) -> Cow<'a, [Query]> {
+    let mut scaled = Cow::Borrowed(queries);
+    for (row, query) in queries.iter().enumerate() {
+        let factor = columns.scale_of(query).of_values;
+        if factor != 1.0 {
+            scaled.to_mut()[row].nonzeros.iter_mut().for_each(|(_, value)| *value *= factor);
+        }
+    }
+    scaled
 }

@@ -5,6 +5,7 @@ use std::{f32::consts::LOG2_E, marker::PhantomData};
 
 use bytemuck::cast;
 use pulp::Simd;
+use rotamax_kernel::ROUNDER;
 
 use super::groups::{GROUP, dense_place};
 
@@ -38,6 +39,20 @@ pub(super) const STRIP: usize = size_of::<Strip>() / size_of::<u16>();
 #[inline(always)]
 pub(super) fn steps_of(score: f32) -> u16 {
     (score * STEPS_PER_UNIT + (f32::from(ZERO) + 0.5)) as u16
+}
+
+/// Writes the nearest steps to each of the `scores`, and returns a range that has them all. If that is not within
+/// [`RANGE`], the steps mean nothing.
+#[inline(always)]
+pub(super) fn write_steps(scores: &[f32], steps: &mut [u16]) -> [f32; 2] {
+    let (low, high, mut least, mut greatest) = (RANGE[0] - 1.0, RANGE[1] + 1.0, u16::MAX, 0);
+    for (steps, &score) in steps.iter_mut().zip(scores) {
+        let score = if score > low { score } else { low };
+        let score = if score < high { score } else { high };
+        *steps = (score * STEPS_PER_UNIT + (ROUNDER + f32::from(ZERO))).to_bits() as u16;
+        (least, greatest) = (least.min(*steps), greatest.max(*steps));
+    }
+    [least - 1, greatest + 1].map(|it| (f32::from(it) - f32::from(ZERO)) / STEPS_PER_UNIT)
 }
 
 /// Returns about the steps of `ln sum`.

@@ -1,6 +1,6 @@
 //! The weights of several class blocks, arranged by feature so that a query reads only its own.
 
-use std::{borrow::Cow, cell::RefCell};
+use std::cell::RefCell;
 
 use pulp::{Simd, WithSimd};
 use rotamax_kernel::{LANES, prefetch};
@@ -28,36 +28,34 @@ thread_local! {
 pub struct ScoreTable {
     columns: Columns,
     lists: Lists,
+    /// The weights of the vector columns, which have no lists.
+    matrix: Option<Matrix>,
     method: Method,
 }
 
 #[derive(Debug)]
 enum Method {
-    /// The lists have [entries](super::entries). The vector columns have a matrix instead.
-    Exact(Option<Matrix>),
+    /// The lists have [entries](super::entries).
+    Exact,
     /// The lists have [groups](super::groups).
     Estimate(RoughIntercepts),
 }
 
 impl ScoreTable {
     pub(super) fn assemble(columns: Columns, lists: Lists, vector_rows: &[Unplaced]) -> Self {
-        let method = Method::Exact(Matrix::new(vector_rows, columns.blocks()));
-        Self { columns, lists, method }
+        let matrix = Matrix::new(vector_rows, columns.blocks());
+        Self { columns, lists, matrix, method: Method::Exact }
     }
 
-    /// Makes a table that estimates. Only its last block may have fewer classes than columns.
-    pub(super) fn estimating(columns: Columns, lists: Lists) -> Self {
-        let intercepts =
-            RoughIntercepts::new(&columns.intercepts[..columns.class_count() as usize]);
-        Self { columns, lists, method: Method::Estimate(intercepts) }
+    /// Makes the table one that estimates. Only its last block may have fewer classes than columns.
+    pub(super) fn estimating(self) -> Self {
+        let intercepts = &self.columns.intercepts[..self.columns.class_count() as usize];
+        Self { method: Method::Estimate(RoughIntercepts::new(intercepts)), ..self }
     }
 
     /// Returns the memory that the table takes.
     pub fn memory_bytes(&self) -> u64 {
-        let matrix_bytes = match &self.method {
-            Method::Exact(Some(matrix)) => matrix.memory_bytes(),
-            _ => 0,
-        };
+        let matrix_bytes = self.matrix.as_ref().map_or(0, Matrix::memory_bytes);
         self.lists.memory_bytes() + matrix_bytes + 32 * self.columns.intercepts.len() as u64
     }
 
@@ -78,30 +76,17 @@ impl ScoreTable {
     }
 
     fn run(&self, arch: pulp::Arch, queries: &[Query], output: Output) {
-        let Self { columns, lists, method } = self;
+        let (Self { columns, lists, method, .. }, matrix) = (self, self.matrix.as_ref());
         match (method, output) {
-            (Method::Exact(matrix), output) => SCORES.with_borrow_mut(|scores| {
-                let matrix = matrix.as_ref();
+            (Method::Exact, output) => SCORES.with_borrow_mut(|scores| {
                 arch.dispatch(Scoring { columns, lists, matrix, queries, scores, output });
             }),
             (Method::Estimate(intercepts), Output::Partials(partials)) => {
-                arch.dispatch(Estimating { columns, intercepts, lists, queries, partials });
+                arch.dispatch(Estimating { columns, intercepts, lists, matrix, queries, partials });
             }
             (Method::Estimate(_), _) => unreachable!("only a folder is asked for every score"),
         }
     }
-}
-
-/// Applies each query's [`rotamax_algorithm::RowScale::of_values`].
-fn with_scaled_values<'a>(queries: &'a [Query], columns: &Columns) -> Cow<'a, [Query]> {
-    let mut scaled = Cow::Borrowed(queries);
-    for (row, query) in queries.iter().enumerate() {
-        let factor = columns.scale_of(query).of_values;
-        if factor != 1.0 {
-            scaled.to_mut()[row].nonzeros.iter_mut().for_each(|(_, value)| *value *= factor);
-        }
-    }
-    scaled
 }
 
 /// What is wanted for each query.
@@ -140,8 +125,7 @@ impl WithSimd for Scoring<'_> {
                 Some(matrix) => {
                     if next.is_multiple_of(ROWS_AT_ONCE) {
                         let queries = &queries[next..queries.len().min(next + ROWS_AT_ONCE)];
-                        let queries = &with_scaled_values(queries, columns);
-                        matrix.multiply(simd, queries, &columns.intercepts, &mut products);
+                        matrix.multiply(simd, queries, columns, &mut products);
                     }
                     &products[next % ROWS_AT_ONCE * width..][..width]
                 }
@@ -235,7 +219,7 @@ impl Scoring<'_> {
 #[cfg(test)]
 mod tests {
     use pulp::Arch;
-    use rotamax_algorithm::FeatureWeights;
+    use rotamax_algorithm::{FeatureWeights, GapRule};
     use rotamax_kernel::hash_words;
 
     use super::*;
@@ -273,6 +257,8 @@ mod tests {
     fn queries() -> Vec<Query> {
         let query = |row: u32| {
             let features = (0..FEATURES).filter(|feature| !(feature + row).is_multiple_of(3));
+            // Some have only the features of a vector, and some have none of those.
+            let features = features.filter(|&feature| row % 7 != 1 + u32::from(feature >= 30));
             let nonzeros = features.map(|it| (it, ((it * row) as f32).sin() * row as f32 / 4.0));
             Query { class: Some(row * 20), nonzeros: nonzeros.collect(), allowed: None }
         };
@@ -280,8 +266,9 @@ mod tests {
     }
 
     /// Makes an exact table and one that estimates, of the same sparse and dense lists. Many of their scores
-    /// are closer than a step.
-    fn twin_tables() -> [ScoreTable; 2] {
+    /// are closer than a step. The features from `first_vector` on are in their matrices, and rows that
+    /// lack those are scaled.
+    fn twin_tables(first_vector: u32) -> [ScoreTable; 2] {
         let [mut exact, mut rough] = <[SortedBuilder; 2]>::default();
         for feature in 0..FEATURES {
             let group = |group: u32| {
@@ -295,13 +282,21 @@ mod tests {
             let groups = (feature % 3..CLASSES.div_ceil(8)).step_by(1 + feature as usize % 4);
             let groups = Vec::from_iter(groups.map(group));
             let unit = if feature % 5 == 0 { 1e-5 } else { 0.01 };
-            exact.add_groups(feature, unit, &groups, 0, false);
-            rough.add_groups_to_estimate(feature, unit, &groups, 0..CLASSES as usize);
+            exact.add_groups(feature, unit, &groups, 0, feature >= first_vector);
+            match feature >= first_vector {
+                true => rough.add_groups(feature, unit, &groups, 0, true),
+                false => rough.add_groups_to_estimate(feature, unit, &groups, 0..CLASSES as usize),
+            }
         }
         let finish = |mut rows, finish: fn(_, _, _) -> rotamax_base::Result<_>| {
             let mut whole = SortedBuilder::default();
             whole.append(&mut rows);
-            finish(whole, columns(), FEATURES).unwrap()
+            let mut columns = columns();
+            let rule = |end| GapRule { end, without: 1.0, alone: 2.0, odds_compression: 0.1 };
+            columns.gaps.extend(
+                [first_vector, FEATURES].map(rule).iter().filter(|_| first_vector < FEATURES),
+            );
+            finish(whole, columns, FEATURES).unwrap()
         };
         [finish(exact, SortedBuilder::finish), finish(rough, SortedBuilder::finish_to_estimate)]
     }
@@ -319,7 +314,9 @@ mod tests {
         let mut sets = vec![Arch::Scalar, Arch::new()];
         #[cfg(target_arch = "x86_64")]
         sets.extend(pulp::x86::V3::try_new().map(Arch::V3));
-        for table in [[FEATURES, 30].map(table), twin_tables()].as_flattened() {
+        for table in
+            [[FEATURES, 30].map(table), twin_tables(FEATURES), twin_tables(30)].as_flattened()
+        {
             let expected = answers(Arch::Scalar, table, 1, 3);
             for rows in [2, 5, 13, 31] {
                 sets.iter().for_each(|&set| assert_eq!(answers(set, table, rows, 3), expected));
@@ -329,7 +326,10 @@ mod tests {
 
     #[test]
     fn an_estimate_has_the_exact_classes_and_scores_and_one_sum_for_any_top() {
-        let tables = twin_tables();
+        [FEATURES, 30].map(twin_tables).iter().for_each(assert_estimates_are_close);
+    }
+
+    fn assert_estimates_are_close(tables: &[ScoreTable; 2]) {
         let losses =
             Vec::from_iter(answers(Arch::new(), &tables[1], 7, 1).iter().map(Partial::loss));
         for top in [0, 1, 2, 5, 9, 100, 128, 129, CLASSES] {
