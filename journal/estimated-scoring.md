@@ -77,3 +77,21 @@ not measured apart. The files have the same bytes.
 
 On 32 quiet cores, the listings' model took 4.1, 4.2 and 4.2 s, against 7.0, 7.1 and 7.1. That is 9.5 busy cores against 7.3. The passes now use 20 to 24,
 the vocabulary's compression about 11, and over a second goes to opening the model and writing the file on one.
+
+## Estimating with a vector
+
+`predict` of `whole` was to take 300 µs a row in place of 680. A compact file with a vector now estimates too: the vector's product stays exact, in `f32`, and takes the
+place of the intercepts. **The target is missed.** These ran side by side at a load of about 120, on 100,000 rows and a model of 3 million rows in 97,917 classes.
+
+| | µs a row in the scoring loop | Processor seconds of the command |
+|---|---|---|
+| Exact | 711 | 88.5 |
+| Estimated, in tables of 16,384 classes | 593 | 72.3 |
+| The same in tables of 4,096, so that the dense lists stay in the cache | 657 | 82.6 |
+
+The five best labels were the same in every row, and the best probability moved by 0.00005 on average and by 0.0006 at most. No row's scores were out of the range of steps.
+The product now takes 30% of the loop, waiting for dense lists 24%, and sparse lists 20%. A product of bytes could save at most that 30%, so it would miss the target too. It was not built,
+since its error for 64 numbers has no bound near the promised one. Only a shortlist of classes can go much lower, and it would give up exact labels.
+
+`compact` of that model takes 52 processor seconds: 45% in its three passes, 26% in compressing the vocabulary, and 15% in decoding blocks. Its lists take 2.3 bytes a weight, where
+the model's blocks take 1.6. So a smaller file needs compressed lists. Neither was changed.

@@ -104,3 +104,24 @@ The host kept the old build's runs waiting a little longer: 9 to 37 core-seconds
 | 20 million listings in 80,000 classes | 9.8, 9.3, 9.8 | 9.0, 9.8, 9.2 | 239, 225, 239 | 208, 222, 205 |
 
 The first misses its target of 45 s. The other two take a tenth less processor time, and no clearly shorter wall time.
+
+## The order, without one node's search
+
+On 16 machines of 8 cores, `matching:125e6` waited 69 s between assembling and loading: 15 for the branches of the order, **43 for their join,** and 11 for the schedule. None of that shrinks on more machines.
+The join sought every class's neighbours among the 4,096 blocks around it. Each branch now does that for its own classes. To see the blocks beside it, it also orders those, by following
+only the splits that lead there. So the bits stay the same: the schedule of 10 million rows in 2.8 million classes has the same bytes.
+
+The other design was to seek neighbours only within a class's own branch. It orders nothing twice, but changes the bits, and was not built.
+
+| Seconds, on four local nodes of three threads | Branches | Join | Schedule |
+|---|---|---|---|
+| Before, at a load of 12 to 30 | 22 | 162 | 7 |
+| After, at a load of 120 | 105 | 3 | 7 |
+
+The loads differ too much for the branches' times to be compared. The search took about 210 processor seconds in the second run, which 16 branches of 8 threads share. Three smaller changes were not timed apart:
+
+- The join no longer fetches the profiles. Each branch returns all that it needs.
+- A step got further threads only if all its memory was under half of what was free. That left the first run with one. Now only the threads' own memory counts.
+- Up to 128 tasks make the profiles, where 32 took 14 s on the 16 machines.
+
+A warm start of 2.2 million rows from a parent of 2 million, in 700,000 classes, finished on those four nodes. Its schedule took 3.5 s against a cold start's 1.2, and its first weights 10 s.
