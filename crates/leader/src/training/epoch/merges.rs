@@ -146,7 +146,27 @@ struct SliceMerge<'a> {
     copies: u8,
 }
 
-impl SliceMerge<'_> {
+impl<'a> SliceMerge<'a> {
+    /// The replicas that take turns to merge the slice, and how many merges it has.
+    ///
+    /// The commit waits for the slowest merge, so a straggler merges only if no other replica can. To spread the
+    /// work, a small slice is merged by the replicas whose runs begin with it, if there are any. All share a large
+    /// one, because a node gets mass sooner from two neighbours than as much from one.
+    fn mergers(&self, is_straggler: impl Fn(&Member) -> bool) -> (Vec<&'a Member>, usize) {
+        let preferring = |mut all: Vec<&'a Member>, is_preferred: &dyn Fn(&Member) -> bool| {
+            if all.iter().any(|it| is_preferred(it)) {
+                all.retain(|it| is_preferred(it));
+            }
+            all
+        };
+        let sound = preferring(self.replicas.clone(), &|it| !is_straggler(it));
+        let first = preferring(sound.clone(), &|it| it.run.first() == self.slice.start);
+        let bytes_each = self.block_bytes * self.slice.len() as u64 / first.len() as u64;
+        let merges_each = (bytes_each / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_REPLICA);
+        let merges = merges_each as usize * first.len();
+        (if merges_each > 1 { sound } else { first }, merges)
+    }
+
     /// Shares these example blocks of the slice among its replicas, and returns their tasks.
     fn start(
         &self,
@@ -156,17 +176,8 @@ impl SliceMerge<'_> {
     ) -> Vec<(Range<u32>, TaskHandle<Merge>)> {
         let sources =
             Vec::from_iter(self.replicas.iter().map(|it| (it.peer.clone(), it.task.token)));
-        // The commit waits for the slowest merge, so a straggler merges only if no other replica can.
-        // To spread the work, a slice is merged by the replicas whose runs begin with it, if there are any.
-        let rank = |it: &Member| {
-            (placement.is_straggler(&it.peer.name), it.run.first() != self.slice.start)
-        };
-        let best = self.replicas.iter().map(|it| rank(it)).min();
-        let mergers = Vec::from_iter(self.replicas.iter().filter(|it| Some(rank(it)) == best));
-        let bytes_each = self.block_bytes * self.slice.len() as u64 / mergers.len() as u64;
-        let merges_each =
-            (bytes_each / LEAST_MERGED_BYTES).clamp(1, MAX_MERGES_PER_REPLICA) as usize;
-        let length = self.slice.len().div_ceil(merges_each * mergers.len());
+        let (mergers, merges) = self.mergers(|it| placement.is_straggler(&it.peer.name));
+        let length = self.slice.len().div_ceil(merges);
         let turns = mergers.iter().cycle().skip(cluster.next_turn() % mergers.len());
         let start = |(first, Member { peer, task, .. }): (u32, &Member)| {
             let blocks = first..all.end.min(first + length as u32);
@@ -188,7 +199,7 @@ impl SliceMerge<'_> {
             };
             (blocks, cluster.start(&peer.name, merge, 0))
         };
-        all.clone().step_by(length).zip(turns.map(|it| **it)).map(start).collect()
+        all.clone().step_by(length).zip(turns.copied()).map(start).collect()
     }
 }
 
