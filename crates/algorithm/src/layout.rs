@@ -386,7 +386,8 @@ impl Layout {
     fn vector_state_bytes(&self) -> u64 {
         let (features, columns) = (self.most_dense_features(), most_dense_columns(self.shape));
         let of_a_column = 8 * u64::from(self.shape.classes) + 64 * self.sums_of_a_blend_row();
-        let lists = VectorScratch::MEMORY_BYTES + u64::from(columns) * of_a_column;
+        let lists =
+            VectorScratch::memory_bytes(self.shape.classes) + u64::from(columns) * of_a_column;
         if features == 0 { 0 } else { 4 * VectorWeights::memory_bytes((features, columns)) + lists }
     }
 

@@ -86,8 +86,10 @@ pub struct VectorScratch {
 }
 
 impl VectorScratch {
-    /// The memory that a `VectorScratch` takes, rounded up.
-    pub const MEMORY_BYTES: u64 = 11 * MAX_ROWS as u64;
+    /// The memory that a `VectorScratch` takes in a job with this many classes, rounded up.
+    pub fn memory_bytes(classes: u32) -> u64 {
+        7 * MAX_ROWS as u64 + 4 * u64::from(classes.min(MAX_ROWS as u32))
+    }
 }
 
 impl Default for VectorScratch {
@@ -95,7 +97,7 @@ impl Default for VectorScratch {
         let rows = || vec![0; MAX_ROWS + LANES];
         Self {
             marks: vec![0; MAX_ROWS / LANES],
-            near: vec![0; MAX_ROWS + 1],
+            near: Vec::new(),
             certain: rows(),
             thinned: rows(),
             drawn: rows(),
@@ -115,6 +117,10 @@ impl VectorScratch {
         let count = rows.heads.len();
         let marks = &mut self.marks[..count.div_ceil(LANES).next_multiple_of(LANES)];
         marks.fill(0);
+        let room = screen.near_classes.len().min(MAX_ROWS) + 1;
+        if self.near.len() < room {
+            self.near = vec![0; room];
+        }
         // Each pass makes one of the dependent reads from main memory, and prefetches the next.
         let near = rows.find_present(screen.near_classes, &mut self.near);
         near.iter().for_each(|&it| prefetch(rows.rows_of_class(it).as_ptr(), 1));
