@@ -95,7 +95,8 @@ pub use packing::{
 pub use padded_row::PaddedRow;
 pub use reference::{EpochEnd, reference};
 pub use rotamax_kernel::{
-    Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum, Summing, Work,
+    Calibration, Examples, Kernel, LANES, Mass, Normalizer, Normalizers, PartialSum,
+    SnapshotCoding, Summing, Work,
 };
 pub use row_coding::{RowCoding, RowKey};
 pub use row_sample::{RowFate, RowSample};

@@ -44,7 +44,7 @@ pub use mass::{Drift, Mass, Normalizer, PartialSum, Summing};
 pub use normalizers::Normalizers;
 pub use screen::{ScreenRule, ScreenState};
 pub use simd::{Kernel, LANES, ROUNDER, WeightRow, nonzero_lanes, prefetch, set_bits};
-pub use snapshot::{max_snapshot_bytes, restore_snapshot, save_snapshot};
+pub use snapshot::{SnapshotCoding, max_snapshot_bytes, restore_snapshot, save_snapshot};
 pub use softmax::{SoftmaxOutput, SoftmaxPass, SoftmaxRows};
 pub use tile::{BlockClasses, Scratch, Tile, UNUSED_LANE, UpdateRule};
 pub use vector_rows::{BlendRow, VectorRowsBuilder};

@@ -272,17 +272,35 @@ impl SparseSlots {
     }
 
     /// The slots in use, in the order of their features. Those that are not `wanted` may be left out.
+    #[inline(always)]
     pub fn in_order(&self, wanted: impl Fn(usize) -> bool) -> Vec<u32> {
         // The features that the lap started with are already in order, so only the others are
         // sorted.
         let features = &self.feature_by_slot;
-        let sorted = 1 + features.windows(2).take_while(|pair| pair[0] <= pair[1]).count();
+        let is_sorted =
+            |it: &[u32]| it.iter().zip(&it[1..]).fold(true, |all, (a, b)| all & (a <= b));
+        let mut sorted = 1;
+        while features.get(sorted - 1..sorted + LANES).is_some_and(is_sorted) {
+            sorted += LANES;
+        }
+        sorted += features[sorted - 1..].windows(2).take_while(|it| it[0] <= it[1]).count();
         let key = |slot: usize| u64::from(features[slot]) << 32 | slot as u64;
         let mut later = Vec::from_iter((sorted..self.len()).filter(|&slot| wanted(slot)).map(key));
         later.sort_unstable();
-        let (mut slots, mut next) = (Vec::with_capacity(self.len()), 1);
+        // The sorted slots are taken a vector at a time, which spares a branch for each.
+        let (mut slots, mut next) = (Vec::with_capacity(self.len() + LANES), 1);
         for later in later {
-            while next < sorted && key(next) < later {
+            let feature = (later >> 32) as u32;
+            while let Some(ahead) = features[next..sorted].first_chunk::<LANES>() {
+                let count = ahead.iter().map(|&it| u32::from(it < feature)).sum::<u32>() as usize;
+                slots.extend_from_slice(&std::array::from_fn::<_, LANES, _>(|i| (next + i) as u32));
+                slots.truncate(slots.len() - LANES + count);
+                next += count;
+                if count < LANES {
+                    break;
+                }
+            }
+            while next < sorted && features[next] < feature {
                 slots.push(next as u32);
                 next += 1;
             }

@@ -266,10 +266,11 @@ impl WeightTable {
         largest
     }
 
-    /// The slots of the rows that [`Self::iter`] gives, in whatever order is quickest.
-    pub(crate) fn slots_in_use(&self) -> Vec<u32> {
+    /// The slots of the rows that [`Self::iter`] gives if it leaves none out, in the same order.
+    #[inline(always)]
+    pub(crate) fn slots_in_order(&self) -> Vec<u32> {
         match &self.slots {
-            Slots::Sparse(slots) => Vec::from_iter(1..slots.len() as u32),
+            Slots::Sparse(slots) => slots.in_order(|_| true),
             Slots::Full(slots) => slots.in_order(&self.changed),
         }
     }

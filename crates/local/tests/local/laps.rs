@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rotamax_algorithm::{
     ClassBlock, Combiner, Config, Examples, LapPart, LapRunner, MassList, Normalizers, PartialSum,
-    Schedule, Summing, reference,
+    Schedule, SnapshotCoding, Summing, reference,
 };
 use rotamax_base::{Arena, Buffer, ErrorKind};
 use rotamax_kernel::mix;
@@ -66,6 +66,8 @@ impl Job {
                 &mut mass,
             );
             if interrupted && runner.next_example_block().is_some() {
+                runner
+                    .set_coding([SnapshotCoding::Quick, SnapshotCoding::Small][next as usize % 2]);
                 let bytes = Buffer::copy_of(runner.close().as_bytes());
                 assert!(bytes.len() as u64 <= layout.max_transfer_bytes(class_block));
                 runner = LapRunner::new(self.schedule.clone());

@@ -70,6 +70,7 @@ impl Rotation {
                     let (queued, offered) = (now - ready_at, during.start - now);
                     let (sent, to) = (during.end - during.start, &peer.name);
                     tracing::debug!(target: "stages", ?queued, ?offered, ?sent, %to, "handed on {batch}");
+                    self.router.lock().unwrap().note_transfer(batch.bytes(), sent);
                     self.counters.count_transfer(Direction::Out, batch.bytes(), during);
                     return batch.leave();
                 }

@@ -8,6 +8,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use rotamax_algorithm::SnapshotCoding;
 use rotamax_wire::{HandOffReply, Load, Manner, Peer, Successor, Timeouts};
 
 /// Each stage's weight in a node's pace falls by this factor with every later stage.
@@ -38,6 +39,10 @@ const TRANSFERS_REMEMBERED: f64 = 2.0;
 const STAGES_REMEMBERED: f64 = 4.0;
 /// A node takes one part in this many of a successor's free room without asking, because others send to it too.
 const CREDITS_PER_FREE_ROOM: u64 = 8;
+/// A small snapshot takes a core about this long for each byte that it saves. It is made once so many hand-offs
+/// in a row have taken longer for each of theirs. A busy machine delays only some. See journal/snapshots.md.
+const SECONDS_PER_BYTE_SAVED: f64 = 7e-9;
+const SLOW_HAND_OFFS: u32 = 8;
 /// So many batches may be on their way out at once, for each thread.
 pub(super) const OFFERS_PER_THREAD: u32 = 3;
 
@@ -104,6 +109,8 @@ pub(super) struct Router {
     recent_seconds: [f64; 2],
     /// How many batches are waiting for their turn to be offered.
     unsent_batches: usize,
+    /// How many hand-offs in a row have taken over [`SECONDS_PER_BYTE_SAVED`].
+    slow_hand_offs: u32,
     /// When a batch last moved, here or on a full node that this one is waiting for.
     moved_at: Duration,
 }
@@ -148,6 +155,20 @@ impl Router {
         self.recent_seconds = [real + real_seconds, expected + expected_seconds];
         self.done_seconds += real_seconds + hop_seconds;
         self.note_movement(during.end);
+    }
+
+    /// Notes how long the class blocks of a hand-off have taken to arrive.
+    pub fn note_transfer(&mut self, bytes: u64, time: Duration) {
+        let is_slow = time.as_secs_f64() > bytes as f64 * SECONDS_PER_BYTE_SAVED;
+        self.slow_hand_offs = if is_slow { self.slow_hand_offs.saturating_add(1) } else { 0 };
+    }
+
+    /// How the class blocks that leave this node should be written.
+    pub fn coding(&self) -> SnapshotCoding {
+        match self.slow_hand_offs < SLOW_HAND_OFFS {
+            true => SnapshotCoding::Quick,
+            false => SnapshotCoding::Small,
+        }
     }
 
     pub fn set_unsent_batches(&mut self, batches: usize) {
@@ -407,6 +428,20 @@ mod tests {
         router.note_reply(&peer("far"), accepted(5.0, 0.0, 1.0), NOW - NOW / 100..NOW);
         assert_eq!(offer(router, NOW, accepted(10.0, 0.0, 1.0)), "middle");
         assert_eq!(offer(router, 2 * NOW, None), "far");
+    }
+
+    #[test]
+    fn class_blocks_are_made_small_only_while_no_hand_off_is_quick() {
+        let router = &mut router();
+        let mut after = |milliseconds: &[u64]| {
+            for &time in milliseconds {
+                router.note_transfer(1 << 20, Duration::from_millis(time));
+            }
+            router.coding()
+        };
+        assert_eq!(after(&[50, 50, 50, 50, 2, 50, 50, 50, 50]), SnapshotCoding::Quick);
+        assert_eq!(after(&[15; 4]), SnapshotCoding::Small);
+        assert_eq!(after(&[2]), SnapshotCoding::Quick);
     }
 
     #[test]

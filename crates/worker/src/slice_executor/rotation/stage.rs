@@ -150,6 +150,7 @@ impl Rotation {
         batch: &mut Batch,
         (left_blocks, mut began): (u32, Duration),
     ) -> Result<()> {
+        runner.set_coding(self.router.lock().unwrap().coding());
         let (mut mass, mut place) = (MassList::default(), 0);
         while place < batch.laps.len() && !*self.is_stopped.lock() {
             self.run_lap(runner, data, &mut batch.laps[place], &mut mass, (left_blocks, began))?;
