@@ -181,7 +181,7 @@ pub struct LapResult {
 
 /// Offers a batch of legs to a replica of their next example block. If the first reply is
 /// [`HandOffReply::Accepted`], the caller sends the class blocks, and a second reply confirms that they
-/// have arrived.
+/// have arrived. One that has no legs only asks for the replica's [`Load`], and gets one reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOff {
     /// The plan of the legs. A node that has left that plan rejects them.

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_runtime::{PIECE_BYTES, Responder};
-use rotamax_wire::{HandOff, HandOffReply, Manner};
+use rotamax_wire::{HandOff, HandOffReply, Manner, Peer};
 
 use super::{
     Rotation,
@@ -30,7 +30,7 @@ pub(super) type Unsent = BTreeMap<(u64, u32), (Batch, Duration)>;
 
 impl Rotation {
     /// Has a batch wait for a turn to be offered, and uses that turn for the most urgent batch that is waiting.
-    pub(super) async fn hand_on(&self, batch: Batch) {
+    pub(super) async fn hand_on(self: &Arc<Self>, batch: Batch) {
         let number = batch.legs().next().expect("a batch has a leg").number;
         let key = (self.urgency(&batch), number);
         self.change_unsent(|it| it.insert(key, (batch, self.runtime.now())));
@@ -38,6 +38,25 @@ impl Rotation {
         let most_urgent = self.change_unsent(Unsent::pop_last);
         let (_, (batch, ready_at)) = most_urgent.expect("each turn has added a batch");
         self.offer_until_gone(batch, ready_at).await;
+    }
+
+    /// Asks the successors for their loads, if they have taken no batch for a while.
+    fn poll_successors(self: &Arc<Self>) {
+        let due = self.router.lock().unwrap().take_polls(self.runtime.now());
+        for peer in due {
+            self.add_visit(self.clone().poll(peer).map(Ok));
+        }
+    }
+
+    /// A poll that fails is no fault, because the next offer will show whether anything is wrong.
+    async fn poll(self: Arc<Self>, peer: Peer) {
+        let request = HandOff { plan: self.plan, legs: Vec::new(), manner: Manner::Sends };
+        let call = self.peers.dialer().call(&peer, request);
+        let load = match self.peers.unless_suspected(&peer, call).await {
+            Ok(HandOffReply::Accepted { load, .. }) => Some(load),
+            Ok(HandOffReply::Full { .. }) | Err(_) => None,
+        };
+        self.router.lock().unwrap().note_poll(&peer, load, self.runtime.now());
     }
 
     fn change_unsent<T>(&self, change: impl FnOnce(&mut Unsent) -> T) -> T {
@@ -48,7 +67,7 @@ impl Rotation {
     }
 
     /// Offers a batch to one successor after another, until it has left this node.
-    async fn offer_until_gone(&self, mut batch: Batch, ready_at: Duration) {
+    async fn offer_until_gone(self: &Arc<Self>, mut batch: Batch, ready_at: Duration) {
         let blocks_ahead = batch.legs().map(|leg| self.blocks_ahead(leg)).max();
         let demand = batch.demand(blocks_ahead.unwrap_or(0));
         loop {
@@ -60,6 +79,7 @@ impl Rotation {
                 self.pause_unless_ordered(serial).await;
                 continue;
             };
+            self.poll_successors();
             let (peer, mut sent_at) = (&choice.peer, None);
             let offer = self.offer(&choice, &batch, &mut sent_at);
             let reply = self.peers.unless_suspected(peer, offer).await;
@@ -148,6 +168,9 @@ impl Rotation {
         connection: &mut Responder<'_, HandOff>,
         hand_off: HandOff,
     ) -> Result<()> {
+        if hand_off.legs.is_empty() {
+            return connection.reply(Ok(self.acceptance())).await;
+        }
         let room_bytes = hand_off.legs.iter().map(|(leg, bytes)| leg.room_bytes.max(*bytes)).sum();
         let (room, heartbeat) =
             (self.epoch.slice().buffer().take(room_bytes), self.timeouts.heartbeat());
@@ -163,6 +186,11 @@ impl Rotation {
                 connection.reply(Ok(HandOffReply::Full { still_for: self.still_for() })).await
             }
         }
+    }
+
+    fn acceptance(&self) -> HandOffReply {
+        let free_bytes = self.epoch.slice().buffer().untaken_bytes();
+        HandOffReply::Accepted { load: self.router.lock().unwrap().load(), free_bytes }
     }
 
     /// Fails if these legs have been here already. A leg that really comes again has had more stages.
@@ -183,12 +211,8 @@ impl Rotation {
         room: Room,
     ) -> Result<()> {
         let _staging = self.outbox.begin(Doing::Staging);
-        let acceptance = || {
-            let free_bytes = self.epoch.slice().buffer().untaken_bytes();
-            Ok(HandOffReply::Accepted { load: self.router.lock().unwrap().load(), free_bytes })
-        };
         if manner != Manner::Sends {
-            connection.reply(acceptance()).await?;
+            connection.reply(Ok(self.acceptance())).await?;
         }
         let (mut laps, began) = (Vec::new(), self.runtime.now());
         for (leg, bytes) in legs {
@@ -200,7 +224,7 @@ impl Rotation {
         let batch = Batch::new(laps, room, &self.epoch);
         self.counters.count_transfer(Direction::In, batch.bytes(), began..self.runtime.now());
         self.admit(batch);
-        connection.reply(acceptance()).await
+        connection.reply(Ok(self.acceptance())).await
     }
 }
 

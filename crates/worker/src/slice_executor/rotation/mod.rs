@@ -239,7 +239,7 @@ impl Rotation {
     }
 
     /// Sees off a batch that has had its stage. It saves the legs that have ended, and hands on the others.
-    async fn see_off(&self, mut batch: Batch, staging: outbox::Activity) {
+    async fn see_off(self: &Arc<Self>, mut batch: Batch, staging: outbox::Activity) {
         let ended = batch.split_off(|lap| lap.leg.tiles_left() == 0);
         let saving = self.outbox.note_ended(ended.legs());
         drop(staging);

@@ -37,6 +37,9 @@ const LEAST_SHARE_LEFT: f64 = 0.4;
 const TRANSFERS_REMEMBERED: f64 = 2.0;
 /// A successor's slowness is forgotten once it has been idle for this many of its stages. So it is tried again.
 const STAGES_REMEMBERED: f64 = 4.0;
+/// A successor that is passed over is asked for its load this often. Its last reply may have caught it in a
+/// stall of a moment, which looks like many seconds of work.
+const TIME_BETWEEN_POLLS: Duration = Duration::from_millis(100);
 /// A node takes one part in this many of a successor's free room without asking, because others send to it too.
 const CREDITS_PER_FREE_ROOM: u64 = 8;
 /// A small snapshot takes a core about this long for each byte that it saves. It is made once so many hand-offs
@@ -77,13 +80,17 @@ struct Link {
     failed_until: Duration,
     /// How much room may still be taken there without asking first.
     credit_bytes: u64,
+    /// Whether it is being asked for its load.
+    is_polled: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Heard {
-    at: Duration,
+    /// Its load, and when it had that.
     load: Load,
-    /// How long the hand-off took.
+    load_at: Duration,
+    /// When it last took a batch, and how long that hand-off took.
+    at: Duration,
     transfer_seconds: f64,
 }
 
@@ -134,6 +141,7 @@ impl Router {
                     full_until,
                     failed_until,
                     credit_bytes,
+                    is_polled: false,
                 });
             }
         }
@@ -296,13 +304,14 @@ impl Router {
         let left = left.max(LEAST_SHARE_LEFT * self.thread_seconds);
         let is_critical = f64::from(demand.tiles) * demand.tile_seconds > CRITICAL_SHARE * left;
         let steepness = if is_critical { 1 } else { STEEPNESS };
-        let price = |Heard { at, load, transfer_seconds }: Heard, offers: f64| {
+        let price = |Heard { load, load_at, at, transfer_seconds }: Heard, offers: f64| {
+            let load_age = now.saturating_sub(load_at).as_secs_f64();
             let (age, wait) = (now.saturating_sub(at).as_secs_f64(), f64::from(load.wait_seconds));
             let is_remembered = offers > 0.0 || age <= TRANSFERS_REMEMBERED * transfer_seconds;
             let transfer = if is_remembered { transfer_seconds } else { quickest };
             let work = f64::from(load.done_seconds).max(LEAST_SHARE_DONE * most_done)
-                + wait.min(age)
-                + WEIGHT_OF_A_QUEUE * (wait - age).max(0.0)
+                + wait.min(load_age)
+                + WEIGHT_OF_A_QUEUE * (wait - load_age).max(0.0)
                 + (HEAD_START_STAGES + offers / self.threads) * stage
                 + (1.0 + offers) * transfer / 2.0;
             let link_slowness = (transfer / (quickest + stage)).max(1.0);
@@ -312,7 +321,7 @@ impl Router {
             let pace = if is_recent { pace } else { pace.min(own_pace) };
             pace * work.powi(steepness) * link_slowness.powi(2)
         };
-        let own = Heard { at: now, load, transfer_seconds: 0.0 };
+        let own = Heard { load, load_at: now, at: now, transfer_seconds: 0.0 };
         let idle = Load { done_seconds: 0.0, wait_seconds: 0.0, ..load };
         let unheard = Heard { load: idle, transfer_seconds: quickest, ..own };
         let can_stay = self.links.iter().any(|it| it.successor.is_local);
@@ -321,6 +330,30 @@ impl Router {
             factor * price(it.heard.unwrap_or(unheard), it.offers.into())
         };
         Prices { own: price(own, 0.0), of_links: self.links.iter().map(of_link).collect() }
+    }
+
+    /// Returns the successors that should now be asked for their loads. Pass each outcome to [`Self::note_poll`].
+    pub fn take_polls(&mut self, now: Duration) -> Vec<Peer> {
+        let is_due = |it: &&mut Link| {
+            !it.is_polled
+                && it.offers == 0
+                && now >= it.failed_until
+                && it.heard.is_some_and(|heard| now >= heard.load_at + TIME_BETWEEN_POLLS)
+        };
+        let take = |link: &mut Link| {
+            link.is_polled = true;
+            link.successor.peer.clone()
+        };
+        self.links.iter_mut().filter(is_due).map(take).collect()
+    }
+
+    /// Notes a successor's answer to a poll, or that it gave none.
+    pub fn note_poll(&mut self, peer: &Peer, load: Option<Load>, now: Duration) {
+        let Some(link) = self.link(peer) else { return };
+        link.is_polled = false;
+        if let Some((heard, load)) = link.heard.as_mut().zip(load) {
+            (heard.load, heard.load_at) = (load, now);
+        }
     }
 
     /// Notes how an offer has ended. `reply` is the last one, or `None` if the call has failed.
@@ -343,7 +376,7 @@ impl Router {
             Some(HandOffReply::Accepted { load, free_bytes }) => {
                 link.credit_bytes = free_bytes / CREDITS_PER_FREE_ROOM;
                 let transfer_seconds = now.saturating_sub(during.start).as_secs_f64();
-                link.heard = Some(Heard { at: now, load, transfer_seconds });
+                link.heard = Some(Heard { load, load_at: now, at: now, transfer_seconds });
                 (link.full_until, link.failed_until) = Default::default();
             }
             Some(HandOffReply::Full { .. }) => link.full_until = now + timeouts.heartbeat() / 16,
@@ -410,6 +443,19 @@ mod tests {
             assert_eq!(offer(router, 2 * NOW, None), "far", "another has overtaken it");
         }
         assert!(router().choose(DEMAND, NOW, |_| true).is_none());
+    }
+
+    #[test]
+    fn a_node_that_has_stalled_for_a_moment_gets_batches_again_after_one_poll() {
+        let (router, later) = (&mut router(), NOW + TIME_BETWEEN_POLLS);
+        assert_eq!(offer(router, NOW, accepted(10.0, 5.0, 1.0)), "far");
+        assert!(!router.take_polls(NOW).contains(&peer("far")));
+        assert_eq!(offer(router, later, accepted(10.0, 0.0, 1.0)), "middle");
+        assert_eq!(router.take_polls(later), [peer("far")]);
+        assert_eq!(router.take_polls(later), []);
+        let idle = Load { done_seconds: 10.0, wait_seconds: 0.0, pace: 1.0 };
+        router.note_poll(&peer("far"), Some(idle), later);
+        assert_eq!(offer(router, later, None), "far");
     }
 
     #[test]
