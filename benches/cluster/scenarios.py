@@ -22,6 +22,7 @@ from program import Watch, nodes_up
 CORES = sorted(os.sched_getaffinity(0))
 ROAMING_SECONDS = 3
 CRAWLING_FACTOR = 10
+STALL_SECONDS = 0.2
 # Long enough for a failure to be noticed, and a leader replaced.
 FAULT_SECONDS = 6
 SLOW_LINK_NODE = "node-3"
@@ -135,6 +136,20 @@ def roaming(cluster: LocalCluster) -> dict:
 
     with crowded_core(cluster) as core:
         return cluster.time_job(roam)
+
+
+def stalls(cluster: LocalCluster) -> dict:
+    """A quarter of the workers stop for a moment as each epoch begins."""
+
+    def stall(watch: Watch) -> None:
+        pids = [cluster.pid(name) for name in cluster.workers()]
+        for epoch in itertools.count():
+            if not watch.until(epoch):
+                return
+            faults.pause(random.sample(pids, len(pids) // 4), STALL_SECONDS)
+
+    cluster.up()
+    return cluster.time_job(stall)
 
 
 def killing(victim: Callable[[LocalCluster], str], restart: bool) -> Scenario:
@@ -337,6 +352,7 @@ SCENARIOS: dict[str, Scenario] = {
     "growing": growing,
     "slow-link": slow_link,
     "roaming": roaming,
+    "stalls": stalls,
     "kill-worker": killing(any_worker, restart=False),
     "kill-leader": killing(leader, restart=False),
     "restart-worker": killing(any_worker, restart=True),
