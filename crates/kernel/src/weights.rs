@@ -20,6 +20,8 @@ const SLOTS_AT_ONCE: usize = 8192;
 
 /// In a pass over scattered rows, each is prefetched this many rows ahead.
 const ROWS_AHEAD: usize = 12;
+/// Working out a row's peaks takes so little time that it needs a longer lead.
+const PEAKS_AHEAD: usize = 24;
 
 /// The rows of weights of the features that one class block uses.
 ///
@@ -246,13 +248,22 @@ impl WeightTable {
         let mut largest = std::mem::take(&mut self.largest_new_weight);
         let changed: &mut [u32] =
             cast_slice_mut(&mut self.changed[..self.slots.len().div_ceil(64)]);
-        let places = &mut self.places[..];
+        let (places, features) = (&mut self.places[..], self.slots.feature_by_slot());
         for (number, words) in changed.chunks_mut(SLOTS_AT_ONCE / LANES).enumerate() {
             let count = list_all_set_bits::<S>(words, 0, places);
             words.fill(0);
-            let first_row = rows.as_ptr().wrapping_add(number * SLOTS_AT_ONCE);
+            // The last tile has just written the rows, but has not touched their features or their peaks.
+            let arrays = (rows.as_ptr(), features.as_ptr(), ups.as_ptr(), downs.as_ptr());
+            let prefetch_slot = |&place: &u16| {
+                let slot = number * SLOTS_AT_ONCE + usize::from(place);
+                prefetch(arrays.0.wrapping_add(slot), 1);
+                prefetch(arrays.1.wrapping_add(slot), 1);
+                prefetch(arrays.2.wrapping_add(slot), 1);
+                prefetch(arrays.3.wrapping_add(slot), 1);
+            };
+            places[..count].iter().take(PEAKS_AHEAD).for_each(prefetch_slot);
             for (i, &place) in places[..count].iter().enumerate() {
-                prefetch(first_row.wrapping_add(places[(i + ROWS_AHEAD).min(count - 1)].into()), 1);
+                prefetch_slot(&places[(i + PEAKS_AHEAD).min(count - 1)]);
                 let slot = number * SLOTS_AT_ONCE + usize::from(place);
                 let [up, down] = rows[slot].peaks();
                 largest = largest.max(up).max(down);
