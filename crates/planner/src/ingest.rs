@@ -24,6 +24,8 @@ pub struct IngestScale {
     pub least_mirroring_threads: u32,
     /// Several nodes put the classes in order if each of their threads then has this many.
     pub least_branch_classes: u32,
+    /// A slice is merged while laps are still running on others if its normalizers have this size.
+    pub least_early_merged_bytes: u64,
 }
 
 impl IngestScale {
@@ -36,6 +38,7 @@ impl IngestScale {
         least_preloaded_bytes: 32 << 20,
         least_mirroring_threads: 4,
         least_branch_classes: 8192,
+        least_early_merged_bytes: 32 << 20,
     };
     /// With this the simulator's tiny clusters and jobs take those paths too.
     pub const MINIATURE: Self = Self {
@@ -46,6 +49,7 @@ impl IngestScale {
         least_preloaded_bytes: 0,
         least_mirroring_threads: 1,
         least_branch_classes: 1,
+        least_early_merged_bytes: 0,
     };
 }
 

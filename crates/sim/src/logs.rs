@@ -36,6 +36,7 @@ const PHRASES: [(&str, &str); 25] = [
     ("mirroring from relays", "ingest: mirrors that read relays"),
     ("shipping a piece to a busy node", "ingest: pieces shipped to busy nodes"),
     ("parsed a shipped piece", "ingest: shipped pieces parsed"),
+    ("merging while laps are running", "training: early merges"),
     ("adopting epoch", "recovered: epochs adopted"),
     ("starting fewer laps", "recovered: jams"),
     ("reading part of its data from disk", "recovered: slices paged"),

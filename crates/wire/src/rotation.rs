@@ -139,6 +139,8 @@ pub struct News {
     pub holdings: Option<Holdings>,
     /// The numbers of the legs that have run their last tiles here, and what each has cost.
     pub ended: Vec<(u32, Spent)>,
+    /// For some runs of example blocks, how many more class blocks have had their mass counted here.
+    pub counted: Vec<(BlockRun, u32)>,
     /// The results that the node has saved, each with the number of its leg.
     pub saved: Vec<(u32, LapResult)>,
     /// The legs that cannot go on from here, and are the leader's again.

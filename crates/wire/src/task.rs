@@ -4,7 +4,7 @@
 //! task's outputs stay pinned, and its memory stays taken, until the leader releases its fencing
 //! token.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use rotamax_algorithm::{Config, LossSum};
 use rotamax_base::{Digest, Error, request_enum};
@@ -250,6 +250,8 @@ pub struct Rotate {
     pub threads: u32,
     /// The memory for class blocks.
     pub buffer_bytes: u64,
+    /// How often a node that has a thread to spare sends [`News::counted`](crate::News::counted), if at all.
+    pub counting_interval: Option<Duration>,
 }
 
 /// What a [`Rotate`] task carries on.

@@ -278,6 +278,7 @@ mod tests {
                 carries_on: None,
                 threads: 1,
                 buffer_bytes: 0,
+                counting_interval: None,
             };
             let runner = runner(&node);
             assert_eq!(run(&runner, 1, hold.clone()).await, None);

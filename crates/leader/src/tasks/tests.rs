@@ -87,6 +87,7 @@ fn a_suspected_node_s_accumulator_is_released_and_rejected_when_the_node_is_hear
         carries_on: None,
         threads: 1,
         buffer_bytes: 0,
+        counting_interval: None,
     };
     let accumulator = cluster.start(&node(0), open, 0);
     cluster.members.heartbeat(&node(0), NodeMetrics::default());

@@ -158,6 +158,23 @@ fn replicas_that_stall_as_an_epoch_begins_are_not_shunned_afterwards() {
 }
 
 #[test]
+fn slices_that_were_merged_before_the_last_laps_ended_outlast_the_loss_of_a_replica() {
+    on_a_few_seeds(|| async {
+        let large = |node| NodePlan { scale: rotamax_planner::IngestScale::MINIATURE, ..node };
+        let (cluster, job) = start_job(ring(30).into_iter().map(large).collect(), plan(4)).await;
+        for victim in cluster.others(&[cluster.leader().await]).into_iter().take(2) {
+            let before = count_of("training: early merges");
+            let is_merging = async || count_of("training: early merges") > before + 1;
+            as_soon_as("slices are merged early", is_merging).await;
+            cluster.crash(victim);
+            sleep(seconds(1)).await;
+            cluster.boot(victim);
+        }
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
 fn nodes_that_restart_get_their_places_back() {
     on_a_few_seeds(|| async {
         let (cluster, job) = second_epoch(ring(10), 16).await;

@@ -83,6 +83,7 @@ impl Replica {
             carries_on,
             threads: 1,
             buffer_bytes: 1 << 20,
+            counting_interval: None,
         };
         let ((orders, inbox), (sender, reports)) = (mpsc::unbounded_channel(), Reports::channel());
         let executor = self.executor.clone();

@@ -42,6 +42,7 @@ pub(super) struct Call<'a> {
     pub epoch: u32,
     pub plan: FencingToken,
     pub normalizers: &'a [NormalizerShard],
+    pub counting_interval: Option<Duration>,
 }
 
 impl Call<'_> {
@@ -68,6 +69,7 @@ impl Member {
             carries_on,
             threads: budget.threads,
             buffer_bytes: budget.buffer_bytes,
+            counting_interval: call.counting_interval,
         };
         Self {
             peer: peer.clone(),

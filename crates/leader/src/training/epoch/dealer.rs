@@ -101,6 +101,11 @@ impl Dealer {
         self.in_flight_bytes += room_bytes;
     }
 
+    /// The legs that are waiting for their turn.
+    pub fn queued(&self) -> impl Iterator<Item = &Leg> {
+        self.queues.iter().flat_map(BTreeMap::values)
+    }
+
     /// Whether some leg that begins in this slice has yet to be dealt.
     pub fn has_queued_in(&self, slice: usize) -> bool {
         !self.queues[slice].is_empty()

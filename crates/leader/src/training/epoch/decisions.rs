@@ -71,7 +71,10 @@ impl DecisionLog {
     }
 
     /// Logs that a slice's accumulators are about to be merged.
-    pub fn merging(self, slice: usize) {
+    pub fn merging(self, slice: usize, is_early: bool) {
+        if is_early {
+            tracing::debug!(target: "decisions", "job {}: merging while laps are running", self.job);
+        }
         self.write(format_args!("merging slice {slice}"));
     }
 

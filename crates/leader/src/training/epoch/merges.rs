@@ -14,6 +14,7 @@ use rotamax_wire::{Merge, MergeEnd, NormalizerShard, Object};
 use super::{
     crew::{Member, ReplicaId},
     decisions::DecisionLog,
+    plan::Plan,
 };
 use crate::{
     cluster::Cluster,
@@ -80,26 +81,30 @@ impl Merges {
         Some((shards, loss))
     }
 
-    /// Has all that is unmerged merged, except in the slices that have a suspected replica. The
-    /// accumulators must have all its mass. Each shard gets this many `copies`.
+    /// Has all that is unmerged merged, in the slices that have all their mass and no suspected replica.
+    /// Each shard gets this many `copies`.
     pub fn start(
         &mut self,
         cluster: &mut Cluster,
         (members, placement): (&BTreeMap<ReplicaId, Member>, &SlicePlacement),
-        (layout, cut): (&Layout, &[Range<u32>]),
+        (layout, plan): (&Layout, &Plan),
         copies: u8,
         log: DecisionLog,
     ) {
+        let counted = || plan.cut().iter().enumerate().filter(|it| plan.has_counted(it.0));
+        if counted().next().is_none() {
+            return;
+        }
         let block_bytes =
             layout.normalizers(layout.shape.rows).div_ceil(self.example_blocks.into())
                 * size_of::<Normalizer>() as u64;
         for gap in self.unmerged() {
-            for (number, slice) in cut.iter().enumerate() {
+            for (number, slice) in counted() {
                 let blocks = gap.start.max(slice.start)..gap.end.min(slice.end);
                 let replicas = members.values().filter(|it| it.run.contains(slice.start));
                 let is_suspected = |it: &Member| cluster.members[&it.peer.name].is_suspected();
                 if !blocks.is_empty() && !replicas.clone().any(is_suspected) {
-                    log.merging(number);
+                    log.merging(number, !plan.dealer.has_counted_all());
                     let job =
                         SliceMerge { replicas: replicas.collect(), slice, block_bytes, copies };
                     self.running.extend(job.start(cluster, placement, blocks));

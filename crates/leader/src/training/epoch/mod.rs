@@ -16,6 +16,7 @@
 //! | [`fence`] | Records which plan is the latest |
 //! | [`plan`], [`dealer`] | Put legs into batches, deal them out, and know which have not ended |
 //! | [`results`] | Accepts one saved result for each lap |
+//! | [`tally`] | Knows which slices can be merged before the last laps end |
 //! | [`combines`], [`merges`] | Have the split laps combined, and the next normalizers made |
 //! | [`decisions`] | Logs what the fault tests need to see |
 //!
@@ -50,6 +51,7 @@ mod merges;
 mod plan;
 mod results;
 mod survey;
+mod tally;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -130,6 +132,8 @@ pub(super) struct EpochDriver {
     results: Results,
     combines: Combines,
     merges: Merges,
+    /// See [`rotamax_wire::Rotate::counting_interval`].
+    counting_interval: Option<Duration>,
     timer: LapTimer,
     log: DecisionLog,
     /// The cluster's count of lost copies when the results were last checked for having a copy.
@@ -155,6 +159,8 @@ impl EpochDriver {
             DecisionLog::start(job, goal.epoch, goal.class_blocks.len(), placement.cut().len());
         let plan = cluster.tasks.new_token();
         Self {
+            counting_interval: tally::counting_interval(cluster, &layout, placement)
+                .filter(|_| goal.merge),
             job,
             goal,
             tokens: plan..plan,
@@ -337,6 +343,7 @@ impl EpochDriver {
             self.results.add(result, Writer { task: member.task.token, hold: id }, now);
         }
         let Phase::Running(plan) = &mut self.phase else { return };
+        plan.tally.iter_mut().for_each(|tally| tally.note_counted(&news.counted));
         for (number, spent) in news.ended {
             self.timer.add_leg(plan.dealer.note_end(number), spent);
         }
@@ -435,8 +442,8 @@ impl EpochDriver {
             plan.give_orders(cluster, &mut self.members, placement, inputs);
             let replicas = (&self.members, placement);
             self.combines.start(cluster, replicas, (&self.layout, &self.results), inputs);
-            if self.goal.merge && plan.dealer.has_counted_all() {
-                let data = (&*self.layout, plan.cut());
+            if self.goal.merge {
+                let data = (&*self.layout, &**plan);
                 self.merges.start(cluster, replicas, data, inputs.disk_replicas, self.log);
             }
         }
@@ -459,10 +466,15 @@ impl EpochDriver {
         self.members.values().for_each(|member| cluster.tasks.set_idle(&member.task, is_idle));
     }
 
+    fn call<'a>(&self, plan: FencingToken, inputs: Inputs<'a>) -> Call<'a> {
+        let (epoch, counting_interval) = (self.goal.epoch, self.counting_interval);
+        Call { epoch, plan, normalizers: inputs.normalizers, counting_interval }
+    }
+
     /// Moves every replica to a new plan.
     fn begin_survey(&mut self, cluster: &mut Cluster, inputs: Inputs) {
         let plan = cluster.tasks.new_token();
-        let call = Call { epoch: self.goal.epoch, plan, normalizers: inputs.normalizers };
+        let call = self.call(plan, inputs);
         self.merges.cancel();
         for (id, member) in std::mem::take(&mut self.members) {
             cluster.tasks.set_idle(&member.task, true);
@@ -478,9 +490,7 @@ impl EpochDriver {
         placement: &SlicePlacement,
         inputs: Inputs,
     ) {
-        let (epoch, plan) = (self.goal.epoch, self.tokens.start);
-        let (call, mut unable) =
-            (Call { epoch, plan, normalizers: inputs.normalizers }, Vec::new());
+        let (call, mut unable) = (self.call(self.tokens.start, inputs), Vec::new());
         for replica in placement.loaded() {
             if self.members.contains_key(&replica.token) {
                 continue;
@@ -551,6 +561,7 @@ impl EpochDriver {
             stretches.iter().map(|it| u64::from(it.end - it.from.tile)).sum(),
         );
         let (layout, cut) = (self.layout.clone(), placement.cut().to_vec());
-        Ok(Plan::new(layout, cut, self.tokens.clone(), stretches, self.timer.expected()))
+        let (costs, has_tally) = (self.timer.expected(), self.counting_interval.is_some());
+        Ok(Plan::new(layout, cut, self.tokens.clone(), stretches, costs, has_tally))
     }
 }

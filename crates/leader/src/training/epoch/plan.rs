@@ -12,6 +12,7 @@ use super::{
     crew::{Member, ReplicaId, successors},
     dealer::{Capacity, Dealer, Taker},
     survey::Stretch,
+    tally::Tally,
 };
 use crate::{
     cluster::Cluster,
@@ -30,6 +31,8 @@ pub(super) struct Plan {
     /// See [`Orders::writers`].
     writers: Range<FencingToken>,
     pub dealer: Dealer,
+    /// It is present if the replicas say what they have counted.
+    pub tally: Option<Tally>,
     /// The expected time of all its legs.
     seconds: f64,
     /// The legs that begin at checkpoints, until they are sent to the replicas that have those.
@@ -46,10 +49,19 @@ impl Plan {
         writers: Range<FencingToken>,
         stretches: Vec<Stretch>,
         costs: &LapCosts,
+        has_tally: bool,
     ) -> Self {
         let (dealer, resumed) = (Dealer::new(cut.len()), BTreeMap::new());
-        let mut plan =
-            Self { layout, cut, writers, dealer, seconds: 0.0, resumed, linked_members: 0 };
+        let mut plan = Self {
+            layout,
+            cut,
+            writers,
+            dealer,
+            tally: None,
+            seconds: 0.0,
+            resumed,
+            linked_members: 0,
+        };
         for (number, Stretch { from: at, holder, end, counts, saves }) in (1..).zip(stretches) {
             let room_bytes = costs.room_bytes(&plan.layout, at.class_block);
             let tile_seconds = costs.tile_seconds(at.class_block);
@@ -67,7 +79,14 @@ impl Plan {
                 None => plan.queue(leg),
             }
         }
+        let legs = plan.dealer.queued().chain(plan.resumed.values().flatten());
+        plan.tally = has_tally.then(|| Tally::new(&plan.layout, &plan.cut, legs));
         plan
+    }
+
+    /// Whether the accumulators are known to have all the mass of the slice at this place in the cut.
+    pub fn has_counted(&self, slice: usize) -> bool {
+        self.dealer.has_counted_all() || self.tally.as_ref().is_some_and(|it| it.has_counted(slice))
     }
 
     pub fn cut(&self) -> &[Range<u32>] {

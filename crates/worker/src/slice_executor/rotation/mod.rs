@@ -132,7 +132,7 @@ impl SliceExecutor {
         let presence = self.plans.enter(plan, token);
         let turn = epoch.take_turn(token).await;
         epoch.slice().buffer().set_capacity(buffer_bytes);
-        let outbox = Outbox::new(token, reports.clone(), threads, buffer_bytes);
+        let outbox = Outbox::new(token, reports.clone(), task);
         if task.carries_on.is_some() {
             let holdings = epoch.holdings(&turn)?;
             outbox.send_now(|news| news.holdings = Some(holdings));
@@ -171,6 +171,7 @@ impl SliceExecutor {
         tokio::select! {
             biased;
             failed = open => failed,
+            never = rotation.outbox.send_counts(&*self.runtime) => Ok(never),
             failed = self.run_visits(&rotation, &presence, inbox, new_visits) => failed,
         }
     }

@@ -2,16 +2,22 @@
 //!
 //! The epoch cannot end while this node still has a stage to run. So the ends of legs, their results, and
 //! the copies that other replicas store here are held back until the node falls idle. They go sooner if
-//! the leader could use them: to deal more legs, to combine a split lap, or to show the job's progress.
+//! the leader could use them: to deal more legs, to combine a split lap, to merge a slice, or to show the
+//! job's progress.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
+    future::pending,
     ops::Range,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use rotamax_runtime::Runtime;
-use rotamax_wire::{Failure, FencingToken, LapResult, Leg, News, Report, Timeouts};
+use rotamax_wire::{
+    BlockRun, Failure, FencingToken, LapResult, Leg, News, Report, Rotate, Timeouts,
+};
 
 use crate::reports::Reports;
 
@@ -39,12 +45,16 @@ pub(super) struct Outbox {
     reports: Reports,
     threads: u32,
     buffer_bytes: u64,
+    /// See [`Rotate::counting_interval`].
+    counting_interval: Option<Duration>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     news: Option<News>,
+    /// See [`News::counted`].
+    counted: BTreeMap<BlockRun, u32>,
     /// How many batches there are for each kind of [`Doing`].
     batches: [u32; 3],
     /// The room of the legs that `news` says are over.
@@ -59,13 +69,10 @@ struct State {
 }
 
 impl Outbox {
-    pub fn new(
-        token: FencingToken,
-        reports: Reports,
-        threads: u32,
-        buffer_bytes: u64,
-    ) -> Arc<Self> {
-        Arc::new(Self { token, reports, threads, buffer_bytes, state: Mutex::default() })
+    pub fn new(token: FencingToken, reports: Reports, task: &Rotate) -> Arc<Self> {
+        let (&Rotate { threads, buffer_bytes, counting_interval, .. }, state) =
+            (task, Mutex::default());
+        Arc::new(Self { token, reports, threads, buffer_bytes, counting_interval, state })
     }
 
     pub fn note_orders(&self, writers: Range<FencingToken>, has_more: bool) {
@@ -97,6 +104,13 @@ impl Outbox {
         }
         drop(state);
         saves.then(|| self.begin(Doing::Saving))
+    }
+
+    /// Notes that one more class block's mass for this run is in the accumulator.
+    pub fn note_counted(&self, run: BlockRun) {
+        if self.counting_interval.is_some() {
+            *self.state.lock().unwrap().counted.entry(run).or_default() += 1;
+        }
     }
 
     pub fn note_saved(&self, leg: &Leg, result: LapResult) {
@@ -134,6 +148,19 @@ impl Outbox {
         }
     }
 
+    /// Sends what has been counted, if the leader wants that. A node whose threads are all busy could not merge yet.
+    pub async fn send_counts(&self, runtime: &dyn Runtime) -> Infallible {
+        let Some(interval) = self.counting_interval else { return pending().await };
+        loop {
+            runtime.sleep(interval).await;
+            let state = &mut self.state.lock().unwrap();
+            if !state.counted.is_empty() && state.batches[Doing::Staging as usize] < self.threads {
+                state.news.get_or_insert_default();
+                self.send(state);
+            }
+        }
+    }
+
     /// Makes a change, and sends the news if that has made it due.
     fn update(&self, change: impl FnOnce(&mut State)) {
         let state = &mut *self.state.lock().unwrap();
@@ -154,7 +181,8 @@ impl Outbox {
 
     fn send(&self, state: &mut State) {
         (state.freed_bytes, state.has_part) = (0, false);
-        if let Some(news) = state.news.take() {
+        if let Some(mut news) = state.news.take() {
+            news.counted.extend(std::mem::take(&mut state.counted));
             self.reports.send(Report::News(self.token, Box::new(news)));
         }
     }

@@ -215,7 +215,9 @@ impl Rotation {
         }
         let block_of = |tile: u32| first_block + tile - first_tile;
         let run_of = |it: Range<u32>| BlockRun::new(block_of(it.start)..block_of(it.end), all);
-        accumulator.end_counting(class_block, take_counted(leg).into_iter().map(run_of));
+        let counted = take_counted(leg).into_iter().map(run_of);
+        accumulator.end_counting(class_block, counted.clone());
+        counted.for_each(|run| self.outbox.note_counted(run));
 
         if leg.saves || leg.tiles_left() > 0 {
             *block = Some(Arc::new(runner.close().into_buffer()));
