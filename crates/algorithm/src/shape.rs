@@ -17,6 +17,10 @@ use crate::{
 const MAX_MEAN_ROWS: u64 = 60_000;
 const MAX_MEAN_BYTES: u64 = 24 << 20;
 
+/// Data that would have more blocks than this gets blocks of up to twice that size. Its tiles have few rows of
+/// their own classes, so their fixed cost counts, and it still has several blocks for each of 1,000 nodes.
+const MANY_BLOCKS: u64 = 4096;
+
 /// No stored data set has more example blocks than this. The limit may be raised, but lowering it
 /// would refuse stored data.
 pub const MAX_EXAMPLE_BLOCKS: u64 = 1 << 24;
@@ -331,7 +335,9 @@ fn example_block_count(rows: u64, nonzeros: u64, vector_features: u32) -> u32 {
     let work = bytes - rows.saturating_mul(vector_features.into()) / 8 * 7;
     let small = (rows / SMALL_BLOCK_ROWS).max(work / SMALL_BLOCK_BYTES);
     let at_least = small.clamp(FEWEST_BLOCKS, USUAL_BLOCKS).min(rows / MIN_BLOCK_ROWS).max(1);
-    let needed = rows.div_ceil(MAX_MEAN_ROWS).max(bytes.div_ceil(MAX_MEAN_BYTES));
+    let of_usual_size = bytes.div_ceil(MAX_MEAN_BYTES);
+    let by_bytes = of_usual_size.min(MANY_BLOCKS).max(of_usual_size.div_ceil(2));
+    let needed = rows.div_ceil(MAX_MEAN_ROWS).max(by_bytes);
     needed.clamp(at_least, MAX_EXAMPLE_BLOCKS) as u32
 }
 
