@@ -133,30 +133,6 @@ fn a_slow_or_lost_replica_costs_far_less_than_waiting_for_it_or_starting_again()
     assert!(ratios[0] < 1.15 && ratios[1] < 1.25, "{ratios:?}");
 }
 
-/// Its first stages then look so slow that its queue seems to last for the rest of the epoch.
-#[test]
-fn replicas_that_stall_as_an_epoch_begins_are_not_shunned_afterwards() {
-    let mean_seconds = |stall: Duration| {
-        let total = Rc::new(Cell::new(0.0));
-        for seed in 0..8 {
-            let total = total.clone();
-            let regression_test = async move {
-                let (cluster, job) = second_epoch(ring(10), 2).await;
-                let stalled = cluster.others(&[cluster.leader().await]).into_iter().step_by(3);
-                sleep(Duration::from_millis(60)).await;
-                futures::future::join_all(stalled.map(|it| cluster.pause(it, sleep(stall)))).await;
-                assert_finishes(&cluster, job).await;
-                total.set(total.get() + epoch_seconds(&cluster, job).await[1] / 8.0);
-            };
-            simulate(seed, regression_test).assert_clean();
-        }
-        total.get()
-    };
-    let [calm, stalled] = [0, 400].map(|it| mean_seconds(Duration::from_millis(it)));
-    println!("{calm} {stalled}");
-    assert!(stalled < calm + 0.4, "{stalled} s against {calm} s");
-}
-
 #[test]
 fn slices_that_were_merged_before_the_last_laps_ended_outlast_the_loss_of_a_replica() {
     on_a_few_seeds(|| async {

@@ -4,7 +4,7 @@
 //! **price**, which rises steeply with the work that it has done and has waiting, and a batch takes the cheapest
 //! way. Where two runs overlap, either node can run those tiles. So a dear node gets few batches, and ends its
 //! stages early. Its neighbours then become dearer, and pass work to their other neighbours in turn.
-//! `journal/rotation.md` has the measurements behind the constants.
+//! `journal/rotation.md` and `journal/idle-nodes.md` have the measurements behind the constants.
 
 use std::{ops::Range, time::Duration};
 
@@ -15,6 +15,8 @@ use rotamax_wire::{HandOffReply, Load, Manner, Peer, Successor, Timeouts};
 const PACE_MEMORY: f64 = 0.98;
 /// A price grows with this power of the node's work.
 const STEEPNESS: i32 = 4;
+/// The power is doubled if a hop is under this share of a stage, because the detours then cost little.
+const CHEAP_HOP_SHARE: f64 = 0.125;
 /// Work that is waiting counts this many times, because a queue shows that the node has no time to spare.
 const WEIGHT_OF_A_QUEUE: f64 = 2.0;
 /// Idle time cannot be made up for. So a node counts as having done at least this share of what any neighbour has.
@@ -279,13 +281,17 @@ impl Router {
             self.links.len() as f64 / prices.of_links.iter().map(|it| 1.0 / it).sum::<f64>();
         let hop_seconds = WEIGHT_OF_A_HOP * demand.hop_seconds;
         let (price, reach) = (prices.of_links[place], self.longest_reach());
-        let hop_share = demand.hop_seconds / (demand.hop_seconds + reach * demand.tile_seconds);
-        let toll = HIGHEST_TOLL.min(TOLL_ON_DETOURS * hop_share)
+        let toll = HIGHEST_TOLL.min(TOLL_ON_DETOURS * self.hop_share(demand))
             * (usual_price * price.max(prices.own)).sqrt();
         let later_tile =
             usual_price * demand.tile_seconds + (usual_price + toll) * hop_seconds / reach;
         price * (hop_seconds + f64::from(run) * demand.tile_seconds)
             + f64::from(furthest - run) * later_tile
+    }
+
+    /// The share of its longest possible stage that a batch spends on the hop.
+    fn hop_share(&self, demand: Demand) -> f64 {
+        demand.hop_seconds / (demand.hop_seconds + self.longest_reach() * demand.tile_seconds)
     }
 
     fn longest_reach(&self) -> f64 {
@@ -303,7 +309,11 @@ impl Router {
         let left = self.thread_seconds - f64::from(load.done_seconds / load.pace);
         let left = left.max(LEAST_SHARE_LEFT * self.thread_seconds);
         let is_critical = f64::from(demand.tiles) * demand.tile_seconds > CRITICAL_SHARE * left;
-        let steepness = if is_critical { 1 } else { STEEPNESS };
+        let steepness = match is_critical {
+            true => 1,
+            false if self.hop_share(demand) < CHEAP_HOP_SHARE => 2 * STEEPNESS,
+            false => STEEPNESS,
+        };
         let price = |Heard { load, load_at, at, transfer_seconds }: Heard, offers: f64| {
             let load_age = now.saturating_sub(load_at).as_secs_f64();
             let (age, wait) = (now.saturating_sub(at).as_secs_f64(), f64::from(load.wait_seconds));
