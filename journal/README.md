@@ -107,6 +107,8 @@ has been replaced, as it was at commit 655cc66 or before.
 | [slow-nodes.md](slow-nodes.md) | Finding a slow node by its share of a processor, when to drop it, and why the full job must keep its second copy. |
 | [uneven-machines.md](uneven-machines.md) | Earlier: machines of the same model differ in speed, and the rings had to allow for that. |
 | [scale.md](scale.md) | Earlier: runs on 1,000 processes and on up to 200 machines. |
+| [idle-nodes.md](idle-nodes.md) | A node that stalled for a moment was shunned for seconds. Polls, steeper prices, early merges and larger example blocks. |
+| [snapshots.md](snapshots.md) | Class blocks travel sorted, and behind a slow link with Huffman codes. |
 | [rotation.md](rotation.md) | Nodes hand class blocks on without the leader, and a new leader adopts the epoch. Prices share the work between uneven machines. |
 | [shuffle.md](shuffle.md) | Every node takes part in the shuffle, and example blocks are stored where they are trained on. |
 | [two-billion-rows.md](two-billion-rows.md) | Ingest reserves only the disk that it has alive at once, each holder assembles its own copy of a block, and slow machines are spared. |

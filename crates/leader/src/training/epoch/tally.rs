@@ -1,7 +1,7 @@
 //! Knows which slices have all their mass while laps are still running on others.
 //!
 //! An epoch's last laps leave most nodes idle for a second or more, and the slowest merge takes as long
-//! again. Those are seldom on the same node, so they may as well overlap. See journal/epoch-ends.md.
+//! again. Those are seldom on the same node, so they may as well overlap. See journal/idle-nodes.md.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
