@@ -11,7 +11,7 @@ In the model below, 3,160 stages is just what the neighbour of an *absent* node 
 The stages of `whole:250e6` on 16 machines showed two ways in which a node is absent:
 
 1. **It is shunned.** An epoch's first stages often stall for 0.3 to 0.5 s. One node's first took 8.5 times as long as expected, so it told its senders that its queue would last for seconds. They heard
-   of a node only by sending it a batch, and so sent it none for 14 s, while they had up to 366 batches waiting themselves. Some node idled like this in five epochs of nine. Among 128 nodes, several must in every epoch.
+   of a node only by sending it a batch, and so sent it none for 14 s, while they had up to 366 batches waiting themselves. Some node idled like this in at least five epochs of nine. Among 128 nodes, several must in every epoch.
 2. **It is still loading.** Ingest spares a slow machine its copies, so it fetches and indexes them during the first epoch. That took two of the 16 machines 14 and 18 s, against 7. This is still so.
 
 ## The model

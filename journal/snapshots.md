@@ -19,7 +19,7 @@ We saved tables from the middle of their laps, in 6 million rows of `whole`. The
 | Bytes a row | Epoch 1 | 2 | 3 | Saving and restoring a row, ns with AVX-512; AVX2 |
 |---|---|---|---|---|
 | Release 0.11.0, in the order in which the features came | 14.9 | 10.4 | 9.9 | 22; 30 |
-| The rows sorted | 12.7 | 10.1 | 9.6 | |
+| The rows sorted | 12.6 | 10.1 | 9.5 | |
 | **And the upper bytes' masks shortened again** (`Quick`) | 11.4 | 9.2 | 8.6 | 29; 35 |
 | **And Huffman codes for the masks of runs and the weights** (`Small`) | 8.7 | 7.5 | 7.4 | 43; 49 |
 | Zstandard over the old snapshot, with its streams mixed | 11.8 | 8.5 | 8.3 | 31 to 67 more |

@@ -27,8 +27,9 @@ pub const SPREADS_OF_EXCESS: u64 = 4;
 /// With no more `row_spread` than this, the excess fits in the memory that is kept beside a slice.
 pub const HARMLESS_ROW_SPREAD: u64 = 1 << 14;
 
-/// A paged slice keeps from the first to the second of these many sixteenths of its example blocks in memory.
-const SIXTEENTHS_IN_MEMORY: RangeInclusive<u64> = 2..=15;
+/// A paged slice keeps from the first to the second of these many sixteenths of its example blocks in memory,
+/// and one more block.
+const SIXTEENTHS_IN_MEMORY: RangeInclusive<u64> = 0..=15;
 /// One in this many of those is in its window. A smaller window means more stages, and a larger one more reading.
 const BLOCKS_PER_WINDOW_BLOCK: u32 = 3;
 /// It has room for this many more: one that rounding may take, and one to index a block again.

@@ -118,3 +118,15 @@ fn the_full_job_gets_a_second_copy_on_as_few_machines_as_hold_one() {
     let copies = |count| place_for(3, data, (count, 8), None, None).copies();
     assert_eq!([count * 19 / 20, count].map(copies), [1, 2], "on {count} machines");
 }
+
+/// Three of six such nodes used to wait for more, although they had room for half of the data.
+#[test]
+fn nodes_that_hold_two_example_blocks_each_read_twice_as_many_from_disk() {
+    let shape = Shape { example_blocks: 12, ..Shape::new(100_000, 8_000_000, 200_000, 256) };
+    let whole = Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)));
+    let budget_bytes = whole.least_overhead_bytes() + whole.all_slices_bytes() / 5;
+    let memory_bytes = rotamax_planner::memory_for_slices(budget_bytes);
+    assert_eq!(whole.slice_count(std::iter::repeat_n(memory_bytes, 9)), Some(6));
+    let paged = whole.paged_for(&[memory_bytes; 3]).expect("one block at a time fits");
+    assert!(paged.slice_budget(BlockRun::new(0..4, 12), memory_bytes, 1).is_some());
+}
