@@ -67,7 +67,7 @@ The instructions with the most samples all wait for memory. The worst was the lo
 ## What binds now
 
 - **A slow node's loading,** in the first epoch.
-- **The longest laps.** A block that is next to a huge class scores a share of all the rows, however few its own are. In 6 million rows one scored 9% of them. Laps are split by their own rows, so it may not be split.
-  A limit on the rows that a block scores would change the bits, and only the full job could show what it costs in accuracy.
+- **Perhaps the longest laps.** Three took 34 to 39 s in one full run, and we have not found why. A block can score a share of all the rows however few its own are: in 6 million rows one scored 9% of them.
+  But in 250 million, no lap that would stay unsplit in the full job took over 1.5 s, which would be 12 there.
 - **A lost node's mass.** Small nodes keep few checkpoints, so its laps start again, and a kill late in an epoch costs nearly the epoch so far. By our estimate, checkpoints on disk would halve that.
   Sending each stage's mass along with its class block would remove it, for about 5% of every calm run. Neither was built.
