@@ -125,3 +125,6 @@ The loads differ too much for the branches' times to be compared. The search too
 - Up to 128 tasks make the profiles, where 32 took 14 s on the 16 machines.
 
 A warm start of 2.2 million rows from a parent of 2 million, in 700,000 classes, finished on those four nodes. Its schedule took 3.5 s against a cold start's 1.2, and its first weights 10 s.
+
+**Measured rows.** Each example block had at least one, so the full job would have had 16,667 where 2,048 are wanted. On the 16 machines, with one in each of 2,084 blocks, the epoch that scores them took 63 s and the
+next 57, against 47. Now only every eighth block of the full job has one, which gives the same number of rows as there. That changes the bits only from 4,096 example blocks on. Its gain has not been measured.

@@ -15,6 +15,18 @@ const MOST_WEIGHT: f32 = 12.0;
 /// near this many scorings. See `journal/millions-of-classes.md`.
 const MOST_MEASUREMENTS: u64 = 1 << 27;
 
+/// How many rows of the example block with this `index` may be measured. If one of each block would be twice too
+/// many, most blocks have none.
+fn affordable_rows(class_blocks: u32, example_blocks: u32, index: u32) -> u64 {
+    let in_all = (MOST_MEASUREMENTS / u64::from(class_blocks)).max(WANTED_HELD_OUT_ROWS);
+    let spacing = (u64::from(example_blocks) / in_all).max(1);
+    if u64::from(index).is_multiple_of(spacing) {
+        in_all.div_ceil(example_blocks.into())
+    } else {
+        0
+    }
+}
+
 /// Goes through the rows of one example block.
 pub(super) struct HeldOutRows<'a> {
     schedule: &'a Schedule,
@@ -52,9 +64,7 @@ impl<'a> HeldOutRows<'a> {
             if are_variants { recurrence.of_subjects } else { recurrence.of_rows };
         let keys = groups.map(|it| it.keys);
         let copies = copies.filter(|_| keys.is_some()).unwrap_or(1.0);
-        let affordable =
-            (MOST_MEASUREMENTS / u64::from(layout.class_blocks())).max(WANTED_HELD_OUT_ROWS);
-        let affordable = affordable.div_ceil(layout.shape.example_blocks.into());
+        let affordable = affordable_rows(layout.class_blocks(), layout.shape.example_blocks, index);
         let most_measured = layout.blend_rows(block.rows() as u64).min(affordable) as usize;
         Self {
             schedule,
@@ -146,4 +156,20 @@ impl Schedule {
 /// Turns a random number into one from 0 to 1.
 fn as_share(draw: u64) -> f64 {
     draw as f64 / u64::MAX as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_measured_rows_of_millions_of_classes_do_not_grow_with_the_data() {
+        for blocks in [1, 167, 2084, 5000, 16_667, 100_000] {
+            let rows: u64 = (0..blocks).map(|index| affordable_rows(93_750, blocks, index)).sum();
+            assert!(
+                (WANTED_HELD_OUT_ROWS..2 * WANTED_HELD_OUT_ROWS).contains(&rows),
+                "{blocks}: {rows}"
+            );
+        }
+    }
 }
