@@ -110,7 +110,7 @@ fn a_thousand_nodes_keep_every_promise() {
 
 #[test]
 fn records_in_a_store_keep_every_promise() {
-    let total = clean_sweep(1500, Scenario { records_in_store: true, ..Scenario::default() });
+    let total = clean_sweep(2500, Scenario { records_in_store: true, ..Scenario::default() });
     for what in [
         "record log: verdicts checked",
         "record log: numbers used again",
