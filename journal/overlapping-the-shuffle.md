@@ -21,7 +21,7 @@ So the cores bind, and no overlap can bring ingest below 60 s unless there is al
 
 ## What each gained
 
-These are `whole:250e6` on the same 16 machines of 8 cores, one run each, with equal fingerprints. The first build was incremental, which costs it a few percent.
+These are `whole:250e6` on the same 16 machines of 8 cores, one run each, with equal fingerprints. The first build's profile shows less inlining, which may cost it a few percent.
 
 | Seconds | Parse | Count | Number and scatter | Assemble | Until the first tile | Whole job |
 |---|---|---|---|---|---|---|
@@ -32,6 +32,17 @@ That run showed the rest. Its homes had fetched 44% of the runs when scattering 
 the page cache to the disk and were read back, and some machines waited for their disks for 15 s. Most machines had parsed their own files after 21 to 29 s, and the one with half of its cores stolen after 39.5.
 It had begun to ship at 20 s, and had sent six pieces.
 
+**The local targets were missed.** These have all the changes, in three turns on a machine with a load of 70 to 150, and `--terms plain`. Changes 4 to 6 were not timed one by one.
+
+| | Release 0.9.0 | Release 0.11.0 | Now | Against 0.9.0 | Target |
+|---|---|---|---|---|---|
+| 4 million `whole` rows on 4 nodes of two threads: processor seconds until the first tile | 96.2, 94.1, 97.4 | 105.1, 108.9, 107.9 | 98.8, 92.9, 95.5 | 1.03, 0.99, 0.98 | 0.55 |
+| The same: MB sent | 4,125, 4,134, 4,177 | 2,614, 2,756, 2,672 | 2,802, 2,359, 2,734 | 0.68, 0.57, 0.65 | 0.45 |
+| The same: the largest node's peak, in MiB of 3,500 | 1,490, 1,502, 1,529 | 1,719, 1,788, 1,759 | 2,176, 2,138, 2,206 | | |
+| Processor seconds of `train` with 4 million listings | 46.9, 47.1, 45.3 | 45.5, 45.8, 44.9 | 44.1, 44.9, 43.2 | 0.94, 0.95, 0.95 | 0.75 |
+
+The gain is in the overlap, which nodes on one machine hardly show. A node's peak rises by the prefetched runs and by the gaps between reused ranges, but only into memory that nothing has reserved.
+
 ## What failed, and wrong guesses
 
 - **Reuse did not remove the first touch.** Parsing still spent 37 of 182 core-seconds on clearing pages, because its 14 GB are all alive at its end. Only a smaller chunk would save that.
@@ -39,7 +50,7 @@ It had begun to ship at 20 s, and had sent six pieces.
 - **An index of over 16 MiB bypassed the reuse,** because it was asked for as zeros, and large zeroed buffers get new pages. The profile showed it: Linux took three cores while resident memory did not grow.
 - **Prefetching one batch's runs while the last batch is written** was meant to hide the term table's misses ("Prefetch one batch's runs while the last batch is written").
   Assembling took 2,833 and 2,387 ns a row with it, and 2,450 and 2,160 without it and change 6, side by side. The wait moved from the prefetch to the load, so it is probably the page walk, which is paid twice.
-- Change 1 alone moved local processor time by less than the noise of the host's first touches.
+- **An early shipment first had the deadline of a usual one.** In the simulator it missed that, which ended all of its machine's shipping. It now has until the machine would have parsed the piece.
 
 ## What binds now
 
