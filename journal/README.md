@@ -122,7 +122,7 @@ has been replaced, as it was at commit 655cc66 or before.
 |---|---|
 | [model-folder.md](model-folder.md) | A model is a few large files, which hold the class blocks in the same bytes that training stores. |
 | [scoring.md](scoring.md) | Probabilities have the same bits however the classes are divided among threads or nodes. |
-| [queries.md](queries.md) | A client sends its rows to the nodes that store the weights, and asks a second node if one is slow. |
+| [queries.md](queries.md) | A client sends its rows to the nodes that store the weights, and asks a second node if one is slow. The nodes relay large batches. |
 | [validation.md](validation.md) | A node scores held-out rows with only one page of the vocabulary in memory at a time. |
 | [predict.md](predict.md) | In `predict`, threads take turns at reading the input, and cut the texts into terms in parallel. |
 | [thresholds.md](thresholds.md) | How `evaluate` chooses the threshold for a precision, so that it also holds on new rows. |

@@ -124,7 +124,9 @@ The loads differ too much for the branches' times to be compared. The search too
 - A step got further threads only if all its memory was under half of what was free. That left the first run with one. Now only the threads' own memory counts.
 - Up to 128 tasks make the profiles, where 32 took 14 s on the 16 machines.
 
-A warm start of 2.2 million rows from a parent of 2 million, in 700,000 classes, finished on those four nodes. Its schedule took 3.5 s against a cold start's 1.2, and its first weights 10 s.
+**A warm start with millions of classes now finishes, but is slower than a cold start.** On those four nodes, at a load of 70 to 150, a parent of 2.7 million rows in 2.5 million classes took 89 s to its first tile.
+Its child of 3 million rows took 115 s: the schedule took 19 s against 8, and the first weights 19 s, once. Each step that makes first weights fetches the schedule and both catalogues' headers from their
+few holders, which on a hundred nodes will probably bind. That was not tried.
 
 **Measured rows.** Each example block had at least one, so the full job would have had 16,667 where 2,048 are wanted. On the 16 machines, with one in each of 2,084 blocks, the epoch that scores them took 63 s and the
 next 57, against 47. Now only every eighth block of the full job has one, which gives the same number of rows as there. That changes the bits only from 4,096 example blocks on. Its gain has not been measured.

@@ -91,4 +91,4 @@ These are single runs on 64 local nodes, with 3 million rows of `whole` in 100,0
 | Release 0.11.0 | 85.7 | 6,038 | 17.8 | 348 |
 | Relayed, with long turns | 30.2, 27.0 | 104, 107 | 4.0, 4.9 | 258, 266 |
 
-A third of the nodes' time then went to numbering a batch's features, by sorting them and searching. A bitmap does that now.
+A third of the nodes' time then went to numbering a batch's features, by sorting them and searching. A bitmap does that now, and the client fetches a model's header, schedule and pages side by side. Neither gain has been measured.
