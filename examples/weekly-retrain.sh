@@ -10,7 +10,7 @@ set -euo pipefail
 # weeks is in the store of models $STORE, which FIRST=1 makes.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
-    local week=$1 map=(${2:+--label-map "$2"}) earlier=(--earlier-label-map "$STORE") job report model threshold
+    local week=$1 map=(${2:+--label-map "$2"}) earlier=(--earlier-label-map "$STORE" --features-from "$STORE") job report model threshold
     [[ $week == s3://* ]] || week=$(realpath "$week") || return
     if [[ ${FIRST:-} ]]; then earlier=(); elif [[ ${2:-} ]]; then rotamax rename "$STORE" "$2" --week "$week" || return; fi
     report=$(rotamax submit "$week/train" --shared --name listings --wait --json "${earlier[@]}" "${map[@]}" \

@@ -134,6 +134,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [tune.md](tune.md) | The trials of `tune` are ordinary jobs that share one reading of the data. |
 | [table-scaling.md](table-scaling.md) | Each column is weighted by what it says about the label, so that useless columns do no harm. It also explains how many bins a number gets. |
 | [text-features.md](text-features.md) | Which features a text gets by default, and why terms are counted and not hashed. |
+| [chosen-terms.md](chosen-terms.md) | A Latin spelling, early words, joined texts and counted repeats are tried on a sample, by contests of 32 classes. |
 | [default-terms.md](default-terms.md) | Punctuation, digits and a text's ends make terms, and a term counts once. What each part gains. |
 | [explanations.md](explanations.md) | `--explain` measures a feature against the average class, and a table's column against its average value. |
 | [fingerprint.md](fingerprint.md) | The fingerprint covers the labels and the vocabulary as well as the weights. |

@@ -30,7 +30,7 @@ class Dataset:
         return str(self.folder / f"{split}.{suffix}")
 
     def lines(self, split: str, suffix: str = "svm") -> list[str]:
-        return Path(self.path(split, suffix)).read_text().splitlines()
+        return Path(self.path(split, suffix)).read_text("utf-8").split("\n")[:-1]
 
     def labels(self, split: str) -> list[int]:
         return [int(line.partition(" ")[0]) for line in self.lines(split)]
@@ -40,8 +40,9 @@ def prepare(name: str, folder: Path) -> None:
     if (folder / "shape.json").exists():
         return
     subprocess.run([sys.executable, ROOT / "benches/datasets", folder.parent, name], check=True)
-    with open(folder / "test.svm") as test:
-        (folder / "loss.svm").write_text("".join(islice(test, LOSS_ROWS[name])))
+    for path in [*folder.glob("test.svm"), *folder.glob("test.tsv")]:
+        with open(path, "rb") as test:
+            path.with_stem("loss").write_bytes(b"".join(islice(test, LOSS_ROWS[name])))
     shapes = {split: convert(folder / f"{split}.svm") for split in ("train", "test", "loss")}
     convert_for_label_trees(folder / "train.svm", **shapes["train"])
     (folder / "shape.json").write_text(json.dumps(shapes["train"]))

@@ -60,23 +60,47 @@ def parse_call(text: str) -> tuple[str, dict]:
 
 
 class Rotamax(Learner):
+    suffix = "svm"
+
+    def number(self, label: str) -> int:
+        return int(label)
+
+    def rows(self, split: str) -> str:
+        return self.data.path(split, self.suffix)
+
     def command(self, *words) -> str:
         words = [ROTAMAX, *words, "--threads", str(CORES)]
         return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def train(self):
-        self.command("train", self.data.path("train"), "--out", self.model, *self.options.split())
+        self.command("train", self.rows("train"), "--out", self.model, *self.options.split())
 
     def predict(self):
-        lines = self.command("predict", self.model, self.data.path("test"), "--top", "1")
-        return np.array([int(line.partition("\t")[0]) for line in lines.splitlines()])
+        lines = self.command("predict", self.model, self.rows("test"), "--top", "1")
+        return np.array([self.number(line.partition("\t")[0]) for line in lines.splitlines()])
 
     def scores(self):
         top = str(self.data.classes)
-        lines = self.command("predict", self.model, self.data.path("loss"), "--top", top)
+        lines = self.command("predict", self.model, self.rows("loss"), "--top", top)
         rows = (line.split("\t") for line in lines.splitlines())
-        pairs = (zip(map(int, row[::2]), map(float, row[1::2]), strict=True) for row in rows)
+        pairs = (
+            zip(map(self.number, row[::2]), map(float, row[1::2]), strict=True) for row in rows
+        )
         return self.table(pairs), True
+
+
+class RotamaxOnText(Rotamax):
+    """It reads the raw text, and so chooses its own features."""
+
+    suffix = "tsv"
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        labels = (line.partition("\t")[0] for line in self.data.lines("train", "tsv"))
+        self.numbers = dict(zip(labels, self.data.labels("train"), strict=True))
+
+    def number(self, label: str) -> int:
+        return self.numbers[label]
 
 
 class NapkinXC(Learner):
@@ -342,4 +366,5 @@ LEARNERS = {
     "Vowpal Wabbit": (VowpalWabbit, "vowpalwabbit"),
     "scikit-learn": (ScikitLearn, "scikit-learn"),
     "Spark MLlib": (Spark, "pyspark"),
+    "rotamax on raw text": (RotamaxOnText, None),
 }

@@ -31,8 +31,8 @@ PREFACE = """This page lists every run of the comparison with other learners.
 Each section is one series of runs, made on one machine. Compare times only within a series.
 A figure is the median of the runs that finished. A table's last column gives the time of the
 quickest rotamax setting in the same series whose top-1 accuracy is at least as good."""
-COLOURS = "#d62728 #0072b2 #009e73 #e69f00 #cc79a7 #56b4e9 #555555 #8c564b #999933".split()
-STYLES = dict(zip(LEARNERS, zip(COLOURS, "os^DvPX<>", strict=True), strict=True))
+COLOURS = "#d62728 #0072b2 #009e73 #e69f00 #cc79a7 #56b4e9 #555555 #8c564b #999933 #7f0000".split()
+STYLES = dict(zip(LEARNERS, zip(COLOURS, "os^DvPX<>*", strict=True), strict=True))
 # The chart leaves out the settings whose top-1 is more than this far below rotamax's best.
 CHART_RANGE = 0.16
 
@@ -83,7 +83,7 @@ def repeatable(settings: list[Setting]) -> str:
 def verdict(peer: Setting, settings: list[Setting]) -> str:
     """How soon rotamax reaches this peer's top-1."""
     ours = [s for s in settings if s.learner == OURS and s.ended]
-    if peer.learner == OURS or not peer.ended or not ours:
+    if peer.learner.startswith(OURS) or not peer.ended or not ours:
         return ""
     reaching = [s["seconds"] for s in ours if s["top1"] >= peer["top1"]]
     if not reaching:
@@ -162,9 +162,11 @@ def draw(axes, settings: list[Setting]) -> None:
             times, top1s = [s["seconds"] for s in shown], [s["top1"] for s in shown]
             axes.plot(times, top1s, color=colour, marker=marker, ms=5, lw=1.2, label=learner)
     for s in ended:
-        if s.learner == OURS and not s.options:
+        if s.learner.startswith(OURS) and not s.options:
             offset = {"xytext": (0, 7), "textcoords": "offset points", "ha": "center"}
-            axes.annotate("no options", (s["seconds"], s["top1"]), color=COLOURS[0], **offset)
+            axes.annotate(
+                "no options", (s["seconds"], s["top1"]), color=STYLES[s.learner][0], **offset
+            )
     axes.set_xscale("log")
     axes.margins(x=0.06, y=0.1)
     axes.xaxis.set_major_locator(LogLocator(subs=(1, 3)))

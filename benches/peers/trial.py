@@ -55,7 +55,7 @@ def timed(function):
 def main(name: str, options: str, data: Dataset, scratch: Path, launched: float) -> None:
     learner = LEARNERS[name][0](data, options, scratch / "model")
     # rotamax is a command of its own, so `train` includes its start and needs no Python.
-    startup = 0 if name == "rotamax" else round(time.monotonic() - launched, 3)
+    startup = 0 if name.startswith("rotamax") else round(time.monotonic() - launched, 3)
     (scratch / "started").touch()
     _, seconds = timed(learner.train)
     trained = {

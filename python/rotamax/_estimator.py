@@ -28,6 +28,8 @@ _READING_KEYS = (
     "ngrams",
     "char_ngrams",
     "terms",
+    "join_text",
+    "features_from",
     "min_count",
     "max_features",
     "max_bad_rows",
@@ -72,9 +74,16 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         given, both are chosen from the data.
     char_ngrams : str or tuple, default=None
         The lengths of the runs of characters that are features of a text too, such as "2-4".
-    terms : {"fine", "plain"}, default=None
-        "fine", the default, also makes words of punctuation, cuts words at digits and counts a term
-        once in a row. "plain" gives scikit-learn's tf-idf.
+        With "2-4:latin" the text is first spelt in Latin letters.
+    terms : {"fine", "early", "plain"}, default=None
+        "fine" also makes words of punctuation, cuts words at digits and counts a term once in a
+        row. "early" then favours a text's first words. "plain" gives scikit-learn's tf-idf. By
+        default it is chosen from the data, or is "fine" if n-grams are given.
+    join_text : list of str, default=None
+        All the text columns, in the order in which to join them into one text. By default that is
+        chosen from the data, unless n-grams are given.
+    features_from : path, default=None
+        An earlier model or a store, whose terms the texts get in place of a new choice.
     min_count : int, default=None
         Features in fewer rows than this are dropped. By default it is 2 for text and categories.
     max_features : int, default=None
@@ -137,6 +146,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         ngrams: int | None = None,
         char_ngrams: str | tuple[int, int] | None = None,
         terms: str | None = None,
+        join_text: Sequence[str] | None = None,
+        features_from: _data.StrPath | None = None,
         min_count: int | None = None,
         max_features: int | None = None,
         max_bad_rows: int | None = None,
@@ -169,6 +180,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.ngrams = ngrams
         self.char_ngrams = char_ngrams
         self.terms = terms
+        self.join_text = join_text
+        self.features_from = features_from
         self.min_count = min_count
         self.max_features = max_features
         self.max_bad_rows = max_bad_rows

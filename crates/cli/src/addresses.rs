@@ -6,7 +6,7 @@ use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
 
 /// The arguments that name data, a model or a result, and so may be in S3.
-const MAY_BE_IN_A_BUCKET: [&str; 18] = [
+const MAY_BE_IN_A_BUCKET: [&str; 20] = [
     "state",
     "data",
     "old_data",
@@ -25,6 +25,8 @@ const MAY_BE_IN_A_BUCKET: [&str; 18] = [
     "label_map",
     "exclude",
     "earlier_label_map",
+    "features_from",
+    "label_names",
 ];
 /// The commands whose `--out` is a result. That of the others, such as a credential, must be local.
 const WITH_RESULTS: [&str; 7] = ["synth", "train", "run", "tune", "export", "compact", "predict"];

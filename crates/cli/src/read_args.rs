@@ -4,10 +4,12 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::CopyKind;
 use rotamax_base::{Error, Result};
-use rotamax_model::label_maps_at;
+use rotamax_model::{label_maps_at, take_terms_from};
 use rotamax_sources::{
     CharNgrams, Format, LabelMap, ReadOptions, TermRule, TestSplit, TextFeatures, read_label_map,
 };
+
+use crate::on_nodes::for_nodes;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
@@ -61,16 +63,25 @@ pub struct ReadArgs {
     /// chosen from the data, or 1 if --char-ngrams is given]
     #[arg(long, value_name = "N")]
     ngrams: Option<u32>,
-    /// Also use runs of characters as features of a text. Give their lengths, such as 2-4
+    /// Also use runs of characters as features of a text. Give their lengths, such as 2-4, or
+    /// 2-4:latin to spell the text in Latin letters first
     #[arg(long, value_name = "MIN-MAX")]
     char_ngrams: Option<CharNgrams>,
     /// The features of one text column, such as title=words:2,chars:2-4. Repeat it for more
     #[arg(long, value_name = "NAME=FEATURES", value_parser = column_features)]
     text_features: Vec<(String, TextFeatures)>,
     /// `fine` also makes words of punctuation, cuts words at digits and counts a term once in a row.
-    /// `plain` gives scikit-learn's tf-idf [default: fine]
+    /// `early` then favours a text's first words. `plain` gives scikit-learn's tf-idf [default: chosen
+    /// from the data, or fine if n-grams are given]
     #[arg(long, value_name = "RULE")]
     terms: Option<TermRule>,
+    /// Join the text columns into one text. Repeat it for each, in order [default: chosen from the
+    /// data, unless n-grams are given]
+    #[arg(long, value_name = "NAME")]
+    join_text: Vec<String>,
+    /// Give the texts the terms of this model, or of a store's live one, and do not choose them again
+    #[arg(long, value_name = "MODEL")]
+    features_from: Option<PathBuf>,
     /// Drop the features that occur in fewer rows than this [default: 2 for text and categories,
     /// otherwise 1]
     #[arg(long, value_name = "ROWS")]
@@ -96,6 +107,10 @@ pub struct ReadArgs {
     /// --warm-start model
     #[arg(long, value_name = "FILE")]
     label_map: Option<PathBuf>,
+    /// A table with the columns label and name, and perhaps description. Each text is learnt as a row, so a
+    /// class needs no other rows
+    #[arg(long, value_name = "FILE")]
+    label_names: Option<PathBuf>,
     /// The --label-map of an earlier job, to which this job's is added as in a warm start. Repeat it,
     /// oldest first, or give a store of models for all of its maps
     #[arg(long, value_name = "FILE")]
@@ -136,6 +151,7 @@ impl ReadArgs {
                 .chain(self.text_features.clone())
                 .collect(),
             terms: self.terms.or(file.terms),
+            joined_texts: columns(&self.join_text, file.joined_texts),
             min_count: self.min_count.or(file.min_count),
             max_bad_rows: self.max_bad_rows.or(file.max_bad_rows),
             max_features: self.max_features.or(file.max_features),
@@ -148,6 +164,12 @@ impl ReadArgs {
             skip_labels: columns(&self.skip_label, file.skip_labels),
             test_split: self.test_split.clone().or(file.test_split),
             label_map: self.label_map.as_deref().map_or(Ok(file.label_map), read_label_map)?,
+            label_names: self
+                .label_names
+                .as_deref()
+                .map(for_nodes)
+                .transpose()?
+                .or(file.label_names),
             text_columns: columns(&self.text_column, file.text_columns),
             category_columns: columns(&self.category_column, file.category_columns),
             number_columns: columns(&self.number_column, file.number_columns),
@@ -159,6 +181,8 @@ impl ReadArgs {
         };
         options.inherit_label_map(&read_label_maps(&self.earlier_label_map)?.unwrap_or_default());
         options.label_map.check_one_meaning()?;
+        options.fix_label_names()?;
+        self.features_from.iter().try_for_each(|model| take_terms_from(model, &mut options))?;
         options.validate().map(|()| options)
     }
 }

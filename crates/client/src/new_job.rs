@@ -20,6 +20,23 @@ pub enum Data {
 }
 
 impl Data {
+    /// If the nodes read the files and there is one of the labels' names, returns the data with that. Files that are
+    /// streamed have been listed with it.
+    pub(crate) fn with_label_names(&self, options: &ReadOptions) -> Option<Self> {
+        let (Self::InPlace(source), Some(names)) = (self, &options.label_names) else {
+            return None;
+        };
+        let paths = [source.paths(), std::slice::from_ref(names)].concat();
+        match source {
+            Source::Shared(_) => Some(Source::Shared(paths)),
+            Source::Local { parts, .. } => {
+                Some(Source::Local { paths, parts: parts.saturating_add(1) })
+            }
+            Source::Uploaded(_) | Source::SameAs(_) => None,
+        }
+        .map(Self::InPlace)
+    }
+
     /// The pieces that the client has to upload.
     pub fn inputs(&self) -> &[Input] {
         match self {

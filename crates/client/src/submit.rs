@@ -80,6 +80,8 @@ impl Client {
         data: &Data,
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<JobView> {
+        let with_names = data.with_label_names(&job.options);
+        let data = with_names.as_ref().unwrap_or(data);
         // The nodes check it too, but only after the data has been sent.
         job.submission(0, 0, Source::Uploaded(Vec::new())).check()?;
         loop {

@@ -29,7 +29,7 @@ pub use catalogue::{
 };
 pub use featuriser::{
     ClassSample, FeatureGroups, Featuriser, MOST_DOUBLED_BINS, NumberSamples, NumberedRow,
-    RepeatMerger, TextSizes, run_key,
+    RepeatMerger, TextSample, TextSizes, TextSurvey, run_key,
 };
 pub use key_map::KeyMap;
 pub use needs::ReadingNeeds;

@@ -360,9 +360,9 @@ impl Counts {
         }
         // The sort is stable, so the shards stay in order.
         let key = |it: &Candidate| (Reverse(it.feature_rows), it.listed_group);
-        match self.parent {
-            Some(_) => candidates.sort_by_key(|it| (key(it), it.terms.earlier_rows)),
-            None => candidates.sort_by_key(key),
+        match self.parent.is_some() || self.options.label_names.is_some() {
+            true => candidates.sort_by_key(|it| (key(it), it.terms.earlier_rows)),
+            false => candidates.sort_by_key(key),
         }
         Ok(candidates)
     }

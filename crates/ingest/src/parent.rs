@@ -46,7 +46,8 @@ impl ParentReader {
         if own.untyped_cells || own.uncomposed_text {
             return Err(cannot_add("a release before 0.4.0 has read the parent's"));
         }
-        let has_other_terms = own.reads_text() && own.term_rule() != options.term_rule();
+        let has_other_terms = own.reads_text()
+            && (own.term_rule(), &own.joined_texts) != (options.term_rule(), &options.joined_texts);
         if header
             .contents
             .groups

@@ -6,7 +6,7 @@ use rotamax_base::{Error, ErrorKind, Result};
 
 use crate::{
     RowsHash, Summary,
-    chunk::{Chunk, ChunkBuilder, TERMS_AT_ONCE},
+    chunk::{Chunk, ChunkBuilder, NameTerms, TERMS_AT_ONCE},
     rows_hash::RowHash,
     size::{PieceSize, Survey},
     summary_builder::{SummaryBuilder, SummaryGrowth},
@@ -37,6 +37,7 @@ pub struct Parser<'a> {
     most_nonzeros: u64,
     rows_hash: RowsHash,
     chunk: ChunkBuilder,
+    name_terms: NameTerms,
     summary: SummaryBuilder,
     was_earlier_touched: bool,
     later: Box<dyn ExactSizeIterator<Item = Result<Parser<'a>>> + Send + 'a>,
@@ -112,6 +113,7 @@ impl<'a> Parser<'a> {
             most_nonzeros: 0,
             rows_hash: RowsHash::default(),
             chunk: ChunkBuilder::new(options),
+            name_terms: NameTerms::default(),
             summary: SummaryBuilder::default(),
             was_earlier_touched: false,
             later: Box::new(std::iter::empty()),
@@ -147,12 +149,16 @@ impl<'a> Parser<'a> {
         self
     }
 
-    /// Parses the next chunk, or returns `None` at the end of the piece. A chunk has at least one
-    /// row, and ends at most one row after its rows and their terms take `max_bytes` of memory. For
+    /// Parses the next chunk, or returns `None` at the end of the piece. Unless it only lists the
+    /// terms of labels' names, a chunk has at least one row, and ends at most one row after its rows and their terms take `max_bytes` of memory. For
     /// `buckets`, see [`crate::bucket_count`].
     pub fn next_chunk(&mut self, max_bytes: usize, buckets: u32) -> Result<Option<Chunk>> {
+        if let Some(of_names) = self.name_terms.finish(buckets) {
+            return Ok(Some(of_names));
+        }
         while self.fill_chunk(max_bytes)? && self.next_piece()? {}
-        ask(self.reader.memory_limit(), Holding::Chunk, self.chunk.finished_bytes())?;
+        let bytes = self.chunk.finished_bytes() + self.name_terms.memory_bytes();
+        ask(self.reader.memory_limit(), Holding::Chunk, bytes)?;
         Ok(self.chunk.finish(buckets))
     }
 
@@ -161,10 +167,14 @@ impl<'a> Parser<'a> {
         self.summary.begin_chunk(&mut self.reader);
         // A row's terms are added only once the next row has been read, and their slots are in the cache.
         let (mut held_back, mut has_ended) = (None, false);
-        while !self.chunk.is_full(max_bytes) {
+        let has_names = self.reader.has_label_names();
+        while !self.chunk.is_full(max_bytes.saturating_sub(self.name_terms.memory_bytes())) {
             has_ended = !self.next_row()?;
             if has_ended {
                 break;
+            }
+            if has_names {
+                self.name_terms.add(&self.row);
             }
             let hash = RowHash::of(&self.row);
             self.summary.prefetch(hash);

@@ -304,7 +304,8 @@ impl<'a> Ingest<'a> {
             summary.merge(self.read_parent(parent, read, &mut parsed)?);
         }
         summary.check_bad_rows(read)?;
-        let read = &match summary.choose_features(read) {
+        let tasks = (self.working_bytes / summary.choosing_bytes().max(1)).min(self.threads as u64);
+        let read = &match summary.choose_features(read, tasks as usize) {
             FeatureChoice::AsRead(options) => options,
             FeatureChoice::ReadAgain(options) => {
                 drop((parsed, summary));

@@ -15,7 +15,7 @@ use crate::{
     vectors::VectorSummary,
     weights::WeightCounts,
 };
-use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSizes};
+use rotamax_features::{ClassSample, Featuriser, NumberSamples, TextSample, TextSizes, TextSurvey};
 use rotamax_sources::{
     BadRowLog, CellTypes, Evidence, LineCounts, Lists, Names, ReadOptions, is_number_label,
     one_too_many, other_vector_length,
@@ -74,6 +74,8 @@ pub struct Summary {
     /// What the rows have in each vector column.
     pub(crate) vectors: Vec<VectorSummary>,
     pub(crate) text_sizes: TextSizes,
+    /// A sample of the texts, if their terms are to be chosen.
+    pub(crate) text_sample: TextSample,
     /// The types of the cells in each column that features are made from.
     pub(crate) column_types: Vec<CellTypes>,
     /// A sample of the rows that have several groups of features.
@@ -146,6 +148,7 @@ impl Summary {
         self.vectors.resize(self.vectors.len().max(other.vectors.len()), VectorSummary::default());
         self.vectors.iter_mut().zip(other.vectors).for_each(|(ours, theirs)| ours.merge(theirs));
         self.text_sizes.merge(other.text_sizes);
+        self.text_sample.merge(other.text_sample);
         CellTypes::merge_columns(&mut self.column_types, &other.column_types);
         self.by_class.merge(other.by_class);
         if other.index_names > self.index_names {
@@ -170,7 +173,29 @@ impl Summary {
     /// Chooses the features of the text columns for which `options` leaves them open. The summary
     /// must cover all the rows, and they must have been read with `options`. The rows are also read
     /// again if some of them have turned out to be bad, and may be skipped.
-    pub fn choose_features(&self, options: &ReadOptions) -> FeatureChoice {
+    ///
+    /// It uses up the sample of the texts, and runs up to this many `tasks` at once on the current rayon pool.
+    pub fn choose_features(&mut self, options: &ReadOptions, tasks: usize) -> FeatureChoice {
+        let sample = std::mem::take(&mut self.text_sample);
+        self.choose_features_on(&sample, options, tasks)
+    }
+
+    /// The most memory that each task of [`Self::choose_features`] takes.
+    pub fn choosing_bytes(&self) -> u64 {
+        self.text_sample.trial_bytes()
+    }
+
+    /// What [`Self::choose_features`] gives if no trial has a clear result. It costs nothing.
+    pub fn likely_features(&self, options: &ReadOptions) -> FeatureChoice {
+        self.choose_features_on(&TextSample::default(), options, 1)
+    }
+
+    fn choose_features_on(
+        &self,
+        sample: &TextSample,
+        options: &ReadOptions,
+        tasks: usize,
+    ) -> FeatureChoice {
         if options.bad_row_limit() > 0 && self.has_missing_labels(options) {
             return FeatureChoice::ReadAgain(ReadOptions {
                 nan_is_missing: true,
@@ -183,9 +208,15 @@ impl Summary {
         }
         let is_text = self.text_rows > 0 && self.numeric_rows == 0;
         let copies = (self.rows() as f64 / self.row_sample.distinct_rows().max(1.0)).round() as u64;
-        let chosen =
-            self.text_sizes.choose(options, (self.rows(), copies.max(1)), self.labels.len() as u64);
-        match chosen.filter(|_| is_text) {
+        let survey = TextSurvey {
+            sizes: &self.text_sizes,
+            sample,
+            by_class: &self.by_class,
+            rows: self.rows(),
+            copies: copies.max(1),
+            classes: self.labels.len() as u64,
+        };
+        match (is_text && options.chooses_features()).then(|| survey.choose(options, tasks)) {
             None => FeatureChoice::AsRead(options.clone()),
             Some(chosen) if Featuriser::new(&chosen).is_same_as(&Featuriser::new(options)) => {
                 FeatureChoice::AsRead(chosen)
@@ -269,6 +300,7 @@ impl Summary {
             + self.unit_sample.memory_bytes()
             + self.numbers.memory_bytes()
             + self.by_class.memory_bytes()
+            + self.text_sample.memory_bytes()
             + self.vector_sample_bytes().0
     }
 

@@ -17,7 +17,7 @@ use crate::{
     table::Table,
     vectors::VectorSummary,
 };
-use rotamax_features::{ClassSample, NumberSamples};
+use rotamax_features::{ClassSample, NumberSamples, TextSample};
 use rotamax_sources::{
     BadRowLog, CellTypes, Evidence, Lists, NONZERO_BYTES, Names, PieceReader, Place, RawRow,
     is_missing_mark,
@@ -84,7 +84,11 @@ impl SummaryBuilder {
     #[inline]
     pub fn make_room(&mut self, row: &RawRow, ask: impl FnOnce(usize) -> Result<()>) -> Result<()> {
         let sampled_bytes = match &row.text {
-            Some(it) => NumberSamples::most_growth_bytes(it) + ClassSample::most_growth_bytes(it),
+            Some(it) => {
+                NumberSamples::most_growth_bytes(it)
+                    + ClassSample::most_growth_bytes(it)
+                    + TextSample::most_growth_bytes(it)
+            }
             None => NONZERO_BYTES * row.keys.len(),
         };
         let growth = NEW_LABEL_BYTES
@@ -110,6 +114,7 @@ impl SummaryBuilder {
             (label_bytes, usize::MAX),
             (numbers.memory_bytes(), numbers.full_bytes()),
             (by_class.memory_bytes(), by_class.full_bytes()),
+            (self.summary.text_sample.memory_bytes(), TextSample::FULL_BYTES),
             self.summary.vector_sample_bytes(),
             (row_sample.memory_bytes(), RowSample::bytes_for(u64::MAX) as usize),
             (recurrence.memory_bytes(), RecurrenceSample::FULL_BYTES),
@@ -134,6 +139,7 @@ impl SummaryBuilder {
             self.summary.rows_not_utf8 += u64::from(!terms.inputs_not_utf8.is_empty());
             self.summary.numbers.offer(terms);
             self.summary.text_sizes.add_row(terms);
+            self.summary.text_sample.offer(row, hash.label[0], hash.features);
             CellTypes::merge_columns(&mut self.summary.column_types, &terms.types);
             self.summary.by_class.offer(row, hash.label[0], hash.halves().0);
             self.summary.vectors.resize_with(row.vectors.iter().len(), VectorSummary::default);
@@ -276,7 +282,7 @@ pub(crate) struct SummaryGrowth {
     rows: u64,
     bytes: u64,
     /// The size of each part that grows with the rows, and the size at which it stops.
-    parts: [(u64, u64); 6],
+    parts: [(u64, u64); 7],
 }
 
 impl SummaryGrowth {

@@ -48,6 +48,8 @@ pub struct AuditOptions {
     pub format: Format,
     /// The version at which to read a Delta table. By default it is the one in the model's manifest.
     pub table_version: Option<u64>,
+    /// See [`ReadOptions::label_names`].
+    pub label_names: Option<String>,
     /// How much of this machine to use.
     pub machine: Machine,
     /// The folder of the parent model, if the model was a warm start.
@@ -118,11 +120,13 @@ impl ClosedModel {
         folder.verify()?;
         folder.verify_copies_of_catalogue()?;
         let provenance = &folder.manifest().provenance;
-        let read = ReadOptions {
+        let mut read = ReadOptions {
             format: options.format,
             table_version: options.table_version,
+            label_names: options.label_names.clone(),
             ..folder.catalogue().header().options_for_training()
         };
+        read.fix_label_names()?;
         let (read, lost_version) = match source {
             Source::Files(paths) => DataSource::pinning(&provenance.sources, paths, read),
             _ => (read, None),

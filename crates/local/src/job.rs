@@ -84,7 +84,8 @@ pub fn train(
     if let Some(out) = &options.out {
         // The parent is not among them, because --warm-start may name the model to replace.
         let rows = if let Source::Files(paths) = source { paths } else { &[] };
-        guard::check_not_input(out, &files_of(&[rows, &options.validation].concat()))?;
+        let names = Vec::from_iter(options.read.label_names.iter().map(PathBuf::from));
+        guard::check_not_input(out, &files_of(&[rows, &options.validation, &names].concat()))?;
     }
     options.home().as_deref().map_or(Ok(()), Checkpoint::check_place)?;
     let budget = Budget::new(options.machine.memory_bytes)?;

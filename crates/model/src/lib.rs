@@ -17,6 +17,7 @@ mod block_weights;
 mod compact;
 pub mod compare;
 mod coverage;
+mod earlier_terms;
 mod evaluate;
 mod exact_sum;
 mod explain;
@@ -47,6 +48,7 @@ pub use block_weights::{BlockSpool, BlockWeights, Blocks, Weight};
 pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};
 pub use coverage::Coverage;
 use coverage::CoverageCurve;
+pub use earlier_terms::take_terms_from;
 pub use evaluate::{
     ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Measures, Metrics, Report, ReportOptions,
     evaluate,

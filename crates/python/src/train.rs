@@ -19,6 +19,8 @@ const SET_BY_PACKAGE: [&str; 3] = ["had_numbered_columns", "matrix_width", "numb
 
 /// The keyword that lists earlier label maps. It is no reading option, but adds to one.
 const EARLIER_MAPS: &str = "earlier_label_map";
+/// The same for the keyword that names a model whose terms the texts get.
+const FEATURES_FROM: &str = "features_from";
 
 /// Returns the keys of a job file, as JSON. They are checked later, with the keywords that override
 /// them.
@@ -41,6 +43,7 @@ pub fn job_file_text(json: &str) -> PyResult<String> {
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let mut keys: Map<String, Value> = from_json(json)?;
     let maps: Option<Vec<LabelMap>> = from_json(&to_json(&keys.remove(EARLIER_MAPS)))?;
+    let earlier_model: Option<PathBuf> = from_json(&to_json(&keys.remove(FEATURES_FROM)))?;
     let (read, config): (Map<_, _>, Map<_, _>) = keys
         .into_iter()
         .partition(|(key, _)| ReadOptions::KEYS.iter().chain(&SET_BY_PACKAGE).any(|it| it == key));
@@ -49,7 +52,7 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let config = from_json(&to_json(&config)).map_err(|error| match &error.message {
         unknown if unknown.starts_with("unknown field") => Error::bad_input(format!(
             "{unknown}, `{}`",
-            [&ReadOptions::KEYS[..], &BOUNDS, &[EARLIER_MAPS]].concat().join("`, `")
+            [&ReadOptions::KEYS[..], &BOUNDS, &[EARLIER_MAPS, FEATURES_FROM]].concat().join("`, `")
         )),
         _ => error,
     })?;
@@ -58,6 +61,8 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
         &maps.iter().flatten().fold(LabelMap::default(), |all, it| it.after(&all)),
     );
     read.label_map.check_one_meaning()?;
+    read.fix_label_names()?;
+    earlier_model.map_or(Ok(()), |model| rotamax_model::take_terms_from(&model, &mut read))?;
     Ok((config, read, from_json(&to_json(&bounds))?))
 }
 

@@ -20,6 +20,8 @@ use rotamax_sources::{Piece, ReadOptions};
 use rotamax_wire::{Measured, Object, Parsed, Priority, StoredChunk, StoredSummary};
 
 const FEATURES: u64 = 12;
+/// The last file of [`Values::Named`].
+const NAMES: &str = "names.csv";
 /// How many classes each query asks for.
 pub(crate) const TOP: u32 = 3;
 
@@ -45,6 +47,11 @@ pub enum Values {
     /// A CSV table. Each row has the same words as a title, a category, and a signed number that
     /// is sometimes missing.
     Table,
+    /// A CSV table of two texts. Either may have a word of the row's class, in either of two scripts. So its jobs
+    /// choose other terms on held-out rows.
+    Scripts,
+    /// Like `Table`, with a file of the labels' names, of which one has no rows. Its files can only be streamed.
+    Named,
     /// A CSV table with that title and two vectors, of which one is often missing.
     Vectors,
     /// A CSV table of a category and two numbers, whose rows have uneven weights. Its jobs have trials.
@@ -65,8 +72,8 @@ impl Values {
             Self::Signed => "signed",
             Self::Dense => "dense",
             Self::OutOfScale => "out-of-scale",
-            Self::Text | Self::Pairs => "text",
-            Self::Table => "table",
+            Self::Text | Self::Pairs | Self::Scripts => "text",
+            Self::Table | Self::Named => "table",
             Self::Vectors => "vectors",
             Self::Weighted => "weighted",
         }
@@ -76,7 +83,8 @@ impl Values {
     fn file_format(self) -> (&'static str, &'static str) {
         match self {
             Self::Text | Self::Pairs => ("tsv", ""),
-            Self::Table => ("csv", "label,title,brand,price\n"),
+            Self::Table | Self::Named => ("csv", "label,title,brand,price\n"),
+            Self::Scripts => ("csv", "label,title,notes\n"),
             Self::Vectors => ("csv", "label,title,photo,rare\n"),
             Self::Weighted => ("csv", "label,brand,price,size,weight\n"),
             _ => ("svm", ""),
@@ -92,6 +100,13 @@ impl Values {
                 text_columns: vec!["title".into()],
                 category_columns: vec!["brand".into()],
                 number_columns: vec!["price".into()],
+                ..Default::default()
+            },
+            Self::Named => {
+                ReadOptions { label_names: Some(NAMES.into()), ..Self::Table.read_options() }
+            }
+            Self::Scripts => ReadOptions {
+                text_columns: vec!["title".into(), "notes".into()],
                 ..Default::default()
             },
             Self::Vectors => ReadOptions {
@@ -119,6 +134,8 @@ impl Values {
             | Self::Text
             | Self::Pairs
             | Self::Table
+            | Self::Named
+            | Self::Scripts
             | Self::Vectors
             | Self::Weighted => sparse,
             Self::Signed => sparse.map(|count| count - 2.5),
@@ -277,8 +294,12 @@ impl JobPlan {
         if let Some(parent) = added_to {
             options = options.inheriting(&parent.header().options_for_training());
         }
+        if let Some(parent) = parent.filter(|_| self.values == Values::Scripts) {
+            options.inherit_terms(parent.catalogue.options());
+        }
         let (_, header) = self.values.file_format();
-        let rows = parts.iter().flat_map(|(_, text)| &text[header.len()..]);
+        let (of_rows, of_names) = parts.split_at(self.parts as usize);
+        let rows = of_rows.iter().flat_map(|(_, text)| &text[header.len()..]);
         let text = Vec::from_iter(header.as_bytes().iter().chain(rows).copied());
         let Ingested {
             catalogue,
@@ -288,7 +309,7 @@ impl JobPlan {
             order,
             header_bytes,
             page_bytes,
-        } = ingest((&parts[0].0, &text), &options, added_to)?;
+        } = ingest((&parts[0].0, &text), of_names, &options, added_to)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
         let parent = parent.zip(inheritance);
@@ -354,7 +375,14 @@ impl JobPlan {
             scaled_columns,
             traits,
             has_short_values: catalogue.header().has_short_values(),
-            ..measure(&parts, catalogue.options(), added_to)?
+            ..measure(
+                &parts,
+                &ReadOptions {
+                    label_names: options.label_names.clone(),
+                    ..catalogue.options().clone()
+                },
+                added_to,
+            )?
         }
         .with_catalogue(header_bytes, page_bytes, stats_bytes);
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
@@ -424,6 +452,10 @@ impl JobPlan {
         for row in 0..self.rows {
             parts[(row * self.parts / self.rows) as usize].1.extend(self.line(row).bytes());
         }
+        if self.values == Values::Named {
+            let names = (0..=self.classes).map(|class| format!("{class},w{class} kind{class}\n"));
+            parts.push((NAMES.into(), format!("label,name\n{}", String::from_iter(names)).into()));
+        }
         parts
     }
 
@@ -442,10 +474,20 @@ impl JobPlan {
         };
         match self.values {
             Values::Text | Values::Pairs => format!("{class}\t{}\n", text()),
-            Values::Table => {
+            Values::Table | Values::Named => {
                 let price = Some((bits >> 56) as i32 - 50).filter(|price| price % 7 != 0);
                 let price = price.map(|price| price.to_string()).unwrap_or_default();
                 format!("{class},\"{}, new\",b{},{price}\n", text(), (bits >> 24) % 5)
+            }
+            Values::Scripts => {
+                let letters =
+                    [['b', 'б'], ['d', 'д'], ['k', 'к'], ['l', 'л'], ['m', 'м'], ['t', 'т']];
+                let word = mix(u64::from(class) << 8 | (bits % 6)).to_le_bytes();
+                let letter = |&byte: &u8| letters[usize::from(byte) % 6][(bits >> 8) as usize % 2];
+                let word = String::from_iter(word[..5].iter().map(letter));
+                let [title, notes] =
+                    if bits >> 9 & 1 == 0 { [&*word, "new"] } else { ["new", &word] };
+                format!("{class},{title},{notes}\n")
             }
             Values::Vectors => {
                 let photo = [0, 1, 2].map(|it| (class >> it & 1) + (bits >> (56 + it) & 1) as u32);
@@ -503,17 +545,23 @@ struct Ingested {
 /// are one shard.
 fn ingest(
     (name, text): (&str, &[u8]),
+    of_names: &[(String, Vec<u8>)],
     options: &ReadOptions,
     added_to: Option<&Catalogue>,
 ) -> Result<Ingested> {
     let (mut chunks, mut summary) = parse(name, text, options)?;
-    if let Some((of_parent, parents)) = added_to.map(|it| read_parent(it, options)).transpose()? {
-        chunks.extend(of_parent);
-        summary.merge(parents);
+    let names = of_names.iter().map(|(name, text)| parse(name, text, options));
+    for other in names.chain(added_to.map(|it| read_parent(it, options))) {
+        let (its_chunks, its_summary) = other?;
+        chunks.extend(its_chunks);
+        summary.merge(its_summary);
     }
-    if let FeatureChoice::ReadAgain(chosen) = summary.choose_features(options) {
-        return ingest((name, text), &chosen, added_to);
-    }
+    let options = &match summary.choose_features(options, 1) {
+        FeatureChoice::AsRead(chosen) => chosen,
+        FeatureChoice::ReadAgain(chosen) => {
+            return ingest((name, text), of_names, &chosen, added_to);
+        }
+    };
     let lists = chunks
         .iter()
         .map(|it| (0..bucket_count(0)).map(|bucket| section(&it.term_list, bucket)).collect());

@@ -12,4 +12,4 @@ pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 11).re
 /// A node's folder: the names of its files, their checksums, and the objects in them.
 /// `worker/src/store/format.rs` converts the earlier versions.
 pub const NODE_FOLDER: FormatVersion =
-    FormatVersion::new("the node folder format", 10).reading_from(3);
+    FormatVersion::new("the node folder format", 11).reading_from(3);

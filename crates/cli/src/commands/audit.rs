@@ -49,6 +49,9 @@ pub struct Args {
     /// Read a Delta table at this version [default: the one in the model's manifest]
     #[arg(long, value_name = "N")]
     table_version: Option<u64>,
+    /// The file of the labels' names, if the model was trained with one
+    #[arg(long, value_name = "FILE")]
+    label_names: Option<String>,
     #[command(flatten)]
     machine: MachineArgs,
 }
@@ -89,8 +92,8 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let (warm_start, _exported_parent) = parent.unzip();
     let (format, machine) = (args.format, args.machine.prepare());
-    let options =
-        AuditOptions { sample, format, table_version: args.table_version, machine, warm_start };
+    let (table_version, label_names) = (args.table_version, args.label_names);
+    let options = AuditOptions { sample, format, table_version, label_names, machine, warm_start };
     let view = TrainingView::new();
     let report = audit(&model, Source::Files(&args.data), &options, &|e| view.show(e))?;
     drop(view);

@@ -21,6 +21,8 @@ use crate::featuriser::{FeatureGroups, Featuriser};
 const COMPOSED_TEXT: &[u8] = b"composed text";
 /// Follows that, for a model whose text has [`TermRule::Fine`].
 const FINE_TERMS: &[u8] = b"fine terms";
+/// The same for [`TermRule::Early`].
+const EARLY_TERMS: &[u8] = b"early terms";
 
 /// The memory that a feature takes in addition to its name, for the name's offset, its key and its
 /// run.
@@ -293,9 +295,15 @@ impl CatalogueHeader {
         if self.is_text() && !self.options.uncomposed_text {
             bytes.extend_from_slice(COMPOSED_TEXT);
         }
-        if self.is_text() && self.options.reads_text() && self.options.term_rule() == TermRule::Fine
-        {
-            bytes.extend_from_slice(FINE_TERMS);
+        if self.is_text() && self.options.reads_text() {
+            bytes.extend_from_slice(match self.options.term_rule() {
+                TermRule::Plain => &[],
+                TermRule::Fine => FINE_TERMS,
+                TermRule::Early => EARLY_TERMS,
+            });
+        }
+        if let joined @ [_, ..] = &self.options.joined_texts[..] {
+            bytes = postcard::to_extend(joined, bytes).expect("names are plain data");
         }
         Digest::of(&bytes)
     }

@@ -17,7 +17,7 @@ use super::{
 /// The stored form starts with this, and then with one byte for its version.
 const MARK: &[u8] = b"rotamax catalogue ";
 const VERSION: FormatVersion =
-    FormatVersion::new("the catalogue of labels and features", 9).reading_from(6);
+    FormatVersion::new("the catalogue of labels and features", 10).reading_from(6);
 
 /// What follows the version. A new field needs a value in [`old_versions`] too.
 #[derive(Serialize, Deserialize)]

@@ -80,14 +80,25 @@ impl Catalogue {
         counts.by_column[column].unseen -= u64::from(!is_outside);
     }
 
-    /// Compares these counts with the training data, for each column that the model reads.
+    /// Compares these counts with the training data, for each column that the model reads. Texts that are
+    /// joined count as one column.
     pub fn unseen_values(&self, counts: &ValueCounts) -> Vec<UnseenValues> {
-        let inputs = self.featuriser.inputs().iter().map(|it| (&*it.name, it.groups.clone()));
-        let columns = if self.is_text() { inputs.collect() } else { vec![("features", 0..1)] };
+        let mut by_input = counts.by_column.iter().copied();
+        let mut column = |names: Vec<&str>, groups| {
+            let own = Vec::from_iter(by_input.by_ref().take(names.len()));
+            let rows_not_utf8 = own.iter().map(|it| it.rows_not_utf8).max().unwrap_or(0);
+            let found = ColumnCounts { rows_not_utf8, ..own.first().copied().unwrap_or_default() };
+            (names.join(" + "), groups, found)
+        };
+        let columns = match self.is_text() {
+            true => (self.featuriser.inputs().chunk_by(|a, b| a.groups == b.groups))
+                .map(|it| column(it.iter().map(|it| &*it.name).collect(), it[0].groups.clone()))
+                .collect(),
+            false => vec![column(vec!["features"], 0..1)],
+        };
         let term_counts = &self.header.contents.term_counts;
-        let describe = |(place, (name, groups)): (usize, (&str, Range<usize>))| {
-            let ColumnCounts { values, unseen, rows_not_utf8 } =
-                counts.by_column.get(place).copied().unwrap_or_default();
+        let describe = |(name, groups, found): (String, Range<usize>, ColumnCounts)| {
+            let ColumnCounts { values, unseen, rows_not_utf8 } = found;
             let share = unseen as f64 / values.max(1) as f64;
             let groups = groups.start as u16..groups.end as u16;
             let outside_bins = self
@@ -100,7 +111,7 @@ impl Catalogue {
                 .then(|| unknown as f64 / all.max(1) as f64 + outside_bins);
             let per_row = all as f64 / self.stats().all_rows() as f64;
             let mut found = UnseenValues {
-                column: name.into(),
+                column: name.clone(),
                 values,
                 unseen,
                 share,
@@ -115,7 +126,7 @@ impl Catalogue {
             };
             found
         };
-        columns.into_iter().enumerate().map(describe).collect()
+        columns.into_iter().map(describe).collect()
     }
 }
 

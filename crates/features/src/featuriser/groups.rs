@@ -353,6 +353,12 @@ impl FeatureGroups {
         if let Kind::Words(longest) = self.groups[usize::from(group)].kind { longest } else { 1 }
     }
 
+    /// What [`rotamax_sources::TermRule::Early`] multiplies each term of a text by, if the text has this
+    /// [length](rotamax_sources::Terms::lengths) in the group.
+    pub fn early_weights(&self, group: u16, length: usize) -> impl Iterator<Item = f32> + use<> {
+        self.groups[usize::from(group)].kind.early_weights(length)
+    }
+
     /// A number's features, by their places in its column, with their values. They are the bin at or below it,
     /// the next bin and the trend, as far as the column has those. The values have the group's scale.
     #[inline]

@@ -8,8 +8,10 @@
 mod bins;
 mod choice;
 mod class_sample;
+mod early;
 mod groups;
 mod key_sorter;
+mod latin;
 mod overlap;
 mod repeats;
 mod scaling;
@@ -30,7 +32,7 @@ use self::tokens::{CuttingSize, Tokeniser, WordRule};
 pub use self::{
     bins::MOST_DOUBLED_BINS,
     bins::NumberSamples,
-    choice::TextSizes,
+    choice::{TextSample, TextSizes, TextSurvey},
     class_sample::ClassSample,
     groups::{FeatureGroups, NumberedRow},
     repeats::RepeatMerger,
@@ -93,7 +95,10 @@ impl Kind {
     fn most_terms(self, bytes: u64) -> u64 {
         match self {
             Self::Words(longest) => bytes * u64::from(longest) + 2,
-            Self::Characters(lengths) => (bytes + 1) * lengths.lengths().count() as u64,
+            Self::Characters(lengths) => {
+                let growth = if lengths.is_latin() { latin::MOST_GROWTH as u64 } else { 1 };
+                (growth * bytes + 1) * lengths.lengths().count() as u64
+            }
             Self::Category | Self::Number => 1,
             Self::Vector => 0,
         }
@@ -110,6 +115,10 @@ impl Kind {
 
     fn is_text(self) -> bool {
         matches!(self, Self::Words(_) | Self::Characters(_))
+    }
+
+    fn is_latin(self) -> bool {
+        matches!(self, Self::Characters(lengths) if lengths.is_latin())
     }
 }
 
@@ -148,7 +157,7 @@ pub struct Input {
     pub name: String,
     /// The kind of the column's first group.
     pub kind: Kind,
-    /// The numbers of the groups that are made from the column.
+    /// The numbers of the groups that are made from the column. Texts that are joined have the same.
     pub groups: Range<usize>,
 }
 
@@ -166,6 +175,12 @@ pub struct Featuriser {
     hashes_cells: bool,
     /// Whether rows need their [`rotamax_sources::Terms::text_sizes`], to choose features by.
     measures_texts: bool,
+    /// The inputs that are texts, which come first.
+    text_count: usize,
+    /// Those inputs in the order in which they are joined, if they are.
+    joined: Vec<usize>,
+    /// Whether rows get the values of [`TermRule::Early`]. A training row gets them once it is numbered.
+    weighs_early: bool,
     tokeniser: Tokeniser,
     /// See [`ReadOptions::untyped_cells`].
     untyped_cells: bool,
@@ -182,8 +197,14 @@ impl Featuriser {
     /// difference.
     pub fn new(options: &ReadOptions) -> Self {
         let (columns, text_count) = (FeatureColumns::of(options), options.text_names().len());
-        let (mut inputs, mut groups) = (Vec::new(), Vec::new());
+        let (mut inputs, mut groups) = (Vec::<Input>::new(), Vec::new());
+        let place = |name: &String| columns.all().iter().position(|it| it.name == *name);
+        let joined = Vec::from_iter(options.joined_texts.iter().filter_map(place));
         for FeatureColumn { name, kind } in columns.all() {
+            if (1..joined.len()).contains(&inputs.len()) {
+                inputs.push(Input { name: name.clone(), ..inputs[0].clone() });
+                continue;
+            }
             let kinds = match kind {
                 ColumnKind::Text => {
                     Kind::of_text(options.features_of(name).unwrap_or(TextFeatures::PROVISIONAL))
@@ -192,7 +213,7 @@ impl Featuriser {
                 ColumnKind::Number => vec![Kind::Number],
                 ColumnKind::Vector => vec![Kind::Vector],
             };
-            let is_only_text = *kind == ColumnKind::Text && text_count == 1;
+            let is_only_text = *kind == ColumnKind::Text && (text_count == 1 || !joined.is_empty());
             let column = if is_only_text { String::new() } else { name.clone() };
             let first = groups.len();
             groups.extend(
@@ -207,7 +228,7 @@ impl Featuriser {
         let tokeniser = Tokeniser::new(match options.term_rule() {
             _ if uncomposed_text => WordRule::Old,
             TermRule::Plain => WordRule::Plain,
-            TermRule::Fine => WordRule::Fine,
+            TermRule::Fine | TermRule::Early => WordRule::Fine,
         });
         Self {
             columns,
@@ -215,7 +236,10 @@ impl Featuriser {
             groups,
             seeds,
             merger: Some(RepeatMerger::new(options.term_rule())),
-            measures_texts: options.text_names().iter().any(|it| options.features_of(it).is_none()),
+            measures_texts: options.chooses_features(),
+            text_count,
+            joined,
+            weighs_early: options.term_rule() == TermRule::Early,
             hashes_cells: options.hold_out.is_some(),
             tokeniser,
             untyped_cells,
@@ -233,7 +257,7 @@ impl Featuriser {
     /// Like [`sink`](Self::sink), for rows whose terms are to be counted. It leaves their repeats, and
     /// gives their words keys that no catalogue knows.
     pub fn training_sink(options: &ReadOptions) -> Box<dyn CellSink> {
-        Box::new(Self { merger: None, ..Self::new(options) })
+        Box::new(Self { merger: None, weighs_early: false, ..Self::new(options) })
     }
 
     /// The table's columns that the featuriser reads.
@@ -246,9 +270,10 @@ impl Featuriser {
         &self.inputs
     }
 
-    /// Whether it makes the same features from a row as `other` does.
+    /// Whether it makes the same [training row](Self::training_sink) as `other` does.
     pub fn is_same_as(&self, other: &Self) -> bool {
-        self.groups == other.groups
+        (&self.groups, &self.joined, self.tokeniser.rule())
+            == (&other.groups, &other.joined, other.tokeniser.rule())
     }
 
     /// An approximate upper bound on how many terms occur in a line of `line_bytes` bytes. For a
@@ -302,7 +327,9 @@ impl Featuriser {
                     terms.cells_hash.wrapping_add(xxh3_64_with_seed(bytes, input as u64));
             }
         };
-        hash_cell(text);
+        if !kind.is_text() {
+            hash_cell(text);
+        }
         let (places, length, group) = (&mut terms.places, &mut terms.lengths[group], group as u16);
         let emit = |(keys, places): (&mut Vec<u64>, &mut Vec<TermPlace>),
                     all: &[u8],
@@ -366,8 +393,72 @@ impl Featuriser {
         if !matches!(kind, Kind::Words(_)) {
             *length = (keys.len() - first) as u32;
         }
+        if self.weighs_early && kind.is_text() {
+            values.extend(kind.early_weights(*length as usize));
+        }
         values.resize(keys.len(), 1.0);
         Ok(())
+    }
+
+    /// Cuts a cell into the terms of each of its input's groups.
+    #[inline(always)]
+    fn add_to_groups(&mut self, input: usize, cell: Cell, row: &mut RawRow) -> Result<()> {
+        for group in self.inputs[input].groups.clone() {
+            let (kind, mut cell, respelt) = (self.groups[group].kind, cell, &mut Vec::new());
+            if let Cell::Text(mut text) = cell {
+                if kind.is_latin() && !text.is_ascii() {
+                    row.term_memory.reserve(latin::MOST_GROWTH * text.len())?;
+                    *respelt = latin::spelling(text);
+                    text = respelt;
+                    cell = Cell::Text(text);
+                }
+                if text.len() <= LONG_CELL_BYTES {
+                    let bytes = FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
+                    row.term_memory.reserve(2 * text.len() + bytes as usize)?;
+                } else {
+                    let size = kind.cutting_size(text, self.tokeniser.rule());
+                    row.term_memory.reserve(OCCURRENCE_BYTES * size.terms + size.working_bytes)?;
+                    row.keys.reserve_exact(size.terms);
+                    row.values.reserve_exact(size.terms);
+                    row.text.iter_mut().for_each(|it| it.places.reserve_exact(size.terms));
+                }
+            }
+            // The processor's newer instructions are used, which changes no result.
+            pulp::Arch::new()
+                .dispatch(
+                    #[inline(always)]
+                    || self.add_to_group(input, group, &cell, row),
+                )
+                .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
+        }
+        Ok(())
+    }
+
+    /// Notes a text as it was given, in the row's [`rotamax_sources::Terms::cells_hash`] and
+    /// [`rotamax_sources::Terms::text_cells`]. If the texts are joined, returns their whole once the last has come.
+    fn note_text(&self, input: usize, cell: Cell, row: &mut RawRow) -> Result<Option<Vec<u8>>> {
+        let mut written = String::new();
+        let mut text = match cell {
+            _ if self.untyped_cells => cell.untyped_spelling(false, &mut written),
+            Cell::Text(text) => text,
+            _ => cell.spelling(&mut written),
+        };
+        let terms = row.text.as_mut().expect("the row was begun");
+        if self.hashes_cells && !text.is_empty() {
+            terms.cells_hash = terms.cells_hash.wrapping_add(xxh3_64_with_seed(text, input as u64));
+        }
+        match self.joined.is_empty() {
+            true => text = TextSample::start_of(text),
+            false => row.term_memory.reserve(2 * text.len() + 1)?,
+        }
+        terms.text_cells.resize_with(self.text_count, Vec::new);
+        text.clone_into(&mut terms.text_cells[input]);
+        if self.joined.is_empty() {
+            return Ok(None);
+        }
+        terms.texts_to_come -= 1;
+        let texts = self.joined.iter().map(|&input| &terms.text_cells[input][..]);
+        Ok((terms.texts_to_come == 0).then(|| Vec::from_iter(texts).join(&b' ')))
     }
 
     /// Adds a vector that is given as a JSON array.
@@ -406,6 +497,7 @@ impl CellSink for Featuriser {
         terms.inputs_not_utf8.clear();
         terms.types.resize(self.inputs.len(), CellTypes::default());
         terms.text_sizes.clear();
+        terms.texts_to_come = self.joined.len();
         terms.lengths.resize(self.seeds.len(), 0);
         row.keys.clear();
         row.values.clear();
@@ -450,29 +542,15 @@ impl CellSink for Featuriser {
                 }
             }
         }
-        for group in self.inputs[input].groups.clone() {
-            if let Cell::Text(text) = cell {
-                let kind = self.groups[group].kind;
-                if text.len() <= LONG_CELL_BYTES {
-                    let bytes = FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
-                    row.term_memory.reserve(2 * text.len() + bytes as usize)?;
-                } else {
-                    let size = kind.cutting_size(text, self.tokeniser.rule());
-                    row.term_memory.reserve(OCCURRENCE_BYTES * size.terms + size.working_bytes)?;
-                    row.keys.reserve_exact(size.terms);
-                    row.values.reserve_exact(size.terms);
-                    row.text.iter_mut().for_each(|it| it.places.reserve_exact(size.terms));
-                }
+        let is_joined = !self.joined.is_empty();
+        if input < self.text_count && (self.measures_texts || self.hashes_cells || is_joined) {
+            match self.note_text(input, cell, row)? {
+                Some(whole) => return self.add_to_groups(0, Cell::Text(&whole), row),
+                None if is_joined => return Ok(()),
+                None => {}
             }
-            // The processor's newer instructions are used, which changes no result.
-            pulp::Arch::new()
-                .dispatch(
-                    #[inline(always)]
-                    || self.add_to_group(input, group, &cell, row),
-                )
-                .map_err(|error| error.at(format_args!("column `{}`", self.inputs[input].name)))?;
         }
-        Ok(())
+        self.add_to_groups(input, cell, row)
     }
 
     fn add_vector(&mut self, input: usize, vector: &[f32], row: &mut RawRow) -> Result<()> {

@@ -36,7 +36,7 @@ impl RepeatMerger {
         }
         self.distinct.extend(equal.map(|same| {
             let (key, first) = (same[0].0, same[0].1 as usize);
-            let count = if self.rule == TermRule::Fine { 1 } else { same.len() };
+            let count = if self.rule.is_fine() { 1 } else { same.len() };
             (key, row.values[first] * count as f32, terms.places[first])
         }));
         row.keys.clear();

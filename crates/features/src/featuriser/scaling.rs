@@ -48,7 +48,7 @@ const LEAST_RARITY: f64 = 0.01;
 
 /// In a column that also has character n-grams, the words get their full length only if a row has
 /// this many. One or two words of full length would let the model memorise short names.
-const FULL_WORDS: usize = 8;
+pub(super) const FULL_WORDS: usize = 8;
 
 /// The key among a text's [`Scaling::damping`] of the factor with which it counts if it is missing. That is a half if the
 /// second of these is the share of the rows that lack it.
@@ -157,6 +157,13 @@ impl Scaling {
 /// these centres. It is near 1 if the rows of a class fall in the same bins.
 pub(super) fn explained_share(sample: &ClassSample, group: usize, centres: &[f32]) -> f64 {
     GroupRows::new(sample, group, centres).evidence().explained_share
+}
+
+/// The share of its full squared length that a group of text gets beside other columns.
+pub(super) fn share_of_text(sample: &ClassSample, group: usize) -> f64 {
+    let mut rows = GroupRows::new(sample, group, &[]);
+    rows.apply_tf_idf();
+    rows.evidence().share(FULL_TEXT_RELEVANCE)
 }
 
 /// The [`together::gains`] of the category and number columns, by the numbers of their groups.

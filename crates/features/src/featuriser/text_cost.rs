@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     Featuriser, Kind, LONG_CELL_BYTES, OCCURRENCE_BYTES,
     choice::CHOICES,
+    latin,
     repeats::ROW_TERM_BYTES,
     tokens::{Tokeniser, WordRule},
 };
@@ -46,7 +47,11 @@ impl Featuriser {
             };
             let (given, mut most) = (options.features_of(&self.inputs[*input].name).map(cost), 0);
             for (total, choice) in total.iter_mut().zip(CHOICES) {
-                most = given.unwrap_or_else(|| cost(choice)).max(most);
+                let char_ngrams = choice.char_ngrams.map(|it| it.with_latin(!text.is_ascii()));
+                let in_latin =
+                    Some(TextFeatures { char_ngrams, ..choice }).filter(|&it| it != choice);
+                most =
+                    given.unwrap_or_else(|| cost(choice).max(in_latin.map_or(0, cost))).max(most);
                 *total += most;
             }
         }
@@ -56,6 +61,14 @@ impl Featuriser {
 
 /// What [`Featuriser::add`] reserves for these terms of a text, and what the distinct ones then take.
 fn cost_of(kind: Kind, text: &[u8], rule: WordRule) -> u64 {
+    if let Kind::Characters(lengths) = kind
+        && lengths.is_latin()
+        && text.len() > LONG_CELL_BYTES / latin::MOST_GROWTH
+    {
+        let cost =
+            cost_of(Kind::Characters(lengths.with_latin(false)), &latin::spelling(text), rule);
+        return (latin::MOST_GROWTH * text.len()) as u64 + cost;
+    }
     if text.len() <= LONG_CELL_BYTES {
         return 2 * text.len() as u64 + FOUND_TERM_BYTES * kind.most_terms(text.len() as u64);
     }

@@ -30,6 +30,11 @@ impl KnownTermsBuilder {
         self.terms.push((ListedTerm::new(key, group, 0, size), rows));
     }
 
+    /// Counts one more row for the term that was added at this `place`.
+    pub fn add_row_to(&mut self, place: usize) {
+        self.terms[place].1 += 1;
+    }
+
     fn memory_bytes(&self) -> usize {
         KNOWN_TERM_BYTES * self.terms.len() + self.names.len()
     }

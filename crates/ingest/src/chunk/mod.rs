@@ -21,6 +21,7 @@
 mod builder;
 mod dictionary;
 mod known;
+mod name_terms;
 mod reader;
 mod term_list;
 mod witnesses;
@@ -29,6 +30,7 @@ pub(crate) use self::known::{KNOWN_TERM_BYTES, KnownTermsBuilder};
 pub(crate) use self::{
     builder::ChunkBuilder,
     dictionary::TERMS_AT_ONCE,
+    name_terms::NameTerms,
     reader::{ChunkNames, ChunkReader},
     term_list::{
         BucketReader, LARGE_ENTRY_BYTES, LEAST_ENTRY_BYTES, ListedTerm, Magnitude, NUMBERED,

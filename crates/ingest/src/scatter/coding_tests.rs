@@ -104,7 +104,7 @@ const ALL: TableLimits = TableLimits { least_rows: 1, most_terms: 1 << 20 };
 #[test]
 fn a_coded_row_expands_to_the_same_bits_with_a_table_of_any_size() {
     let some = TableLimits { least_rows: 5, most_terms: 300 };
-    for terms in ["fine", "plain"] {
+    for terms in ["fine", "plain", "early"] {
         for mut options in [
             serde_json::json!({"ngrams": 1}),
             serde_json::json!({"ngrams": 2}),

@@ -205,9 +205,9 @@ impl<'a> TextRows<'a> {
             let length = varint::take(records).ok_or_else(damaged)? as u32 as usize;
             match self.weighings[group] {
                 _ if length == 0 => {}
-                (Weighing::Text { longest_run }, scale) => {
+                (Weighing::Text { longest_run }, _) => {
                     let shape = TextShape::new(length, longest_run, self.rule);
-                    self.add_text(shape, scale, replies, row)?;
+                    self.add_text(shape, group as u16, replies, row)?;
                 }
                 (Weighing::Category, scale) => {
                     let feature = self.take_category(replies)?;
@@ -245,7 +245,7 @@ impl<'a> TextRows<'a> {
     fn add_text(
         &mut self,
         shape: TextShape,
-        scale: f32,
+        group: u16,
         replies: &mut Replies,
         row: &mut PaddedRow,
     ) -> Result<()> {
@@ -266,10 +266,15 @@ impl<'a> TextRows<'a> {
         }
         self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor += factor);
         let (features, values) = row.room(count - self.repeats.len());
-        let (kept, squares, has_negative) =
-            gather(occurrences, table, features, values).ok_or_else(foreign_rows)?;
+        let gathered = if self.rule == TermRule::Early {
+            let weights = self.groups.early_weights(group, shape.words);
+            gather(occurrences.iter().copied().zip(weights), table, features, values)
+        } else {
+            gather(occurrences.iter().map(|&it| (it, 1.0)), table, features, values)
+        };
+        let (kept, squares, has_negative) = gathered.ok_or_else(foreign_rows)?;
         self.repeats.iter().for_each(|&(term, factor)| table[term as usize].factor = factor);
-        row.keep_scaled(kept, scale / squares.sqrt());
+        row.keep_scaled(kept, self.groups.scale(group) / squares.sqrt());
 
         if has_negative { supply_names(occurrences, shape, replies) } else { Ok(()) }
     }
@@ -287,23 +292,23 @@ fn take_number(records: &mut &[u8]) -> Result<f32> {
     records.split_off(..4).map(bytemuck::pod_read_unaligned).ok_or_else(damaged)
 }
 
-/// Writes the feature and the size of the factor of each term that is neither a repeat nor dropped.
+/// Writes the feature and the size of the factor, times the occurrence's weight, of each term that is neither a repeat nor dropped.
 /// Returns how many those are, the sum of the squares, and whether any factor is negative.
 ///
 /// No processor can predict which terms were dropped. So the loop writes every term, and only moves on
 /// past those that it wants.
 #[inline(never)]
 fn gather(
-    occurrences: &[u32],
+    occurrences: impl Iterator<Item = (u32, f32)>,
     table: &[LocalFeature],
     features: &mut [u32],
     values: &mut [f32],
 ) -> Option<(usize, f32, bool)> {
     let (values, mut kept, mut squares, mut signs) = (&mut values[..features.len()], 0, 0.0, 0);
-    for &occurrence in occurrences {
+    for (occurrence, weight) in occurrences {
         let LocalFeature { number, factor } = *table.get(occurrence as usize / 2)?;
         let bits = factor.to_bits() & (occurrence % 2).wrapping_sub(1);
-        let value = f32::from_bits(bits).abs();
+        let value = f32::from_bits(bits).abs() * weight;
         (features[kept], values[kept]) = (number, value);
         (kept, squares, signs) =
             (kept + usize::from(bits != 0), squares + value * value, signs | bits);

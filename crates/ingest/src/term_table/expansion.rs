@@ -24,7 +24,7 @@ enum Field {
         /// The place of its first term in the batch.
         start: usize,
         shape: TextShape,
-        scale: f32,
+        group: u16,
         /// Its entries of [`Batch::repeats`].
         repeats: Range<usize>,
     },
@@ -92,7 +92,7 @@ impl<'a> Batch<'a> {
                     self.add_text(
                         &mut bytes,
                         TextShape::new(words, longest_run, table.rule),
-                        scale,
+                        group as u16,
                     )?;
                 }
                 Weighing::Category => {
@@ -112,7 +112,7 @@ impl<'a> Batch<'a> {
     }
 
     #[inline(always)]
-    fn add_text(&mut self, bytes: &mut &[u8], shape: TextShape, scale: f32) -> Option<()> {
+    fn add_text(&mut self, bytes: &mut &[u8], shape: TextShape, group: u16) -> Option<()> {
         let (table, start, first_repeat) = (self.table, self.tags.len(), self.repeats.len());
         tags::read(bytes, (shape, table.wide_bytes), (&mut self.tags, &mut self.features))?;
         for &word in &self.features[start..start + shape.words] {
@@ -125,7 +125,7 @@ impl<'a> Batch<'a> {
             }
         }
         let repeats = first_repeat..self.repeats.len();
-        self.fields.push(Field::Text { start, shape, scale, repeats });
+        self.fields.push(Field::Text { start, shape, group, repeats });
         Some(())
     }
 
@@ -133,15 +133,19 @@ impl<'a> Batch<'a> {
     #[inline(always)]
     pub fn finish(&mut self, each: &mut impl FnMut(&mut PaddedRow) -> Result<()>) -> Result<()> {
         self.look_up().ok_or_else(damaged)?;
-        let Self { fields, features, factors, repeats, row, .. } = self;
+        let Self { table, fields, features, factors, repeats, row, .. } = self;
         for field in fields.drain(..) {
             match field {
-                Field::Text { start, shape, scale, repeats: its_repeats } => {
+                Field::Text { start, shape, group, repeats: its_repeats } => {
                     for &(place, count) in &repeats[its_repeats] {
                         let once = factors[place];
                         (0..count).for_each(|_| factors[place] += once);
                     }
-                    let terms = start..start + shape.terms;
+                    let (terms, scale) = (start..start + shape.terms, table.groups.scale(group));
+                    if table.rule == TermRule::Early {
+                        let weights = table.groups.early_weights(group, shape.words);
+                        factors[terms.clone()].iter_mut().zip(weights).for_each(|(a, b)| *a *= b);
+                    }
                     add_scaled(&features[terms.clone()], &factors[terms], scale, row);
                 }
                 Field::Nonzero(feature, value) => row.push(feature, value),

@@ -88,7 +88,7 @@ pub(crate) struct TextShape {
 impl TextShape {
     #[inline(always)]
     pub fn new(words: usize, longest_run: usize, rule: TermRule) -> Self {
-        let ends = 2 * usize::from(rule == TermRule::Fine && longest_run > 1);
+        let ends = 2 * usize::from(rule.is_fine() && longest_run > 1);
         let longest_run = longest_run.min(words);
         let terms = longest_run * (2 * words + 1 - longest_run) / 2 + ends;
         Self { words, longest_run, terms }

@@ -4,6 +4,7 @@ mod bad_input;
 mod bad_rows;
 mod bounds;
 mod cells;
+mod chosen_terms;
 mod data_sets;
 mod dialects;
 mod fuzz;
@@ -211,7 +212,7 @@ fn upload(path: &Path, piece_bytes: u64, chunk_bytes: usize, read: &ReadOptions)
     for bytes in summaries.iter().rev() {
         summary.merge(Summary::from_bytes(bytes)?);
     }
-    let read = match summary.choose_features(read) {
+    let read = match summary.choose_features(read, 1) {
         FeatureChoice::AsRead(read) => read,
         FeatureChoice::ReadAgain(read) => return upload(path, piece_bytes, chunk_bytes, &read),
     };

@@ -18,7 +18,7 @@ fn lines(count: u64, line: impl Fn(u64, u64) -> String) -> Vec<String> {
 }
 
 /// Reads the lines in three orders, each with other cuts between files, pieces and chunks.
-fn assert_order_changes_nothing(
+pub(crate) fn assert_order_changes_nothing(
     extension: &str,
     header: &str,
     read: &ReadOptions,

@@ -96,10 +96,14 @@ fn a_query_gets_the_values_that_training_rounded_and_every_line_is_a_query() {
 
 #[test]
 fn training_and_queries_agree_on_repeats_and_on_the_names_of_runs_in_rows_of_any_length() {
-    [TermRule::Fine, TermRule::Plain].into_iter().for_each(check_training_against_queries);
+    for rule in [TermRule::Fine, TermRule::Plain, TermRule::Early] {
+        check_training_against_queries(&with_words(3, rule));
+    }
+    let char_ngrams = "2-3:latin".parse().ok();
+    check_training_against_queries(&ReadOptions { char_ngrams, ..with_words(0, TermRule::Early) });
 }
 
-fn check_training_against_queries(rule: TermRule) {
+fn check_training_against_queries(options: &ReadOptions) {
     let word = |seed: u64| format!("Слово{}, ", mix(seed) % (1 << (mix(!seed) % 17)));
     let line = |row: u64| {
         let words = String::from_iter((0..row * row).map(|place| word(row << 32 | place)));
@@ -107,7 +111,7 @@ fn check_training_against_queries(rule: TermRule) {
     };
     let folder = Folder::new();
     let path = folder.write("a", String::from_iter((1..45).map(line)));
-    let data = load_with(&path, &with_words(3, rule)).unwrap();
+    let data = load_with(&path, options).unwrap();
     let mut reader = RowReader::open(&[path], data.catalogue()).unwrap();
     let queries = Vec::from_iter(std::iter::from_fn(|| reader.next_row().unwrap()));
     for block in 0..data.catalogue().shape().example_blocks {

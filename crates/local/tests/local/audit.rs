@@ -17,7 +17,14 @@ pub fn run(
 ) -> Result<AuditReport> {
     let (format, machine, warm_start) =
         (Default::default(), Machine::default(), parent.map(Into::into));
-    let options = AuditOptions { sample, format, table_version: None, machine, warm_start };
+    let options = AuditOptions {
+        sample,
+        format,
+        table_version: None,
+        label_names: None,
+        machine,
+        warm_start,
+    };
     audit(&fixture.path(model), Source::Files(&fixture.data), &options, &|_| Ok(()))
 }
 

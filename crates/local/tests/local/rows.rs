@@ -74,6 +74,7 @@ impl Fixture {
     pub fn assert_passes_audit(&self, model: &str, parent: Option<PathBuf>) {
         let options = AuditOptions {
             table_version: None,
+            label_names: None,
             sample: Sample::All,
             format: Format::default(),
             machine: Machine::default(),

@@ -26,7 +26,7 @@ pub fn draw_jobs(
         Data::Dense => Values::Dense,
         Data::OutOfScale => Values::OutOfScale,
         Data::Table => Values::Table,
-        Data::Text => pick(&[Values::Text, Values::Pairs]),
+        Data::Text => pick(&[Values::Text, Values::Pairs, Values::Scripts]),
         Data::Vectors => Values::Vectors,
         Data::Weighted => Values::Weighted,
     });
@@ -63,6 +63,10 @@ pub fn draw_jobs(
             // With many classes the weights outweigh the data, as they do in real jobs.
             plan = JobPlan { classes: plan.rows.min(60), parts: nodes, ..plan };
         }
+        if plan.values == Values::Scripts {
+            // Fewer rows have no contests.
+            plan.rows += 150;
+        }
         if plan.values == Values::Weighted {
             // Fewer rows have no trials.
             plan.rows += 100;
@@ -96,7 +100,11 @@ pub fn draw_jobs(
     let told = |plan| JobPlan { copies, has_groups, leaves_rows_out, ..plan };
     let mut jobs: Vec<_> = plans.into_iter().map(told).map(JobPlan::prepare).collect();
     if chance(0.15) {
-        let (plan, parent) = (told(draw()), &jobs[0].plan);
+        let (mut plan, parent) = (told(draw()), &jobs[0].plan);
+        // No other kind of text has any of their words.
+        if [plan.values, parent.values].contains(&Values::Scripts) {
+            plan.values = parent.values;
+        }
         let is_solved_table = jobs[0].is_solved && !parent.exact;
         let plan = match plan.seed / 5 % 3 {
             // Rows can only be added to rows of their own kind.

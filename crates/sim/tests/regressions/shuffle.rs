@@ -219,3 +219,30 @@ fn a_machine_that_will_be_last_ships_pieces_to_others_that_are_still_busy_with_t
     };
     simulate(0, regression_test).assert_clean();
 }
+
+/// The reference trainer has made its choice on one summary of all the rows.
+#[test]
+fn a_cluster_chooses_the_terms_that_one_machine_does() {
+    let regression_test = async {
+        let plan = JobPlan { rows: 600, classes: 40, ..text_job(Values::Scripts) };
+        let (cluster, job) = start_job(acting_large(4), plan).await;
+        assert_finishes(&cluster, job).await;
+        let flags = cluster.status(job).await.unwrap().chosen_features.unwrap();
+        assert!(flags.contains(":latin") && flags.contains("--join-text"), "{flags}");
+    };
+    simulate(0, regression_test).assert_clean();
+}
+
+#[test]
+fn the_names_of_labels_are_learnt_as_on_one_machine_whichever_node_goes() {
+    for seed in 0..8 {
+        let regression_test = async move {
+            let plan = JobPlan { rows: 600, classes: 40, ..text_job(Values::Named) };
+            let (cluster, job) = start_job(acting_large(4), plan).await;
+            sleep(std::time::Duration::from_millis(15 * seed)).await;
+            cluster.crash(seed as usize % 4);
+            assert_finishes(&cluster, job).await;
+        };
+        simulate(seed, regression_test).assert_clean();
+    }
+}

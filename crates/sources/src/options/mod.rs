@@ -6,12 +6,13 @@ mod label_map;
 mod missing_labels;
 mod row_filter;
 mod stored_data;
+mod term_choices;
 mod text_features;
 
-use std::{collections::BTreeMap, slice};
+use std::{collections::BTreeMap, path::Path, slice};
 
 use rotamax_algorithm::{CopyKind, RowVector};
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, Result, address::is_address};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::feature_columns::{ColumnKind, FeatureColumn, FeatureColumns};
@@ -59,8 +60,13 @@ pub struct ReadOptions {
     pub char_ngrams: Option<CharNgrams>,
     /// The features of particular text columns, by name. They override `ngrams` and `char_ngrams`.
     pub text_features: BTreeMap<String, TextFeatures>,
-    /// How texts are cut into words, and their terms counted. See [`Self::term_rule`].
+    /// How texts are cut into words, and their terms counted. It is chosen from the data if the features
+    /// of all texts are. See [`Self::term_rule`].
     pub terms: Option<TermRule>,
+    /// All the text columns, in the order in which they are joined into one text. If it is empty, each
+    /// has its own terms. It is chosen from the data if the features of all texts are.
+    #[serde(rename = "join_text", deserialize_with = "one_or_many")]
+    pub joined_texts: Vec<String>,
     /// Features in fewer rows than this are dropped. By default it is 2 for text and categories,
     /// and 1 for numbered features.
     pub min_count: Option<u64>,
@@ -87,6 +93,9 @@ pub struct ReadOptions {
     pub test_split: Option<TestSplit>,
     /// The new names of labels, which apply to the rows and to a warm start's parent.
     pub label_map: LabelMap,
+    /// The absolute path or the address of a table of the labels' names, which are learnt as rows. It is one more
+    /// file of the data. No model keeps it.
+    pub label_names: Option<String>,
     /// The column of a table that holds the sample weight.
     pub weight_column: Option<String>,
     /// The column of a table whose equal values mark rows that are held out together.
@@ -213,13 +222,14 @@ fn one_or_many<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Err
 
 impl ReadOptions {
     /// The keys that a user may write in a job file or give to Python.
-    pub const KEYS: [&str; 25] = [
+    pub const KEYS: [&str; 27] = [
         "format",
         "table_version",
         "ngrams",
         "char_ngrams",
         "text_features",
         "terms",
+        "join_text",
         "min_count",
         "max_bad_rows",
         "max_features",
@@ -229,6 +239,7 @@ impl ReadOptions {
         "skip_label",
         "test_split",
         "label_map",
+        "label_names",
         "weight_column",
         "group_column",
         "copies",
@@ -278,6 +289,10 @@ impl ReadOptions {
         }
         if let Some(name) = self.text_features.keys().find(|&it| !self.text_names().contains(it)) {
             return refuse(format!("--text-features names `{name}`, which is not a --text-column"));
+        }
+        self.validate_joined_texts()?;
+        if self.label_names.is_some() && !self.reads_text() {
+            return refuse("--label-names applies to text, but no --text-column is named".into());
         }
         if !self.has_feature_columns() {
             return Ok(());
@@ -363,22 +378,10 @@ impl ReadOptions {
         options.test_split = options.test_split.or_else(|| parent.test_split.clone());
         options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
-        options.terms = options.terms.or(parent.terms.filter(|_| parent.reads_text()));
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
         options.group_column = options.group_column.or_else(|| parent.group_column.clone());
         options.copies = options.copies.or(parent.copies);
-        if options.reads_text() {
-            if self.ngrams.is_none() && self.char_ngrams.is_none() {
-                let names = options.text_names();
-                let inherited =
-                    parent.text_features.iter().filter(|(name, _)| names.contains(name));
-                for (name, &features) in inherited {
-                    options.text_features.entry(name.clone()).or_insert(features);
-                }
-            }
-            options.ngrams = options.ngrams.or(parent.ngrams);
-            options.char_ngrams = options.char_ngrams.or(parent.char_ngrams);
-        }
+        options.inherit_terms(parent);
         if options.reads_text() || !options.category_columns.is_empty() {
             options.min_count = options.min_count.or(parent.min_count);
             options.max_features = options.max_features.or(parent.max_features);
@@ -407,6 +410,7 @@ impl ReadOptions {
         let mut options = Self {
             format: Format::Auto,
             table_version: None,
+            label_names: None,
             table_versions: BTreeMap::new(),
             remembered: true,
             features_were_chosen: false,
@@ -474,6 +478,8 @@ impl ReadOptions {
                 .then_some("--max-bad-rows"),
             (self.max_features.map(|_| "--max-features"))
                 .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
+            (self.label_names.as_ref().map(|_| "--label-names"))
+                .filter(|_| matches!(format, Format::Auto | Format::Libsvm | Format::Rows)),
             (self.first_label && !has_label_lists && !self.remembered).then_some("--first-label"),
         ];
         match misplaced.into_iter().flatten().next() {
@@ -526,42 +532,9 @@ impl ReadOptions {
     /// Whether the rows may have to be read a second time: with features that are chosen from the
     /// data, or to skip those whose label turns out to be missing, or whose vector has an unusual length.
     pub fn may_read_again(&self) -> bool {
-        let may_choose = self.text_names().iter().any(|name| self.features_of(name).is_none());
         let is_text = !matches!(self.format, Format::Libsvm | Format::Rows);
         let may_turn_out_bad = self.missing_labels.is_empty() || !self.vector_columns.is_empty();
-        (is_text && may_choose) || (self.bad_row_limit() > 0 && may_turn_out_bad)
-    }
-
-    /// Returns these options with the given text features, which must cover every text column.
-    pub fn with_chosen_features(&self, by_column: BTreeMap<String, TextFeatures>) -> Self {
-        let options = Self { features_were_chosen: true, ..self.clone() };
-        match by_column.values().next() {
-            Some(&first) if by_column.values().all(|&features| features == first) => Self {
-                ngrams: Some(first.ngrams),
-                char_ngrams: first.char_ngrams,
-                text_features: BTreeMap::new(),
-                ..options
-            },
-            _ => Self { text_features: by_column, ..options },
-        }
-    }
-
-    /// The command-line flags that give every text column the features that it has in these
-    /// options. The result is empty if all features are still to be chosen.
-    pub fn text_feature_flags(&self) -> String {
-        let quoted = |text: String| match text
-            .chars()
-            .all(|it| it.is_alphanumeric() || "=:,-_.".contains(it))
-        {
-            true => text,
-            false => format!("'{}'", text.replace('\'', r"'\''")),
-        };
-        let by_column = self.text_features.iter();
-        let by_column = by_column
-            .map(|(name, it)| format!("--text-features {}", quoted(format!("{name}={it}"))));
-        let words = self.ngrams.map(|longest| format!("--ngrams {longest}"));
-        let characters = self.char_ngrams.map(|lengths| format!("--char-ngrams {lengths}"));
-        Vec::from_iter(words.into_iter().chain(characters).chain(by_column)).join(" ")
+        (is_text && self.chooses_features()) || (self.bad_row_limit() > 0 && may_turn_out_bad)
     }
 
     /// The fewest rows that must have a term, or a numbered feature, for it to be kept.
@@ -589,6 +562,21 @@ impl ReadOptions {
     /// The most terms that are kept. There is no limit on numbered features.
     pub fn most_terms(&self, is_text: bool) -> u64 {
         if is_text { self.max_features.unwrap_or(DEFAULT_MAX_FEATURES).into() } else { u64::MAX }
+    }
+
+    /// Makes [`Self::label_names`] absolute, so that it names the same file on every machine and in every listing.
+    pub fn fix_label_names(&mut self) -> Result<()> {
+        for name in self.label_names.iter_mut().filter(|it| !is_address(Path::new(it))) {
+            let path = std::path::absolute(&name)
+                .map_err(|it| Error::bad_input(it).at("--label-names"))?;
+            *name = path.to_string_lossy().into_owned();
+        }
+        Ok(())
+    }
+
+    /// Whether a listed file is that of [`Self::label_names`], or is in that folder.
+    pub(crate) fn is_label_names(&self, file: &str) -> bool {
+        self.label_names.as_ref().is_some_and(|names| Path::new(file).starts_with(names))
     }
 
     /// The name of the column that holds the label.
@@ -634,7 +622,7 @@ impl ReadOptions {
     /// Whether a text's quotes and backslashes are known to change its features.
     pub(crate) fn reads_punctuation(&self) -> bool {
         let has_runs = |name: &String| self.features_of(name)?.char_ngrams;
-        let is_fine = self.term_rule() == TermRule::Fine;
+        let is_fine = self.term_rule().is_fine();
         self.text_names().iter().any(|name| is_fine || has_runs(name).is_some())
     }
 

@@ -1,13 +1,12 @@
 //! Checks that a job's options ask for the features which another job's stored data has, and says
 //! which columns its model remembers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     DEFAULT_LABEL_COLUMN, DEFAULT_TEXT_COLUMN, Format, LONGEST_COLUMN_NAME_BYTES, ReadOptions,
-    TextFeatures,
 };
 
 /// The columns that a model remembers, as far as jobs that share a data set may differ in them. They may
@@ -109,15 +108,14 @@ impl ReadOptions {
         is_warm_start: bool,
     ) -> Option<&'static str> {
         let is_text = stored.was_text(chosen);
+        let stored = &chosen.map_or_else(|| stored.clone(), |flags| stored.with_flags(flags));
         let has_terms = stored.reads_text() || !stored.category_columns.is_empty();
         let inherits_limits = is_warm_start && has_terms;
         let has_other_features = |name: &String| {
-            let is_stored = |wanted| match stored.features_of(name) {
-                Some(features) => features == wanted,
-                None => chosen.is_some_and(|flags| was_chosen(flags, name, wanted)),
-            };
-            self.features_of(name).is_some_and(|wanted| !is_stored(wanted))
+            self.features_of(name).is_some_and(|wanted| stored.features_of(name) != Some(wanted))
         };
+        // As on files, features that are given leave neither the rule nor the joining to be chosen.
+        let fixes_terms = is_warm_start || (chosen.is_some() && self.text_flag().is_some());
         let other_text = stored.text_names().into_iter().find(has_other_features);
         let text_flag = match other_text {
             Some(name) if self.text_features.contains_key(&name) => Some("--text-features"),
@@ -142,10 +140,15 @@ impl ReadOptions {
             ),
             (
                 "--terms",
-                (self.terms.is_some() || is_warm_start)
+                (self.terms.is_some() || fixes_terms)
                     && is_text
                     && stored.reads_text()
                     && self.term_rule() != stored.term_rule(),
+            ),
+            (
+                "--join-text",
+                (!self.joined_texts.is_empty() || fixes_terms)
+                    && self.joined_texts != stored.joined_texts,
             ),
             ("--max-bad-rows", self.max_bad_rows.is_some_and(|it| it != stored.bad_row_limit())),
             (
@@ -168,6 +171,7 @@ impl ReadOptions {
                 "--label-map",
                 (is_warm_start || !self.label_map.is_empty()) && self.label_map != stored.label_map,
             ),
+            ("--label-names", self.label_names.is_some() && self.label_names != stored.label_names),
             ("--copies", self.copies.is_some() && self.copies != stored.copies),
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices && is_text),
@@ -209,16 +213,6 @@ impl ReadOptions {
 
 fn first_flag<const N: usize>(flags: [(&'static str, bool); N]) -> Option<&'static str> {
     flags.into_iter().find(|&(_, differs)| differs).map(|(flag, _)| flag)
-}
-
-/// Whether `flags`, which state a choice of features, give these features to this column. They are
-/// either for all the columns alike, or have one flag for each.
-fn was_chosen(flags: &str, column: &str, features: TextFeatures) -> bool {
-    let text_features = BTreeMap::from([(column.to_owned(), features)]);
-    let for_all = ReadOptions::default().with_chosen_features(text_features.clone());
-    let for_one = ReadOptions { text_features, ..ReadOptions::default() };
-    flags == for_all.text_feature_flags()
-        || format!("{flags} ").contains(&format!("{} ", for_one.text_feature_flags()))
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) const LONGEST_WORD_NGRAM: u32 = 5;
 const LONGEST_CHAR_NGRAM: u32 = 8;
+const LATIN: &str = ":latin";
 
 /// How a text is cut into words, and how often a term counts in a row. `journal/default-terms.md` has
 /// the measurements.
@@ -20,6 +21,25 @@ pub enum TermRule {
     /// A word is a run of letters and digits, and a term counts as often as it occurs. Every model
     /// of release 0.9.0 or earlier has this rule.
     Plain,
+    /// Like [`Self::Fine`], but a term counts for more the earlier it is in its text.
+    Early,
+}
+
+impl TermRule {
+    /// Whether texts are cut as for [`Self::Fine`], and a term counts once in a row.
+    pub fn is_fine(self) -> bool {
+        self != Self::Plain
+    }
+}
+
+impl fmt::Display for TermRule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Fine => "fine",
+            Self::Plain => "plain",
+            Self::Early => "early",
+        })
+    }
 }
 
 impl FromStr for TermRule {
@@ -29,23 +49,37 @@ impl FromStr for TermRule {
         match text {
             "fine" => Ok(Self::Fine),
             "plain" => Ok(Self::Plain),
-            _ => Err(Error::bad_input("terms must be `fine` or `plain`")),
+            "early" => Ok(Self::Early),
+            _ => Err(Error::bad_input("terms must be `fine`, `early` or `plain`")),
         }
     }
 }
 
-/// The lengths of the character n-grams that become features. It is written `2-4`, or just `3`.
+/// The lengths of the character n-grams that become features. It is written `2-4`, or just `3`,
+/// and with `:latin` after that if the text is first spelt in Latin letters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct CharNgrams {
     shortest: u32,
     longest: u32,
+    is_latin: bool,
 }
 
 impl CharNgrams {
     /// Runs of `shortest` to `longest` characters.
     pub const fn new(shortest: u32, longest: u32) -> Self {
-        Self { shortest, longest }
+        Self { shortest, longest, is_latin: false }
+    }
+
+    /// The same lengths, in a text that is or is not first spelt in Latin letters.
+    #[must_use]
+    pub const fn with_latin(self, is_latin: bool) -> Self {
+        Self { is_latin, ..self }
+    }
+
+    /// Whether the text is first spelt in Latin letters.
+    pub fn is_latin(self) -> bool {
+        self.is_latin
     }
 
     /// Each length of run, in characters.
@@ -58,13 +92,15 @@ impl FromStr for CharNgrams {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let (text, is_latin) = text.strip_suffix(LATIN).map_or((text, false), |it| (it, true));
         let (shortest, longest) = text.split_once('-').unwrap_or((text, text));
         match (shortest.parse(), longest.parse()) {
             (Ok(shortest @ 1..), Ok(longest @ ..=LONGEST_CHAR_NGRAM)) if shortest <= longest => {
-                Ok(Self { shortest, longest })
+                Ok(Self { shortest, longest, is_latin })
             }
             _ => Err(Error::bad_input(format!(
-                "char_ngrams must be a range of lengths like 2-4, within 1-{LONGEST_CHAR_NGRAM}"
+                "char_ngrams must be a range of lengths like 2-4 or 2-4{LATIN}, within \
+                 1-{LONGEST_CHAR_NGRAM}"
             ))),
         }
     }
@@ -72,7 +108,7 @@ impl FromStr for CharNgrams {
 
 impl fmt::Display for CharNgrams {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.shortest, self.longest)
+        write!(f, "{}-{}{}", self.shortest, self.longest, if self.is_latin { LATIN } else { "" })
     }
 }
 

@@ -24,6 +24,7 @@ pub(crate) mod fasttext;
 mod header_words;
 pub(crate) mod json_lines;
 pub(crate) mod label_map_file;
+mod label_names;
 mod lacking_columns;
 mod lakehouse;
 pub(crate) mod libsvm;
@@ -164,6 +165,11 @@ trait Decoder: Send {
         false
     }
 
+    /// Whether the rows come from [`ReadOptions::label_names`].
+    fn has_label_names(&self) -> bool {
+        false
+    }
+
     /// Whether a label is only the first word of a line, so that a malformed pair can pass for one.
     fn guesses_labels(&self) -> bool {
         false
@@ -299,6 +305,29 @@ impl<'a> PieceReader<'a> {
         memory_limit: Option<Arc<dyn MemoryLimit>>,
     ) -> Result<Self> {
         options.validate()?;
+        if purpose == Purpose::Training && options.is_label_names(&piece.name) {
+            let (piece, own) = label_names::as_table(piece);
+            let table = Self::open(
+                &piece,
+                origin,
+                &own,
+                purpose,
+                is_label,
+                label_names::keep_cells,
+                memory_limit,
+            )
+            .map_err(|error| {
+                error.at("--label-names needs a table with the columns `label` and `name`")
+            })?;
+            let names = Box::new(label_names::LabelNames::new(table.decoder, options, new_sink));
+            let (file, memory_limit) = (table.file, table.memory_limit);
+            let options = &ReadOptions { test_split: None, ..options.clone() };
+            return Ok(Self {
+                file,
+                memory_limit,
+                ..Self::new(piece, Opened::of(names, None), options, purpose)
+            });
+        }
         let file = match &origin {
             Origin::Path => Some(piece.open_file()?),
             Origin::File(file) => Some(file.clone()),
@@ -533,6 +562,11 @@ impl<'a> PieceReader<'a> {
     /// See [`Decoder::may_have_header`].
     pub fn may_have_header(&self) -> bool {
         self.decoder.may_have_header()
+    }
+
+    /// See [`Decoder::has_label_names`].
+    pub fn has_label_names(&self) -> bool {
+        self.decoder.has_label_names()
     }
 
     /// See [`Decoder::has_untyped_labels`].

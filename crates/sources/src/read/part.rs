@@ -91,7 +91,7 @@ impl Part {
     /// a table, whose pieces each need the header.
     #[must_use]
     pub fn read_with(self, options: &ReadOptions) -> Self {
-        let is_table = options.may_read_as_table(self.format);
+        let is_table = options.may_read_as_table(self.format) || options.is_label_names(&self.name);
         self.cut_text_as(if is_table { Cutting::Table } else { Cutting::Lines })
     }
 
@@ -136,11 +136,13 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
     list_parts_with(paths, &Search::new(ListingRules::default()))
 }
 
-/// Like [`list_parts`], but for training with these options, which may name a table's version.
+/// Like [`list_parts`], but for training with these options, which may name a table's version, and
+/// add the file of the labels' names.
 pub fn list_training_parts(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Part>> {
     let (table_version, table_versions) = (options.table_version, options.table_versions.clone());
+    let paths = paths.iter().map(AsRef::as_ref).chain(options.label_names.iter().map(Path::new));
     list_parts_with(
-        paths,
+        &Vec::from_iter(paths),
         &Search::new(ListingRules { table_version, table_versions, ..Default::default() }),
     )
 }

@@ -99,6 +99,11 @@ pub struct Terms {
     pub numbers: Vec<(u16, f32)>,
     /// The group and the size of each text that was cut into words.
     pub text_sizes: Vec<(u16, TextSize)>,
+    /// The cell of each text column, if the texts are to be joined. If their features are to be chosen, it has
+    /// at least the start of each. Otherwise it is empty.
+    pub text_cells: Vec<Vec<u8>>,
+    /// How many of the texts that are to be joined have not been given yet.
+    pub texts_to_come: usize,
     /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
     pub inputs_not_utf8: Vec<usize>,
     /// The type of the cell of each of the featuriser's inputs.
@@ -290,7 +295,8 @@ impl RawRow {
 
     /// The approximate memory of the row's buffers, which keep the size of its longest row.
     pub fn memory_bytes(&self) -> usize {
-        let text_bytes = self.text.as_ref().map_or(0, |terms| terms.text.capacity());
+        let texts = self.text.iter().flat_map(|it| it.text_cells.iter().chain([&it.text]));
+        let text_bytes: usize = texts.map(Vec::capacity).sum();
         size_of_val(self.vectors.numbers())
             + self.label.capacity()
             + NONZERO_BYTES * self.keys.capacity()

@@ -49,8 +49,15 @@ pub(super) async fn number(
         cx.fetch_many(&step.summary),
         cx.gather(&step.histograms, step.chunks..step.chunks + 1, decoded_bytes)
     )?;
-    let summary = cx.compute(move || read_summary(summary)).await?;
-    let options = match summary.choose_features(&step.options) {
+    let mut summary = cx.compute(move || read_summary(summary)).await?;
+    if let trial_bytes @ 1.. = summary.choosing_bytes() {
+        let shard_bytes: usize = shards.sections(0).map(<[u8]>::len).sum();
+        cx.reserve((shard_bytes + summary.memory_bytes()) as u64 + trial_bytes)?;
+    }
+    let options = step.options.clone();
+    let (choice, summary) =
+        cx.compute(move || (summary.choose_features(&options, 1), summary)).await;
+    let options = match choice {
         FeatureChoice::AsRead(options) => options,
         FeatureChoice::ReadAgain(options) => {
             return Ok(NumberingResult::ReadAgain(Box::new(options)));

@@ -234,7 +234,7 @@ async fn reply(
             ..size
         };
         let size = size.with_summary(&summary, &options);
-        let read_again = match summary.choose_features(&options) {
+        let read_again = match summary.likely_features(&options) {
             FeatureChoice::AsRead(_) => None,
             FeatureChoice::ReadAgain(options) => Some(options),
         };

@@ -164,10 +164,12 @@ impl Args {
 
     /// Keeps a machine that lacks a mount or a right out of the run, which it would fail if it led.
     fn check_paths(&self) -> Result<()> {
-        for path in self.data.iter().chain(&self.warm_start).filter(|path| !is_address(path)) {
+        let names = self.read.over(self.job.config()?.1)?.label_names.map(PathBuf::from);
+        let inputs = [&self.data[..], names.as_slice()].concat();
+        for path in inputs.iter().chain(&self.warm_start).filter(|path| !is_address(path)) {
             fs::metadata(path).map_err(|error| Error::bad_input(error).at(path.display()))?;
         }
-        guard::check_not_input(&self.out, &self.data)?;
+        guard::check_not_input(&self.out, &inputs)?;
         ModelWriter::check_destination(&self.out)
     }
 }

@@ -128,10 +128,11 @@ fn warn_of_refusal(trial: &Trial, error: &Error) {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     ModelWriter::check_destination(&args.out)?;
-    global.check_output(&args.out, &[&args.data[..], &args.validation].concat(), &[])?;
     let (config, read) = args.job.config()?;
     let in_file = args.job.file()?.options;
     let mut read = args.read.over(read)?;
+    let names = Vec::from_iter(read.label_names.iter().map(PathBuf::from));
+    global.check_output(&args.out, &[&args.data[..], &args.validation, &names].concat(), &[])?;
     if args.warm_start.is_some() && args.validation.is_empty() {
         return Err(Error::bad_input(
             "--warm-start needs --validation, with rows that the parent was not trained on; the \

@@ -1,0 +1,125 @@
+"""`--label-names`, through the command, Python and the cluster."""
+
+import os
+import random
+from collections.abc import Iterator
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from conftest import command
+from test_buckets import refusal
+
+import rotamax
+
+COLUMNS = ["--label-column=brand", "--text-column=title", "--category-column=shop"]
+JOB = [*COLUMNS, "--number-column=price", "--ngrams=2", "--label-names=names.csv"]
+NAMES = pd.DataFrame(
+    {
+        "label": ["b0", "b1", "zorblax", "quintel"],
+        "name": ["Brand0", "", "Zorblax", "Quintel Works"],
+        "description": ["", "", "", "Telescopes, and tripods"],
+    }
+)
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    monkeypatch.chdir(tmp_path)
+    draw = random.Random(0)
+    words = ["mug", "kettle", "lamp", "red", "blue", "steel"]
+    rows = [
+        {
+            "brand": f"b{row % 12}",
+            "title": f"brand{'abcdefghijkl'[row % 12]} {' '.join(draw.sample(words, 2))}",
+            "shop": f"s{draw.randrange(3)}",
+            "price": draw.randrange(100),
+        }
+        for row in range(120)
+    ]
+    pd.DataFrame(rows).to_csv("train.csv", index=False)
+    NAMES.to_csv("names.csv", index=False)
+    return tmp_path
+
+
+def fingerprint(*options: object) -> str:
+    return str(command("train", "train.csv", *options, "--no-save")["fingerprint"])
+
+
+def test_a_class_that_has_only_its_name_is_answered() -> None:
+    report = command("train", "train.csv", *JOB, "--out", "model")
+    assert (report["rows"], report["classes"]) == (124, 14)
+    asked = pd.DataFrame({"title": ["Zorblax", "telescopes and tripods", "brandc mug"]})
+    asked = asked.assign(shop=None, price=None)
+    assert rotamax.Model.load("model").predict(asked)[0][:, 0].tolist() == [
+        "zorblax",
+        "quintel",
+        "b2",
+    ]
+    assert command("audit", "model", "train.csv", "--label-names=names.csv")["passed"]
+    child = command("train", "train.csv", "--warm-start=model", "--no-save")
+    assert child["classes"] == 12
+
+
+def test_any_table_in_any_order_gives_one_model() -> None:
+    NAMES[::-1].to_parquet("names.parquet")
+    NAMES.to_json("names.jsonl", orient="records", lines=True)
+    NAMES.to_csv("names.tsv", index=False, sep="\t")
+    wanted = fingerprint(*JOB)
+    for name in "names.parquet", "names.jsonl", "names.tsv":
+        assert fingerprint(*JOB[:-1], "--label-names", name) == wanted
+    columns = {"text_column": "title", "category_column": "shop", "number_column": "price"}
+    model = rotamax.train(
+        "train.csv", label_column="brand", ngrams=2, label_names=Path("names.csv"), **columns
+    )
+    assert model.fingerprint == wanted
+    assert model.audit("train.csv", label_names="names.parquet")["passed"]
+
+
+def test_raw_text_takes_names_without_descriptions_and_stays_raw_text() -> None:
+    table = pd.read_csv("train.csv")
+    table[["brand", "title"]].to_csv("train.tsv", sep="\t", header=False, index=False)
+    NAMES[["label", "name"]].to_csv("names.csv", index=False)
+    NAMES[["label", "name"]].to_parquet("names.parquet")
+    reports = [
+        command("train", "train.tsv", "--label-names", name, "--out", "model")
+        for name in ("names.csv", "names.parquet")
+    ]
+    assert reports[0]["fingerprint"] == reports[1]["fingerprint"]
+    answers = command("predict", "model", "-", input=b"zorblax\nquintel\n")["predictions"]
+    assert [row[0]["label"] for row in answers] == ["zorblax", "quintel"]
+
+
+def test_names_that_cannot_be_used_are_refused() -> None:
+    def refused(*options: object) -> str:
+        return refusal("train", *options, "--no-save")
+
+    Path("rows.svm").write_text("a 1:1\nb 2:1\n")
+    assert "--label-names does not apply" in refused("rows.svm", JOB[-1])
+    assert "no --text-column" in refused("train.csv", COLUMNS[0], COLUMNS[2], JOB[-1])
+    assert "nowhere.csv" in refused("train.csv", *COLUMNS, "--label-names=nowhere.csv")
+    command("train", "train.csv", *JOB, "--out=model")
+    os.link("names.csv", "model/names.csv")
+    inside = [*COLUMNS, "--label-names=model/names.csv", "--out=model"]
+    assert "names.csv" in refusal("train", "train.csv", *inside)
+    Path("names.csv").write_text("label,title\nb0,mug\n")
+    assert "the columns `label` and `name`" in refused("train.csv", *JOB)
+
+
+@pytest.fixture
+def nodes(folder: Path) -> Iterator[list[object]]:
+    patient = ["--set", "failure-timeout=10s", "--set", "etcd-lease=10s"]
+    size = ["--nodes", 2, "--memory", "128MiB", "--data-root", folder]
+    command("cluster", "up", "--dir", folder / "cluster", *size, *patient)
+    yield ["--cluster", folder / "cluster"]
+    command("cluster", "down", "--dir", folder / "cluster")
+
+
+def test_the_nodes_give_the_same_model(nodes: list[object]) -> None:
+    wanted = fingerprint(*JOB)
+    for way in [], ["--shared"]:
+        job = command("submit", "train.csv", *JOB, *way, "--wait", f"--key={way}", *nodes)
+        assert job["fingerprint"] == wanted
+        again = command("submit", "train.csv", *JOB, *way, f"--key={way}", *nodes)
+        assert again["job"] == job["job"]
+    assert "--label-names" in refusal("submit", "--data-of=1", "--label-names=train.csv", *nodes)
