@@ -15,7 +15,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 25] = [
+const PHRASES: [(&str, &str); 26] = [
     ("starting step NumberFeatures", "numberings of features begun"),
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
