@@ -21,7 +21,7 @@ pub struct ScoreArgs {
     /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     pub format: Format,
-    /// Read a Delta table at this version [default: its newest]
+    /// Read a Delta or Iceberg table at this version [default: its newest]
     #[arg(long, value_name = "N")]
     table_version: Option<u64>,
     /// Tolerate up to N rows that cannot be read. `predict` gives each an empty answer, and other

@@ -18,7 +18,7 @@ pub struct ReadArgs {
     /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet [default: auto]
     #[arg(long)]
     format: Option<Format>,
-    /// Read a Delta table at this version [default: its newest]
+    /// Read a Delta or Iceberg table at this version [default: its newest]
     #[arg(long, value_name = "N")]
     table_version: Option<u64>,
     /// In a table, the column to predict [default: label]

@@ -46,7 +46,7 @@ pub struct Args {
     /// quoted-tsv, spark-tsv, decimal-point-csv, fasttext, jsonl or parquet
     #[arg(long, default_value = "auto")]
     format: Format,
-    /// Read a Delta table at this version [default: the one in the model's manifest]
+    /// Read a Delta or Iceberg table at this version [default: the one in the model's manifest]
     #[arg(long, value_name = "N")]
     table_version: Option<u64>,
     /// The file of the labels' names, if the model was trained with one

@@ -2,6 +2,7 @@
 //! lets a table rename or drop a column without rewriting a file.
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The columns that a table's files may store. It has at least one.
@@ -23,6 +24,8 @@ pub(super) struct MappedColumn {
     pub id: Option<i32>,
     /// The names under which it is looked for otherwise.
     pub stored_names: Vec<String>,
+    /// Whether it may have a value in a file that lacks it. It cannot be read from such a file.
+    pub has_default: bool,
 }
 
 impl ColumnMap {
@@ -54,4 +57,10 @@ impl ColumnMap {
         }
         names
     }
+}
+
+/// Whether a schema's type is that of a list or a map that has structs in it. `keys` lead to the types of its parts.
+pub(super) fn has_listed_structs(kind: &Value, keys: &[&str]) -> bool {
+    let mut inner = keys.iter().filter_map(|key| kind.get(key));
+    inner.any(|it| it["type"] == "struct" || has_listed_structs(it, keys))
 }

@@ -13,27 +13,33 @@ pub(super) struct Deletions {
     pub record: DeletionRecord,
 }
 
-/// The same within a table. Each form has the number of `rows` that it deletes.
+/// The same within a table. A vector has the number of `rows` that it deletes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum DeletionRecord {
     /// The log itself has the vector, as this Z85 text.
     Inline { text: String, rows: u64 },
     /// A vector of this many `bytes`, in the file at `path` within the table's folder.
     Vector { path: String, offset: u64, bytes: u32, rows: u64 },
+    /// Parquet files that list rows, among which are those of the file with the address `data_file`.
+    Positions { paths: Vec<String>, data_file: String },
 }
 
 impl DeletionRecord {
     pub fn text_bytes(&self) -> usize {
         match self {
             Self::Inline { text, .. } | Self::Vector { path: text, .. } => 80 + text.len(),
+            Self::Positions { paths, data_file } => {
+                80 + data_file.len() + paths.iter().map(|it| 24 + it.len()).sum::<usize>()
+            }
         }
     }
 
-    /// The path of its file within the table's folder.
-    pub fn path(&self) -> Option<&str> {
+    /// The paths of its files within the table's folder.
+    pub fn paths(&self) -> &[String] {
         match self {
-            Self::Inline { .. } => None,
-            Self::Vector { path, .. } => Some(path),
+            Self::Inline { .. } => &[],
+            Self::Vector { path, .. } => std::slice::from_ref(path),
+            Self::Positions { paths, .. } => paths,
         }
     }
 }

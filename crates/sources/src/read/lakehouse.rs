@@ -123,15 +123,20 @@ impl Lakehouse {
 
     /// Refuses a folder that is, holds or is inside this `table`, unless rotamax reads its kind.
     pub fn check_is_read(self, table: impl Display) -> Result<()> {
-        let name = match self {
-            Self::Delta | Self::SparkStream => return Ok(()),
-            Self::Iceberg => "an Iceberg",
-            Self::Hudi => "a Hudi",
+        if self == Self::Hudi { Err(self.refusal(table)) } else { Ok(()) }
+    }
+
+    /// The error for files of this `table` that would be read without its log.
+    pub fn refusal(self, table: impl Display) -> Error {
+        let (article, advice) = match self {
+            Self::Iceberg => ("an", "name its metadata file, or "),
+            _ => ("a", ""),
         };
-        Err(Error::bad_input(format!(
-            "{table} is {name} table, whose folders also keep its deleted and replaced rows, which rotamax \
-             would read too; export the table to plain Parquet in another folder"
-        )))
+        Error::bad_input(format!(
+            "{table} is {article} {}, whose folders also keep its deleted and replaced rows, which rotamax \
+             would read too; {advice}export the table to plain Parquet in another folder",
+            self.noun()
+        ))
     }
 }
 

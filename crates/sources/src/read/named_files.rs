@@ -83,7 +83,7 @@ pub(super) fn check_writers<'a>(
                 Err(error) => return Err(error.at(path)),
             }
         }
-        writer.map_or(Ok(()), |it| it.check_is_read(format_args!("the origin of {path}")))?;
+        writer.map_or(Ok(()), |it| Err(it.refusal(format_args!("the origin of {path}"))))?;
     }
     Ok(())
 }

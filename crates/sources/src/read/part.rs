@@ -199,7 +199,7 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
     let mut tables = lists.iter().flatten().map(|entry| entry.table.is_some()).peekable();
     if search.rules.table_version.is_some() && tables.peek().is_some() && !tables.any(|it| it) {
         return Err(Error::bad_input(
-            "--table-version applies to a Delta table, and the data has none",
+            "--table-version applies to a Delta table or an Iceberg table, and the data has none",
         ));
     }
     let plain = paths.iter().zip(&lists).flat_map(|(path, entries)| {

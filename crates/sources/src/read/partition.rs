@@ -54,7 +54,8 @@ impl Partition {
             (name.as_bytes().into(), FolderValue(value.map(|it| it.as_bytes().into())))
         };
         let path = Vec::from_iter(piece.name.split('/'));
-        let folders = &path[..path.len() - 1];
+        let has_own_columns = piece.view.as_ref().is_some_and(|it| it.columns.is_some());
+        let folders = &path[..if has_own_columns { 0 } else { path.len() - 1 }];
         let (above, within) = folders.split_at(folders.len().saturating_sub(piece.depth.into()));
         let logged = piece.partition_values.iter().map(of_log);
         Self {

@@ -13,9 +13,8 @@ use crate::{
     queue_pieces,
     read::{
         ahead::extents,
-        deleted_rows::OpenDeletions,
         deletions::Deletions,
-        store::{self, Handle, Stream},
+        store::{self, Handle, OpenDeletions, Stream},
     },
     transfers,
 };
@@ -166,16 +165,12 @@ impl Piece {
 /// Opens a record of deleted rows, if `access` allows that. It makes no request to a bucket.
 fn open_deletions(deletions: &Deletions, access: FileAccess) -> Result<Arc<OpenDeletions>> {
     let Deletions { table, record } = deletions;
-    let name = record.path().map(|path| format!("{table}{path}"));
-    let file = match name.as_deref() {
-        None => None,
-        Some(name) if is_in_bucket(name) => access(name).map(|_| None)?,
-        Some(name) => match OpenFile::open(name, access)?.handle {
-            Handle::File(file) => Some(file),
-            _ => return Err(Error::bad_input("it is not a regular file").at(name)),
-        },
+    let open = |path: &String| match format!("{table}{path}") {
+        name if is_in_bucket(&name) => access(&name).map(|_| (name, None)),
+        name => OpenFile::open(&name, access).map(|file| (name, Some(file))),
     };
-    Ok(Arc::new(OpenDeletions { record: record.clone(), name: name.unwrap_or_default(), file }))
+    let files = record.paths().iter().map(open).collect::<Result<_>>()?;
+    Ok(Arc::new(OpenDeletions { record: record.clone(), files }))
 }
 
 /// A stream of a file's bytes, which fails at its end if the file has been written to.

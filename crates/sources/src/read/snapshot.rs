@@ -88,7 +88,7 @@ impl Snapshot {
 
     /// Whether its log gives the partitions' values, so that the names of its folders mean nothing.
     pub fn logs_partitions(&self) -> bool {
-        self.kind == Lakehouse::Delta
+        self.kind != Lakehouse::SparkStream
     }
 
     pub fn file_count(&self) -> usize {

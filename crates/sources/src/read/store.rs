@@ -16,8 +16,8 @@ use crate::{
         access::FileAccess,
         ahead::{ObjectFile, extents, queue::Turn},
         cloud,
-        deleted_rows::OpenDeletions,
-        delta,
+        deletions::DeletionRecord,
+        delta, iceberg,
         lakehouse::Lakehouse,
         mounts::UNMOUNTED,
         partition_values::PartitionValues,
@@ -95,6 +95,14 @@ pub fn list(name: &str, search: &Search) -> Result<Vec<Entry>> {
     if name == STDIN {
         (search.access)(name)?;
         Entry::plain(name.to_owned(), Kind::Pipe).add_to(&mut entries, search)?;
+    } else if let Some((table, named, file)) = iceberg_version(name, search)? {
+        let snapshot = read_log(&table, (Lakehouse::Iceberg, Some(&file)), search)?;
+        if is_in_bucket(name) {
+            let listed = cloud::list(&table, search)?.in_tables;
+            add_objects(&snapshot, "", &listed, search, &mut entries)?;
+        } else {
+            add_files(&snapshot, (&named, ""), search, &mut entries)?;
+        }
     } else if is_in_bucket(name) {
         (search.access)(name)?;
         list_objects(name, search, &mut entries)?;
@@ -102,6 +110,25 @@ pub fn list(name: &str, search: &Search) -> Result<Vec<Entry>> {
         walk(name, 0, search, &mut entries)?;
     }
     Ok(entries)
+}
+
+/// If `name` is an Iceberg table's metadata file, returns the table's real folder, the name that leads there, and
+/// the name of that file.
+fn iceberg_version(name: &str, search: &Search) -> Result<Option<(String, String, String)>> {
+    if name.rsplit('/').next().and_then(iceberg::number_of).is_none() {
+        return Ok(None);
+    }
+    let path = (search.access)(name)?;
+    let real = match is_in_bucket(name) {
+        true => name.to_owned(),
+        false => name_of(&fs::canonicalize(&*path).map_err(|error| unreadable(name, error))?)?,
+    };
+    let Some((table, file)) = iceberg::split_metadata_path(&real) else { return Ok(None) };
+    let leads_there = |folder: &&str| {
+        is_in_bucket(folder) || fs::canonicalize(folder).is_ok_and(|it| it == Path::new(table))
+    };
+    let named = iceberg::split_metadata_path(name).map(|it| it.0).filter(leads_there);
+    Ok(Some((table.to_owned(), named.unwrap_or(table).to_owned(), file.to_owned())))
 }
 
 /// Returns a value that changes when any object under this address in S3 is written or removed.
@@ -131,21 +158,52 @@ fn list_objects(address: &str, search: &Search, entries: &mut Vec<Entry>) -> Res
             let paths = present.filter_map(|(name, _)| name.strip_prefix(&table));
             spark_stream::check_only_writer(&snapshot, &paths.collect())?;
         }
-        for found in snapshot.files_under(within) {
-            let (rest, file) = found?;
-            let name = format!("{table}{within}{rest}");
-            let listed = match in_tables.get(&name) {
-                Some(&listed) => listed,
-                // It may have been committed since the folder was listed.
-                None => {
-                    let (bytes, version) = OpenFile::open(&name, search.access)?.describe()?;
-                    cloud::Listed { bytes, version }
-                }
-            };
-            let mut entry = Entry::plain(name, Kind::Object(listed));
-            entry.put_in(&snapshot, &table, file);
-            entry.add_to(entries, search)?;
-        }
+        add_objects(&snapshot, within, &in_tables, search, entries)?;
+    }
+    Ok(())
+}
+
+/// Adds the objects that a table has in its folder `within`. Most have been `listed`.
+fn add_objects(
+    snapshot: &Arc<Snapshot>,
+    within: &str,
+    listed: &BTreeMap<String, cloud::Listed>,
+    search: &Search,
+    entries: &mut Vec<Entry>,
+) -> Result<()> {
+    let (table, _) = snapshot.identity();
+    for found in snapshot.files_under(within) {
+        let (rest, file) = found?;
+        let name = format!("{table}{within}{rest}");
+        let listed = match listed.get(&name) {
+            Some(&listed) => listed,
+            // It may have been committed since the folder was listed.
+            None => {
+                let (bytes, version) = OpenFile::open(&name, search.access)?.describe()?;
+                cloud::Listed { bytes, version }
+            }
+        };
+        let mut entry = Entry::plain(name, Kind::Object(listed));
+        entry.put_in(snapshot, table, file);
+        entry.add_to(entries, search)?;
+    }
+    Ok(())
+}
+
+/// Adds the local files that a table has in its folder `within`, to which the name `named` leads.
+fn add_files(
+    snapshot: &Arc<Snapshot>,
+    (named, within): (&str, &str),
+    search: &Search,
+    entries: &mut Vec<Entry>,
+) -> Result<()> {
+    // The name that was given leads to the table on every machine, and its real path may not.
+    let table = if within.is_empty() { named } else { snapshot.identity().0 };
+    for found in snapshot.files_under(within) {
+        let (rest, file) = found?;
+        let mut entry = Entry::plain([named, rest].concat(), Kind::File);
+        entry.put_in(snapshot, table, file);
+        entry.add_to(entries, search)?;
     }
     Ok(())
 }
@@ -177,15 +235,8 @@ fn walk(name: &str, depth: usize, search: &Search, entries: &mut Vec<Entry>) -> 
                 spark_stream::check_only_writer(&snapshot, &paths.collect())?;
                 present.iter().for_each(|name| search.release_item(name.len()));
             }
-            let (named, within) = (with_slash(name), &slashed(&real)[table.len()..]);
-            for found in snapshot.files_under(within) {
-                let (rest, file) = found?;
-                let mut entry = Entry::plain([&named, rest].concat(), Kind::File);
-                // The name that was given leads to the table on every machine, and its real path may not.
-                entry.put_in(&snapshot, if within.is_empty() { &named } else { &table }, file);
-                entry.add_to(entries, search)?;
-            }
-            return Ok(());
+            let place = (&*with_slash(name), &slashed(&real)[table.len()..]);
+            return add_files(&snapshot, place, search, entries);
         }
     }
     for child in fs::read_dir(&*path).map_err(unreadable)? {
@@ -252,6 +303,15 @@ pub(super) fn table_kind(folder: &str, access: FileAccess) -> Result<Option<Lake
 
 /// Reads the log of the table in the folder `table`, which ends in a slash.
 pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<Arc<Snapshot>> {
+    read_log(table, (kind, None), search)
+}
+
+/// The same, if the user may have `named` a file of the log.
+fn read_log(
+    table: &str,
+    (kind, named): (Lakehouse, Option<&str>),
+    search: &Search,
+) -> Result<Arc<Snapshot>> {
     let folder = &format!("{table}{}/", kind.log_folder());
     let unlisted = |error: Error| {
         error.at(format_args!(
@@ -273,7 +333,8 @@ pub(super) fn snapshot(table: &str, kind: Lakehouse, search: &Search) -> Result<
             delta::read(table, hint.as_deref(), log_after, search)?
         }
         Lakehouse::SparkStream => spark_stream::read(table, &log_after("")?, search)?,
-        Lakehouse::Iceberg | Lakehouse::Hudi => unreachable!("it was refused when it was found"),
+        Lakehouse::Iceberg => iceberg::read(table, named, &log_after("")?, search)?,
+        Lakehouse::Hudi => unreachable!("it was refused when it was found"),
     }))
 }
 
@@ -343,6 +404,13 @@ pub struct OpenFile {
     was_touched: bool,
     /// The rows that the file's table has deleted from it.
     pub(super) deletions: Option<Arc<OpenDeletions>>,
+}
+
+/// A record of deleted rows that may be read.
+pub(super) struct OpenDeletions {
+    pub record: DeletionRecord,
+    /// The name of each of its files, with that file unless it is in a bucket.
+    pub files: Vec<(String, Option<OpenFile>)>,
 }
 
 #[derive(Clone)]
@@ -435,7 +503,8 @@ impl OpenFile {
         if let Handle::File(file) = &self.handle {
             file.read_on(thread);
         }
-        self.deletions.iter().flat_map(|it| &it.file).for_each(|file| file.read_on(thread));
+        let records = self.deletions.iter().flat_map(|it| &it.files);
+        records.flat_map(|(_, file)| file).for_each(|file| file.read_on(thread));
     }
 
     /// Runs `call` on the thread that reads the file, if it has one, because `call` too may hang.

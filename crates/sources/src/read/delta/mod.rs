@@ -189,7 +189,7 @@ impl Replay {
         }
         let is_elsewhere = is_outside(&added.path)
             || added.deletion_vector.as_ref().is_some_and(Descriptor::is_absolute)
-            || deletions.as_ref().and_then(DeletionRecord::path).is_some_and(is_outside);
+            || deletions.iter().flat_map(DeletionRecord::paths).any(|it| is_outside(it));
         let is_unknown = added.deletion_vector.is_some() && deletions.is_none();
         let mut file = DataFile::new(added.partition_values, deletions);
         file.needs = (is_elsewhere.then_some(ABSOLUTE_ADDRESS))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::read::column_map::{ColumnMap, MappedColumn};
+use crate::read::column_map::{ColumnMap, MappedColumn, has_listed_structs};
 
 /// The action `metaData`.
 #[derive(Deserialize)]
@@ -45,18 +45,15 @@ impl Metadata {
                     stored_name: about["delta.columnMapping.physicalName"].as_str().map(Into::into),
                     is_partition,
                     is_binary: field["type"] == "binary",
-                    has_listed_structs: has_listed_structs(&field["type"]),
+                    has_listed_structs: has_listed_structs(
+                        &field["type"],
+                        &["elementType", "keyType", "valueType"],
+                    ),
                 });
             }
         }
         Schema(fields)
     }
-}
-
-/// Whether it is the type of a list or a map that has structs in it.
-fn has_listed_structs(kind: &Value) -> bool {
-    let mut inner = ["elementType", "keyType", "valueType"].iter().filter_map(|key| kind.get(key));
-    inner.any(|it| it["type"] == "struct" || has_listed_structs(it))
 }
 
 /// The columns and the fields of structs. A struct comes before its fields.
@@ -85,7 +82,13 @@ impl Schema {
             if !field.is_partition && is_wanted(field) {
                 let ((id, stored_names), parent) =
                     (describe(field)?, field.parent.map(|it| places[it]));
-                columns.push(MappedColumn { name: field.name.clone(), parent, id, stored_names });
+                columns.push(MappedColumn {
+                    name: field.name.clone(),
+                    parent,
+                    id,
+                    stored_names,
+                    has_default: false,
+                });
             }
         }
         Some(ColumnMap::new(columns))

@@ -17,15 +17,17 @@ pub(super) struct NamedColumns {
     pub schema: SchemaDescPtr,
     /// The index in the file of each column of that schema.
     pub stored: Vec<usize>,
-    /// The table's columns that the file lacks.
+    /// The table's columns that the file lacks, and that are null in its rows.
     pub lacking: Vec<String>,
+    /// Those that it lacks, and that may have another value.
+    defaulted: Vec<String>,
 }
 
 impl NamedColumns {
     pub fn of(file: SchemaDescPtr, map: Option<&ColumnMap>) -> Result<Self> {
         let Some(map) = map else {
             let stored = (0..file.num_columns()).collect();
-            return Ok(Self { schema: file, stored, lacking: Vec::new() });
+            return Ok(Self { schema: file, stored, lacking: Vec::new(), defaulted: Vec::new() });
         };
         let (root, columns) = (file.root_schema(), map.columns());
         let has_ids = root.get_fields().iter().any(|it| it.get_basic_info().has_id());
@@ -41,12 +43,38 @@ impl NamedColumns {
         let mut walk = Walk { columns, fields_of, has_ids, is_found, stored: Vec::new() };
         let fields = walk.fields(root, None, 0).map_err(failure)?;
         let root = Type::group_type_builder(root.name()).with_fields(fields).build();
-        let names = map.full_names().into_iter().zip(walk.is_found);
+        let (mut lacking, mut defaulted) = (Vec::new(), Vec::new());
+        for ((name, column), is_found) in
+            map.full_names().into_iter().zip(columns).zip(walk.is_found)
+        {
+            let is_in_defaulted =
+                || defaulted.iter().any(|outer| name.starts_with(&format!("{outer}.")));
+            match is_found {
+                true => {}
+                false if column.has_default || is_in_defaulted() => defaulted.push(name),
+                false => lacking.push(name),
+            }
+        }
         Ok(Self {
             schema: Arc::new(SchemaDescriptor::new(Arc::new(root.map_err(failure)?))),
             stored: walk.stored,
-            lacking: names.filter_map(|(name, is_found)| (!is_found).then_some(name)).collect(),
+            lacking,
+            defaulted,
         })
+    }
+
+    /// Fails if one of these columns has a value that only the table knows.
+    pub fn check_none_is_defaulted<'a>(
+        &self,
+        mut wanted: impl Iterator<Item = &'a str>,
+    ) -> Result<()> {
+        match wanted.find(|name| self.defaulted.iter().any(|it| it.eq_ignore_ascii_case(name))) {
+            None => Ok(()),
+            Some(name) => Err(Error::bad_input(format!(
+                "the file lacks the column `{name}`, which takes a default or a partition's value that \
+                 rotamax does not read; rewrite the table's files"
+            ))),
+        }
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
 pub(super) const MOST_NARROW_DIGITS: i32 = 38;
 
 /// What is needed, in addition to the schema, to interpret the values of a file's columns.
+#[derive(Default)]
 pub struct Meanings {
     /// For each column of durations, by name, the nanoseconds in its unit.
     pub duration_units: BTreeMap<String, i64>,

@@ -6,6 +6,8 @@ mod choice;
 mod column;
 mod cursor;
 mod decoded;
+mod deleted_rows;
+mod footer;
 mod lz4;
 mod mapped;
 mod meaning;
@@ -34,12 +36,12 @@ use rotamax_base::{Error, Result};
 use self::{
     choice::{Columns, Input, check_not_called_indices, lacks_list, unread_indices},
     column::Column,
+    footer::{footer_bytes, read_footer, rows},
     mapped::NamedColumns,
     meaning::Meanings,
 };
 use super::{
     Closed, Decoder, Lists, Outline, Position, Purpose, ReadError,
-    deleted_rows::damaged,
     partition::{ColumnIn, Partition},
     read_error, weight_of,
 };
@@ -49,11 +51,6 @@ use crate::{
     row::cell::Cell,
 };
 pub use source::Source;
-
-/// A file ends with the footer's length and `PAR1`, which take this many bytes.
-const TAIL_BYTES: u64 = 8;
-/// A parsed footer takes up to about this many times its stored size.
-const FOOTER_GROWTH: u64 = 8;
 
 /// A row group is shared among pieces in no fewer rows than this, since each reads its dictionaries.
 const LEAST_SHARE_ROWS: u64 = 8 << 10;
@@ -120,6 +117,7 @@ pub(super) fn decoder(
         }
         let map = piece.view.as_ref().and_then(|it| it.columns.as_deref());
         let named = NamedColumns::of(metadata.file_metadata().schema_descr_ptr(), map)?;
+        named.check_none_is_defaulted(options.wanted_columns())?;
         let partition = Partition::of(piece, options).lacking(&named.lacking);
         let by_name = Columns::choose(&named.schema, &partition, options, purpose)?;
         let chosen = by_name.open(|index| Ok(named.stored[index]))?;
@@ -163,7 +161,7 @@ pub(super) fn decoder(
             }
             wanted_columns.extend(indices.iter().map(|&it| schema.column(it).path().clone()));
         }
-        let mut later_deleted = deleted_rows(&source, piece, metadata.row_groups(), first_row)?;
+        let mut later_deleted = deleted_from(&source, piece, metadata.row_groups(), first_row)?;
         Ok(Box::new(Parquet {
             next_deleted: later_deleted.next(),
             later_deleted,
@@ -190,19 +188,19 @@ pub(super) fn decoder(
 }
 
 /// Returns the rows from `first_row` on that the piece's table has deleted, in order.
-fn deleted_rows(
+fn deleted_from(
     source: &Source,
     piece: &Piece,
     groups: &[RowGroupMetaData],
     first_row: u64,
 ) -> Result<roaring::treemap::IntoIter> {
-    let deleted = source.deleted_rows()?;
+    let deleted = deleted_rows::of(source)?;
     if deleted.is_some() != piece.deletions().is_some() {
         return Err(cursor::cut_short());
     }
     let mut deleted = deleted.unwrap_or_default();
     if deleted.max() >= Some(groups.iter().map(rows).sum()) {
-        return Err(damaged("it has rows that the file does not"));
+        return Err(deleted_rows::damaged("it has rows that the file does not"));
     }
     deleted.remove_range(..first_row);
     Ok(deleted.into_iter())
@@ -218,7 +216,9 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
         let rows = spans.reduce(hull).unwrap_or(0..0);
         let footer = source.len() - footer_bytes(&source)?..source.len();
         source.object().inspect(|object| planning::plan_excerpt(object, rows.clone()));
-        source.excerpts([rows, footer])
+        let mut bitmap = Vec::new();
+        deleted_rows::of(&source)?.map_or(Ok(()), |rows| rows.serialize_into(&mut bitmap))?;
+        Ok(source.excerpts([rows, footer], bitmap))
     })
 }
 
@@ -244,27 +244,6 @@ pub(super) fn has_column_ids(file: &OpenFile) -> Result<bool> {
         let fields = file.metadata().file_metadata().schema().get_fields();
         Ok(fields.iter().map(|it| it.get_basic_info()).all(|it| it.has_id() && it.id() > 0))
     })
-}
-
-/// Parses the footer, once it has been checked and its memory has been granted.
-fn read_footer(source: &Source) -> Result<SerializedFileReader<Source>> {
-    source.object().inspect(|object| planning::plan_footer(object, 0));
-    let stored_bytes = footer_bytes(source)?;
-    let usual_bytes = FOOTER_GROWTH * stored_bytes;
-    source.tracker.hold(0, usual_bytes)?;
-    source.object().inspect(|object| planning::plan_footer(object, stored_bytes));
-    let footer = source.read(source.len() - stored_bytes..source.len())?;
-    let listed_bytes = stored_bytes + thrift::check_footer(&footer)?;
-    source.tracker.hold(usual_bytes, usual_bytes.max(listed_bytes))?;
-    SerializedFileReader::new(source.clone()).map_err(failure)
-}
-
-/// Returns the length of the footer, including the [`TAIL_BYTES`] after it.
-fn footer_bytes(source: &Source) -> Result<u64> {
-    let tail = source.read(source.len().saturating_sub(TAIL_BYTES)..source.len())?;
-    let length =
-        tail.first_chunk().map(|&length| TAIL_BYTES + u64::from(u32::from_le_bytes(length)));
-    length.filter(|&bytes| bytes <= source.len()).ok_or_else(cursor::cut_short)
 }
 
 /// Returns the indices of the row groups that start in a range of bytes. If a file is cut into
@@ -295,10 +274,6 @@ fn span(group: &RowGroupMetaData) -> Option<Range<u64>> {
 
 fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
     a.start.min(b.start)..a.end.max(b.end)
-}
-
-fn rows(group: &RowGroupMetaData) -> u64 {
-    group.num_rows().max(0).cast_unsigned()
 }
 
 impl Parquet {

@@ -14,7 +14,6 @@ use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
 };
-use roaring::RoaringTreemap;
 use rotamax_base::Result;
 
 use super::{
@@ -22,13 +21,12 @@ use super::{
     tracker::{MemoryTracker, external},
 };
 use crate::{
-    Holding, MemoryLimit, StoredBytes,
+    Holding, MemoryLimit, StoredBytes, any_file,
     read::{
         ahead::ObjectFile,
-        deleted_rows::{self, OpenDeletions},
         read_error,
         read_log::{LoggedFile, ReadLog},
-        store::{Handle, OpenFile, Stream},
+        store::{Handle, OpenDeletions, OpenFile, Stream},
     },
 };
 
@@ -39,21 +37,18 @@ const WINDOWS: usize = 8;
 /// or many small pages.
 const AHEAD_BYTES: u64 = 256 << 10;
 
-/// A bitmap takes up to this many times its stored size, together with that stored form.
-const BITMAP_GROWTH: u64 = 5;
-
 /// The bytes of a Parquet file, or of the excerpts of it that one piece needs.
 #[derive(Clone)]
 pub struct Source {
     len: u64,
     storage: Arc<Storage>,
     pub(super) tracker: Arc<MemoryTracker>,
-    deleted: Option<DeletedRows>,
+    pub(super) deleted: Option<DeletedRows>,
 }
 
 /// Where the rows that a table has deleted from the file are recorded.
 #[derive(Clone)]
-enum DeletedRows {
+pub(super) enum DeletedRows {
     InTable(Arc<OpenDeletions>),
     /// In the stored bytes from this offset on, which is after the excerpts.
     Sent(Arc<dyn StoredBytes>, u64),
@@ -136,19 +131,11 @@ impl Source {
         }
     }
 
-    /// Reads the numbers of the deleted rows, if the file came with any.
-    pub(super) fn deleted_rows(&self) -> Result<Option<RoaringTreemap>> {
-        let hold = |stored_bytes: u64| self.tracker.hold(0, BITMAP_GROWTH * stored_bytes);
-        match &self.deleted {
-            None => Ok(None),
-            Some(DeletedRows::InTable(record)) => record.read(hold).map(Some),
-            Some(DeletedRows::Sent(stored, offset)) => {
-                hold(stored.bytes() - offset)?;
-                let mut bitmap = vec![0; (stored.bytes() - offset) as usize];
-                stored.read_at(*offset, &mut bitmap)?;
-                deleted_rows::from_bytes(&bitmap).map(Some)
-            }
-        }
+    /// Opens a file that is read while this one is open. Without a `file`, it is an object.
+    pub(super) fn beside(&self, name: &str, file: Option<&OpenFile>) -> Result<Self> {
+        let file = file.map_or_else(|| OpenFile::open(name, &any_file), |it| Ok(it.clone()))?;
+        let source = Self::open(&file, self.tracker.memory_limit())?;
+        source.tracker.hold(0, self.tracker.total_bytes()).map(|()| source)
     }
 
     /// The object, if the file is one.
@@ -159,16 +146,14 @@ impl Source {
         }
     }
 
-    /// Returns a stream of two ranges of the file, each as its start, its length and its bytes. Any
-    /// deleted rows follow them.
-    pub fn excerpts(&self, ranges: [Range<u64>; 2]) -> Result<Stream<'static>> {
-        let mut bitmap = Vec::new();
-        self.deleted_rows()?.map_or(Ok(()), |rows| rows.serialize_into(&mut bitmap))?;
+    /// Returns a stream of two ranges of the file, each as its start, its length and its bytes. The
+    /// `bitmap` of any deleted rows follows them.
+    pub fn excerpts(&self, ranges: [Range<u64>; 2], bitmap: Vec<u8>) -> Stream<'static> {
         let [first, second] = ranges.map(|range| {
             let header = [range.start, range.end - range.start].map(u64::to_le_bytes).concat();
             Cursor::new(header).chain(Reader { source: self.clone(), range })
         });
-        Ok(Box::new(first.chain(second).chain(Cursor::new(bitmap))))
+        Box::new(first.chain(second).chain(Cursor::new(bitmap)))
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes> {

@@ -27,6 +27,10 @@ impl MemoryTracker {
         self.held_bytes.lock().expect("no thread panicked")
     }
 
+    pub fn memory_limit(&self) -> Option<Arc<dyn MemoryLimit>> {
+        self.memory_limit.clone()
+    }
+
     /// All that is held now.
     pub fn total_bytes(&self) -> u64 {
         *self.held_bytes()
