@@ -440,7 +440,7 @@ def validation_files(
             earlier = names or parent.features.parents_columns
             own = own._replace(parents_columns=earlier, is_undecided=bool(names) and not width)
         model = model._replace(features=own)
-    with test_files(data, y, model) as files:
+    with test_files(data, y, model, by=_data.split_columns(options.get("test_split"))) as files:
         yield files
 
 

@@ -125,14 +125,49 @@ def test_python_judges_the_same_rows(table: Table, tmp_path: Path, cluster: Path
 
 def test_rows_that_may_have_been_learnt_give_a_warning(table: Table) -> None:
     model = Model.load(table.model)
-    for split in None, "seller:3":
-        with pytest.warns(UserWarning, match="too good"):
-            model.evaluate(table.whole, test_split=split)
-        with pytest.warns(UserWarning, match="too good"):
-            model.compare(model, table.whole, test_split=split)
+    with pytest.warns(UserWarning, match="too good"):
+        model.evaluate(table.whole)
+    with pytest.warns(UserWarning, match="too good"):
+        model.compare(model, table.whole)
     with warnings.catch_warnings():
         warnings.filterwarnings("error", ".*too good")
         model.evaluate(table.whole, test_split="seller:8")
+
+
+def test_a_model_that_has_learnt_the_test_rows_is_neither_judged_nor_a_parent(
+    table: Table, tmp_path: Path, cluster: Path
+) -> None:
+    leak, store, nodes = tmp_path / "leak", tmp_path / "store", ["--cluster", cluster]
+    command("train", table.whole, *JOB, "--out", leak)
+    command("promote", table.model, store, "--test", table.whole, *SPLIT, "--first")
+    for words in [
+        ["evaluate", table.model, table.whole, "--test-split", "seller:2"],
+        ["evaluate", leak, table.whole, *SPLIT, "--shared", *nodes],
+        ["compare", leak, table.model, table.whole, *SPLIT, "--fail-if-worse"],
+        ["compare", table.model, leak, table.whole, *SPLIT, "--shared", *nodes],
+        ["promote", leak, store, "--test", table.whole, *SPLIT],
+        ["promote", leak, tmp_path / "new", "--test", table.whole, *SPLIT, "--first"],
+        ["train", table.whole, *SPLIT, "--warm-start", leak, "--no-save"],
+        ["train", table.whole, "--test-split", "seller:2", "--warm-start", store, "--no-save"],
+        ["submit", table.whole, *SPLIT, "--warm-start", leak, *nodes],
+    ]:
+        with pytest.raises(subprocess.CalledProcessError) as failure:
+            command(*words, stderr=subprocess.PIPE)
+        assert failure.value.returncode == 2, words
+        assert b"not trained with --test-split" in failure.value.stderr, words
+
+
+def test_validation_takes_the_test_rows(table: Table, tmp_path: Path, cluster: Path) -> None:
+    alone, held = command("evaluate", table.model, table.test), ["--validation", table.whole]
+    options: dict[str, Any] = {"skip_label": "unclassified", "test_split": "seller:4", **COLUMNS}
+    for rows in table.whole, table.rows:
+        figures = rotamax.train(rows, validation=rows, **options).epochs[-1]["validation"]
+        assert (figures["rows"], figures["top1"]) == (alone["rows"], alone["top1"])
+    job = command("submit", table.whole, *JOB, *FILTERS, *held, "--wait", "--cluster", cluster)
+    assert job["validation"]["done"]["rows"] == alone["rows"]
+    tuning = *JOB, "--try", "C=3,30", "--out", tmp_path / "best"
+    expected = command("tune", table.train, "--validation", table.test, *tuning)
+    assert command("tune", table.whole, *FILTERS, *held, *tuning) == expected
 
 
 def test_a_row_that_is_left_out_may_be_bad_or_have_no_label(table: Table) -> None:
@@ -151,11 +186,14 @@ def test_a_row_that_is_left_out_may_be_bad_or_have_no_label(table: Table) -> Non
 def test_mistaken_filters_are_refused_or_named(table: Table, catalogue: Any) -> None:
     with pytest.warns(UserWarning, match="has left no row out"):
         rotamax.train(table.whole, skip_label="Unclassified", **COLUMNS)
+    with pytest.warns(UserWarning, match="has left no row out"):
+        labels = table.rows.label.where(table.rows.label != "k0")
+        rotamax.train(table.rows, labels, skip_label=["Unclassified", ""], **COLUMNS)
     for split, problem in ("seller:1", "from 2 up"), ("sellr:4", "no column `sellr`"):
         with pytest.raises(BadInputError, match=problem):
             rotamax.train(table.whole, test_split=split, **COLUMNS)
-        with pytest.raises(BadInputError, match=problem):
-            Model.load(table.model).evaluate(table.whole, test_split=split)
+    with pytest.raises(BadInputError, match="seller"):
+        Model.load(table.model).evaluate(table.rows.drop(columns="seller"), test_split="seller:4")
     with pytest.raises(BadInputError, match="test-split"):
         rotamax.train(catalogue.train, test_split="seller:4")
     with pytest.raises(BadInputError, match="test-split"):

@@ -31,7 +31,10 @@ impl Validation {
         room_bytes: u64,
     ) -> Result<Self> {
         let limit = LocalLimit::new(room_bytes.saturating_sub(catalogue.query_memory_bytes()));
-        let reader = RowReader::open(paths, catalogue)?.with_options(format).within(limit.clone());
+        let reader = RowReader::open(paths, catalogue)?
+            .with_options(format)
+            .for_validation()
+            .within(limit.clone());
         let check = |bytes| {
             limit.grow_to(Holding::Chunk, bytes + TABLE_BYTES).map_err(|it| it.at("--validation"))
         };

@@ -3,7 +3,7 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Once},
 };
 
 use rotamax_base::{Error, Result};
@@ -113,6 +113,7 @@ pub struct Restriction {
     unexcluded: Option<Arc<ClassSet>>,
     branches: Option<Branches>,
     kept: Mutex<HashMap<String, Arc<ClassSet>>>,
+    warning: Once,
 }
 
 impl Restriction {
@@ -130,7 +131,12 @@ impl Restriction {
         }
         let branches = separator.filter(|_| has_branches).map(|it| Branches::new(it, model));
         let unexcluded = excluded.rest(model.shape().classes).map(Arc::new);
-        Ok(Self { unexcluded, branches: branches.transpose()?, kept: Mutex::default() })
+        Ok(Self {
+            unexcluded,
+            branches: branches.transpose()?,
+            kept: Mutex::default(),
+            warning: Once::new(),
+        })
     }
 
     /// Restricts the query of a row that names this `branch`. A blank one is the whole taxonomy, and one that the
@@ -142,6 +148,14 @@ impl Restriction {
         let known = self.kept.lock().unwrap().get(branch.trim()).cloned();
         query.allowed = known.or_else(|| {
             let mut classes = branches.classes_under(branch, model);
+            if classes.is_empty() {
+                self.warning.call_once(|| {
+                    let branch = excerpt(branch.as_bytes());
+                    tracing::warn!(
+                        "rows get no label if the model lacks their branch, such as {branch}"
+                    );
+                });
+            }
             // Clients choose the spellings, so only that of the model is kept.
             let is_kept = classes.len() >= FEWEST_KEPT_CLASSES
                 && model.labels()[classes[0] as usize].starts_with(branch.trim());

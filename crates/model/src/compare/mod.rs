@@ -66,6 +66,9 @@ pub fn compare(
 ) -> Result<Comparison> {
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let options: CompareOptions = options.into();
+    for (name, model) in [("the old model", old.1), ("the new model", new.1)] {
+        options.reading.test_rows.check(model.catalogue().options().test_split.as_ref(), name)?;
+    }
     let (map, _) = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
     let (models, reading) =
         ([old.1, new.1], options.reading_for(old.1.catalogue(), new.1.catalogue()));

@@ -6,6 +6,8 @@ use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::ReadOptions;
+
 /// It keeps a split apart from the other hashes by which rows are held out. Models rely on it, so it never changes.
 const SPLIT_SEED: u64 = u64::from_le_bytes(*b"testrows");
 
@@ -25,9 +27,11 @@ impl TestSplit {
             && xxh3_64_with_seed(value.as_bytes(), SPLIT_SEED).is_multiple_of(self.one_in)
     }
 
-    /// Whether all the test rows of `other` are among these.
-    fn covers(&self, other: &Self) -> bool {
-        self.column.eq_ignore_ascii_case(&other.column) && other.one_in.is_multiple_of(self.one_in)
+    /// Whether a model whose training had this split has seen none of the test rows.
+    fn is_unseen_after(&self, training: Option<&Self>) -> bool {
+        training.is_some_and(|it| {
+            it.column.eq_ignore_ascii_case(&self.column) && self.one_in.is_multiple_of(it.one_in)
+        })
     }
 }
 
@@ -77,19 +81,37 @@ pub struct TestRows {
 }
 
 impl TestRows {
-    /// A warning, if these may include rows that were trained on by a model whose training had this split.
+    /// Fails if a model whose training had this split may have learnt the rows of the one that is asked for.
+    pub fn check(&self, of_training: Option<&TestSplit>, model: &str) -> Result<()> {
+        match self.split.as_ref().filter(|it| !it.is_unseen_after(of_training)) {
+            None => Ok(()),
+            Some(split) => Err(Error::bad_input(format!(
+                "{model} was not trained with --test-split {split}, so it may have learnt those rows, and \
+                 they cannot judge it; leave the option out, and give rows that no model has seen"
+            ))),
+        }
+    }
+
+    /// A warning, if all the rows are read for a model whose training had this split.
     pub fn doubt(&self, of_training: Option<&TestSplit>) -> Option<String> {
-        match (&self.split, of_training) {
-            (None, None) => None,
-            (Some(ours), Some(theirs)) if theirs.covers(ours) => None,
-            (None, Some(theirs)) => Some(format!(
-                "it was trained with --test-split {theirs}; if the rows are those of its training, give \
-                 that option here too, or the figures are too good"
-            )),
-            (Some(ours), _) => Some(format!(
-                "it was not trained with --test-split {ours}, so it may have learnt these rows, and the \
-                 figures may be too good"
-            )),
+        let split = of_training.filter(|_| self.split.is_none())?;
+        Some(format!(
+            "it was trained with --test-split {split}; if the rows are those of its training, give \
+             that option here too, or the figures are too good"
+        ))
+    }
+}
+
+impl ReadOptions {
+    /// Like [`Self::inheriting`], but fails if the `parent` may have learnt the rows that are kept for testing.
+    pub fn for_child_of(&self, parent: &Self) -> Result<Self> {
+        match self.test_split.as_ref().filter(|it| !it.is_unseen_after(parent.test_split.as_ref()))
+        {
+            None => Ok(self.inheriting(parent)),
+            Some(split) => Err(Error::bad_input(format!(
+                "the --warm-start model was not trained with --test-split {split}, so it would pass on \
+                 what it has learnt of the test rows; train once without --warm-start"
+            ))),
         }
     }
 }
@@ -104,7 +126,8 @@ mod tests {
         let values =
             Vec::from_iter((0..10_000).map(|it| it.to_string()).filter(|it| tenth.has(it)));
         assert!((900..1100).contains(&values.len()) && values.iter().all(|it| half.has(it)));
-        assert!(half.covers(&tenth) && !tenth.covers(&half) && !half.has(""));
+        assert!(tenth.is_unseen_after(Some(&half)) && !half.is_unseen_after(Some(&tenth)));
+        assert!(!half.is_unseen_after(None) && !half.has(""));
         assert!(["a", "a:1", ":5", "a:x"].iter().all(|it| it.parse::<TestSplit>().is_err()));
     }
 }

@@ -83,7 +83,7 @@ pub enum Clue {
     OwnLabelInValue,
     /// A text that is not on a first line has no more words than a column's name may.
     ShortText,
-    /// A row was left out for its label.
+    /// A row was left out for its label, which is not empty.
     SkippedLabel,
 }
 

@@ -458,21 +458,22 @@ impl<'a> PieceReader<'a> {
         }
         respell_label(&mut row.label, self.uncomposed_text);
         let mut is_skipped = self.filter.skips(&row.label);
+        let mut is_skipped_by_name = is_skipped && !row.label.is_empty();
         if self.missing_labels.contains(&row.label) {
             row.label.clear();
             is_skipped |= self.filter.skips("");
         } else if let Some(new) = self.label_map.new_name(&row.label) {
             let is_own = self.own_label_map.iter().all(|it| it.new_name(&row.label).is_some());
             new.clone_into(&mut row.label);
-            is_skipped |= self.filter.skips(&row.label);
+            is_skipped_by_name |= self.filter.skips(&row.label);
             if is_own {
                 self.note_all(Clues::of(Clue::RenamedLabel));
             }
         }
-        if is_skipped {
+        if is_skipped_by_name {
             self.note_all(Clues::of(Clue::SkippedLabel));
         }
-        !is_skipped && !self.filter.splits_off(row)
+        !(is_skipped || is_skipped_by_name || self.filter.splits_off(row))
     }
 
     /// The place of the row that was read last.
@@ -654,7 +655,9 @@ fn no_such_column(
             format!("the model reads a column `{name}`, but the table has only {present}")
         }
         (_, "--id-column") => {
-            format!("there is no column `{name}`; choose among {present} with --id-column or --by")
+            format!(
+                "there is no column `{name}`; choose among {present} with --id-column, --by or --within-column"
+            )
         }
         (_, "--text-column") if name == crate::options::DEFAULT_TEXT_COLUMN => format!(
             "there is no column `{name}`; choose among {present} with --text-column, \

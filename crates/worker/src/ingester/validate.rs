@@ -121,6 +121,7 @@ async fn score_pieces(cx: &StepContext<'_>, step: &Validate) -> Result<Scored, F
             catalogue.clone(),
         )
         .with_options(step.format)
+        .for_validation()
         .with_longest_line(step.reading.longest_line_bytes())
         .within(Arc::new(LinesReserved(cx.permit.clone())));
         // A row takes longer for each further table, so the tables share what is beyond a small batch.

@@ -88,7 +88,11 @@ impl HeldOutSource {
     fn open<'a>(&self, catalogue: &'a Catalogue) -> Result<RowReader<'a>> {
         let (Self::Files(paths, reading) | Self::PartOf(paths, reading)) = self;
         let reader = RowReader::open_with(paths, reading.clone(), catalogue)?;
-        Ok(if let Self::Files(..) = self { reader } else { reader.only_held_out() })
+        Ok(if let Self::Files(..) = self {
+            reader.for_validation()
+        } else {
+            reader.only_held_out()
+        })
     }
 
     /// The mean number of rows that have the same features, whatever their labels. The rows are read

@@ -153,6 +153,13 @@ impl<'a> RowReader<'a> {
         self
     }
 
+    /// Makes it read only the rows that the model's training has kept for testing, if it has kept any.
+    #[must_use]
+    pub fn for_validation(mut self) -> Self {
+        self.test_rows.split.clone_from(&self.catalogue.options().test_split);
+        self
+    }
+
     /// Renames the rows' labels by this map, if there is one, instead of by the model's own.
     #[must_use]
     pub fn with_label_map(mut self, map: Option<LabelMap>) -> Self {
@@ -272,6 +279,9 @@ impl<'a> RowReader<'a> {
     fn open_piece(&mut self, piece: &Piece) -> Result<PieceReader<'static>> {
         let (text, held_out) = (self.catalogue.is_text(), self.only_held_out);
         self.options.test_rows = self.needs_labels.then(|| self.test_rows.clone());
+        if let Some(rows) = &self.options.test_rows {
+            rows.check(self.catalogue.options().test_split.as_ref(), "a model")?;
+        }
         let purpose = Purpose::Query { text, held_out };
         let mut reader = PieceReader::open(
             piece,
