@@ -62,10 +62,24 @@ On 16 machines the last laps left most nodes idle for 2 to 5 s. The median merge
 With example blocks of 60,000 rows in place of 34,000, the three epochs' arithmetic on those machines took 56.1 s, against 62.9 and 61.2. Top-1 was 85.39 against 85.40, and the log-loss 1.159 against 1.160. So data of over 4,096 blocks now gets them.
 
 A profile of one machine, by lines of the source, is flat. Finding slots is 12% of its busy time, hints 9, refreshing peaks 8, dot products 8, choosing rows 5 and updates 4. The vectors take about 17.
-The instructions with the most samples all wait for memory. The worst was the load of a changed row's feature, with 3%, which is now prefetched.
+The instructions with the most samples all wait for memory. The worst was the load of a changed row's feature, with 3%, which is now prefetched. That gain was not measured.
+
+## All together, on 16 machines
+
+These are single runs of `whole:250e6`. The last was on other machines, and also had a quicker ingest, so its times compare only roughly. The last two gave one fingerprint.
+
+| | Epochs, s | Their arithmetic | The rest | From the last stage to the commit | MB in a mean hand-off | Epochs with a shunned node |
+|---|---|---|---|---|---|---|
+| Release 0.11.0 | 36.6, 28.0, 24.3 | 62.9 | 25.9 | 1.9, 2.2, 1.5 | 1.05, 0.81, 0.60 | 3 |
+| Larger example blocks, and shared merges | 29.9, 23.2, 21.7 | 56.1 | 18.7 | 2.9, 1.3, 2.5 | 0.97, 0.82, 0.59 | 2 |
+| Everything | 27.6, 23.1, 21.3 | 59.8 | 12.2 | 2.4, 1.2, 1.9 | 0.54, 0.60, 0.46 | 0 |
+
+In the last two epochs, 127 of the 128 threads now run stages until the last two seconds of laps. The first merges began 0.9 to 1.7 s before the last stage ended, but most slices are complete only at the end, so **early merges gain little at this size.**
+They should gain more where a few long laps end alone, which we have not seen since.
 
 ## What binds now
 
+- **The arithmetic,** which is five sixths of the epochs on 16 machines.
 - **A slow node's loading,** in the first epoch.
 - **Perhaps the longest laps.** Three took 34 to 39 s in one full run, and we have not found why. A block can score a share of all the rows however few its own are: in 6 million rows one scored 9% of them.
   But in 250 million, no lap that would stay unsplit in the full job took over 1.5 s, which would be 12 there.

@@ -25,7 +25,7 @@ Only the chosen options were built.
 A spool is not reserved, so its replica is placed again without one if the disk fills. The job goes back into memory between two epochs, once it fits.
 
 The first version kept room for four more example blocks, to index one again. Where a node held seven, that left too little, and the job waited as before. It now keeps two.
-A node also kept at least an eighth of its run. Where it held only two blocks that was too much, so it may now keep just its window of one.
+A node also kept at least an eighth of its run. Where it held only two blocks that was too much, so it may now keep just its window of one. With three of six nodes of 96 MiB killed, a job of 65 MiB then finished with `train`'s bits, where it had waited.
 
 Neighbours on the hash ring share slices, so the ring now takes the zones in turn.
 
