@@ -32,6 +32,11 @@ That run showed the rest. Its homes had fetched 44% of the runs when scattering 
 the page cache to the disk and were read back, and some machines waited for their disks for 15 s. Most machines had parsed their own files after 21 to 29 s, and the one with half of its cores stolen after 39.5.
 It had begun to ship at 20 s, and had sent six pieces.
 
+With all the changes, one run on **16 other machines** took 31.4, 7.1, 11.3 and 42.4 s for those phases, and reached the first tile after **93.9 s.** That build also had example blocks of 60,000 rows.
+The slowest parsers ended 5 s after the median and not 10, having shipped six to ten pieces. The median node loaded its slices in 3.6 s and not 7.3, so assembling now has more of the indexing in it.
+But a machine still used 64 s of each core, so **the aim of 70 s was missed, and overlap can gain at most 30 s more.** Clearing pages took 37 core-seconds in parsing and 28 in assembling,
+probably for the first touch of the 26 GB that a node ends with. Some disks were busy for 70 to 80% of the assembling, at 300 MB/s.
+
 **The local targets were missed.** These have all the changes, in three turns on a machine with a load of 70 to 150, and `--terms plain`. Changes 4 to 6 were not timed one by one.
 
 | | Release 0.9.0 | Release 0.11.0 | Now | Against 0.9.0 | Target |
@@ -58,7 +63,7 @@ The profile is flat. For a row of `whole` on one busy machine, in µs: parsing 6
 About a third of parsing and of assembling is waiting for random lines of tables of 32 to 128 MiB. No other line has over a twentieth of its step.
 
 A coded row is 208 bytes, of which 70 are its vector. It crosses the network twice, which is what two copies need. The index takes 650 to 700 bytes a row, so a machine's two shares
-do not quite fit beside its runs, and the last tenth is still indexed from the disk.
+do not quite fit beside its runs, and the last blocks are still indexed from the disk.
 
 Not built, and judged by arithmetic:
 
