@@ -38,12 +38,13 @@ has been replaced, as it was at commit 655cc66 or before.
 | [benchmarks.md](benchmarks.md) | Every benchmark run, with its commit, and the targets that were met and missed. |
 | [epochs.md](epochs.md) | Large data gets fewer epochs, and what a short job needs to reach the same quality. |
 | [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
-| [missing-cells.md](missing-cells.md) | A solved table fits a doubt and a bias for each column, on held-out rows from which that column is taken. |
+| [missing-cells.md](missing-cells.md) | A table fits a doubt for each column, and a solved one a bias too, on held-out rows from which random columns are taken. |
 | [added-rows.md](added-rows.md) | Why a warm start asks whether its rows replace the parent's, and how rows are added to a model. |
 | [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. An outdated parent is dropped. |
 | [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |
 | [dense-columns.md](dense-columns.md) | Dense columns are whitened inside the sparse tiles, each by its own density. |
 | [missing-parts.md](missing-parts.md) | A row that lacks its text gets back the intercepts' excess, and a rare text is learnt from its own rows. |
+| [fitted-encoders.md](fitted-encoders.md) | No default can be safe for a vector whose encoder has learnt the training rows, so the user names rows that it has not seen. |
 | [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |
 | [vector-learner.md](vector-learner.md) | Vectors are trained apart in 8-bit tiles, screened by class, and blended with the other columns. |
 | [vector-blend.md](vector-blend.md) | Each vector column gets a fitted weight, with any rows and epochs, and how whitening leaked the labels. |

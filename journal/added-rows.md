@@ -95,3 +95,19 @@ The sample proves it if it has all the parent's rows. The sketch does if no grou
 
 Six rules went: the comparison of the classes' means, the sketch of an old parent's weights, the doubt about such a parent, and three for a parent with twice the rows.
 Four constants went with them, and ten came. The guess for a job of at least half the rows that gives no answer is as it was.
+
+## Recipe 13: a table forgot its earlier rows
+
+The cause of the losses on even batches was the step. A table has few weights, and each has had many rows. Such a weight reaches the batch's own optimum, however small the batch's share of all the rows is.
+To move it only by that share, the step times the epochs must fall with the rows for each weight. Each of 114 tables had a parent of two thirds of its rows, and then got the rest. There was one run.
+
+| That product is at most | Mean change of top-1 | Worst | Tables that lose over 2 points | Mean change of the log-loss | Worst |
+|---|---|---|---|---|---|
+| No limit, as in 0.11.0 | -0.10 | -3.3 | 5 | -4.3% | +14.3% |
+| 4 | +0.17 | -3.3 | 2 | -5.1% | +6.7% |
+| 1.5 | +0.20 | -3.2 | 2 | -4.8% | +6.2% |
+| 0.5 | +0.25 | -1.0 | 0 | -3.7% | +7.9% |
+| 0.15 | +0.14 | -0.8 | 0 | -1.9% | +3.3% |
+| A cold start on all the rows | +1.02 | -2.7 | 1 | -15.3% | +12.3% |
+
+The limit is 0.75. A fixed small step did less well: 0.1 gave +0.11 and -3.1%. The test of skewed batches allows one point again, and not two.

@@ -68,3 +68,28 @@ On 44 real tables as matrices of raw numbers and one-hot categories, over three 
 the processor time, and the worst 3.4 times, or 0.7 seconds.
 
 **Not done.** The trial needs all the data, so it stops at 65,536 rows, a million non-zeros, or 2²⁸ products of a non-zero and a class. Larger jobs take no longer, and keep ingest's sizes.
+
+## Recipe 13: larger data, and a lower share
+
+**Larger data.** The trial now runs on a sample, if that has eight rows for each class. It had needed all the data only to know that no row lacks a column, and a rare one that does is filled in anyway.
+Such a sample may take 12 MiB, so data with over 4,096 classes, or with long rows and many classes, still has no trial. Cells have top-1 on 16 drawn columns of spread 100 beside 200 categories, from one run, before that limit.
+
+| Classes, rows, how often the category follows the label | 0.11.0 | With the trial |
+|---|---|---|
+| 1,500, 70,000, never | 27.2 | 41.3 |
+| 1,500, 70,000, half | 58.5 | 65.5 |
+| 300, 150,000, never | 62.1 | 66.2 |
+| 300, 150,000, half | 77.4 | 80.3 |
+| 300, 150,000, 95%, with weak columns | 81.9 | 82.1 |
+
+**The 128 readings.** Our guess was wrong: as a vector column they are up to 20 points worse still. The step is too large for them, and `--step 0.5` won back all that was lost. So if no higher factor wins, the trial lowers
+the whitened columns to a half and a quarter. Cells have top-1 and the log-loss, from one run on 128 drawn readings with a log-normal level.
+
+| Classes, rows, the level's spread | 0.9.0 | 0.11.0 | Now |
+|---|---|---|---|
+| 100, 5,000, 0.5 | 78.1, .84 | 87.5, .43 | 90.1, .34 |
+| 100, 5,000, 1 | 89.8, .35 | 86.9, .46 | 89.1, .36 |
+| 100, 5,000, 2 | 86.9, 1.07 | 87.8, .48 | 89.6, .40 |
+| 30, 10,000, 0.5 | 97.6, .07 | 96.7, .10 | 97.5, .08 |
+| 30, 10,000, 1 | 97.5, .08 | 96.8, .10 | 97.5, .07 |
+| 30, 10,000, 0.5, as a factor | 97.8, .09 | 96.8, .12 | 97.1, .11 |

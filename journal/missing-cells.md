@@ -48,3 +48,45 @@ cells missing, since each column is fitted alone.
 
 **What is left.** Many training rows of `txhousing` lack its numbers, and only in some cities. The model follows those rows, so it is still too sure of
 a gap that comes at random. `gapminder` is now calibrated, but steps leave more of use in the other columns. A table that takes steps has no such fit.
+
+## Recipe 13: all the columns together
+
+**The problem.** Each column was fitted alone, so the errors of its biases added up in a row that lacked many. With half of its cells missing, `Guns` fell from 47% to 27%.
+A table that took steps had no fit, and a column that training rows lacked for a reason had next to none.
+
+**The choice.** Each held-out row is scored as it is, and up to 16 times without a random set of its columns. L-BFGS then fits all the doubts and biases at once (`trial/gaps/`). What were rules are now measured:
+
+| Question | Recipe 12 | Now |
+|---|---|---|
+| How far to trust each class's own bias | A fixed prior | The penalty that does best on a third of the rows, or no such bias |
+| Whether to have biases at all | If they beat luck | Only if top-1 holds. Doubts alone change no row's best class |
+| What rows that really lack a cell count for | `n / (n + 30)` | The least weight at which the real rows' loss rises by under 0.5% |
+| Whether the folds' models are poor | Two tests | An imaginary column, which every row lacks, takes that up and is thrown away |
+
+A table that takes steps gets the doubts without biases, so its children and added rows work as before. It is fitted only if [a sample of bounded memory](missing-parts.md#recipe-13-a-fitted-factor-for-each-text) has half of the rows.
+
+These are means over the 74 tables of the benchmarks and 135 more from Rdatasets, from one run each. Cells have top-1, the mean distance of the stated probability from that, and the geometric mean of the log-loss.
+The variants below were chosen on these same test rows.
+
+| A test row lacks | Nothing | One cell | Half | All |
+|---|---|---|---|---|
+| 185 solved tables, with no allowance, as in 0.10.0 | 74.1, 2.3, .244 | 68.0, 6.1, .662 | 53.4, 14.2, 1.407 | 33.8, 14.9, 1.819 |
+| In 0.11.0 | 74.1, 2.3, .245 | 68.5, 3.1, .515 | 54.0, 4.9, 1.018 | 34.6, 7.5, 1.496 |
+| **Now** | 74.1, 2.3, .245 | 68.4, 3.1, .514 | 54.7, 3.8, .992 | 35.8, 3.1, 1.441 |
+| 24 tables that take steps, in 0.11.0 | 59.0, 4.7, .556 | 55.6, 5.1, .829 | 42.3, 7.2, 1.537 | 22.1, 5.8, 2.137 |
+| **Now** | 59.0, 4.7, .556 | 55.6, 4.4, .824 | 42.3, 4.1, 1.483 | 22.1, 2.8, 2.087 |
+
+`Guns` has its 47% again, with a loss of 2.36 against 4.64, and `DoctorAUS` without any cell has 44% and not 21%. Nine tables have some case that is 3 points or 8% worse than with no allowance (2% for whole rows),
+where 0.11.0 had 23. Six of the nine have under 250 test rows. In `Fishing`, `ebmt1` and `peng` top-1 falls by 4 to 7 points while the loss falls by a quarter. Against 0.11.0, 23 tables have such a case, since one doubt must now
+suit one gap and many: `Produc` without one cell has 71% and not 77%, and without half 19% and not 2%. A table takes about 0.15 more processor seconds.
+
+| What failed | Result |
+|---|---|
+| Fitting the imaginary column with the others | It took the doubt that all gaps share. `tic-tac-toe` without a square had 1.28, against .56 |
+| No test of top-1 | A lower loss, and `Produc` without half of its cells had 6% against 20% |
+| The usual value's scores from the final model, and not from each fold's | .520 against .514 without one cell, together with two other small changes |
+| A limit of 0.5% on a real loss of next to nothing | `penguins` and `gapminder_unfiltered` got no allowance. The loss now counts as at least 0.2 |
+| Over three times the passes | .5127 against .5136, for a third more time |
+
+**Still open: `gap-for-a-reason-is-trusted`.** Rows of `txhousing` that lack one cell by chance have a loss of 2.6 and not 4.9, but are right in 40% at a stated 55%. More doubt would cost the rows that lack it for
+the old reason, and nothing in a row says which kind it is.

@@ -40,3 +40,31 @@ and more of those are held out. Top-1 on such rows rose from 23 to 38.2, against
 On real text with such a vector, the model stated 88% and was right for 63%, where the text alone had 71.5%. Every training row, held out or not, flatters
 the encoder, and a truly good encoder gives the same rows. Only rows that the encoder has not seen can tell the two apart, so
 `encoder-of-the-training-rows-takes-the-blend` stays open.
+
+## Recipe 13: a fitted factor for each text
+
+Each text now has its own feature `text is present`, so a gap rule can tell which texts a row lacks. The [fit of a table's cells](missing-cells.md#recipe-13-all-the-columns-together) then gives each a
+factor on the row's scores, which changes no best class. Cells are as above, from one run each.
+
+| The row still has | Training rows | 0.11.0 | Now |
+|---|---|---|---|
+| A town, beside a very broad class | 9,000 | 22, 38, 3.27 | 22, 23, 3.12 |
+| One number | 9,000 | 16, 46, 3.74 | 16, 13, 3.32 |
+| A weak text | 9,000 | 22, 48, 3.71 | 22, 17, 3.28 |
+| A copy of the missing text | 9,000 | 66, 33, 1.84 | 66, 66, 1.37 |
+
+**A sample misleads,** so the fit needs half of the rows. It also took 40 MiB more than the rest of a job of 12,000 listings, and now has 18. Together those limit it to about 10,000 rows.
+
+| Tried on larger data | 0.11.0 | With it |
+|---|---|---|
+| A factor from 8,192 rows, for the town in 197,000 | 22, 21, 3.10 | 22, 10, 3.26 |
+| From 16,384, and taken on towards 1 as far as a quarter of those rows pointed | 22, 21, 3.10 | 22, 21, 3.10 |
+| That, for a copy of the text in 97,000 rows | 74, 42, 1.49 | 74, 73, 1.08 |
+| For a drawn town and number in `maintainers` | 33, 34, 3.73 | 33, 44, 3.76 |
+| For 48,000 docstrings in 633 classes without their title, in an independent check | 53, 45, 2.47 | 53, 7, 4.00 |
+
+The last also showed in 1,500 of those rows, taken whole: 23, 0, 5.76 against 23, 20, 4.39. Held-out rows of classes that their fold had never seen decided the factor, and are now left out. Whether that mends the larger data was not tried.
+One factor cannot suit a column that only narrows the classes down, such as a label's first level. Such rows went from 16, 41, 4.27 to 16, 38, 4.16.
+
+**Not built.** Measuring in the laps, as the blend does, would suit any size, and the rules and features for it now exist. It needs other non-zeros for some measured rows, and more sums in every job's normalizers.
+Until then larger data has the fixed factors, and `rest-of-a-row-has-no-fitted-factor` stays open for it.

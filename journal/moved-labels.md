@@ -30,4 +30,9 @@ their own, so only the excess over their sum counts as evidence. The log-loss is
 Taking only these new moves was worse: on 14 real tables it passed 3 of 100 renumberings of worse models, where 0.10.0 passed 1. So both sets of moves are judged, and then it passes the same one, in which two neighbouring grades of `diamonds` swap. Both builds stop 3 of 70 sound models with renumbered labels. The five earlier misses
 were not kept, and could not be tried again.
 
+**Neighbours that exchange their labels.** The miss above was of a kind that is easy to make: on 20 real tables, we exchanged each of the three pairs of classes that the old model confuses most, and mixed
+their labels up for the new model. Of the 48 new models that the gate stops with unchanged labels, 0.11.0 passed 10. The earlier evidence counts only the rows that speak for a move. With up to 256 classes, the gate now also
+takes the whole likelihood of the rows under the old model, with two classes exchanged and without. It then passes none of the 48. It stops 35 of 60 sound models with exchanged labels, where 0.11.0 stopped 33, and
+none with unchanged labels.
+
 **Limit.** A few moved classes with one test row each can stay under the cost of naming them. They then handicap the old model by only those rows.

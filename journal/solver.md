@@ -63,3 +63,9 @@ No rule or constant went, since larger jobs and the guard still need the steps.
   solution is kept only if it beats the default recipe there.
 - For a job that is not solved, that is a low estimate, which a cluster does not make, and which its JSON gives among the
   `findings` and not the `warnings`. Data with tiny columns of noise, or with huge rows, is solved only if you give `C`.
+
+## The distance on a cluster
+
+Since recipe 13, an exact job that is not solved has one more step after its last epoch. A node reads the first example blocks and streams the class blocks twice, so the figure has the bits of `train`'s, which the simulator checks.
+Whoever waits for the job waits for that step. It is given up if an input is lost or no node has its memory, because the model is saved already. Running it before the last commit was not built: the slices would
+still hold the nodes' memory.

@@ -64,6 +64,9 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
     weight_power : float, default=None
         The power, from 0 to 1, to which `sample_weight` is raised. By default it is chosen on
         held-out rows.
+    calibration_group : str, default=None
+        Fit the calibration, and the vectors' share, only on the rows that have this value in
+        `group_column`. Name the rows that the vectors' encoder was not fitted to.
     block_width : int, default=None
         The number of classes in a class block. By default it follows from the data.
     text_column, category_column, number_column, vector_column : str or list of str, default=None
@@ -138,6 +141,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         step: float | None = None,
         class_weight: Literal["balanced"] | Mapping[Any, float] | None = None,
         weight_power: float | None = None,
+        calibration_group: str | None = None,
         block_width: int | None = None,
         text_column: str | Sequence[str] | None = None,
         category_column: str | Sequence[str] | None = None,
@@ -172,6 +176,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         self.step = step
         self.class_weight = class_weight
         self.weight_power = weight_power
+        self.calibration_group = calibration_group
         self.block_width = block_width
         self.text_column = text_column
         self.category_column = category_column
@@ -288,6 +293,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
             "step": self.step,
             "class_weight": class_weight,
             "weight_power": self.weight_power,
+            "calibration_group": self.calibration_group,
             "block_width": self.block_width,
             "seed": _seed(self.random_state),
             "sample_weight": weights,

@@ -1,10 +1,12 @@
 """Dense columns that rise and fall together are learnt well, whatever else the rows have."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
 
+from . import known_issue, symptom
 from .clusters import LocalCluster, run
 from .drawn import Table, quality, split, take, texts, train, vectors
 
@@ -64,3 +66,46 @@ def test_a_one_hot_category_does_not_starve_columns_that_say_more(
     job = local_cluster(nodes=2).run("submit", "train.parquet", "--wait")
     assert (job["fingerprint"], job["findings"]) == (expected["fingerprint"], expected["findings"])
     assert job["findings"]["dense_factor"] > 1
+
+
+STARVED = known_issue("one-hot-category-starves-columns-of-many-classes")
+
+
+@pytest.mark.parametrize("classes", [1500, pytest.param(4200, marks=STARVED)])
+def test_a_one_hot_category_does_not_starve_columns_in_large_data(classes: int) -> None:
+    draw = np.random.default_rng(0)
+    labels = draw.integers(classes, size=75_000)
+    cells = (100 * vectors(labels, 16, 1.3)).round().astype(int).tolist()
+    lines = [
+        " ".join([str(label), *(f"{at}:{it}" for at, it in enumerate(row, 1))])
+        for label, row in zip(labels, cells, strict=True)
+    ]
+    categories = draw.integers(17, 217, size=len(lines))
+    found = []
+    for rows in lines, [f"{line} {it}:1" for line, it in zip(lines, categories, strict=True)]:
+        Path("train.svm").write_text("\n".join(rows[:70_000]))
+        Path("test.svm").write_text("\n".join(rows[70_000:]))
+        run("train", "train.svm", "--threads", 4, "--out", "model")
+        found.append(run("evaluate", "model", "test.svm")["top1"])
+    symptom(found[1] < found[0] - 0.02, str(found))
+
+
+def test_many_readings_with_a_long_tailed_level_do_not_fit_their_noise() -> None:
+    draw = np.random.default_rng(1)
+    labels = draw.integers(100, size=8000)
+    values = vectors(labels, 128, 0.4) + 10 * draw.lognormal(size=(8000, 1))
+    known, new = split({"label": labels, "values": values}, 5000)
+    # Release 0.11.0 has 0.869.
+    assert quality(train(known), new).top1 > 0.885
+
+
+def test_a_cluster_says_how_far_an_exact_job_has_ended_from_its_optimum(
+    local_cluster: Callable[..., LocalCluster],
+) -> None:
+    table, numbers = readings(3000, 200, 100)
+    train({"label": table["label"], "values": numbers}, "--epochs", 1)
+    options = ["train.parquet", "--exact", "-C", 1]
+    expected = run("train", *options, "--no-save")
+    job = local_cluster(nodes=2).run("submit", *options, "--wait")
+    assert (job["findings"], job["warnings"]) == (expected["findings"], expected["warnings"])
+    assert "far from its optimum" in job["warnings"][-1]

@@ -1,9 +1,12 @@
 """Rows that lack a part of the model get true probabilities, and so do those that have them all."""
 
+from collections.abc import Callable
+
 import numpy as np
 import pytest
 
 from . import known_issue, symptom
+from .clusters import LocalCluster, attempt, run
 from .drawn import Table, quality, split, take, texts, train, vectors
 
 
@@ -50,13 +53,7 @@ def with_a_broad_class(rows: int) -> Table:
     return {"label": label, "text": np.where(is_broad, rare, table["text"])}
 
 
-ROUGH = known_issue("rest-of-a-row-has-no-fitted-factor")
-
-
-@pytest.mark.parametrize(
-    "other",
-    ["nothing", "vector", *(pytest.param(it, marks=ROUGH) for it in ("town", "price", "text2"))],
-)
+@pytest.mark.parametrize("other", ["nothing", "vector", "town", "price", "text2"])
 def test_a_broad_class_does_not_take_the_rows_that_lack_their_text(other: str) -> None:
     table, draw = with_a_broad_class(12_000), np.random.default_rng(2)
     label = table["label"]
@@ -73,7 +70,7 @@ def test_a_broad_class_does_not_take_the_rows_that_lack_their_text(other: str) -
     found, of_unknown = (quality(model, new | {"text": np.full(3000, it)}) for it in ("", "qqq"))
     # The classes' frequencies alone give a loss of 3.95.
     assert found == of_unknown and found.log_loss < 4
-    symptom(abs(found.excess) > 0.1, str(found))
+    assert abs(found.excess) <= 0.1
 
 
 def test_blank_rows_keep_the_class_that_they_had_in_training() -> None:
@@ -83,12 +80,71 @@ def test_blank_rows_keep_the_class_that_they_had_in_training() -> None:
     assert found.top1 == 1 and found.excess > -0.1
 
 
-@ROUGH
-def test_a_text_makes_up_for_a_missing_one_that_repeats_it() -> None:
-    table = texts(12_000, 60, 0.3)
-    known, new = split(table | {"text2": table["text"]}, 9000)
+@pytest.mark.parametrize(
+    "rows", [9000, pytest.param(60_000, marks=known_issue("rest-of-a-row-has-no-fitted-factor"))]
+)
+def test_a_text_makes_up_for_a_missing_one_that_repeats_it(rows: int) -> None:
+    table = texts(rows + 3000, 60, 0.3)
+    known, new = split(table | {"text2": table["text"]}, rows)
     found = quality(train(known), new | {"text2": np.full(3000, "")})
     symptom(found.excess < -0.1, str(found))
+
+
+def test_the_factors_of_texts_reach_every_form_of_the_model(
+    local_cluster: Callable[..., LocalCluster],
+) -> None:
+    table = texts(9000, 60, 0.3)
+    table |= {"text2": table["text"], "vector": vectors(table["label"], 8, 0.2)}
+    known, new = split(table, 6000)
+    new["text2"] = np.full(3000, "")
+    found = quality(train(take(known, slice(5000)), out="parent"), new)
+    assert abs(found.excess) < 0.07
+    run("compact", "parent", "--prune", 0, "--out", "parent.rmx")
+    assert quality("parent.rmx", new).log_loss == pytest.approx(found.log_loss, rel=0.02)
+    added = ["--warm-start", "parent", "--new-rows", "add"]
+    assert abs(quality(train(take(known, slice(5000, None)), *added), new).excess) < 0.07
+    job = local_cluster(nodes=2).run("submit", "train.parquet", *added, "--wait")
+    assert job["fingerprint"] == run("train", "train.parquet", *added, "--no-save")["fingerprint"]
+
+
+def towns(rows: int) -> Table:
+    """Each of 50 towns has its own level of eight numbers, which hardly vary within it."""
+    labels = np.random.default_rng(0).integers(50, size=rows)
+    numbers = vectors(labels, 3, 12) @ np.random.default_rng(1).normal(size=(3, 8))
+    numbers += np.random.default_rng(2).normal(size=numbers.shape)
+    return {"label": labels} | {f"price{at}": column for at, column in enumerate(numbers.T)}
+
+
+def without_cells(table: Table, count: int) -> Table:
+    names = [name for name in table if name != "label"]
+    ranks = np.random.default_rng(3).random((len(table["label"]), len(names))).argsort(axis=1)
+    cells = {it: np.where(ranks[:, at] < count, np.nan, table[it]) for at, it in enumerate(names)}
+    return table | cells
+
+
+def test_a_row_of_a_solved_table_may_lack_any_number_of_cells() -> None:
+    known, new = split(towns(3000), 1000)
+    model = train(known)
+    found = {count: quality(model, without_cells(new, count)) for count in (1, 4, 6, 8)}
+    assert all(abs(it.excess) < 0.1 for it in found.values()), found
+    assert found[4].top1 > 0.7 and found[8].log_loss < np.log(50) + 0.2, found
+
+
+def test_a_table_that_takes_steps_allows_for_a_missing_cell() -> None:
+    numbers = np.random.default_rng(0).normal(size=(3, 5000))
+    prices = {f"price{at}": column for at, column in enumerate(numbers)}
+    known, new = split({"label": (numbers.sum(axis=0) > 0).astype(int)} | prices, 3000)
+    assert abs(quality(train(known, "--epochs", 11), without_cells(new, 1)).excess) < 0.05
+
+
+@known_issue("gap-for-a-reason-is-trusted")
+def test_a_cell_that_some_classes_lacked_may_be_missing_by_chance() -> None:
+    known, new = split(towns(5000), 3000)
+    for name in "price0", "price1", "price2", "price3", "price4", "price5":
+        known[name][known["label"] < 5] = np.nan
+        new[name][:] = np.nan
+    found = quality(train(known), new)
+    symptom(found.excess > 0.15, str(found))
 
 
 def test_allowing_for_missing_cells_leaves_whole_rows_alone() -> None:
@@ -107,12 +163,46 @@ def test_allowing_for_missing_cells_leaves_whole_rows_alone() -> None:
     assert quality(train(known), new).log_loss < 3.5
 
 
+def with_a_fitted_encoder(unseen_rows: int) -> tuple[Table, Table]:
+    """All vectors have the same means, but those of the learnt rows lie far closer to them."""
+    table = texts(12_000, 30, 0.3)
+    is_learnt = np.arange(12_000) < 9000 - unseen_rows
+    learnt, other = vectors(table["label"], 32, 1.5) / 1.5, vectors(table["label"], 32, 0.4)
+    return split(table | {"vector": np.where(is_learnt[:, None], learnt, other)}, 9000)
+
+
+def top1_of_the_text(known: Table, new: Table) -> float:
+    return quality(train({name: known[name] for name in ("label", "text")}), new).top1
+
+
 @known_issue("encoder-of-the-training-rows-takes-the-blend")
 def test_an_encoder_that_has_learnt_the_training_rows_does_no_harm() -> None:
-    known, new = split(texts(12_000, 30, 0.3), 9000)
-    alone = quality(train(known), new).top1
-    # It has the same means for all rows, but those that it was fitted to lie far closer to them.
-    known["vector"] = vectors(known["label"], 32, 1.5) / 1.5
-    new["vector"] = vectors(new["label"], 32, 0.4) / 0.4 / 2.5
-    found = quality(train(known), new)
+    known, new = with_a_fitted_encoder(0)
+    alone, found = top1_of_the_text(known, new), quality(train(known), new)
     symptom(found.top1 < alone - 0.02 or found.excess > 0.1, f"{found}, against {alone}")
+
+
+def test_rows_that_the_encoder_has_not_seen_can_weigh_it(
+    local_cluster: Callable[..., LocalCluster],
+) -> None:
+    known, new = with_a_fitted_encoder(600)
+    alone = top1_of_the_text(known, new)
+    known["seller"] = np.where(np.arange(9000) < 8400, "fitted", "unseen")
+    found = quality(train(known, "--calibration-group", "unseen"), new)
+    assert found.top1 > alone + 0.05 and abs(found.excess) < 0.05, found
+
+    columns = ["--text-column", "text", "--vector-column", "vector", "--group-column", "seller"]
+    job = ["train.parquet", *columns, "--calibration-group"]
+    expected = run("train", *job, "unseen", "--no-save")["fingerprint"]
+    assert local_cluster(nodes=2).run("submit", *job, "unseen", "--wait")["fingerprint"] == expected
+    refusal = attempt("train", *job, "unsen", "--no-save")
+    assert refusal.status == 2 and "only 0 of" in refusal.error
+
+
+def test_a_vector_that_displaces_a_telling_text_is_warned_of() -> None:
+    known, _ = with_a_fitted_encoder(0)
+    for vector, warns in (known["vector"], True), (vectors(known["label"], 16, 0.5), False):
+        train(known | {"vector": vector})
+        job = ["train.parquet", "--text-column", "text", "--vector-column", "vector"]
+        warnings = run("train", *job, "--no-save")["warnings"]
+        assert any("--calibration-group" in it for it in warnings) == warns

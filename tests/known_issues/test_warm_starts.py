@@ -252,4 +252,4 @@ def test_added_rows_of_few_classes_leave_the_others_alone(form: str) -> None:
     before = quality(train(old, "--epochs", 11, out="parent"), unseen).top1
     for classes in [5], [1, 4, 7]:
         after = quality(train(take(new, np.isin(new["label"], classes)), *ADD), unseen).top1
-        assert after > before - 0.02, classes
+        assert after > before - 0.01, classes

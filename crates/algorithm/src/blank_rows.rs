@@ -1,18 +1,79 @@
 //! What a model of text says of a row that lacks its text.
 //!
 //! A class's intercept is more than its log prior: it is also what the class makes of a text that speaks for no other.
-//! A broad class has a huge one, and would get every row that has no text. So such a model has one more feature,
-//! `text is present`, which is 0 in an ordinary row and falls to −1 as more of the row's text is missing.
-//! No tile sees it. Its weights are worked out, so that a *blank* row, which has no other feature, gets the
+//! A broad class has a huge one, and would get every row that has no text. So such a model has one more feature for each text,
+//! `text is present`. They are 0 in an ordinary row, and their sum falls to −1 as more of the row's text is missing.
+//! No tile sees them. Their weights are worked out, so that a *blank* row, which has no other feature, gets the
 //! classes' shares among such rows. `journal/missing-parts.md` has the measurements.
+
+use std::ops::Range;
 
 use rotamax_kernel::{exp, ln};
 use serde::{Deserialize, Serialize};
 
+/// A text or a number that a row has keeps a part of the intercepts, which offsets what it adds to every score. This is
+/// its claim beside that of a missing text.
+const CLAIM_OF_A_PRESENT_COLUMN: f32 = 0.25;
+
+/// The temperature suits rows that a text decides, so the other columns count for this much less in a row without any.
+const DOUBT_WITHOUT_TEXT: f32 = 0.25;
+
+/// What a trial needs to know to take a text out of a row.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TextColumns {
+    /// The features of each text, and then those of each number column.
+    pub features: Vec<Vec<Range<u32>>>,
+    /// Each text's claim on the intercepts if it is missing. See [`MissingTexts::new`].
+    pub claims: Vec<f32>,
+}
+
+/// How the texts that a row lacks change its values.
+pub struct MissingTexts<I> {
+    claims: I,
+    /// The sum of the missing texts' claims.
+    missing: f32,
+    /// The share of the intercepts that is taken back.
+    share: f32,
+    factor: f32,
+}
+
+impl<I: Iterator<Item = Option<f32>> + Clone> MissingTexts<I> {
+    /// For each text, `claims` has its claim if the row lacks it. That is 1, or less if many training rows lacked it too,
+    /// because the intercepts then suit such rows. The row has this many `numbers`.
+    #[inline]
+    pub fn new(claims: I, numbers: usize, is_blank: bool) -> Self {
+        let (mut missing, mut whole, mut has_text) = (0.0, 0.0, false);
+        for claim in claims.clone() {
+            missing += claim.unwrap_or(0.0);
+            whole += if claim.is_some() { 1.0 } else { CLAIM_OF_A_PRESENT_COLUMN };
+            has_text |= claim.is_none();
+        }
+        let share = missing / (whole + CLAIM_OF_A_PRESENT_COLUMN * numbers as f32);
+        let factor = if has_text { 1.0 } else { 1.0 - DOUBT_WITHOUT_TEXT * missing / whole };
+        Self { claims, missing, share: if is_blank { 1.0 } else { share }, factor }
+    }
+
+    /// The share of the intercepts that the row gives back.
+    pub fn share(&self) -> f32 {
+        self.share
+    }
+
+    /// The factor on the row's other values.
+    pub fn factor(&self) -> f32 {
+        self.factor
+    }
+
+    /// The row's features `text is present`, of which the first text has the `first`.
+    pub fn nonzeros(&self, first: u32) -> impl Iterator<Item = (u32, f32)> {
+        let value = |claim: f32| -self.share * (claim / self.missing);
+        (first..).zip(self.claims.clone()).filter_map(move |(it, claim)| Some((it, value(claim?))))
+    }
+}
+
 /// What the data shows of its blank rows. The default is for data that has no text.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BlankRows {
-    /// The feature `text is present`, which is the last before the vector columns'.
+    /// The first feature `text is present`. Those are the last before the vector columns'.
     pub feature: Option<u32>,
     /// How many rows have nothing, or nothing but vectors.
     pub count: u64,

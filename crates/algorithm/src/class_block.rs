@@ -144,10 +144,10 @@ impl ClassBlock {
     pub(crate) fn assemble(
         mut header: Header,
         StoredVectors { section: vectors, gaps, .. }: &StoredVectors,
-        columns: &[ScaledColumn],
+        (columns, doubts): (&[ScaledColumn], &[GapRule]),
         (rows, losses): (&[u8], &[u64]),
     ) -> Self {
-        (header.gaps, header.losses) = (gaps.len() as u32, losses.len() as u32);
+        (header.gaps, header.losses) = ((doubts.len() + gaps.len()) as u32, losses.len() as u32);
         header.columns = columns.len() as u32 + 2 * header.gaps;
         header.magic = if vectors.is_empty() { MAGIC } else { MAGIC_WITH_VECTORS };
         let columns_start = HEADER_BYTES + vectors.len();
@@ -155,6 +155,7 @@ impl ClassBlock {
             bytes_of(&header),
             vectors,
             cast_slice(columns),
+            cast_slice(doubts),
             cast_slice(gaps),
             rows,
             cast_slice(losses),

@@ -111,6 +111,9 @@ pub struct Config {
     /// The power, from 0 to 1, to which the rows' sample weights are raised. By default it is chosen on held-out
     /// rows from 1, 0.5 and 0. A weight of zero stays zero.
     pub weight_power: Option<f64>,
+    /// Fit the calibration, and the blend of the vector columns, only on rows that have this value in the group column.
+    /// Name the rows that the vectors' encoder was not fitted to.
+    pub calibration_group: Option<String>,
     /// The number of classes in a class block, which is a power of two up to 32. By default it
     /// follows from the data.
     pub block_width: Option<u32>,
@@ -137,6 +140,7 @@ impl Default for Config {
             class_weight: ClassWeight::Uniform,
             label_weights: BTreeMap::new(),
             weight_power: None,
+            calibration_group: None,
             block_width: None,
             part_rows: None,
             parent: None,
@@ -255,6 +259,8 @@ impl Config {
             let problem = "weight_power cannot apply, because exact takes the weights as they are";
             check(!self.exact || power == 1.0, problem.to_owned())?;
         }
+        let problem = "calibration_group cannot apply, because exact fits no calibration";
+        check(!self.exact || self.calibration_group.is_none(), problem.to_owned())?;
         if let Some(width) = self.block_width {
             check(
                 width.is_power_of_two() && width as usize <= LANES,

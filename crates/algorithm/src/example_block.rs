@@ -148,6 +148,11 @@ impl<'a> Row<'a> {
     /// A [`Self::group`] has this many bits, so that it fits in the bytes that are allowed for a row.
     pub const GROUP_BITS: u32 = 24;
 
+    /// The [`Self::group`] of the rows that have this name for it.
+    pub fn group_named(name: &[u8]) -> u32 {
+        ((xxhash_rust::xxh3::xxh3_64(name) >> (64 - Self::GROUP_BITS)) as u32).max(1)
+    }
+
     /// Gives a [`Self::group`] to the last row of `out`, which has none and begins at `start`.
     #[inline]
     pub fn set_group(out: &mut Vec<u8>, start: usize, group: u32) {

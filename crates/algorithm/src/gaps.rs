@@ -4,18 +4,27 @@
 //! Parts that say the same thing share their weight. So if one is missing, the others must count for more.
 //! `journal/bugs/rows-without-vector-are-too-unsure.md` has the measurements.
 //!
-//! A solved table has rules of another kind, for rows that lack a column. Its features are cut into *runs*, and each
-//! run's rule names its column.
-
-use std::ops::Range;
+//! Rules of other kinds hold the *doubt* that a row gets for lacking a column of a table, or one of its texts. Each of those is
+//! for a *run* of features, and has its kind in place of `alone`.
 
 use bytemuck::{Pod, Zeroable};
+use rotamax_kernel::exp;
 use serde::{Deserialize, Serialize};
 
-use crate::TableColumn;
+use crate::{DataStats, TableColumn};
+
+/// The kinds of rules for a run of a table's features. The rule has their column's doubt as `without`, and the column's number
+/// as its odds compression. Column 0 has the features between the runs, and no doubt. A row's scores are divided by one more
+/// than the doubts of all the columns that it lacks. A solved table has biases in its weights too.
+const OF_A_SOLVED_TABLE: f32 = 0.0;
+const OF_A_TABLE: f32 = -1.0;
+
+/// The kind of rule whose `without` multiplies the scores of a row that has a feature of its run. The first run has the
+/// ordinary sparse features, and a row without those gets no factor. Each other is one feature `text is present`.
+const OF_A_TEXT: f32 = -2.0;
 
 /// What one part means for rows with gaps. A model has either none of these, or one for its sparse features
-/// (even if there are no such features) and then one for each vector column. Or else it has [those of a table](Self::of_table).
+/// (even if there are no such features) and then one for each vector column. Any rules of doubts come before them.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable, Serialize, Deserialize)]
 #[repr(C)]
 pub struct GapRule {
@@ -46,27 +55,73 @@ impl GapRule {
         Self { end: 0, without: 1.0, alone: 1.0, odds_compression }
     }
 
-    /// The rules of a table. Each of the `runs` has some features, the number of their column and its *doubt*. A row's scores
-    /// are divided by one more than the doubts of all the columns that it lacks.
-    ///
-    /// Such a rule has an `alone` of zero, the doubt as `without`, and the column's number as its odds compression.
-    /// Column 0 has the features between the runs, and no doubt.
-    pub(crate) fn of_table(mut runs: Vec<(Range<u32>, u16, f32)>) -> Vec<Self> {
-        runs.sort_by_key(|it| it.0.start);
-        let mut rules = Vec::<Self>::new();
-        for (features, column, doubt) in runs {
-            if rules.last().map_or(0, |it| it.end) < features.start {
-                rules.push(Self { end: features.start, ..Self::zeroed() });
+    /// The rules that stand for the `doubts` of a job that takes steps on data with these `stats`.
+    pub(crate) fn of_doubts(stats: &DataStats, doubts: &[f32]) -> Vec<Self> {
+        let texts = stats.blank_rows.feature.map(|first| first..stats.shape.sparse_features());
+        match texts {
+            Some(texts) if [texts.len(), stats.text_columns.claims.len()] == [doubts.len(); 2] => {
+                let factors = [0.0].iter().chain(doubts).map(|&it| exp((-it).into()) as f32);
+                let rule =
+                    |(end, without)| Self { end, without, alone: OF_A_TEXT, ..Self::zeroed() };
+                (texts.start..).zip(factors).map(rule).collect()
             }
-            let odds_compression = f32::from(column) + 1.0;
-            rules.push(Self { end: features.end, without: doubt, alone: 0.0, odds_compression });
+            None if stats.table.len() == doubts.len() => {
+                Self::of_table(&stats.table, doubts, OF_A_TABLE)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The rules of a solved `table`, whose columns have these `doubts`.
+    pub(crate) fn of_solved_table(table: &[TableColumn], doubts: &[f32]) -> Vec<Self> {
+        let mut rules = Self::of_table(table, doubts, OF_A_SOLVED_TABLE);
+        // It may have biases all the same, of which a child must know.
+        rules.extend((rules.is_empty() && !doubts.is_empty()).then(Self::zeroed));
+        rules
+    }
+
+    fn of_table(table: &[TableColumn], doubts: &[f32], alone: f32) -> Vec<Self> {
+        let (mut runs, mut rules) = (Vec::new(), Vec::<Self>::new());
+        for (number, (column, &doubt)) in (1_u16..).zip(table.iter().zip(doubts)) {
+            runs.extend(
+                column.features.iter().filter(|_| doubt > 0.0).map(|it| (it, number, doubt)),
+            );
+        }
+        runs.sort_by_key(|it| it.0.start);
+        for (features, column, without) in runs {
+            if rules.last().map_or(0, |it| it.end) < features.start {
+                rules.push(Self { end: features.start, alone, ..Self::zeroed() });
+            }
+            rules.push(Self { end: features.end, without, alone, odds_compression: column.into() });
         }
         rules
     }
 
-    /// Whether these are the rules [of a table](Self::of_table).
-    pub fn are_of_table(rules: &[Self]) -> bool {
-        rules.first().is_some_and(|rule| rule.alone == 0.0)
+    /// Whether these are the rules of a solved table.
+    pub fn are_of_solved_table(rules: &[Self]) -> bool {
+        rules.first().is_some_and(|rule| rule.alone == OF_A_SOLVED_TABLE)
+    }
+
+    fn are_of_table(rules: &[Self]) -> bool {
+        rules.first().is_some_and(|rule| [OF_A_SOLVED_TABLE, OF_A_TABLE].contains(&rule.alone))
+    }
+
+    /// Some `rules`, without those of the doubts of a job that has taken steps.
+    pub fn without_doubts(rules: &[Self]) -> &[Self] {
+        &rules[rules.partition_point(|it| it.alone < 0.0)..]
+    }
+
+    /// The factor that the `rules` of texts give a row with these `nonzeros`.
+    fn factor_of_texts(nonzeros: &[(u32, f32)], rules: &[Self]) -> f32 {
+        let (mut factor, mut has_more) = (1.0, false);
+        for &(feature, value) in nonzeros {
+            if feature < rules[0].end {
+                has_more |= value >= 0.0;
+            } else if let Some(rule) = rules.iter().find(|it| feature < it.end) {
+                factor *= rule.without;
+            }
+        }
+        if has_more { factor } else { 1.0 }
     }
 
     /// The sum of the doubts of a table's columns in which a row has none of its `nonzeros`.
@@ -86,7 +141,7 @@ impl GapRule {
     pub fn are_sound(rules: &[Self]) -> bool {
         if Self::are_of_table(rules) {
             let is_sound = |rule: &Self| {
-                rule.alone == 0.0
+                rule.alone == rules[0].alone
                     && (0.0..1e6).contains(&rule.without)
                     && (0.0..=TableColumn::MOST_FEATURES as f32).contains(&rule.odds_compression)
             };
@@ -96,9 +151,12 @@ impl GapRule {
             [rule.without, rule.alone].iter().all(|it| it.is_normal() && *it > 0.0)
                 && (0.0..f32::INFINITY).contains(&rule.odds_compression)
         };
-        rules.len() <= 1 + crate::RowVector::MOST_COLUMNS
+        let (of_texts, of_parts) =
+            rules.split_at(rules.iter().take_while(|it| it.alone == OF_A_TEXT).count());
+        of_parts.len() <= 1 + crate::RowVector::MOST_COLUMNS
             && rules.is_sorted_by_key(|rule| rule.end)
-            && rules.iter().all(is_sound)
+            && of_parts.iter().all(is_sound)
+            && of_texts.iter().all(|&rule| is_sound(&Self { alone: 1.0, ..rule }))
     }
 
     /// The factor on the scores of a row that has no vector.
@@ -117,6 +175,12 @@ impl RowScale {
         if GapRule::are_of_table(rules) {
             let of_scores = 1.0 / (1.0 + GapRule::doubt_of(nonzeros, rules));
             return Self { of_values: 1.0, of_scores, odds_compression };
+        }
+        if rules[0].alone == OF_A_TEXT {
+            let of_parts = GapRule::without_doubts(rules);
+            let factor = GapRule::factor_of_texts(nonzeros, &rules[..rules.len() - of_parts.len()]);
+            let scale = Self::of(nonzeros, of_parts, odds_compression);
+            return Self { of_scores: factor * scale.of_scores, ..scale };
         }
         let (mut present, mut start) = (0_u64, 0);
         for (part, rule) in rules.iter().enumerate() {
@@ -145,7 +209,9 @@ mod tests {
 
     #[test]
     fn a_tables_row_adds_up_the_doubts_of_the_columns_that_it_lacks() {
-        let rules = GapRule::of_table(vec![(8..9, 1, 2.0), (2..5, 0, 1.0), (5..6, 1, 2.0)]);
+        let column = |features| TableColumn { features, ..Default::default() };
+        let table = [column(vec![2..4, 4..5]), column(vec![5..6, 8..9])];
+        let rules = GapRule::of_solved_table(&table, &[1.0, 2.0]);
         assert!(GapRule::are_sound(&rules));
         for (features, divisor) in [
             (&[8, 2][..], 1.0),

@@ -70,7 +70,7 @@ mod warm_start;
 mod weight_histogram;
 mod whitening;
 
-pub use blank_rows::BlankRows;
+pub use blank_rows::{BlankRows, MissingTexts, TextColumns};
 pub use block_members::ParentBlock;
 pub use block_stream::{BlockStream, STREAM_PIECE_BYTES};
 pub use class_block::{ClassBlock, FeatureWeights, fingerprint};
@@ -103,9 +103,13 @@ pub use row_sample::{RowFate, RowSample};
 pub use row_set_sketch::RowSetSketch;
 pub use row_vector::RowVector;
 pub use schedule::{LossSum, Schedule};
-pub use shape::{ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, example_block_of, shuffle_key};
+pub use shape::{
+    ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, Tried, example_block_of, shuffle_key,
+};
 pub use table::TableColumn;
-pub use trial::{DataTraits, DistanceCheck, Findings, TrialPlan, Trials, has_few_weights};
+pub use trial::{
+    DataTraits, DistanceCheck, Findings, TrialPlan, Trials, can_be_sampled, has_few_weights,
+};
 pub use vector_basis::VectorBasis;
 pub use weight_histogram::WeightHistogram;
 pub use whitening::{DenseSample, Whitening};

@@ -77,6 +77,8 @@ pub struct Novelty {
     pub(crate) reason_to_drop: Option<DropReason>,
     /// If the rows are added, the [`crate::Config::weight_power`] with which the parent learnt its own.
     pub(crate) weight_power: Option<f64>,
+    /// Likewise, the parent's [`crate::Tried::doubts`].
+    pub(crate) doubts: Vec<f32>,
     /// If the rows are added and [share their features](label_shift::rows_share_features), their [`label_shift::share_lacking`].
     pub(crate) lacking: f64,
 }
@@ -89,6 +91,7 @@ impl Novelty {
         by_class: Vec::new(),
         reason_to_drop: None,
         weight_power: None,
+        doubts: Vec::new(),
         lacking: 0.0,
     };
 

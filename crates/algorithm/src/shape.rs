@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     BlankRows, Column, ColumnSummary, Copies, Limit, MutedColumns, RowVector, SeenSpread,
-    VectorBasis, WeightHistogram, Whitening,
+    TextColumns, VectorBasis, WeightHistogram, Whitening,
     example_block::{HEADER_BYTES, ROW_BYTES, feature_bytes},
 };
 
@@ -223,6 +223,21 @@ pub struct DataStats {
     pub earlier_rows: Vec<u64>,
     /// What the user has said of equal rows. A stored catalogue has it among its options.
     pub copy_kind: Option<crate::CopyKind>,
+    /// The columns of data that has a text and some other column, if it [has few classes](crate::can_be_sampled). It is empty in
+    /// a stored catalogue.
+    pub text_columns: TextColumns,
+    /// Only a job's [`crate::Trials`] set this.
+    #[serde(skip)]
+    pub tried: Tried,
+}
+
+/// What a job's trials have measured for its schedule.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tried {
+    /// How much less sure a row is for lacking each column of the [`DataStats::table`], or each text.
+    pub(crate) doubts: Vec<f32>,
+    /// The share of the rows that are in the [`crate::Config::calibration_group`].
+    pub(crate) share_of_group: Option<f64>,
 }
 
 impl DataStats {
@@ -235,14 +250,17 @@ impl DataStats {
     /// fields. So zeros are added, which stand for an unknown ratio, empty lists and no repeats.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         postcard::from_bytes(
-            &[bytes, &[0; size_of::<(f64, Copies, f32, Whitening, BlankRows, u8)>()]].concat(),
+            &[bytes, &[0; size_of::<(f64, Copies, f32, Whitening, BlankRows, TextColumns)>()]]
+                .concat(),
         )
         .map_err(Error::damaged)
     }
 
-    /// The most features for which a class block has a factor of their own.
+    /// The most features for which a class block has a factor of their own. Each rule of a doubt takes the room of two.
     pub fn scaled_columns(&self) -> usize {
-        self.columns.len() + self.whitening.features().len()
+        let runs: usize = self.table.iter().map(|it| it.features.len()).sum();
+        let rules = runs + self.text_columns.claims.len();
+        self.columns.len() + self.whitening.features().len() + 2 * (rules + rules.min(1))
     }
 
     /// How many rows the model has learnt, with the [`Self::earlier_rows`].

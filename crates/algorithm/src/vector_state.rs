@@ -84,7 +84,7 @@ impl VectorState {
             self.gaps.clone_from(&schedule.first_gaps);
             return Ok(());
         };
-        self.gaps = block.gaps().to_vec();
+        self.gaps = GapRule::without_doubts(block.gaps()).to_vec();
         if section.features() != features(schedule) {
             return Err(foreign());
         }

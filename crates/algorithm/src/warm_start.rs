@@ -50,8 +50,9 @@ impl Schedule {
                      of this size. If you cannot keep the rows, train the first model with --epochs 11",
                 ));
             }
-            let weight_power = parent.map(|it| it.weight_power);
-            return Ok(Novelty { weight_power, ..Novelty::of_added_rows(stats) });
+            let (weight_power, doubts) = parent.map(|it| (it.weight_power, it.doubts)).unzip();
+            let doubts = doubts.unwrap_or_default();
+            return Ok(Novelty { weight_power, doubts, ..Novelty::of_added_rows(stats) });
         }
         // The exact recipe reaches its optimum from any start.
         if config.exact {
@@ -100,7 +101,7 @@ impl Schedule {
         novelty: &Novelty,
     ) -> Option<DropReason> {
         let parent = parent.first().filter(|_| !config.adds_rows())?;
-        if GapRule::are_of_table(&parent.gaps) {
+        if GapRule::are_of_solved_table(&parent.gaps) {
             return Some(DropReason::SolvedParent);
         } else if config.exact {
             return None;
@@ -204,7 +205,7 @@ impl Schedule {
         let mut header = self.initial_header(class_block);
         let classes = header.class_count as usize;
         assert_eq!(intercepts.len(), classes);
-        rows.retain(|&(feature, _)| Some(feature) != self.text_presence());
+        rows.retain(|(feature, _)| !self.text_presence().contains(feature));
         rows.sort_unstable_by_key(|&(feature, _)| feature);
 
         // Go from the model's units to training's.

@@ -45,6 +45,10 @@ pub struct JobArgs {
     /// does best on held-out rows]
     #[arg(long, value_name = "P", allow_negative_numbers = true)]
     weight_power: Option<f64>,
+    /// Fit the calibration, and the vectors' share, only on the rows that have this value in
+    /// --group-column. Name the rows that the vectors' encoder was not fitted to
+    #[arg(long, value_name = "VALUE")]
+    calibration_group: Option<String>,
     /// With --warm-start, whether the rows replace the parent's or add to them. Added rows keep the
     /// parent's classes and features. It must be given with under half of the parent's rows
     #[arg(long, value_name = "replace|add", value_parser = new_rows)]
@@ -88,6 +92,7 @@ impl JobArgs {
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
             weight_power: self.weight_power.or(file.weight_power),
+            calibration_group: self.calibration_group.clone().or(file.calibration_group.take()),
             new_rows: self.new_rows.or(file.new_rows),
             block_width: self.block_width.or(file.block_width),
             part_rows: self.part_rows.or(file.part_rows),

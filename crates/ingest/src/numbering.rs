@@ -9,6 +9,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use rotamax_algorithm::{
     BlankRows, ClassStats, Copies, CopyKind, DataStats, Limit, RowSetSketch, Shape, VectorBasis,
+    can_be_sampled,
 };
 use rotamax_base::{Error, Result};
 use rotamax_kernel::prefetch;
@@ -679,17 +680,17 @@ impl NumberedFeatures {
         let vectors = vectors
             .filter(|bases| bases.iter().all(VectorBasis::is_sound))
             .ok_or_else(|| Error::damaged("the sample of the vectors is damaged"))?;
-        let first_text = groups.as_ref().and_then(FeatureGroups::first_text);
+        let texts = Vec::from_iter(groups.iter().flat_map(|it| it.texts()).map(|it| it.start));
         let blank = (0..).zip(classes.iter().map(|it| summary.blank_rows.get(&it.label_key)));
         let blank_rows = BlankRows {
-            feature: first_text.map(|_| chosen.features),
+            feature: texts.first().map(|_| chosen.features),
             count: summary.blank_rows.values().sum(),
             by_class: blank.filter_map(|(class, rows)| Some((class, *rows?))).collect(),
         };
         let shape = Shape::new(
             summary.rows(),
             nonzeros,
-            chosen.features + absences.len() as u32 + u32::from(first_text.is_some()),
+            chosen.features + absences.len() as u32 + texts.len() as u32,
             classes.len() as u32,
         )
         .with_vectors(vectors.iter().map(VectorBasis::features).sum(), vectors.len() as u32);
@@ -730,6 +731,10 @@ impl NumberedFeatures {
             table: groups.as_ref().map_or_else(Vec::new, |it| {
                 it.table(chosen.runs.iter().map(|it| (it.group, it.features)))
             }),
+            text_columns: (groups.as_ref().filter(|_| can_be_sampled(shape.classes)))
+                .map(|it| it.text_columns(chosen.runs.iter().map(|it| (it.group, it.features))))
+                .unwrap_or_default(),
+            tried: Default::default(),
             earlier_rows,
             copy_kind: options.copies,
             frequency_steps: frequency_steps(&chosen.runs),
@@ -740,12 +745,11 @@ impl NumberedFeatures {
         }
 
         // The names of a vector's features and of the text's presence are empty, and take a byte. An absence's takes up to nine.
-        let added_bytes = u64::from(stats.shape.vector_features)
-            + 9 * absences.len() as u64
-            + u64::from(first_text.is_some());
+        let added_bytes =
+            u64::from(stats.shape.vector_features) + 9 * absences.len() as u64 + texts.len() as u64;
         chosen.runs.extend(absences.iter().map(|absence| FeatureRun::of_absence(absence.rows)));
-        chosen.runs.extend(first_text.map(FeatureRun::of_text_presence));
-        let indices = absences.iter().map(|it| it.index).chain(first_text.map(|_| 0));
+        chosen.runs.extend(texts.iter().copied().map(FeatureRun::of_text_presence));
+        let indices = absences.iter().map(|it| it.index).chain(texts.iter().map(|_| 0));
         let absences = (chosen.features..).zip(indices).collect();
         chosen.runs.extend(counts.vector_runs(&stats.vectors));
         (chosen.features, chosen.page_bytes) =

@@ -81,7 +81,7 @@ impl ParentReader {
         let (header, mut chunk) = (&self.header, KnownTermsBuilder::default());
         self.terms.read(header, page, |term| {
             // That is no term, and the numbering adds it again.
-            if header.text_presence() == Some(term.feature) {
+            if header.text_presence().contains(&term.feature) {
                 return;
             }
             if header.is_text() {

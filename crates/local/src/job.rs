@@ -134,11 +134,7 @@ pub fn train(
             schedule: &schedule,
             data: &data,
             parent: parent.as_ref(),
-            distance_check: measures_distance.then(|| DistanceCheck {
-                config: &config,
-                stats: data.catalogue().stats(),
-                schedule: &schedule,
-            }),
+            measured_config: measures_distance.then_some(&config),
             kernel,
             budget,
             progress,
@@ -225,7 +221,8 @@ struct Job<'a> {
     schedule: &'a Arc<Schedule>,
     data: &'a Dataset,
     parent: Option<&'a Parent>,
-    distance_check: Option<DistanceCheck<'a>>,
+    /// The job's options, if its distance from the optimum is to be measured.
+    measured_config: Option<&'a Config>,
     kernel: Kernel,
     budget: Budget,
     progress: Progress<'a>,
@@ -238,9 +235,8 @@ impl Job<'_> {
         let parent = self.parent.map(Parent::memory).unwrap_or_default();
         let plan = |more| self.budget.plan(self.data, self.schedule, parent, held_bytes + more);
         // The measurement changes no model, so a job that has no memory for it does without.
-        let check = self.distance_check.as_ref();
-        let with_check =
-            check.and_then(|it| plan(DistanceCheck::memory_bytes(it.stats.shape)).ok());
+        let check_bytes = || DistanceCheck::memory_bytes(self.data.catalogue().shape());
+        let with_check = self.measured_config.and_then(|_| plan(check_bytes()).ok());
         let measures = with_check.is_some();
         let plan = with_check.map_or_else(|| plan(0), Ok)?;
         tracing::debug!(?plan);
@@ -278,10 +274,18 @@ impl Job<'_> {
     }
 
     fn distance(&self, block: impl Fn(u32) -> Result<Arc<ClassBlock>>) -> Result<Option<f64>> {
-        self.distance_check
-            .as_ref()
-            .map(|it| it.run(|index| self.data.block(index), block))
-            .transpose()
+        let Some(config) = self.measured_config else { return Ok(None) };
+        let stats = self.data.catalogue().stats();
+        let sample = (0..DistanceCheck::example_blocks(stats.shape)).map(|it| self.data.block(it));
+        let mut check = DistanceCheck::new(
+            (config, stats, self.schedule.penalty()),
+            &sample.collect::<Result<Vec<_>>>()?,
+            (&*block(0)?, self.schedule.layout().class_blocks()),
+        )?;
+        while let Some(index) = check.next_block() {
+            check.add(&*block(index)?)?;
+        }
+        Ok(Some(check.distance()))
     }
 
     fn run_reference(&self, outputs: &mut Outputs) -> Result<Option<f64>> {
@@ -331,8 +335,7 @@ impl Job<'_> {
                 .warnings
                 .iter()
                 .cloned()
-                // A cluster must give the same list, and knows the distance only of a solved job.
-                .chain(findings.warning().filter(|_| findings.solver_passes.is_some()))
+                .chain(findings.warning())
                 .collect(),
             dialect: self.data.report().dialect.clone(),
             chosen_features: self.data.report().chosen_features.clone(),

@@ -12,6 +12,7 @@
 //! [`Scorer`] can answer that, wherever its weights are.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
@@ -98,10 +99,18 @@ fn markers_of_parts(catalogue: &Catalogue, query: &Query) -> Vec<u32> {
         .groups
         .as_ref()
         .is_some_and(|it| it.are_numbers_and_categories());
-    match is_table {
-        true => features().collect(),
-        false => parts.iter().filter_map(|part| features().find(|it| part.contains(it))).collect(),
+    if is_table {
+        return features().collect();
     }
+    let marker = |part: &Range<u32>| features().find(|it| part.contains(it));
+    let (mut markers, texts) =
+        (Vec::from_iter(parts.iter().filter_map(marker)), catalogue.header().text_presence());
+    // A row that has sparse features gets a factor for each text that it lacks.
+    if let Some(sparse) = marker(&(0..texts.start)) {
+        markers.extend(parts.is_empty().then_some(sparse));
+        markers.extend(query.nonzeros.iter().map(|it| it.0).filter(|it| texts.contains(it)));
+    }
+    markers
 }
 
 /// The name of the vector column that the feature belongs to, if it belongs to one.

@@ -105,10 +105,7 @@ pub fn train(
             show(task, event, &epochs);
             task.carry_on()
         };
-        let mut report = rotamax_local::train(source, &config, &options, &progress)?;
-        // The command only logs the warning of a job that was not solved, and Python has no log.
-        let unlisted = report.findings.warning().filter(|it| !report.warnings.contains(it));
-        report.warnings.extend(unlisted);
+        let report = rotamax_local::train(source, &config, &options, &progress)?;
         Ok(to_json(&report))
     })
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{
-    ClassBlock, ClassOrder, Config, CopyKind, DataStats, DataTraits, EpochEnd, ExampleBlock,
-    Kernel, Layout, NewRows, Novelty, Sampler, Schedule, TrialPlan, Trials, reference,
+    ClassBlock, ClassOrder, Config, CopyKind, DataStats, DataTraits, DistanceCheck, EpochEnd,
+    ExampleBlock, Kernel, Layout, NewRows, Novelty, Sampler, Schedule, TrialPlan, Trials,
+    reference,
 };
 use rotamax_base::{Digest, Result};
 use rotamax_client::{Input, NewJob};
@@ -246,6 +247,8 @@ pub struct TinyJob {
     pub(crate) split_laps: Vec<u32>,
     /// Whether the solver has found its model.
     pub(crate) is_solved: bool,
+    /// The final model's distance from the optimum, if the job is exact.
+    pub(crate) distance: Option<f64>,
     /// The size of the final model.
     pub model_bytes: u64,
     /// The reference's model after each epoch, beginning with epoch 1.
@@ -369,6 +372,19 @@ impl JobPlan {
             Ok(())
         })?;
 
+        let mut distance = trials.findings.distance_from_optimum;
+        if config.exact && !schedule.is_solved() {
+            let sample = stored.iter().take(DistanceCheck::example_blocks(stats.shape) as usize);
+            let sample = Vec::from_iter(sample.cloned().map(Arc::new));
+            let model = (&last.blocks[0], layout.class_blocks());
+            let mut check =
+                DistanceCheck::new((&config, &stats, schedule.penalty()), &sample, model)?;
+            while let Some(index) = check.next_block() {
+                check.add(&last.blocks[index as usize])?;
+            }
+            distance = Some(check.distance());
+        }
+
         let stats_bytes = postcard::to_stdvec(&stats).expect("stats are plain data").len() as u64;
         let scaled_columns = stats.scaled_columns() as u32;
         let measured = Measured {
@@ -407,6 +423,7 @@ impl JobPlan {
             schedule: Digest::of(&schedule.to_bytes()),
             schedule_bytes: schedule.to_bytes(),
             is_solved: schedule.is_solved(),
+            distance,
             model_header: (!columns.is_empty()).then(|| Digest::of(&catalogue.header().to_bytes())),
             split_laps: layout.blocks().iter().map(|it| it.parts).filter(|&it| it > 1).collect(),
             model_bytes: last.blocks.iter().map(|block| block.as_bytes().len() as u64).sum(),

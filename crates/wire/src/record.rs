@@ -379,6 +379,9 @@ pub struct Progress {
     /// What the job has chosen on held-out rows, once it has its schedule.
     #[serde(default)]
     pub findings: rotamax_algorithm::Findings,
+    /// Whether its last model's distance from the optimum is still to be measured.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_distance: bool,
     /// See [`rotamax_ingest::ReadReport::dialect`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dialect: Option<String>,

@@ -48,6 +48,7 @@ request_enum! {
         CheckAnswers -> Vec<u32>,
         CheckOutside -> (),
         TryReading -> (),
+        MeasureDistance -> f64,
     }
 }
 
@@ -481,6 +482,21 @@ pub struct Preload {
 pub struct ReadSchedule {
     /// The stored schedule.
     pub schedule: Located,
+}
+
+/// Measure how far from its optimum a job of the exact recipe has ended. See [`rotamax_algorithm::DistanceCheck`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MeasureDistance {
+    /// The job's options.
+    pub config: rotamax_algorithm::Config,
+    /// Its data's statistics.
+    pub stats: Located,
+    /// Its schedule.
+    pub schedule: Located,
+    /// Its data's first example blocks.
+    pub sample: Vec<Located>,
+    /// The class blocks of its last epoch, in order.
+    pub blocks: Vec<Located>,
 }
 
 /// The reply to [`MakeSchedule`] and to [`ReadSchedule`].

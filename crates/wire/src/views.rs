@@ -136,7 +136,8 @@ pub struct JobView {
     /// Whether it is done, and its model is still to be archived. It is false if the last attempt
     /// has failed and the job has an [`error`](Self::error), because that may never change.
     pub awaits_archive: bool,
-    /// Whether it is done, and part of its model is being made again or is out of reach.
+    /// Whether it is done, and part of its model is being made again or is out of reach, or its distance from the
+    /// optimum is being measured.
     pub awaits_model: bool,
     /// Why the last attempt to archive its model has failed, until one succeeds.
     pub archive_error: Option<Error>,

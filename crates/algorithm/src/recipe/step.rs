@@ -32,6 +32,9 @@ const STEP_OF_ADDED_ROWS: f64 = 12.0;
 /// Most weights of terms have had only a few rows, so even a few added rows take this share of that step.
 const LEAST_SHARE_FOR_TERMS: f64 = 0.1;
 
+/// In a table, that step times the epochs, and times all the rows so far for each weight, is at most this.
+const MOST_STEPS_OF_A_WEIGHT: f64 = 0.75;
+
 /// Long rows need no smaller step unless their `‖x‖²` is over this many times the typical one.
 const HARMLESS_RATIO: f64 = 4.0;
 
@@ -125,8 +128,13 @@ impl Steps {
             let own = own * present * present;
             let least =
                 if layout.screened && !stats.has_bins { LEAST_SHARE_FOR_TERMS } else { 0.0 };
+            // A weight that has had many rows would reach the new rows' own optimum, and forget the old ones.
+            let rows_per_weight = rows_per_class(stats.shape) / f64::from(stats.shape.features);
+            let is_table = (stats.has_bins || !stats.table.is_empty()) && stats.vectors.is_empty();
+            let most = MOST_STEPS_OF_A_WEIGHT / (rows_per_weight * f64::from(epochs));
+            let first = cold * (least + 0.5 * own * (1.0 + own)).min(1.0);
             return Self {
-                first: cold * (least + 0.5 * own * (1.0 + own)).min(1.0),
+                first: if is_table { first.min(most) } else { first },
                 of_new_classes: (NEW_CLASS_SPEEDUP * cold).min(2.0 * LARGEST_STEP),
                 cold,
                 ..same
@@ -251,6 +259,8 @@ mod tests {
             blank_rows: Default::default(),
             earlier_rows: Vec::new(),
             copy_kind: None,
+            text_columns: Default::default(),
+            tried: Default::default(),
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             row_length: row_length as f64,

@@ -63,9 +63,11 @@ impl Schedule {
         mut write_rows: impl FnMut(&mut FinalRows) -> Result<()>,
     ) -> Result<ClassBlock> {
         let (bounds, columns) = (self.layout.block(header.index), &self.recipe.units.columns);
+        let doubts = if header.part == FINISHED { &self.rules_of_doubts[..] } else { &[] };
         let overhead = HEADER_BYTES
             + vectors.section.len()
             + size_of_val(&*vectors.gaps)
+            + size_of_val(doubts)
             + (columns.len() + self.whitening.features().len() + vectors.columns.len())
                 * size_of::<ScaledColumn>();
         let mut kept_features = self.common_features(header.index);
@@ -86,8 +88,8 @@ impl Schedule {
             };
             write_rows(&mut rows)?;
             rows.fold_before(u32::MAX);
-            if let Some((feature, row)) = self.weights_of_text_presence(&header) {
-                rows.write(feature, &row, None);
+            if let Some(row) = self.weights_of_text_presence(&header) {
+                self.text_presence().for_each(|feature| rows.write(feature, &row, None));
             }
             if rows.is_over_bounds() && least < i16::MAX {
                 (least, kept_features) = (least.saturating_add(least / 4 + 1), 0);
@@ -105,7 +107,7 @@ impl Schedule {
                     (intercept / f64::from(header.temperature) + shift) as f32;
             }
             let columns = [&rows.used_columns[..], &vectors.columns].concat();
-            return Ok(ClassBlock::assemble(header, vectors, &columns, (bytes, losses)));
+            return Ok(ClassBlock::assemble(header, vectors, (&columns, doubts), (bytes, losses)));
         }
     }
 

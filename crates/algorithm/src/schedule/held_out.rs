@@ -84,7 +84,12 @@ impl<'a> HeldOutRows<'a> {
         let Some(fit) = &self.schedule.blend_fit else { return false };
         let (draw, copies) = self.draw(number);
         let rule = &self.schedule.class_rules[row.class as usize];
-        let is_held_out = as_share(self.draw_of_group(row).unwrap_or(draw)) < self.share_for(row)
+        let share = match self.schedule.calibration_group {
+            Some((group, _)) if row.group != group => return false,
+            Some((_, share_of_group)) => as_share(draw) * share_of_group,
+            None => as_share(self.draw_of_group(row).unwrap_or(draw)),
+        };
+        let is_held_out = share < self.share_for(row)
             && rule.may_hold_out
             && (rule.rows() / copies).round() >= FEWEST_ROWS_TO_SPARE_ONE as f32;
         if weight == 0.0 || (fit.on_held_out_rows && !is_held_out) {
@@ -146,9 +151,12 @@ impl<'a> HeldOutRows<'a> {
 
 impl Schedule {
     /// A random number for each row of the `block` with this `index`. Rows that are held out together share theirs.
-    pub(crate) fn draws(&self, index: u32, block: &ExampleBlock) -> Vec<u64> {
+    /// Those of one of the user's groups do so only if rows are drawn `by_group`.
+    pub(crate) fn draws(&self, index: u32, block: &ExampleBlock, by_group: bool) -> Vec<u64> {
         let rows = HeldOutRows::new(self, index, block);
-        let draw = |(number, row)| rows.draw_of_group(row).unwrap_or_else(|| rows.draw(number).0);
+        let draw = |(number, row)| {
+            rows.draw_of_group(row).filter(|_| by_group).unwrap_or_else(|| rows.draw(number).0)
+        };
         block.iter().enumerate().map(draw).collect()
     }
 }

@@ -23,7 +23,7 @@ use self::text_presence::TextPresence;
 pub(crate) use self::training_rows::TrainingRows;
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, CopyKind, DataStats, GapRule, InheritedColumns,
-    Layout, Limit, Novelty, ParentBlock, RECIPE, Recurrence, Whitening,
+    Layout, Limit, Novelty, ParentBlock, RECIPE, Recurrence, Row, Whitening,
     blend::BlendFit,
     block_members::{BlockMembers, group_classes},
     brevity::Brevity,
@@ -121,6 +121,15 @@ pub struct Schedule {
     /// The parent's rules for rows with gaps, which a warm start has until it fits its own.
     #[serde(skip)]
     pub(crate) first_gaps: Vec<GapRule>,
+    /// See [`crate::Tried::doubts`].
+    #[serde(skip)]
+    pub(crate) doubts: Vec<f32>,
+    /// The rules that stand for them in every finished block.
+    #[serde(skip)]
+    rules_of_doubts: Vec<GapRule>,
+    /// The [`crate::Row::group`] of the [`Config::calibration_group`], and its share of the rows.
+    #[serde(skip)]
+    calibration_group: Option<(u32, f64)>,
     /// Each class's [`balancing`] shift, if the job has any.
     #[serde(skip)]
     pub(crate) balancing: Vec<f32>,
@@ -181,6 +190,8 @@ impl Schedule {
             .filter(|_| config.adds_rows())
             .for_each(BlockContents::add_room_to_grow);
         let layout = Layout::new(config, shape, stats.scaled_columns(), &contents);
+        let doubts = if config.adds_rows() { &novelty.doubts } else { &stats.tried.doubts };
+        let rules_of_doubts = GapRule::of_doubts(stats, doubts);
         // The settings must suit all that the model has learnt, and not only the rows at hand.
         let (own_stats, stats) = (stats, &*stats.with_earlier_rows());
         let mut positions = vec![0; shape.classes as usize];
@@ -238,6 +249,11 @@ impl Schedule {
             repeats: 0,
             vector_facts,
             first_gaps: of_parent.map(|it| it.gaps.clone()).unwrap_or_default(),
+            doubts: doubts.clone(),
+            rules_of_doubts,
+            calibration_group: (config.calibration_group.as_ref())
+                .map(|name| Row::group_named(name.as_bytes()))
+                .zip(stats.tried.share_of_group),
             label_shifts: label_shift::of_classes(own_stats),
             mean_copies: stats.mean_copies(),
             has_artefacts: stats.copy_kind == Some(CopyKind::Artefacts),
@@ -325,6 +341,7 @@ impl Schedule {
             + columns
             + vectors
             + solution
+            + size_of_val(&*self.rules_of_doubts)
             + size_of_val(&*self.label_shifts)
     }
 

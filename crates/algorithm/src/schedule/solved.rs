@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Schedule;
 use crate::{
-    ClassBlock, ClassOrder, Config, DataStats, GapRule,
-    class_block::{ScaledColumn, StoredVectors},
+    ClassBlock, ClassOrder, Config, DataStats, GapRule, class_block::StoredVectors,
     hold_out::HoldOut,
 };
 
@@ -91,8 +90,7 @@ impl Schedule {
     }
 
     /// Makes `fit` the job's model. Its training rows have this mean `loss`.
-    pub(crate) fn with_solution(mut self, fit: &Fit, loss: f64) -> Self {
-        self.layout.add_columns(size_of_val(&*fit.gaps) / size_of::<ScaledColumn>());
+    pub(crate) fn with_solution(self, fit: &Fit, loss: f64) -> Self {
         let blocks = self.blocks_of(fit).iter().map(|it| it.as_bytes().to_vec()).collect();
         Self { solution: Some(Solution { blocks, loss }), ..self }
     }

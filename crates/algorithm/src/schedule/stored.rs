@@ -45,6 +45,10 @@ impl Schedule {
                 postcard::to_extend(&(self.has_artefacts, &self.label_shifts), bytes)
             });
         }
+        if self.recipe_number >= 13 {
+            let since_recipe_13 = (&self.doubts, &self.rules_of_doubts, self.calibration_group);
+            front = front.and_then(|bytes| postcard::to_extend(&since_recipe_13, bytes));
+        }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
         let bytes = match &self.recipe.units.adjustments[..] {
@@ -91,6 +95,10 @@ impl Schedule {
             ..11 => ((false, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
+        let ((doubts, rules_of_doubts, calibration_group), rest) = match recipe_number {
+            ..13 => ((Vec::new(), Vec::new(), None), rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         let mut schedule = Self {
             limits,
@@ -102,6 +110,9 @@ impl Schedule {
             recurrence,
             has_artefacts,
             label_shifts,
+            calibration_group,
+            doubts,
+            rules_of_doubts,
             first_gaps,
             first_log_lift,
             weight_power,

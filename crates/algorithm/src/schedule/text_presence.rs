@@ -1,4 +1,6 @@
-//! Works out the weights of the feature [`text is present`](crate::blank_rows).
+//! Works out the weights of the features [`text is present`](crate::blank_rows).
+
+use std::ops::Range;
 
 use rotamax_kernel::WeightRow;
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,7 @@ use crate::{Config, DataStats, class_block::Header};
 /// What a schedule keeps of the data's [`crate::BlankRows`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct TextPresence {
+    /// The first of the features.
     feature: u32,
     /// For each class, how much higher its log prior is among blank rows. It is empty if no row is blank.
     log_ratios: Vec<f32>,
@@ -30,14 +33,15 @@ impl TextPresence {
 }
 
 impl Schedule {
-    /// The feature `text is present`, if finished blocks have weights for it. Training never has.
+    /// The features `text is present`, if finished blocks have weights for them. Training never has.
     #[inline]
-    pub(crate) fn text_presence(&self) -> Option<u32> {
-        self.text_presence.as_ref().map(|it| it.feature)
+    pub(crate) fn text_presence(&self) -> Range<u32> {
+        let end = self.layout.shape.sparse_features();
+        self.text_presence.as_ref().map_or(end, |it| it.feature)..end
     }
 
-    /// That feature and its weights, if the block with this `header` has finished a lap.
-    pub(super) fn weights_of_text_presence(&self, header: &Header) -> Option<(u32, WeightRow)> {
+    /// The weights that each of those has, if the block with this `header` has finished a lap.
+    pub(super) fn weights_of_text_presence(&self, header: &Header) -> Option<WeightRow> {
         let presence =
             self.text_presence.as_ref().filter(|_| header.is_finished() && header.epoch > 0)?;
         let (temperature, mut row) = (f64::from(header.temperature), WeightRow::default());
@@ -53,6 +57,6 @@ impl Schedule {
                 f64::from(header.intercepts[lane] + self.log_classes()) - temperature * wanted;
             row.0[lane] = (excess / header.unit).round() as i16;
         }
-        Some((presence.feature, row))
+        Some(row)
     }
 }

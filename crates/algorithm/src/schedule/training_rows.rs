@@ -27,8 +27,14 @@ impl<'a> TrainingRows<'a> {
     /// Overwrites `row` with the next row and returns its feature, or returns `None` at the end.
     #[inline]
     pub fn next(&mut self, row: &mut WeightRow) -> Result<Option<u32>> {
-        let is_trained = |&feature: &u32| Some(feature) != self.schedule.text_presence();
-        let Some(feature) = self.reader.next(row)?.filter(is_trained) else { return Ok(None) };
+        let is_trained = |feature: &u32| !self.schedule.text_presence().contains(feature);
+        let feature = loop {
+            match self.reader.next(row)? {
+                Some(feature) if is_trained(&feature) => break feature,
+                Some(_) => {}
+                None => return Ok(None),
+            }
+        };
         let whitening = &self.schedule.whitening;
         if let Some(place) = whitening.place_of(feature) {
             let of_column = self.schedule.column(feature).map_or(1.0, |it| it.factor);

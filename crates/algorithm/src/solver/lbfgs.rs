@@ -46,9 +46,21 @@ pub(crate) fn minimise(
     weights: &mut Vec<f32>,
     limits: Limits,
 ) -> Ending {
+    let evaluate = |weights: &[f32], gradient: &mut [f32], steps: Option<&mut [f32]>| {
+        objective.evaluate((settings, weights), gradient, steps)
+    };
+    minimise_function(evaluate, weights, limits)
+}
+
+/// Does the same for any function that can [`evaluate`](Objective::evaluate) itself.
+pub(crate) fn minimise_function(
+    evaluate: impl Fn(&[f32], &mut [f32], Option<&mut [f32]>) -> f64,
+    weights: &mut Vec<f32>,
+    limits: Limits,
+) -> Ending {
     let [mut gradient, mut diagonal, mut next, mut next_gradient] =
         [(); 4].map(|()| vec![0.0; weights.len()]);
-    let mut value = objective.evaluate((settings, weights), &mut gradient, Some(&mut diagonal));
+    let mut value = evaluate(weights, &mut gradient, Some(&mut diagonal));
     let (mut history, mut values) = (VecDeque::new(), vec![value]);
     let (mut passes, mut close) = (1, 0);
     loop {
@@ -67,11 +79,7 @@ pub(crate) fn minimise(
         let reached = (0..MOST_TRIES).find_map(|_| {
             next.copy_from_slice(weights);
             add_multiple(&mut next, &direction, -length);
-            let reached = objective.evaluate(
-                (settings, &next),
-                &mut next_gradient,
-                next_diagonal.as_deref_mut(),
-            );
+            let reached = evaluate(&next, &mut next_gradient, next_diagonal.as_deref_mut());
             passes += 1;
             let is_lower = reached <= value - 1e-4 * length * slope + ROUNDING * value;
             // The minimum of the parabola through what is known. It is NaN if the scores have overflowed.

@@ -16,6 +16,6 @@ mod objective;
 pub(crate) use self::{
     axes::{MOST_TURNED_TOGETHER, principal_axes},
     design::{Design, Group},
-    lbfgs::{Ending, HISTORY, Limits, minimise},
+    lbfgs::{Ending, HISTORY, Limits, minimise, minimise_function},
     objective::{Objective, Settings},
 };

@@ -12,55 +12,87 @@ const NONZERO_BYTES: usize = 16;
 const FEATURE_BYTES: usize = 96;
 
 /// The rows, and their values by feature.
-pub(super) struct Batch<'a> {
-    pub rows: Vec<(&'a SampledRow<'a>, RowScale)>,
+#[derive(Default)]
+pub(super) struct Batch {
+    /// Each row's class and scale.
+    pub rows: Vec<(u32, RowScale)>,
     /// For each feature, the places of the rows that have it, with their values.
     pub by_feature: HashMap<u32, Vec<(u32, f32)>>,
+    nonzeros: usize,
 }
 
-impl<'a> Batch<'a> {
+impl Batch {
     /// The most that a batch of this many non-zeros takes for them.
     pub fn most_bytes(nonzeros: u64) -> u64 {
         nonzeros.saturating_mul((NONZERO_BYTES + FEATURE_BYTES) as u64)
     }
 
+    /// What its non-zeros take.
+    pub fn bytes(&self) -> u64 {
+        (self.nonzeros * NONZERO_BYTES + self.by_feature.len() * FEATURE_BYTES) as u64
+    }
+
     /// Takes some of the `rows`, until their non-zeros take `most_bytes`. `block` is any of the model's, which has these `limits`.
-    pub fn take(
+    pub fn take<'a>(
         rows: impl Iterator<Item = &'a SampledRow<'a>>,
         (stats, limits): (&DataStats, &[Limit]),
         block: &ClassBlock,
         most_bytes: u64,
     ) -> Self {
-        let mut batch = Self { rows: Vec::new(), by_feature: HashMap::default() };
-        let limits = Vec::from_iter(limits.iter().map(|it| it.rescaled(&stats.columns)));
-        let lengths = Vec::from_iter(stats.vectors.iter().map(|it| it.width() as u32));
-        let (mut features, mut values, mut count) = (Vec::new(), Vec::new(), 0);
-        for sampled in rows {
-            sampled.row.copy_to(&mut features, &mut values);
-            Limit::clamp(&limits, &features, &mut values);
-            for (feature, value) in features.iter().zip(&mut values) {
-                if let Ok(place) = stats.columns.binary_search_by_key(feature, |it| it.feature) {
-                    *value = *value / stats.columns[place].factor + stats.columns[place].centre;
-                }
-            }
-            if let Some(vector) = sampled.row.vector {
-                let columns = (&lengths[..], stats.shape.sparse_features());
-                vector_rows::unpack(vector, columns, &mut features, &mut values);
-            }
-            let nonzeros = Vec::from_iter(features.iter().copied().zip(values.iter().copied()));
-            let scale = RowScale::of(&nonzeros, block.gaps(), block.calibration().odds_compression);
-            for &(feature, value) in &nonzeros {
-                let entry = (batch.rows.len() as u32, value * scale.of_values);
-                batch.by_feature.entry(feature).or_default().push(entry);
-            }
-            batch.rows.push((sampled, scale));
-            count += nonzeros.len();
-            if (count * NONZERO_BYTES + batch.by_feature.len() * FEATURE_BYTES) as u64 >= most_bytes
-            {
+        let (mut batch, limits) = (Self::default(), Self::limits(stats, limits));
+        for row in rows {
+            batch.push((row, Self::sparse_nonzeros(row, stats, &limits)), stats, block);
+            if batch.bytes() >= most_bytes {
                 break;
             }
         }
         batch
+    }
+
+    /// A model's `limits`, in the units of the example blocks.
+    pub fn limits(stats: &DataStats, limits: &[Limit]) -> Vec<Limit> {
+        limits.iter().map(|it| it.rescaled(&stats.columns)).collect()
+    }
+
+    /// A row without its vectors, in the model's units and within its [`Self::limits`].
+    pub fn sparse_nonzeros(
+        sampled: &SampledRow,
+        stats: &DataStats,
+        limits: &[Limit],
+    ) -> Vec<(u32, f32)> {
+        let (mut features, mut values) = (Vec::new(), Vec::new());
+        sampled.row.copy_to(&mut features, &mut values);
+        Limit::clamp(limits, &features, &mut values);
+        for (feature, value) in features.iter().zip(&mut values) {
+            if let Ok(place) = stats.columns.binary_search_by_key(feature, |it| it.feature) {
+                *value = *value / stats.columns[place].factor + stats.columns[place].centre;
+            }
+        }
+        features.into_iter().zip(values).collect()
+    }
+
+    /// Adds a row that has these sparse `nonzeros` and its own vectors, and returns its scale.
+    pub fn push(
+        &mut self,
+        (sampled, mut nonzeros): (&SampledRow, Vec<(u32, f32)>),
+        stats: &DataStats,
+        block: &ClassBlock,
+    ) -> RowScale {
+        if let Some(vector) = sampled.row.vector {
+            let lengths = Vec::from_iter(stats.vectors.iter().map(|it| it.width() as u32));
+            let (columns, mut features, mut values) =
+                ((&lengths[..], stats.shape.sparse_features()), Vec::new(), Vec::new());
+            vector_rows::unpack(vector, columns, &mut features, &mut values);
+            nonzeros.extend(features.into_iter().zip(values));
+        }
+        let scale = RowScale::of(&nonzeros, block.gaps(), block.calibration().odds_compression);
+        for &(feature, value) in &nonzeros {
+            let entry = (self.rows.len() as u32, value * scale.of_values);
+            self.by_feature.entry(feature).or_default().push(entry);
+        }
+        self.rows.push((sampled.row.class, scale));
+        self.nonzeros += nonzeros.len();
+        scale
     }
 
     /// Each row's scores for the classes of a `block`.
@@ -83,11 +115,9 @@ impl<'a> Batch<'a> {
 
     /// Adds each row's scores for the classes of a `block` to its tally.
     pub fn tally(&self, block: &ClassBlock, tallies: &mut [Tally]) -> Result<()> {
-        for (((sampled, _), scores), tally) in
-            self.rows.iter().zip(self.scores(block)?).zip(tallies)
-        {
+        for ((&(own, _), scores), tally) in self.rows.iter().zip(self.scores(block)?).zip(tallies) {
             for (&class, score) in block.classes().iter().zip(scores) {
-                tally.add(score.into(), class == sampled.row.class);
+                tally.add(score.into(), class == own);
             }
         }
         Ok(())
@@ -105,11 +135,6 @@ pub(super) struct Tally {
 
 impl Tally {
     pub const EMPTY: Self = Self { own: f64::MIN, best: f64::MIN, rest: 0.0 };
-
-    /// The tally of all of a row's scores.
-    pub fn new(own: f64, best: f64, rest: f64) -> Self {
-        Self { own, best, rest }
-    }
 
     fn add(&mut self, score: f64, is_own: bool) {
         if is_own {

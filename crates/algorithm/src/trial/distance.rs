@@ -17,7 +17,7 @@ use super::{
     sample::SampledRow,
 };
 use crate::{
-    ClassBlock, Config, DataStats, ExampleBlock, Schedule, Shape,
+    ClassBlock, Config, DataStats, ExampleBlock, Shape,
     schedule::class_weights,
     solver::{MOST_TURNED_TOGETHER, principal_axes},
 };
@@ -32,17 +32,17 @@ const FEWEST_ROWS_OF_A_FEATURE: usize = 16;
 /// For each class of a block, the gradient in each half of the sample, and the curvature.
 type Derivatives = [[f64; 3]; LANES];
 
-/// The measurement of one job's distance from its optimum.
-pub struct DistanceCheck<'a> {
-    /// The job's options.
-    pub config: &'a Config,
-    /// Its data's statistics.
-    pub stats: &'a DataStats,
-    /// Its schedule.
-    pub schedule: &'a Schedule,
+/// The measurement of one job's distance from its optimum. Give it each [next block](Self::next_block) of the model in turn.
+pub struct DistanceCheck {
+    batch: Batch,
+    sums: Measuring,
+    tallies: Vec<Tally>,
+    class_blocks: u32,
+    /// How many blocks it has been given. It needs each twice.
+    given: u32,
 }
 
-impl DistanceCheck<'_> {
+impl DistanceCheck {
     /// The most memory that it takes, beside the example blocks that it reads.
     pub fn memory_bytes(shape: Shape) -> u64 {
         let values =
@@ -53,45 +53,57 @@ impl DistanceCheck<'_> {
             + 24 * dense * dense
     }
 
-    /// Returns the share of its objective that the model could still lose. The functions give the data's
-    /// example blocks and the model's class blocks.
-    pub fn run(
-        &self,
-        example_block: impl Fn(u32) -> Result<Arc<ExampleBlock>>,
-        class_block: impl Fn(u32) -> Result<Arc<ClassBlock>>,
-    ) -> Result<f64> {
-        let (shape, penalty) = (self.stats.shape, self.schedule.penalty());
-        let read =
-            (MOST_ROWS.min(shape.rows) * u64::from(shape.example_blocks)).div_ceil(shape.rows);
-        let examples = (0..read as u32).map(example_block).collect::<Result<Vec<_>>>()?;
-        let (factors, _) = class_weights(self.config, self.stats)?;
+    /// How many example blocks it reads, from the first.
+    pub fn example_blocks(shape: Shape) -> u32 {
+        (MOST_ROWS.min(shape.rows) * u64::from(shape.example_blocks)).div_ceil(shape.rows) as u32
+    }
+
+    /// Starts on a job that has this [`crate::Schedule::penalty`] and this many `class_blocks`, given the `first` of those.
+    pub fn new(
+        (config, stats, penalty): (&Config, &DataStats, f64),
+        examples: &[Arc<ExampleBlock>],
+        (first, class_blocks): (&ClassBlock, u32),
+    ) -> Result<Self> {
+        let (factors, _) = class_weights(config, stats)?;
         let rows = examples.iter().flat_map(|block| block.iter()).take(MOST_ROWS as usize);
         let rows = Vec::from_iter(rows.map(|row| SampledRow {
             row,
             weight: f64::from(row.weight) * factors[row.class as usize],
             draw: 0,
         }));
-        let batch =
-            Batch::take(rows.iter(), (self.stats, &[]), &*class_block(0)?, MOST_BATCH_BYTES);
-        let mut sample = Measuring::new(&batch, batch.rows.len() as u64 == shape.rows, penalty);
-        let blocks = 0..self.schedule.layout().class_blocks();
-        let mut tallies = vec![Tally::EMPTY; batch.rows.len()];
-        blocks.clone().try_for_each(|index| batch.tally(&*class_block(index)?, &mut tallies))?;
-        blocks
-            .into_iter()
-            .try_for_each(|index| sample.add_block(&*class_block(index)?, &tallies))?;
+        let batch = Batch::take(rows.iter(), (stats, &[]), first, MOST_BATCH_BYTES);
+        let rows = &rows[..batch.rows.len()];
+        let sums = Measuring::new((&batch, rows), rows.len() as u64 == stats.shape.rows, penalty);
+        Ok(Self { tallies: vec![Tally::EMPTY; rows.len()], batch, sums, class_blocks, given: 0 })
+    }
 
+    /// The class block that it needs next, if it needs any.
+    pub fn next_block(&self) -> Option<u32> {
+        (self.given < 2 * self.class_blocks).then_some(self.given % self.class_blocks)
+    }
+
+    /// Takes the [`Self::next_block`].
+    pub fn add(&mut self, block: &ClassBlock) -> Result<()> {
+        self.given += 1;
+        match self.given <= self.class_blocks {
+            true => self.batch.tally(block, &mut self.tallies),
+            false => self.sums.add_block(&self.batch, block, &self.tallies),
+        }
+    }
+
+    /// The share of its objective that the model could still lose.
+    pub fn distance(&self) -> f64 {
+        let Self { sums, tallies, .. } = self;
         let loss: f64 =
-            tallies.iter().zip(&sample.shares).map(|(it, shares)| shares[2] * it.loss(0.0)).sum();
-        let noise = if sample.is_whole { 0.0 } else { 2.0 * sample.squared_gains.sqrt() };
-        let distance = (sample.gain - noise) / (loss + penalty * sample.squared_weights / 2.0);
-        Ok(if distance > 0.0 { distance.min(1.0) } else { 0.0 })
+            tallies.iter().zip(&sums.shares).map(|(it, shares)| shares[2] * it.loss(0.0)).sum();
+        let noise = if sums.is_whole { 0.0 } else { 2.0 * sums.squared_gains.sqrt() };
+        let distance = (sums.gain - noise) / (loss + sums.penalty * sums.squared_weights / 2.0);
+        if distance > 0.0 { distance.min(1.0) } else { 0.0 }
     }
 }
 
 /// The sums over the class blocks so far.
-struct Measuring<'a> {
-    batch: &'a Batch<'a>,
+struct Measuring {
     /// Whether the sample is all the data. Each of its halves is then all of it.
     is_whole: bool,
     penalty: f64,
@@ -106,13 +118,13 @@ struct Measuring<'a> {
     squared_weights: f64,
 }
 
-impl<'a> Measuring<'a> {
-    fn new(batch: &'a Batch<'a>, is_whole: bool, penalty: f64) -> Self {
-        let in_halves = |(place, (row, _)): (usize, &(&SampledRow, _))| {
+impl Measuring {
+    fn new((batch, rows): (&Batch, &[SampledRow]), is_whole: bool, penalty: f64) -> Self {
+        let in_halves = |(place, row): (usize, &SampledRow)| {
             [0, 1, place % 2]
                 .map(|half| if is_whole || half == place % 2 { row.weight } else { 0.0 })
         };
-        let mut shares = Vec::from_iter(batch.rows.iter().enumerate().map(in_halves));
+        let mut shares = Vec::from_iter(rows.iter().enumerate().map(in_halves));
         let totals = [0, 1, 2]
             .map(|half| shares.iter().map(|it| it[half]).sum::<f64>().max(f64::MIN_POSITIVE));
         shares.iter_mut().for_each(|it| *it = [0, 1, 2].map(|half| it[half] / totals[half]));
@@ -139,7 +151,6 @@ impl<'a> Measuring<'a> {
         };
         let axes = principal_axes(covariance.clone()).into_iter().map(with_variance).collect();
         Self {
-            batch,
             is_whole,
             penalty,
             shares,
@@ -151,8 +162,8 @@ impl<'a> Measuring<'a> {
         }
     }
 
-    fn add_block(&mut self, block: &ClassBlock, tallies: &[Tally]) -> Result<()> {
-        let (batch, classes, penalty) = (self.batch, block.classes(), self.penalty);
+    fn add_block(&mut self, batch: &Batch, block: &ClassBlock, tallies: &[Tally]) -> Result<()> {
+        let (classes, penalty) = (block.classes(), self.penalty);
         let mut probabilities = batch.scores(block)?;
         for (scores, tally) in probabilities.iter_mut().zip(tallies) {
             let log_total = tally.log_total();
@@ -164,7 +175,7 @@ impl<'a> Measuring<'a> {
         let derivatives = |values: &mut dyn Iterator<Item = (u32, f32)>| {
             let mut sums: Derivatives = [[0.0; 3]; LANES];
             for (row, value) in values.map(|(row, value)| (row as usize, f64::from(value))) {
-                let ([first, second, whole], own) = (shares[row], batch.rows[row].0.row.class);
+                let ([first, second, whole], own) = (shares[row], batch.rows[row].0);
                 for ((sums, &class), &p) in sums.iter_mut().zip(classes).zip(&probabilities[row]) {
                     let (slope, p) =
                         (value * (f64::from(p) - f64::from(class == own)), f64::from(p));

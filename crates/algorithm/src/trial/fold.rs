@@ -45,6 +45,11 @@ impl<'a> Fold<'a> {
         folds.take(wanted.min(most).max(1) as usize).collect()
     }
 
+    /// The same way to divide other `rows`.
+    pub fn of_rows(self, rows: &'a [SampledRow<'a>]) -> Self {
+        Self { rows, ..self }
+    }
+
     /// Whether a row is one to judge on.
     pub fn holds_out(self, row: &SampledRow) -> bool {
         scale_hash(mix(!row.draw), FOLDS) == self.number

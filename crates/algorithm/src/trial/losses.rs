@@ -14,7 +14,7 @@ const MOST_ROWS: usize = 4096;
 const MOST_SCORES: usize = 1 << 25;
 
 /// Rows are scored together until their non-zeros take this much memory.
-const BATCH_BYTES: u64 = 2 << 20;
+pub(super) const BATCH_BYTES: u64 = 2 << 20;
 
 /// A row's loss counts as at most this much more than that of a guess. A class may have no row to learn from.
 const MOST_EXCESS_LOSS: f64 = 6.0;
@@ -57,20 +57,27 @@ impl Losses {
             let most_rows = MOST_ROWS.min(MOST_SCORES / stats.shape.classes as usize);
             let mut rows = fold.held_out().take(most_rows).peekable();
             while rows.peek().is_some() {
+                let taken = rows.clone();
                 let batch = Batch::take(&mut rows, (stats, &stats.limits), &blocks[0], BATCH_BYTES);
                 let mut tallies = vec![Tally::EMPTY; batch.rows.len()];
                 blocks.iter().try_for_each(|block| batch.tally(block, &mut tallies))?;
-                losses.extend(batch.rows.iter().zip(tallies).map(|((row, scale), tally)| {
-                    RowLoss {
+                losses.extend(taken.zip(&batch.rows).zip(tallies).map(
+                    |((row, (_, scale)), tally)| RowLoss {
                         draw: row.draw,
                         weight: fold.weight_in_judging(row),
                         loss: tally.loss(scale.odds_compression).min(most_loss),
-                    }
-                }));
+                    },
+                ));
             }
         }
         losses.sort_by_key(|row| row.draw);
         Ok(Self(losses))
+    }
+
+    /// The mean loss.
+    pub fn mean(&self) -> f64 {
+        let total: f64 = self.0.iter().map(|it| it.weight).sum();
+        self.0.iter().map(|it| it.weight / total * it.loss).sum()
     }
 
     /// Compares this candidate with an `other` that was judged on the same folds. Rows that were held out together

@@ -13,9 +13,10 @@
 mod batch;
 mod dense_share;
 mod distance;
+mod encoder;
 mod fold;
+mod gaps;
 mod losses;
-mod missing_cells;
 mod plan;
 mod power;
 mod sample;
@@ -28,10 +29,11 @@ use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
 pub use self::distance::DistanceCheck;
-pub use self::plan::{DataTraits, TrialPlan, has_few_weights};
+pub use self::plan::{DataTraits, TrialPlan, can_be_sampled, has_few_weights};
 use self::sample::Sample;
 use crate::{
-    ClassOrder, Config, DataStats, DropReason, ExampleBlock, GuessedCopies, Schedule, Whitening,
+    ClassOrder, Config, DataStats, DropReason, ExampleBlock, GuessedCopies, Schedule, Tried,
+    Whitening,
 };
 
 /// From this [`Findings::distance_from_optimum`] on, the user is warned.
@@ -51,14 +53,23 @@ pub struct Findings {
     pub dropped_parent: Option<DropReason>,
     /// How many passes the solver's last fit has made, if the solver has found the job's model.
     pub solver_passes: Option<u32>,
-    /// For the exact recipe, about what share of its objective the model could still lose. A cluster knows that
-    /// only of a solved job.
+    /// For the exact recipe, about what share of its objective the model could still lose.
     pub distance_from_optimum: Option<f64>,
+    /// Whether the vectors behave as if their encoder had been fitted to the labels of these rows.
+    pub encoder_looks_fitted: bool,
 }
 
 impl Findings {
     /// What to warn the user of.
     pub fn warning(&self) -> Option<String> {
+        if self.encoder_looks_fitted {
+            return Some(
+                "the vectors displace a text that says much of the label. If their encoder was fitted to these rows' labels, \
+                 the model is worse than it seems, and too sure; name rows that the encoder has not seen with --group-column and \
+                 --calibration-group"
+                    .to_owned(),
+            );
+        }
         let percent = 100.0 * self.distance_from_optimum.filter(|&it| it >= FAR)?;
         let advice = match self.solver_passes {
             Some(_) => "a smaller C makes it easier to reach",
@@ -111,6 +122,7 @@ pub struct Trials {
     pub solved: Option<Schedule>,
     /// What takes the place of the data's own [`DataStats::whitening`].
     whitening: Option<Whitening>,
+    tried: Tried,
 }
 
 impl Trials {
@@ -127,15 +139,17 @@ impl Trials {
             },
             solved: None,
             whitening: None,
+            tried: Tried::default(),
         }
     }
 
     /// The statistics from which to make the job's schedule, given those of its data.
     pub fn stats<'a>(&self, of_data: &'a DataStats) -> Cow<'a, DataStats> {
-        match self.whitening.clone() {
-            Some(whitening) => Cow::Owned(DataStats { whitening, ..of_data.clone() }),
-            None => Cow::Borrowed(of_data),
+        if self.whitening.is_none() && self.tried == Tried::default() {
+            return Cow::Borrowed(of_data);
         }
+        let whitening = self.whitening.as_ref().unwrap_or(&of_data.whitening).clone();
+        Cow::Owned(DataStats { whitening, tried: self.tried.clone(), ..of_data.clone() })
     }
 
     /// Runs a job's trials. `blocks` are its data's first [`TrialPlan::example_blocks`].
@@ -150,7 +164,10 @@ impl Trials {
             return Ok(trials);
         }
         Schedule::check(config, stats)?;
-        let sample = Sample::new(&plan.config, (stats, order), blocks)?;
+        let group = config.calibration_group.as_ref();
+        let sample = Sample::new(&plan.config, (stats, order), (blocks, group.is_none()))?;
+        trials.tried.share_of_group =
+            group.map(|name| encoder::share_of_group(name, &sample)).transpose()?;
         if let Some(size) = plan.for_power {
             trials.findings.weight_power = power::choose(&plan.config, &sample, size)?;
             trials.config.weight_power = trials.findings.weight_power;
@@ -172,6 +189,12 @@ impl Trials {
                 trials.findings.distance_from_optimum =
                     config.exact.then(|| ending.distance.min(1.0));
             }
+        }
+        if let Some(size) = plan.for_gaps.filter(|_| trials.solved.is_none()) {
+            trials.tried.doubts = gaps::doubts(&rival, &sample, size)?;
+        }
+        if let Some(size) = plan.for_encoder {
+            trials.findings.encoder_looks_fitted = encoder::has_signs(&rival, &sample, size)?;
         }
         Ok(trials)
     }

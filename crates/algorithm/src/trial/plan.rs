@@ -4,7 +4,8 @@ use rotamax_kernel::{LANES, SoftmaxPass, SoftmaxRows};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    losses,
+    dense_share::MOST_RAISED_COLUMNS,
+    gaps, losses,
     sample::{SampleSize, cells},
     solving::SEARCH_SAMPLE,
 };
@@ -24,10 +25,21 @@ const LEAST_UNEVENNESS: f64 = 0.1;
 /// The power of the weights is chosen on at most this much data.
 const POWER_SAMPLE: SampleSize = SampleSize { rows: 1 << 16, cells: 1 << 20 };
 
-/// The dense columns' share is chosen only for data within that sample, which also has at most this many products
-/// of a non-zero and a class, and this many dense columns.
+/// The dense columns' share is chosen on such a sample, which also has at most this many products of a non-zero and a
+/// class, unless that leaves too few rows for each. The data may have at most this many whitened columns.
 const MOST_PRODUCTS: u64 = 1 << 28;
-const MOST_DENSE_COLUMNS: usize = 128;
+const MOST_WHITENED_COLUMNS: usize = 1024;
+
+/// A sample stands for larger data only if it has this many rows for each class.
+const ROWS_OF_A_CLASS: u64 = 8;
+
+/// No sample stands for data with more classes than this.
+const MOST_SAMPLED_CLASSES: u32 = 4096;
+
+/// These trials' samples are cut down until they take this much memory, so that a small machine can still run the job.
+const BYTES_FOR_DENSE_SHARE: u64 = 12 << 20;
+const BYTES_FOR_GAPS: u64 = 12 << 20;
+const BYTES_FOR_ENCODER: u64 = 8 << 20;
 
 /// Fewer rows than this are too few to judge a candidate on.
 const FEWEST_ROWS: u64 = 100;
@@ -46,19 +58,27 @@ pub struct DataTraits {
     pub has_uneven_weights: bool,
     /// Whether it is a [table of only numbers and categories](DataStats::table).
     pub is_table: bool,
-    /// Whether it has numbered features, of which a few are dense and the others are not.
+    /// Whether it has numbered features, of which some are whitened, or a few are dense and the others are not.
     pub is_partly_dense: bool,
+    /// Whether it has [a text and some other column](DataStats::text_columns).
+    pub has_text_and_more: bool,
+    /// Whether it has a text and a vector column.
+    pub has_text_and_vectors: bool,
 }
 
 impl DataTraits {
     /// The traits of the data with these statistics.
     pub fn of(stats: &DataStats) -> Self {
+        let (dense, whitened) = (stats.seen_spreads.len(), stats.whitening.features().len());
+        let has_few_dense = dense <= MOST_RAISED_COLUMNS && dense < stats.shape.features as usize;
         Self {
             has_uneven_weights: stats.copies.weights.relative_variance() > LEAST_UNEVENNESS,
             is_table: !stats.table.is_empty(),
-            is_partly_dense: (1..=MOST_DENSE_COLUMNS).contains(&stats.seen_spreads.len())
-                && stats.seen_spreads.len() < stats.shape.features as usize
+            is_partly_dense: dense > 0
+                && (has_few_dense || (1..=MOST_WHITENED_COLUMNS).contains(&whitened))
                 && !stats.is_trained_as_a_vector(),
+            has_text_and_more: !stats.text_columns.claims.is_empty(),
+            has_text_and_vectors: stats.blank_rows.feature.is_some() && !stats.vectors.is_empty(),
         }
     }
 }
@@ -71,8 +91,14 @@ pub struct TrialPlan {
     pub(super) config: Config,
     /// The sample on which the power of the weights is chosen, if it is.
     pub(super) for_power: Option<SampleSize>,
-    /// The sample on which the dense columns' share is chosen, if it is. It has all the data.
+    /// The sample on which the dense columns' share is chosen, if it is.
     pub(super) for_dense_share: Option<SampleSize>,
+    /// The sample on which the [`crate::Tried::doubts`] are fitted, if they are.
+    pub(super) for_gaps: Option<SampleSize>,
+    /// The sample in which the signs of a [fitted encoder](super::encoder) are looked for, if they are.
+    pub(super) for_encoder: Option<SampleSize>,
+    /// The sample in which the rows of the [`Config::calibration_group`] are counted, if there is one.
+    for_group: Option<SampleSize>,
     /// Whether the power must be chosen without a trial.
     pub(super) guesses_power: bool,
     /// Whether the solver is run, for which the trials read all the data.
@@ -104,39 +130,83 @@ impl TrialPlan {
         let epochs = config.epochs_for(shape);
         let may_solve = (epochs == usual_epochs || (config.exact && epochs > usual_epochs))
             && !config.adds_rows()
+            && config.calibration_group.is_none()
             && config.step.is_none()
             && config.part_rows.is_none();
         let is_table_to_solve = traits.is_table && config.c.is_none() && shape.rows >= FEWEST_ROWS;
         let solves = may_solve && (config.exact || is_table_to_solve) && suits_the_solver(shape);
+        let telling_rows = shape.rows.min(ROWS_OF_A_CLASS * u64::from(shape.classes));
+        let cells = (MOST_PRODUCTS / u64::from(shape.classes.max(1)))
+            .max(if can_be_sampled(shape.classes) { 2 * cells(telling_rows, shape) } else { 0 });
+        let dense_sample =
+            SampleSize { cells: cells.min(POWER_SAMPLE.cells), ..POWER_SAMPLE }.within(shape);
         let chooses_dense_share = traits.is_partly_dense
             && matrix::is_allowed(config)
             && !config.adds_rows()
             && config.step.is_none()
-            && (FEWEST_ROWS..=POWER_SAMPLE.rows).contains(&shape.rows)
-            && shape.nonzeros
-                <= POWER_SAMPLE.cells.min(MOST_PRODUCTS / u64::from(shape.classes.max(1)));
+            && shape.rows >= FEWEST_ROWS;
+        let for_group = config.calibration_group.is_some().then(|| POWER_SAMPLE.within(shape));
+        let can_judge = can_be_sampled(shape.classes)
+            && for_group.is_none()
+            && !config.exact
+            && !config.adds_rows()
+            && shape.rows >= FEWEST_ROWS;
         let config = Config {
             epochs: Some(own_epochs.unwrap_or(usual_epochs).min(usual_epochs)),
             class_weight: ClassWeight::Uniform,
             part_rows: None,
             parent: None,
+            calibration_group: None,
             ..config.clone()
         };
         let for_power = (chooses_power && can_try_powers).then(|| POWER_SAMPLE.within(shape));
-        Self {
+        let mut plan = Self {
             shape,
             config,
             for_power,
-            for_dense_share: chooses_dense_share.then(|| POWER_SAMPLE.within(shape)),
+            for_dense_share: None,
+            for_gaps: None,
+            for_encoder: None,
+            for_group,
             rows_for_parent,
             guesses_power: chooses_power && !can_try_powers,
             solves,
+        };
+        if chooses_dense_share {
+            // Small sparse data is tried whole, whatever that takes.
+            let is_whole = dense_sample.rows == shape.rows && !matrix::has_matrix_shape(shape);
+            let most_bytes = if is_whole { u64::MAX } else { BYTES_FOR_DENSE_SHARE };
+            plan.for_dense_share = plan.cut_down(dense_sample, most_bytes, telling_rows);
         }
+        if can_judge && (traits.is_table || traits.has_text_and_more) {
+            // What a gap costs changes with the number of rows, so the sample must have half of them.
+            let of_rival =
+                if solves { plan.training_bytes(SEARCH_SAMPLE.within(shape)) } else { 0 };
+            let most_bytes = BYTES_FOR_GAPS.max(of_rival);
+            plan.for_gaps = plan.cut_down(POWER_SAMPLE.within(shape), most_bytes, shape.rows / 2);
+        }
+        if can_judge && traits.has_text_and_vectors {
+            plan.for_encoder =
+                plan.cut_down(SEARCH_SAMPLE.within(shape), BYTES_FOR_ENCODER, telling_rows);
+        }
+        plan
     }
 
-    /// The sample on which jobs with several settings are tried, if any are.
+    /// The most of a sample of this `size` on which a candidate can be trained in `most_bytes`, if that has the `fewest_rows`.
+    fn cut_down(&self, size: SampleSize, most_bytes: u64, fewest_rows: u64) -> Option<SampleSize> {
+        let with_rows = |rows: u64| SampleSize {
+            rows,
+            cells: size.cells.min(cells(rows, self.shape) / 8 * 9 + 1024),
+        };
+        let rows = std::iter::successors(Some(size.rows), |rows| Some(rows * 7 / 8));
+        let mut sizes = rows.take_while(|&it| it >= fewest_rows.max(FEWEST_ROWS)).map(with_rows);
+        sizes.find(|&it| self.training_bytes(it) <= most_bytes)
+    }
+
+    /// The largest sample of any trial, if there is one.
     pub(super) fn sample(&self) -> Option<SampleSize> {
-        self.for_power.or(self.for_dense_share)
+        let of_trials = [self.for_power, self.for_dense_share, self.for_gaps, self.for_encoder];
+        of_trials.into_iter().chain([self.for_group]).flatten().max_by_key(|it| it.rows)
     }
 
     /// How many example blocks the trials read, from the first. It is zero if there are no trials.
@@ -155,7 +225,12 @@ impl TrialPlan {
         let held_bytes = (of_all(shape.data_bytes()) + 32 * of_all(shape.rows)) / 4 * 5;
         // The check of a parent keeps half as many vectors, in floats.
         let held_bytes = held_bytes + 2 * self.rows_for_parent * u64::from(shape.vector_features);
-        let of_settings = self.sample().map_or(0, |size| self.training_bytes(size));
+        let of_gaps = |size: SampleSize| {
+            self.training_bytes(size) + gaps::memory_bytes(size.rows, shape.classes)
+        };
+        let of_settings = [self.for_power, self.for_dense_share, self.for_encoder].into_iter();
+        let of_settings = of_settings.flatten().map(|size| self.training_bytes(size));
+        let of_settings = of_settings.chain(self.for_gaps.map(of_gaps)).max().unwrap_or(0);
         let of_rival = match self.solves && !self.config.exact {
             true => self.training_bytes(SEARCH_SAMPLE.within(shape)),
             false => 0,
@@ -193,7 +268,8 @@ impl TrialPlan {
         rows_bytes
             + weights_bytes
             + Design::memory_bytes(shape.features, 2 * values(shape) / shape.rows.max(1))
-            + searched.rows * (320 + 16 * padded_classes)
+            + (searched.rows * (320 + 16 * padded_classes))
+                .max(gaps::memory_bytes(searched.rows, shape.classes))
             + losses::memory_bytes(cells(searched.rows, shape))
             + 3 * self.solution_bytes()
     }
@@ -223,6 +299,11 @@ impl TrialPlan {
 /// How many values the rows have, if the intercept and each number of a vector count as one.
 fn values(shape: Shape) -> u64 {
     shape.nonzeros.saturating_add(shape.rows.saturating_mul(1 + u64::from(shape.vector_features)))
+}
+
+/// Whether a sample of bounded size can stand for data with this many `classes`.
+pub fn can_be_sampled(classes: u32) -> bool {
+    classes <= MOST_SAMPLED_CLASSES
 }
 
 /// Whether the model of data of this shape is small enough for the solver.

@@ -53,11 +53,11 @@ pub(crate) struct Sample<'a> {
 }
 
 impl<'a> Sample<'a> {
-    /// Takes the data's first example `blocks`.
+    /// Takes the data's first example `blocks`. See [`Schedule::draws`] for `by_group`.
     pub fn new(
         config: &Config,
         (stats, order): (&'a DataStats, &'a ClassOrder),
-        blocks: &'a [Arc<ExampleBlock>],
+        (blocks, by_group): (&'a [Arc<ExampleBlock>], bool),
     ) -> Result<Self> {
         let is_foreign = |block: &Arc<ExampleBlock>| {
             block.features() != stats.shape.features
@@ -69,7 +69,8 @@ impl<'a> Sample<'a> {
         let mut schedule = Schedule::new(config, stats, order, &[])?;
         // A job that holds out no rows does not look for groups.
         schedule.recipe.hold_out.share = 1.0;
-        let blocks = (0..).zip(blocks).map(|(index, it)| (&**it, schedule.draws(index, it)));
+        let blocks =
+            (0..).zip(blocks).map(|(index, it)| (&**it, schedule.draws(index, it, by_group)));
         let (label_weights, _) = class_weights(config, stats)?;
         Ok(Self { stats, order, label_weights, blocks: blocks.collect() })
     }

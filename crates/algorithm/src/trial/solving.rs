@@ -5,8 +5,8 @@ use rotamax_kernel::{Calibration, SoftmaxRows};
 
 use super::{
     fold::Fold,
+    gaps,
     losses::Losses,
-    missing_cells::{HeldOutRow, MissingCells},
     sample::{Sample, SampleSize, SampledRow},
     search::{Candidate, Split},
 };
@@ -114,35 +114,12 @@ pub(super) fn solve_table(
     let chosen = weighted(sample.rows().map(weight), worth(sample.rows().count()));
     let objective = Objective::new(&encoded, chosen, stats.classes.len());
     let schedule = Schedule::for_solver(config, stats, sample.order)?;
-    let log_priors = Vec::from_iter((0..objective.classes()).map(|it| objective.log_prior(it)));
-    let missing_cells = MissingCells::fit(
-        (stats, sample.rows().map(|it| it.row)),
-        (&fits, &log_priors),
-        held_out_rows(&splits, &best.weights, &searched),
-    );
-    drop(fits);
     let start = best.weights.drain(..).next().expect("there is a fold");
     let (mut fit, loss, ending) =
         finish((&design, &objective), (&best.settings, start), (FOR_A_TABLE, calibration));
-    missing_cells.add_to(&mut fit, &schedule.balancing);
+    let model = (&mut fit, &objective, &schedule.balancing[..]);
+    gaps::allow_in_solution(model, (&folds, &fits), &judged)?;
     Ok(Some((schedule.with_solution(&fit, loss), ending)))
-}
-
-/// Scores the `rows` that each split holds out, with its `weights`.
-fn held_out_rows<'a>(
-    splits: &[Split],
-    weights: &[Vec<f32>],
-    rows: &[SampledRow<'a>],
-) -> Vec<HeldOutRow<'a>> {
-    let mut scored = Vec::new();
-    for (fold, (split, weights)) in splits.iter().zip(weights).enumerate() {
-        let mut rows = split.held_out.iter().map(|it| rows[it.0 as usize].row);
-        split.learnt.visit_scores(&split.held_out, weights, |scores, _, weight| {
-            let row = rows.next().expect("each is visited once");
-            scored.push(HeldOutRow { row, weight: weight.into(), fold, scores: scores.into() });
-        });
-    }
-    scored
 }
 
 /// Numbers some rows, and rescales their `weights` to add up to `total`.

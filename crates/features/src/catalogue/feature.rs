@@ -30,7 +30,12 @@ impl Feature<'_> {
         let CatalogueHeader { contents, index_names, .. } = self.header;
         let group = contents.runs[self.run].group;
         match &contents.groups {
-            _ if contents.runs[self.run].is_text_presence() => "text is present".into(),
+            Some(groups) if contents.runs[self.run].is_text_presence() => {
+                match self.header.text_presence().len() {
+                    1 => "text is present".into(),
+                    _ => groups.term_name(group, "text is present"),
+                }
+            }
             Some(groups) if groups.bins(group) > 0 => groups.bin_name(group, self.offset),
             Some(groups) if groups.is_vector(group) => {
                 let basis = self.header.basis_of_run(self.run).expect("the header is sound");

@@ -127,6 +127,10 @@ struct StoredStats {
     earlier_rows: Vec<u64>,
     #[serde(skip)]
     copy_kind: Option<rotamax_algorithm::CopyKind>,
+    #[serde(skip)]
+    text_columns: rotamax_algorithm::TextColumns,
+    #[serde(skip)]
+    tried: rotamax_algorithm::Tried,
 }
 
 /// Features with consecutive numbers that are in the same group and in equally many rows.

@@ -429,8 +429,9 @@ impl Catalogue {
         }
         if let Some(groups) = self.groups() {
             groups.weigh(&mut numbered);
-            if let Some(feature) = self.header.text_presence() {
-                groups.allow_for_missing_text(&mut numbered, feature);
+            let presence = self.header.text_presence();
+            if !presence.is_empty() {
+                groups.allow_for_missing_text(&mut numbered, presence);
             }
         }
         self.clamp(&mut numbered.features, &mut numbered.values);
@@ -468,7 +469,7 @@ impl Catalogue {
     /// The most non-zeros that a row gets for what it lacks.
     pub fn most_filled_nonzeros(&self) -> usize {
         2 * self.stats().limits.iter().filter(|limit| limit.excludes_zero()).count()
-            + usize::from(self.header.text_presence().is_some())
+            + self.header.text_presence().len()
     }
 
     /// Whether an encoded row has only what a row with no known feature gets.
@@ -478,7 +479,7 @@ impl Catalogue {
             let mut zero = [0.0];
             Limit::clamp(limits, &[feature], &mut zero);
             (zero[0] != 0.0 && zero[0] == value)
-                || Some(feature) == self.header.text_presence()
+                || self.header.text_presence().contains(&feature)
                 || limits.iter().any(|it| it.absence == Some(feature))
         })
     }
@@ -526,6 +527,8 @@ mod tests {
             blank_rows: Default::default(),
             earlier_rows: Vec::new(),
             copy_kind: None,
+            text_columns: Default::default(),
+            tried: Default::default(),
             seen_spreads: Vec::new(),
             vectors: Vec::new(),
             muted: None,

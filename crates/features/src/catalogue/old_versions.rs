@@ -180,6 +180,8 @@ fn convert(
         blank_rows: Default::default(),
         earlier_rows: Vec::new(),
         copy_kind: None,
+        text_columns: Default::default(),
+        tried: Default::default(),
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,

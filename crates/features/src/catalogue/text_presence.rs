@@ -1,6 +1,8 @@
 //! The feature `text is present`, which [takes back](rotamax_algorithm::BlankRows) the share of the intercepts that
 //! belongs to a missing text. No model of release 0.9.0 or earlier has it.
 
+use std::ops::Range;
+
 use super::{CatalogueHeader, FeatureRun};
 
 impl FeatureRun {
@@ -16,10 +18,11 @@ impl FeatureRun {
 }
 
 impl CatalogueHeader {
-    /// The feature `text is present`, if the model has it. It is the last before the vector columns'.
+    /// The model's features `text is present`. They are the last before the vector columns'.
     #[inline]
-    pub fn text_presence(&self) -> Option<u32> {
-        let run = self.contents.runs.iter().nth_back(self.stats().vectors.len())?;
-        run.is_text_presence().then(|| self.stats().shape.sparse_features() - 1)
+    pub fn text_presence(&self) -> Range<u32> {
+        let runs = self.contents.runs.iter().rev().skip(self.stats().vectors.len());
+        let end = self.stats().shape.sparse_features();
+        end - runs.take_while(|it| it.is_text_presence()).count() as u32..end
     }
 }

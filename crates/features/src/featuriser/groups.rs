@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use rotamax_algorithm::TableColumn;
+use rotamax_algorithm::{MissingTexts, TableColumn, TextColumns};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -12,14 +12,6 @@ use super::{
     smoothness::suffice,
 };
 use rotamax_sources::ReadOptions;
-
-/// A text or a number that a row has keeps a part of the intercepts, which offsets what it adds to every score. This is
-/// its claim beside that of a missing text.
-const CLAIM_OF_A_PRESENT_COLUMN: f32 = 0.25;
-
-/// The temperature suits rows that a text decides, so the other columns count for this much less in a row without any.
-/// `journal/missing-parts.md` has the measurements.
-const DOUBT_WITHOUT_TEXT: f32 = 0.25;
 
 /// What a model that reads text or tables knows about each of its groups of features. Its size
 /// does not grow with the number of terms.
@@ -135,11 +127,7 @@ impl FeatureGroups {
         };
         let (mut columns, mut end) = (Vec::from_iter((0..self.len() as u16).map(column)), 0);
         for (group, length) in runs {
-            let features = &mut columns[usize::from(group)].features;
-            match features.last_mut() {
-                Some(last) if last.end == end => last.end += length,
-                _ => features.push(end..end + length),
-            }
+            push_range(&mut columns[usize::from(group)].features, end..end + length);
             end += length;
         }
         columns.retain(|column| !column.features.is_empty());
@@ -305,41 +293,59 @@ impl FeatureGroups {
         }
     }
 
-    /// The first group of text, if there is one.
-    pub fn first_text(&self) -> Option<u16> {
-        (0..self.len() as u16).find(|&group| self.is_text(group))
+    /// The groups of each text column.
+    pub fn texts(&self) -> impl Iterator<Item = Range<u16>> + Clone {
+        let is_same = |a: &FeatureGroup, b: &FeatureGroup| {
+            a.column == b.column && a.kind.is_text() == b.kind.is_text()
+        };
+        let columns = self
+            .groups
+            .chunk_by(is_same)
+            .scan(0, |end, column| Some(std::mem::replace(end, *end + column.len() as u16)..*end));
+        columns.filter(|it| self.is_text(it.start))
     }
 
-    /// If some text column has given a weighed `row` no feature, adds the `feature` that takes back a share of the
-    /// intercepts. That is less if many training rows lacked the column too, because the intercepts then suit such rows.
-    #[inline]
-    pub fn allow_for_missing_text(&self, row: &mut NumberedRow, feature: u32) {
-        let (mut missing, mut whole, mut end) = (0.0, 0.0, 0);
-        for column in self
-            .groups
-            .chunk_by(|a, b| a.column == b.column && a.kind.is_text() == b.kind.is_text())
-        {
-            let (own, kind) = (end..end + column.len() as u16, column[0].kind);
-            end = own.end;
-            if kind.is_text() && !row.groups.iter().any(|group| own.contains(group)) {
-                missing += self.look_up_damping(own.start, OF_A_MISSING_TEXT);
-                whole += 1.0;
-            } else if kind.is_text() {
-                whole += CLAIM_OF_A_PRESENT_COLUMN;
-            }
+    /// See [`rotamax_algorithm::DataStats::text_columns`]. `runs` are those of [`Self::table`].
+    pub fn text_columns(&self, runs: impl Iterator<Item = (u16, u32)>) -> TextColumns {
+        if self.texts().next().is_none_or(|it| it.len() == with_terms(&self.groups).len()) {
+            return TextColumns::default();
         }
-        if missing == 0.0 {
+        let numbers = (0..self.len() as u16).filter(|&it| self.bins(it) > 0).map(|it| it..it + 1);
+        let columns = Vec::from_iter(self.texts().chain(numbers));
+        let (mut features, mut end) = (vec![Vec::new(); columns.len()], 0);
+        for (group, length) in runs {
+            if let Some(column) = columns.iter().position(|it| it.contains(&group)) {
+                push_range(&mut features[column], end..end + length);
+            }
+            end += length;
+        }
+        let claims = self.texts().map(|it| self.look_up_damping(it.start, OF_A_MISSING_TEXT));
+        TextColumns { features, claims: claims.collect() }
+    }
+
+    /// Gives a weighed `row` the feature `text is present` of each text that has given it no other. A model of release 0.11.0
+    /// or 0.10.0 has only one of those `features` for all its texts.
+    #[inline]
+    pub fn allow_for_missing_text(&self, row: &mut NumberedRow, features: Range<u32>) {
+        let groups = &row.groups;
+        let claims = self.texts().map(|own| {
+            let is_missing = !groups.iter().any(|group| own.contains(group));
+            is_missing.then(|| self.look_up_damping(own.start, OF_A_MISSING_TEXT))
+        });
+        if claims.clone().all(|it| it.is_none()) {
             return;
         }
-        let numbers = row.groups.iter().filter(|&&group| self.bins(group) > 0).count();
-        let share = missing / (whole + CLAIM_OF_A_PRESENT_COLUMN * numbers as f32);
-        if !row.groups.iter().any(|&group| self.is_text(group)) {
-            row.values
-                .iter_mut()
-                .for_each(|value| *value *= 1.0 - DOUBT_WITHOUT_TEXT * missing / whole);
+        let numbers = groups.iter().filter(|&&group| self.bins(group) > 0).count();
+        let missing = MissingTexts::new(claims, numbers, groups.is_empty());
+        row.values.iter_mut().for_each(|value| *value *= missing.factor());
+        let mut push = |(feature, value)| {
+            row.features.push(feature);
+            row.values.push(value);
+        };
+        match features.len() {
+            1 => push((features.start, -missing.share())),
+            _ => missing.nonzeros(features.start).for_each(push),
         }
-        row.features.push(feature);
-        row.values.push(if row.groups.is_empty() { -1.0 } else { -share });
     }
 
     /// The factor on all of a group's values.
@@ -490,6 +496,14 @@ impl FeatureGroups {
         let new_bin = bins::nearest(new_centres, *old_centres.get(old_bin)?);
         let is_mutual = bins::nearest(old_centres, *new_centres.get(new_bin)?) == old_bin;
         is_mutual.then_some(new_bin as u32)
+    }
+}
+
+/// Appends a range to a list of them, and joins it to the last if it follows that.
+fn push_range(ranges: &mut Vec<Range<u32>>, range: Range<u32>) {
+    match ranges.last_mut() {
+        Some(last) if last.end == range.start => last.end = range.end,
+        _ => ranges.push(range),
     }
 }
 

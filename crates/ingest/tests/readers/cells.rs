@@ -91,7 +91,7 @@ fn of_a_parents_two_spellings_the_commoner_is_passed_on() {
     assert_eq!(parent.header().match_classes(parent.header()), [0, 1, 2, 3].map(Some));
     let shared = shared_features(&child, &parent).unwrap();
     assert_eq!(shared.len(), child.shape().features as usize);
-    let mut terms = shared.iter().filter(|it| Some(it.0) != parent.header().text_presence());
+    let mut terms = shared.iter().filter(|it| !parent.header().text_presence().contains(&it.0));
     assert!(terms.all(|&(feature, _)| parent.rows_with(feature) == Some(2)));
 }
 

@@ -377,6 +377,7 @@ fn a_warm_start_matches_features_by_column_and_term() {
         "lid > title: lid",
         "price near 10 > price near 11",
         "price near 4 > price near 3.9",
+        "text is present > title: text is present",
     ];
     assert_eq!(names, expected);
 }

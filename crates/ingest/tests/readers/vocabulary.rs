@@ -26,9 +26,7 @@ fn lines(texts: impl Iterator<Item = (u64, String)>) -> String {
 
 fn rows_by_name(catalogue: &Catalogue) -> Vec<(String, u64)> {
     let describe = |it| (catalogue.feature_name(it), catalogue.rows_with(it).unwrap());
-    (0..catalogue.header().text_presence().unwrap_or(catalogue.shape().features))
-        .map(describe)
-        .collect()
+    (0..catalogue.header().text_presence().start).map(describe).collect()
 }
 
 #[test]

@@ -26,6 +26,7 @@ mod agreement;
 mod assembly;
 mod backlog;
 mod counting;
+mod distance;
 mod excess;
 mod exchange;
 mod homes;
@@ -67,6 +68,7 @@ use rotamax_wire::{
 };
 
 pub(super) use self::{
+    distance::Measuring,
     inherit::Inheriting,
     input::changed_files,
     preloading::Preloading,

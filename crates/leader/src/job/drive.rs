@@ -20,7 +20,7 @@ use super::{
 use crate::{
     cluster::Cluster,
     committed_epochs::{CommittedEpochs, Rebuild},
-    ingest::{BlockedStep, Ingest, Inheriting, Scheduling, Validating, changed_files},
+    ingest::{BlockedStep, Ingest, Inheriting, Measuring, Scheduling, Validating, changed_files},
     repair::{Copyset, DesiredObjects, DesiredReplicas},
     training::Training,
 };
@@ -31,6 +31,9 @@ impl Job {
         let steps = |shape| self.needs(shape).steps;
         let admitted_bytes = self.progress.admitted_memory_bytes;
         match &self.data {
+            Some(_) if !self.is_active() && self.awaits_distance() => {
+                Phase::Measuring(Measuring::new())
+            }
             Some(data) if !self.is_active() && self.awaits_validation() => {
                 Phase::Validating(Validating::new(steps(data.shape), admitted_bytes))
             }
@@ -94,7 +97,7 @@ impl Job {
         match self.work.phase {
             Phase::Deferred { .. } if self.is_active() => {}
             _ if self.is_active() => self.work.phase = Phase::Waiting,
-            _ if self.awaits_validation() => {}
+            _ if self.awaits_validation() || self.awaits_distance() => {}
             _ => self.work.phase = Phase::Ended,
         }
     }
@@ -221,8 +224,10 @@ impl Job {
                 self.progress.model_header = Some(*header);
                 self.save_progress(cluster);
             }
-            if findings != self.progress.findings {
-                self.progress.findings = findings;
+            let awaits_distance = self.submission.config.exact && findings.solver_passes.is_none();
+            if findings != self.progress.findings || awaits_distance {
+                (self.progress.findings, self.progress.awaits_distance) =
+                    (findings, awaits_distance);
                 self.progress.warnings.extend(findings.warning());
                 self.save_progress(cluster);
             }
@@ -377,6 +382,7 @@ impl Job {
             self.progress.ended_at = Some(latest);
             self.save_progress(cluster);
         }
+        self.advance_measuring(cluster);
         let loss = match &self.loss {
             Loss::Gone(error) | Loss::NotRebuilt(error) => Some(error),
             _ => None,
@@ -390,6 +396,35 @@ impl Job {
         {
             self.end_validation(cluster, result);
         }
+    }
+
+    fn advance_measuring(&mut self, cluster: &mut Cluster) {
+        let is_rebuilding = self.work.ingest().is_some()
+            || self.work.scheduling().is_some()
+            || self.has_laps_to_run();
+        let Phase::Measuring(measuring) = &mut self.work.phase else { return };
+        let result = match (&self.data, self.schedule, self.committed_epochs.epochs.last()) {
+            (Some(data), Some(schedule), Some(model)) => {
+                measuring.advance(cluster, &self.submission, (data, schedule, model), is_rebuilding)
+            }
+            _ => Err(Error::not_found("its data or its model is no longer stored")),
+        };
+        result.transpose().into_iter().for_each(|result| self.end_measuring(cluster, result));
+    }
+
+    pub(super) fn end_measuring(&mut self, cluster: &mut Cluster, distance: Result<f64>) {
+        let progress = &mut self.progress;
+        progress.findings.distance_from_optimum = distance.as_ref().ok().copied();
+        progress.warnings.extend(progress.findings.warning());
+        if let Err(error) = distance {
+            let job = self.id;
+            cluster.log.announce(format!(
+                "job {job} cannot measure its distance from the optimum: {error}"
+            ));
+        }
+        progress.awaits_distance = false;
+        self.save_progress(cluster);
+        self.work.phase = self.next_phase();
     }
 
     pub(super) fn end_validation(&mut self, cluster: &mut Cluster, result: Validation) {
@@ -429,7 +464,7 @@ impl Job {
             || (self.is_scoring() && self.is_active())
             || self.work.scheduling().is_some()
             || (is_inheriting && self.committed_epochs.inherited.is_empty())
-            || matches!(self.work.phase, Phase::Validating(_))
+            || matches!(self.work.phase, Phase::Measuring(_) | Phase::Validating(_))
     }
 
     /// Returns a step that has been blocked since the last call, if there is one.
@@ -441,6 +476,7 @@ impl Job {
             self.work.scheduling().and_then(Scheduling::take_blocked),
             self.work.laps().and_then(|laps| laps.inheriting.as_ref()?.take_blocked()),
             match &self.work.phase {
+                Phase::Measuring(measuring) => measuring.take_blocked(),
                 Phase::Validating(validating) => validating.take_blocked(),
                 _ => None,
             },

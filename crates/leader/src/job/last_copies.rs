@@ -133,6 +133,7 @@ impl Job {
             && !self.is_held()
             && !self.submission.keep_epochs
             && !self.awaits_validation()
+            && !self.awaits_distance()
             && !self.is_lent
     }
 }

@@ -97,6 +97,8 @@ impl Job {
         }
         if self.work.rebuilding.data.is_some() {
             self.give_up_reading(cluster, &error);
+        } else if matches!(self.work.phase, Phase::Measuring(_)) && !is_rebuilding {
+            self.end_measuring(cluster, Err(error));
         } else if matches!(self.work.phase, Phase::Validating(_)) && !is_rebuilding {
             let error = Error::new(error.kind, printable(&error.message));
             self.end_validation(cluster, Validation::Failed(error));
@@ -150,6 +152,7 @@ impl Job {
         match self.crash_error() {
             Some(error) if self.is_active() => self.fail(cluster, error),
             Some(error) if self.awaits_validation() => {
+                self.progress.awaits_distance = false;
                 self.end_validation(cluster, Validation::Failed(error));
             }
             _ => self.save_progress(cluster),

@@ -381,6 +381,12 @@ impl Job {
             && failure.is_none()
     }
 
+    /// Whether its last model's distance from the optimum is still to be measured.
+    pub(super) fn awaits_distance(&self) -> bool {
+        let Progress { awaits_distance, cancelled, failure, .. } = &self.progress;
+        *awaits_distance && !cancelled && failure.is_none() && !self.is_halted()
+    }
+
     /// The shape of its data, once that is known.
     pub fn shape(&self) -> Option<Shape> {
         let stored = self.data.as_ref().map(|data| data.shape);

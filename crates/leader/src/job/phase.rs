@@ -1,7 +1,7 @@
 //! What a job can be doing, and the drivers that do it.
 //!
 //! ```text
-//! Ingesting -> Scheduling -> Training -> Validating -> Ended
+//! Ingesting -> Scheduling -> Training -> Measuring -> Validating -> Ended
 //! ```
 //!
 //! A job is `Waiting` before it enters this line, and whenever it has to give up its disk. It then
@@ -13,7 +13,7 @@ use rotamax_algorithm::Shape;
 use rotamax_wire::{Measured, Submission};
 
 use crate::{
-    ingest::{Ingest, Inheriting, Scheduling, Validating},
+    ingest::{Ingest, Inheriting, Measuring, Scheduling, Validating},
     training::Training,
 };
 
@@ -33,6 +33,8 @@ pub(super) enum Phase {
     Scheduling(Scheduling),
     /// Its next epoch is being run.
     Training(Box<Laps>),
+    /// Its last epoch is committed, and the model's distance from the optimum is being measured.
+    Measuring(Measuring),
     /// Its last epoch is committed, and the model is being scored on the held-out rows.
     Validating(Validating),
     /// It is done, has failed or was cancelled.

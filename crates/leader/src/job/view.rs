@@ -71,10 +71,10 @@ impl Job {
 
     /// See [`JobView::awaits_model`].
     fn awaits_model(&self) -> bool {
-        self.model_reach != ModelReach::Whole
+        let is_out_of_reach = self.model_reach != ModelReach::Whole
             && !(self.loss.is_beyond_help() || self.is_halted())
-            && self.progress.archive_address.is_none()
-            && self.state() == JobState::Done
+            && self.progress.archive_address.is_none();
+        (is_out_of_reach || self.awaits_distance()) && self.state() == JobState::Done
     }
 
     fn reason_for_waiting(&self) -> Option<String> {

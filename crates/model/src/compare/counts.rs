@@ -12,6 +12,7 @@ use super::{
     chance::ChanceTest,
     churn::ChangeCounts,
     estimate::Pairs,
+    exchanges::{self, ExchangeSums},
     label_odds::{LabelOdds, UNITS_PER_LOSS},
     lost_features::SeenFeatures,
     lost_segments::SegmentCounts,
@@ -61,6 +62,7 @@ pub(super) struct LabelCounts {
     /// many times likelier it found that answer than the label, in [`UNITS_PER_LOSS`].
     pub(super) surprise: BTreeMap<u32, u64>,
     pub(super) odds: LabelOdds,
+    pub(super) exchanges: ExchangeSums,
 }
 
 impl Counts {
@@ -127,6 +129,9 @@ impl Counts {
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
         label.odds.add(old, new);
+        if answers[0].0.labels().len() <= exchanges::MOST_CLASSES {
+            label.exchanges.add(old);
+        }
         if let Some(loss) = old.loss().filter(|_| !old.is_in_top(1) && has_changed) {
             let best = old.partial.best()[0];
             let log_ratio = loss - old.partial.loss_of(best);
@@ -168,6 +173,7 @@ impl Counts {
             (own.old_class, own.is_in_new_model) = (more.old_class, more.is_in_new_model);
             own.fixed.merge(more.fixed);
             own.odds.merge(more.odds);
+            own.exchanges.merge(more.exchanges);
             own.broken.merge(more.broken);
             own.both_wrong.merge(more.both_wrong);
             more.surprise
@@ -200,6 +206,7 @@ impl Counts {
             let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
             400 + label.len() as u64
                 + it.odds.memory_bytes()
+                + it.exchanges.memory_bytes()
                 + 32 * it.surprise.len() as u64
                 + given.iter().sum::<u64>()
         };

@@ -67,6 +67,11 @@ impl LabelOdds {
         (2 * size_of::<(u32, RivalSums)>() * self.rivals.len()) as u64
     }
 
+    /// The new model's log-likelihood of these rows, less the old one's.
+    pub fn gain_of_new(&self) -> f64 {
+        -(self.rise_of_loss as f64) / UNITS_PER_LOSS
+    }
+
     /// The classes that may have this label now.
     pub fn rivals(&self) -> impl Iterator<Item = &u32> {
         self.rivals.keys()

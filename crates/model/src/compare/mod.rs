@@ -5,6 +5,7 @@ mod churn;
 mod collapse;
 mod counts;
 mod estimate;
+mod exchanges;
 mod gate;
 mod html;
 mod identity;

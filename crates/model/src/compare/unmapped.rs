@@ -7,6 +7,7 @@ use super::{
     collapse::{Fate, lost_classes},
     counts::Counts,
     estimate::{Outcomes, Paired},
+    exchanges::{self, Label},
     gate::{Limits, Verdict},
     moved_labels::{Evidence, Move, moves, right_rows},
 };
@@ -45,7 +46,33 @@ pub(super) fn why_a_map_may_be_missing(
 ) -> Option<String> {
     let judge =
         |evidence| why_worse_under_moves((counts, evidence), fates.to_vec(), labels, limits);
-    judge(Evidence::Answers).or_else(|| judge(Evidence::Probabilities))
+    judge(Evidence::Answers)
+        .or_else(|| judge(Evidence::Probabilities))
+        .or_else(|| why_worse_under_exchanges(counts, labels.0[0], limits))
+}
+
+fn why_worse_under_exchanges(counts: &Counts, old: &Catalogue, limits: Limits) -> Option<String> {
+    if old.labels().len() > exchanges::MOST_CLASSES {
+        return None;
+    }
+    let labels = counts.by_label.values().filter(|it| it.is_in_new_model).filter_map(|it| {
+        let gain_of_new = it.odds.gain_of_new();
+        Some(Label { old_class: it.old_class?, sums: &it.exchanges, gain_of_new })
+    });
+    let found = exchanges::exchanges(&Vec::from_iter(labels));
+    let [a, b] = found.first()?.classes.map(|class| &old.labels()[class as usize]);
+    let [of_loss, of_answers] = [0, 1].map(|at| found.iter().map(|it| it.gains[at]).sum::<f64>());
+    let rise = counts.loss.means(f64::INFINITY).change.value + of_loss / counts.loss.count() as f64;
+    let lost = counts.by_label.values().map(|it| it.broken.rows() as f64 - it.fixed.rows() as f64);
+    let fall = (lost.sum::<f64>() + of_answers) / counts.changes.rows as f64;
+    // The rows' luck under the exchanges is not known, so it does not speak for the new model.
+    let is_worse =
+        rise > limits.margin(false) + counts.cost_of_new_labels() || fall > limits.margin(true);
+    is_worse.then(|| {
+        format!(
+            "the old model does better with `{a}` and `{b}` exchanged, and the new one is then worse; {MOVED_LABELS}"
+        )
+    })
 }
 
 fn why_worse_under_moves(

@@ -51,12 +51,13 @@ pub struct Provenance {
 
 /// Leaves out the keys that the release with this recipe did not have, since it refuses unknown ones.
 fn with_keys_of_its_recipe<S: Serializer>(config: &Config, to: S) -> Result<S::Ok, S::Error> {
-    if config.recipe >= 11 || !to.is_human_readable() {
+    if config.recipe >= 13 || !to.is_human_readable() {
         return config.serialize(to);
     }
     let mut json = serde_json::to_value(config).expect("the options are plain data");
     if let Some(keys) = json.as_object_mut() {
-        keys.retain(|key, _| !["weight_power", "new_rows"].contains(&key.as_str()));
+        let added = [(11, "weight_power"), (11, "new_rows"), (13, "calibration_group")];
+        keys.retain(|key, _| !added.iter().any(|it| config.recipe < it.0 && key == it.1));
     }
     json.serialize(to)
 }

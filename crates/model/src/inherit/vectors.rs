@@ -115,8 +115,9 @@ impl VectorChanges {
 
     /// Turns a parent block's `gaps` into [`rotamax_algorithm::ParentBlock::gaps`].
     pub fn gaps_in_child(&self, gaps: &[GapRule], odds_compression: f32) -> Vec<GapRule> {
+        let gaps = GapRule::without_doubts(gaps);
         let Some((&sparse, columns)) = gaps.split_first() else { return Vec::new() };
-        if GapRule::are_of_table(gaps) {
+        if GapRule::are_of_solved_table(gaps) {
             // The child drops such a parent, and one rule is enough to tell it so.
             return vec![sparse];
         }

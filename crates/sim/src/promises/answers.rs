@@ -51,6 +51,11 @@ pub(crate) fn check_view(view: &JobView, floor: u32) {
                 && view.fingerprint == records.job.oracle(epoch).map(|oracle| oracle.fingerprint),
             "promise 2: job {job} at epoch {epoch} was not shown as the reference has it"
         );
+        let distance = view.findings.distance_from_optimum;
+        require!(
+            distance.is_none() || distance == records.job.distance,
+            "promise 2: job {job} shows another distance from its optimum than the reference has"
+        );
     });
 }
 

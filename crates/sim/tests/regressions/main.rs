@@ -17,6 +17,7 @@ mod counting;
 mod crowds;
 mod damaged_inputs;
 mod damaged_records;
+mod distances;
 mod drains;
 mod drains_and_caches;
 mod fencing;

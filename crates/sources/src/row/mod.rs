@@ -268,7 +268,7 @@ impl RawRow {
         let cell = self.ids.pop().unwrap_or_default();
         let name = cell.to_bytes();
         if !name.is_empty() {
-            self.group = ((xxh3_64(&name) >> (64 - Row::GROUP_BITS)) as u32).max(1);
+            self.group = Row::group_named(&name);
         }
     }
 

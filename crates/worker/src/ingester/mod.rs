@@ -6,6 +6,7 @@
 
 mod assemble;
 mod counting;
+mod distance;
 mod gathered;
 mod inherit;
 mod listing;
@@ -172,6 +173,7 @@ impl Ingester {
             IngestStep::OrderClasses(it) => output_of(it, shuffle::order(cx, it)).await,
             IngestStep::MakeSchedule(it) => output_of(it, schedule::make(cx, it)).await,
             IngestStep::ReadSchedule(it) => output_of(it, schedule::describe(cx, it)).await,
+            IngestStep::MeasureDistance(it) => output_of(it, distance::measure(cx, it)).await,
             IngestStep::Preload(it) => output_of(it, preload::preload(cx, it)).await,
             IngestStep::Inherit(it) => output_of(it, inherit::inherit(cx, it)).await,
             IngestStep::HoldModels(it) => output_of(it, scoring::hold(cx, it)).await,

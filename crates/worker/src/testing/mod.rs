@@ -246,6 +246,8 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         blank_rows: Default::default(),
         earlier_rows: Vec::new(),
         copy_kind: None,
+        text_columns: Default::default(),
+        tried: Default::default(),
         seen_spreads: Vec::new(),
         vectors: Vec::new(),
         muted: None,

@@ -1,0 +1,71 @@
+//! Has a node measure how far from its optimum a job of the exact recipe has ended.
+
+use rotamax_algorithm::DistanceCheck;
+use rotamax_base::{Error, Result};
+use rotamax_wire::{MeasureDistance, Object, Submission, record::DataRecord};
+
+use super::{
+    scheduling::MEMORY_PER_STORED_BYTE,
+    steps::{BlockedStep, Slot, StepScheduler},
+};
+use crate::{cluster::Cluster, committed_epochs::Committed};
+
+/// Drives the step. The model is saved already, so the step is given up if it cannot fit or keeps failing.
+pub(crate) struct Measuring {
+    steps: StepScheduler,
+    slot: Slot<MeasureDistance>,
+}
+
+impl Measuring {
+    pub fn new() -> Self {
+        Self { steps: StepScheduler::new(false), slot: Slot::default() }
+    }
+
+    /// Starts the step, or starts it again after a fault. Returns the distance once it is known. A lost input is
+    /// waited for only while the job `is_rebuilding`.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        submission: &Submission,
+        (data, schedule, model): (&DataRecord, Object, &Committed),
+        is_rebuilding: bool,
+    ) -> Result<Option<f64>> {
+        self.steps.collect(cluster, &mut self.slot)?;
+        if self.slot.wanted_bytes().is_some_and(|it| it > cluster.members.largest_task_bytes()) {
+            return Err(Error::not_found("no node has the memory for it"));
+        } else if !self.slot.is_idle() {
+            return Ok(self.slot.take_output());
+        }
+        let sample = &data.example_blocks[..DistanceCheck::example_blocks(data.shape) as usize];
+        let blocks = Vec::from_iter(model.blocks.iter().map(|block| block.object));
+        let inputs = || [&data.stats, &schedule].into_iter().chain(sample).chain(&blocks);
+        if !is_rebuilding && inputs().any(|it| cluster.replicas.is_lost(it)) {
+            return Err(Error::not_found("some of its rows or weights are on no node that is up"));
+        } else if !cluster.replicas.has_all(inputs()) {
+            return Ok(None);
+        }
+        let memory_bytes = DistanceCheck::memory_bytes(data.shape)
+            + MEMORY_PER_STORED_BYTE * (data.stats.bytes + schedule.bytes)
+            + Object::total_bytes(sample)
+            + blocks.iter().map(|it| it.bytes).max().unwrap_or(0);
+        if memory_bytes > cluster.members.largest_task_bytes() {
+            return Err(Error::not_found("no node has the memory for it"));
+        }
+        if let Some(on) = self.steps.pick_any(cluster, memory_bytes) {
+            let step = MeasureDistance {
+                config: submission.config.clone(),
+                stats: cluster.locate(data.stats),
+                schedule: cluster.locate(schedule),
+                sample: cluster.locate_all(sample),
+                blocks: cluster.locate_all(&blocks),
+            };
+            self.steps.start(cluster, &mut self.slot, on, step);
+        }
+        Ok(None)
+    }
+
+    /// See [`StepScheduler::take_blocked`].
+    pub fn take_blocked(&self) -> Option<BlockedStep> {
+        self.steps.take_blocked()
+    }
+}
