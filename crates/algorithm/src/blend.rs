@@ -223,7 +223,7 @@ impl BlendFit {
     ///
     /// Without held-out rows, the losses are those of parts that had only begun to learn. So they give only
     /// the ratio of the blend's scale to that of its parts, each of which alone would have its usual calibration.
-    pub fn fit(&self, sets: &[CandidateLosses], presence: &[f64], has_sparse: bool) -> Fitted {
+    pub fn fit(&self, sets: &[CandidateLosses], presence: &[f64]) -> Fitted {
         let (directions, usual) = (self.directions(), self.parts[0].usual);
         let (single, several) = sets.split_at(self.parts.len());
         let (whole, lacking) = several.split_at_checked(directions.len()).unwrap_or((single, &[]));
@@ -290,17 +290,7 @@ impl BlendFit {
         };
         let shares = Vec::from_iter(weights.iter().map(|it| it / length(&weights)));
         let scale = length(&weights) / total * correction_for(&shares);
-        let mut weights = Vec::from_iter(shares.iter().map(|share| scale * share.max(LEAST_SHARE)));
-        let mut fitted = (compression / total) as f32;
-        let (of_sparse, least) = (losses[vertex(0)], losses.iter().copied().fold(f64::MAX, f64::min));
-        if std::env::var("K_SAY").is_ok() { eprintln!("blend {weights:?} {least} {of_sparse} {:?}", best[vertex(0)]); }
-        if has_sparse && self.on_held_out_rows && !has_rival && least < knob("K_TRIG", 0.25) * of_sparse {
-            let (alone, most) = (best[vertex(0)], least + knob("K_TOL", 0.02) * of_sparse);
-            if let Some(wary) = wary_weights((&directions, whole, lacking), alone, most) {
-                (weights, fitted) = (wary, alone.odds_compression);
-                if std::env::var("K_SAY").is_ok() { eprintln!("wary {weights:?}"); }
-            }
-        }
+        let weights = Vec::from_iter(shares.iter().map(|share| scale * share.max(LEAST_SHARE)));
 
         // What is left of the blend without a part gets the scale of the nearest direction.
         let without = |part: usize| {
@@ -319,45 +309,13 @@ impl BlendFit {
             let alone = 1.0 / (temperature * weights[number] as f32);
             Some(GapRule { end: 0, without, alone, odds_compression })
         };
+        let fitted = (compression / total) as f32;
         Fitted {
             gaps: self.parts.iter().enumerate().filter_map(rule).collect(),
             weights: weights.iter().map(|&it| it as f32).collect(),
             odds_compression: if self.on_held_out_rows { fitted } else { usual.odds_compression },
         }
     }
-}
-
-fn knob(name: &str, usual: f64) -> f64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-
-/// The blend that leaves the sparse part as it would be `alone`, and has the least of the vectors that keeps the loss within `most`.
-/// Each of the `directions` has its losses on `whole` rows, and may have others on rows `lacking` a part.
-fn wary_weights(
-    (directions, whole, lacking): (&[Vec<f64>], &[CandidateLosses], &[CandidateLosses]),
-    alone: Calibration,
-    most: f64,
-) -> Option<Vec<f64>> {
-    let with_loss = |(number, direction): (usize, &Vec<f64>)| {
-        let temperature = f64::from(alone.temperature) * direction[0];
-        let calibration = Calibration { temperature: temperature as f32, ..alone };
-        let sets = [whole.get(number), lacking.get(number)].into_iter().flatten();
-        let weights = Vec::from_iter(direction.iter().map(|it| it / temperature));
-        (weights, sets.map(|it| it.at(calibration)).sum::<f64>())
-    };
-    let candidates = directions.iter().enumerate().filter(|it| it.1[0] > 0.0).map(with_loss);
-    let (enough, short): (Vec<_>, Vec<_>) =
-        candidates.filter(|it| it.1.is_finite()).partition(|it| it.1 <= most);
-    // The loss is convex, so between two blends it is no more than its mean.
-    let between = |(a, of_a): &(Vec<f64>, f64), (b, of_b): &(Vec<f64>, f64)| {
-        let share = (most - of_a) / (of_b - of_a);
-        Vec::from_iter(a.iter().zip(b).map(|(a, b)| a + share * (b - a)))
-    };
-    let blends = enough.iter().flat_map(|a| short.iter().map(move |b| between(a, b)));
-    let mut wary = blends.min_by(|a, b| length(a).total_cmp(&length(b)))?;
-    let least = LEAST_SHARE * length(&wary);
-    wary.iter_mut().for_each(|it| *it = it.max(least));
-    Some(wary)
 }
 
 /// Turns each part's share of all rows into roughly its share of those that have several parts.
@@ -397,7 +355,7 @@ mod tests {
         };
         let mut sets = vec![CandidateLosses::default(); best.len()];
         sets.extend(plan.directions().into_iter().map(losses));
-        plan.fit(&sets, &vec![1.0; best.len()], false).weights
+        plan.fit(&sets, &vec![1.0; best.len()]).weights
     }
 
     #[test]

@@ -82,14 +82,6 @@ fn compression_at(place: f64) -> f32 {
     (FIRST_COMPRESSION * (exp(place * ln(2.0)) - 1.0)).max(0.0) as f32
 }
 
-/// Where a calibration lies among the candidates' scales and compressions.
-fn place_of(Calibration { temperature, odds_compression }: Calibration) -> [f64; 2] {
-    [
-        (SCALES / 2) as f64 - ln(temperature.into()) / ln(SCALE_RATIO),
-        ln(1.0 + f64::from(odds_compression) / FIRST_COMPRESSION) / ln(2.0),
-    ]
-}
-
 /// `ln(1 + e^x)`.
 fn softplus(x: f64) -> f64 {
     x.max(0.0) + ln(1.0 + exp(-x.abs()))
@@ -142,21 +134,13 @@ impl CandidateLosses {
     /// Returns the calibration with the least loss, and that loss. Few rows cannot move it far from
     /// the `usual` one, because it has a normal prior whose spread is the gap between two candidates.
     pub fn fit(&self, usual: Calibration) -> (Calibration, f64) {
-        let [usual_scale, usual_compression] = place_of(usual);
+        let usual_scale = (SCALES / 2) as f64 - ln(usual.temperature.into()) / ln(SCALE_RATIO);
+        let usual_compression =
+            ln(1.0 + f64::from(usual.odds_compression) / FIRST_COMPRESSION) / ln(2.0);
         self.search(COMPRESSIONS, |scale, compression| {
             let distances = [scale - usual_scale, compression - usual_compression];
             distances.iter().map(|it| it * it / 2.0).sum()
         })
-    }
-
-    /// The loss under a `calibration`, as [`Self::fit`] counts it, or infinity if that is beyond the candidates.
-    pub fn at(&self, calibration: Calibration) -> f64 {
-        let [scale, compression] = place_of(calibration);
-        let of_scale = |losses: [f64; _]| interpolate(&losses.map(|it| ln(it + 2.0)), compression);
-        match (0.0..=(SCALES - 1) as f64).contains(&scale) {
-            true => exp(interpolate(&self.0.map(of_scale), scale)),
-            false => f64::INFINITY,
-        }
     }
 
     /// Like [`Self::fit`], for a plain softmax with a temperature in this `range`.

@@ -41,7 +41,7 @@ impl Schedule {
         let mut presence = vec![self.sparse_share; parts - self.vector_facts.len()];
         presence.extend(self.vector_facts.iter().map(|it| it.share));
         let Fitted { mut weights, odds_compression, gaps } =
-            fit.fit(&losses.sets(parts), &presence, has_sparse);
+            fit.fit(&losses.sets(parts), &presence);
         weights.iter_mut().zip(losses.growth(parts)).for_each(|(weight, growth)| *weight /= growth);
         let temperature = 1.0 / blend::with_weights(&weights, has_sparse).sparse;
         header.set_calibration(Calibration { temperature, odds_compression });
