@@ -17,6 +17,7 @@ from pyiceberg.typedef import Record
 from pyiceberg.types import StringType
 from test_delta import JOB, fingerprint, refusal, rows
 from test_delta_features import answers, upload
+from test_run import Fleet
 
 POSITIONS = pa.schema(
     pa.field(name, kind, nullable=False, metadata={"PARQUET:field_id": str(number)})
@@ -229,3 +230,13 @@ def test_a_partitions_column_that_a_file_lacks_is_not_read_as_null(tmp_path: Pat
     file = next(path_of(table).parents[1].glob("data/*/*.parquet"))
     pq.write_table(pq.ParquetFile(file).read().drop_columns("shop"), file)
     assert "a partition's value" in refusal(path_of(table))
+
+
+def test_run_reads_the_table_of_a_metadata_file(tmp_path: Path) -> None:
+    table, fleet = delete_rows(new_table(tmp_path), [3]), Fleet(tmp_path)
+    fleet.order(path_of(table), *JOB, nodes=3)
+    try:
+        fleet.assert_trains(fingerprint(export(table)), fleet.start(3))
+    finally:
+        for machine in fleet.running():
+            machine.lose()

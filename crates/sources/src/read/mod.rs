@@ -21,7 +21,7 @@ mod dialect;
 pub(crate) mod evidence;
 pub(crate) mod fasttext;
 mod header_words;
-mod iceberg;
+pub(crate) mod iceberg;
 pub(crate) mod json_lines;
 pub(crate) mod label_map_file;
 mod label_names;

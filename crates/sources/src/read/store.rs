@@ -315,7 +315,7 @@ fn read_log(
     let folder = &format!("{table}{}/", kind.log_folder());
     let unlisted = |error: Error| {
         error.at(format_args!(
-            "cannot list a {}'s log, which says which of its files are present",
+            "cannot list the {}'s log, which says which of its files are present",
             kind.noun()
         ))
     };

@@ -48,7 +48,7 @@ impl FileView {
 pub mod shared_columns {
     use std::sync::Arc;
 
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error, ser::SerializeSeq};
 
     use super::{ColumnMap, FileView};
 
@@ -70,14 +70,27 @@ pub mod shared_columns {
         to: S,
     ) -> Result<S::Ok, S::Error> {
         let (mut last, repeat) = (None, Arc::new(ColumnMap::default()));
-        to.collect_seq(items.iter().cloned().map(|mut item| {
+        let items = items.iter().cloned().map(|mut item| {
             if let Some(columns) = item.view_mut().and_then(|it| it.columns.as_mut())
                 && last.replace(columns.clone()).is_some_and(|last| last == *columns)
             {
                 *columns = repeat.clone();
             }
             item
-        }))
+        });
+        if !to.is_human_readable() {
+            return to.collect_seq(items);
+        }
+        // A record's size limits its number of files, so what a piece does not have is left out.
+        let mut list = to.serialize_seq(Some(items.len()))?;
+        for item in items {
+            let mut json = serde_json::to_value(item).map_err(serde::ser::Error::custom)?;
+            if let Some(serde_json::Value::Object(piece)) = json.get_mut(0) {
+                piece.retain(|_, value| !value.is_null());
+            }
+            list.serialize_element(&json)?;
+        }
+        list.end()
     }
 
     /// Undoes [`serialize`].

@@ -179,7 +179,7 @@ fn with_defaults(mut node: NodeOptions, order: &Order) -> Result<NodeOptions> {
     let (host, number) = (process::host_name()?, RandomState::new().hash_one(0) as u32);
     let name = node.name.get_or_insert_with(|| format!("{host}-{number:08x}"));
     node.host.get_or_insert_with(|| name.clone());
-    node.data_root.extend(order.data.iter().cloned());
+    node.data_root.extend(order.data.iter().map(|it| rotamax_sources::root_of_data(it).to_owned()));
     if node.advertise.is_none() && node.listen.resolve()?.ip().is_unspecified() {
         // Other pods cannot look a pod's name up. Some machines take their own name for loopback.
         let named = Address { host, port: node.listen.port };

@@ -36,6 +36,11 @@ pub(super) fn split_metadata_path(path: &str) -> Option<(&str, &str)> {
         .then_some((table, file))
 }
 
+/// Returns the file or folder that must be readable for the data that `name` stands for.
+pub fn root_of_data(name: &str) -> &str {
+    split_metadata_path(name).map_or(name, |(table, _)| if table.is_empty() { "." } else { table })
+}
+
 /// The version in the name of a metadata file, which is `v7.metadata.json`, or with a catalogue `00007-ID.metadata.json`.
 pub(super) fn number_of(name: &str) -> Option<u64> {
     let stem = name.strip_suffix(".gz").unwrap_or(name).strip_suffix(".metadata.json")?;
