@@ -419,7 +419,8 @@ impl Node {
                     Ok(nodes.map(|node| node.spec.peer).collect())
                 };
                 let connection = Responder::new(connection, &it);
-                let query = queries.serve(connection, it, caller.name(), members);
+                let query =
+                    Box::pin(queries.serve(connection, it, caller.name(), Box::pin(members)));
                 Box::pin(watchdog.guard(query)).await
             }
             Request::SaveRecords(it) => {

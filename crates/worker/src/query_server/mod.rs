@@ -15,7 +15,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{BoxFuture, try_join, try_join_all};
 use rotamax_algorithm::{BlockStream, LANES, STREAM_PIECE_BYTES};
 use rotamax_base::{Buffer, ByteSize, Error, ErrorKind, Failpoint, Result};
 use rotamax_model::{Partial, Query, ReadAt, Selection, row_bytes, streamed_squared_norm};
@@ -115,16 +115,19 @@ impl QueryServer {
 
     /// Serves [`Score`]. The rows are received only once there is memory for them. `members` asks the leader
     /// which nodes there are.
+    ///
+    /// A future holds copies of those that it is given or wraps, and is built on a small stack. So the parts
+    /// are boxed.
     pub async fn serve(
         &self,
         mut connection: Responder<'_, Score>,
         request: Score,
         caller: &str,
-        members: impl Future<Output = Result<Vec<Peer>>>,
+        members: BoxFuture<'_, Result<Vec<Peer>>>,
     ) -> Served {
         assert!(!Failpoint::FaultyQueries.is_on(), "the failpoint of queries");
         let (work, user) = (request.work, request.relayed_for.as_deref().unwrap_or(caller));
-        let reserve = self.reserve_memory(&request, user);
+        let reserve = Box::pin(self.reserve_memory(&request, user));
         let ((scoring, share), mut sent) = (wait_for(&mut connection, reserve).await?, None);
         let receive = async {
             connection.go_ahead().await?;
@@ -135,8 +138,9 @@ impl QueryServer {
         };
         share.unless_wanted_or(|| self.memory.is_wanted(), receive).await?;
         let (sent, answers_bytes) = (sent.map(Arc::new), scoring.answers_bytes);
-        let relayed = self.relay.ask(&request, (sent.clone(), answers_bytes), user, members);
-        let own = self.score_blocks(scoring, sent, &request.blocks);
+        let relayed =
+            Box::pin(self.relay.ask(&request, (sent.clone(), answers_bytes), user, members));
+        let own = Box::pin(self.score_blocks(scoring, sent, &request.blocks));
         let score = async {
             let (others, (mut scores, permit)) = try_join(async { Ok(relayed.await) }, own).await?;
             let merge = move || {
@@ -149,7 +153,7 @@ impl QueryServer {
                 self.runtime.blocking(merge).await
             })
         };
-        let (scores, _permit) = wait_for(&mut connection, score).await?;
+        let (scores, _permit) = wait_for(&mut connection, Box::pin(score)).await?;
         let send = async { Ok(connection.reply(Ok(scores)).await?) };
         share.unless_wanted_or(|| self.memory.is_wanted(), send).await
     }
@@ -448,7 +452,12 @@ mod tests {
             let (Request::Score(it), server) = (request, server.clone()) else { unreachable!() };
             async move {
                 server
-                    .serve(Responder::new(connection, &it), it, "ann", async { Ok(Vec::new()) })
+                    .serve(
+                        Responder::new(connection, &it),
+                        it,
+                        "ann",
+                        async { Ok(Vec::new()) }.boxed(),
+                    )
                     .await
             }
             .boxed()

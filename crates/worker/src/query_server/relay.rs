@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use rotamax_base::{Buffer, Error, Result};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{NodeName, Peer, RelayedShare, Score, ScoreWork, Scores};
@@ -67,7 +67,7 @@ impl Relay {
         request: &Score,
         (sent, answers_bytes): (Option<Arc<Buffer>>, u64),
         user: &str,
-        members: impl Future<Output = Result<Vec<Peer>>>,
+        members: BoxFuture<'_, Result<Vec<Peer>>>,
     ) -> Relayed {
         let shares = &request.relayed[..];
         let Some(first) = shares.first() else { return Relayed::default() };
@@ -81,7 +81,7 @@ impl Relay {
             return Relayed { answers: vec![unanswered(shares, None)], _permit: None };
         };
         let ask = async |branch| {
-            let answer = self.ask_branch(branch, (request.work, sent), user).await;
+            let answer = Box::pin(self.ask_branch(branch, (request.work, sent), user)).await;
             answer.unwrap_or_else(|error| unanswered(branch, Some(error)))
         };
         Relayed { answers: join_all(branches.map(&ask)).await, _permit: Some(permit) }
@@ -90,7 +90,7 @@ impl Relay {
     async fn are_members(
         &self,
         shares: &[RelayedShare],
-        members: impl Future<Output = Result<Vec<Peer>>>,
+        members: BoxFuture<'_, Result<Vec<Peer>>>,
     ) -> bool {
         let are_known = || {
             let known = self.members.lock().unwrap();
@@ -119,7 +119,7 @@ impl Relay {
             call.end();
             Ok(scores)
         };
-        self.peers.unless_suspected(node, ask).await
+        self.peers.unless_suspected(node, Box::pin(ask)).await
     }
 }
 
