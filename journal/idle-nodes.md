@@ -75,13 +75,16 @@ These are single runs of `whole:250e6`. The last was on other machines, and also
 | Everything | 27.6, 23.1, 21.3 | 59.8 | 12.2 | 2.4, 1.2, 1.9 | 0.54, 0.60, 0.46 | 0 |
 
 In the last two epochs, 127 of the 128 threads now run stages until the last two seconds of laps. The first merges began 0.9 to 1.7 s before the last stage ended, but most slices are complete only at the end, so **early merges gain little at this size.**
-They should gain more where a few long laps end alone, which we have not seen since.
 
-## What binds now
+## On 128 machines, and what binds now
 
-- **The arithmetic,** which is five sixths of the epochs on 16 machines.
-- **A slow node's loading,** in the first epoch.
-- **Perhaps the longest laps.** Three took 34 to 39 s in one full run, and we have not found why. A block can score a share of all the rows however few its own are: in 6 million rows one scored 9% of them.
-  But in 250 million, no lap that would stay unsplit in the full job took over 1.5 s, which would be 12 there.
+One run of the full job had epochs of 34.3, 21.1 and 39.0 s, for 14.0, 14.6 and 15.9 s of arithmetic. That is 94 s, and **misses the aim of 65.** The second epoch is the pace that all three could have.
+
+- **A few laps run away in the last epoch,** which cost 18 s. One took 36 s, against 6.5 expected. Its tiles jumped from 240 to 2,300 µs, and then fell slowly for the rest of the lap. Twenty of 2,671 laps took twice their time of the epoch before, and the onsets were at unrelated places.
+  Our explanation is **not tested.** A block remembers each bucket's squared masses for a whole lap, which is 33,334 tiles here. One unlucky row with a mass near 1, in a bucket that holds most rows and is seldom sampled,
+  raises that bucket's probability a hundred times or more, and later rows dilute it only as a square root. The last epoch's small step makes the probabilities highest. A memory of at most about 2,000 tiles,
+  or a cap on what one row adds to a bucket that is seldom sampled, should mend it. Either changes the bits, and no run of 250 million rows showed the fault.
+- **Loading,** which cost about 13 s. The median node took 3 s and the last 24, and only half of the threads had work for the first 12 s.
+- **The commits,** of 1.4 to 2.9 s. The median merge takes 1 s, and the slowest 3.
 - **A lost node's mass.** Small nodes keep few checkpoints, so its laps start again, and a kill late in an epoch costs nearly the epoch so far. By our estimate, checkpoints on disk would halve that.
   Sending each stage's mass along with its class block would remove it, for about 5% of every calm run. Neither was built.
