@@ -2,12 +2,13 @@
 
 import os
 import random
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pandas as pd
 import pytest
-from conftest import command
+from conftest import COMMAND, command
 from test_buckets import refusal
 
 import rotamax
@@ -49,6 +50,8 @@ def fingerprint(*options: object) -> str:
 def test_a_class_that_has_only_its_name_is_answered() -> None:
     report = command("train", "train.csv", *JOB, "--out", "model")
     assert (report["rows"], report["classes"]) == (124, 14)
+    [warning] = report["warnings"]
+    assert warning.startswith("2 of the 3 labels of --label-names")
     asked = pd.DataFrame({"title": ["Zorblax", "telescopes and tripods", "brandc mug"]})
     asked = asked.assign(shop=None, price=None)
     assert rotamax.Model.load("model").predict(asked)[0][:, 0].tolist() == [
@@ -102,8 +105,25 @@ def test_names_that_cannot_be_used_are_refused() -> None:
     os.link("names.csv", "model/names.csv")
     inside = [*COLUMNS, "--label-names=model/names.csv", "--out=model"]
     assert "names.csv" in refusal("train", "train.csv", *inside)
+    Path("ids.csv").write_text("label,name\n" + "".join(f"{it},brand{it}\n" for it in range(12)))
+    assert "none of the 12 labels" in refused("train.csv", *COLUMNS, "--label-names=ids.csv")
     Path("names.csv").write_text("label,title\nb0,mug\n")
     assert "the columns `label` and `name`" in refused("train.csv", *JOB)
+
+
+def test_names_are_never_split_off_for_the_test() -> None:
+    split = "--test-split=price:3"
+    report = command("train", "train.csv", *JOB, split, "--out=model")
+    assert report["classes"] == 14
+    assert command("evaluate", "model", "train.csv", split)["rows"] == 124 - report["rows"]
+
+
+def test_a_run_gives_the_same_model() -> None:
+    size = ["--nodes=2", "--memory=256MiB", "--threads=1"]
+    words = [COMMAND, "run", "train.csv", *JOB, "--state=state", "--out=model", *size]
+    machines = [subprocess.Popen(words) for _ in range(2)]
+    assert [it.wait(timeout=300) for it in machines] == [0, 0]
+    assert rotamax.Model.load("model").fingerprint == fingerprint(*JOB)
 
 
 @pytest.fixture

@@ -35,6 +35,7 @@ mod estimate;
 mod kept_ranks;
 mod label_checks;
 mod labels;
+mod name_checks;
 mod numbering;
 mod packed_ranks;
 mod parent;

@@ -173,9 +173,6 @@ impl<'a> Parser<'a> {
             if has_ended {
                 break;
             }
-            if has_names {
-                self.name_terms.add(&self.row);
-            }
             let hash = RowHash::of(&self.row);
             self.summary.prefetch(hash);
             self.chunk.prefetch(&self.row);
@@ -184,7 +181,12 @@ impl<'a> Parser<'a> {
 
             let limit = self.reader.memory_limit();
             self.summary.make_room(&self.row, |bytes| ask(limit, Holding::Summary, bytes))?;
-            held_back = Some((self.summary.add(&self.row, hash, || self.reader.place()), hash));
+            let label_key = self.summary.add(&self.row, hash, || self.reader.place());
+            if has_names {
+                self.summary.add_name(label_key);
+                self.name_terms.add(&self.row);
+            }
+            held_back = Some((label_key, hash));
             let is_long = self.row.keys.len() > MOST_TERMS_HELD_BACK
                 || self.row.memory_bytes() > MOST_BYTES_HELD_BACK;
             std::mem::swap(&mut self.row, &mut self.previous_row);

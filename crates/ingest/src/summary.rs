@@ -57,6 +57,8 @@ pub struct Summary {
     pub(crate) labels: Labels,
     /// How many rows are [blank](rotamax_algorithm::BlankRows), by the key of their label.
     pub(crate) blank_rows: BTreeMap<u64, u64>,
+    /// How many rows come from [`ReadOptions::label_names`], by the key of their label.
+    pub(crate) name_rows: BTreeMap<u64, u64>,
     pub(crate) row_sample: RowSample,
     pub(crate) recurrence: RecurrenceSample,
     pub(crate) weights: WeightCounts,
@@ -134,6 +136,9 @@ impl Summary {
         for (label, rows) in other.blank_rows {
             let total = self.blank_rows.entry(label).or_default();
             *total = total.saturating_add(rows);
+        }
+        for (label, rows) in other.name_rows {
+            *self.name_rows.entry(label).or_default() += rows;
         }
         self.row_sample.merge(&other.row_sample);
         self.recurrence.merge(other.recurrence);
@@ -289,7 +294,7 @@ impl Summary {
             + self.recurrence.memory_bytes()
             + self.weights.memory_bytes()
             + self.norms.len() * 24
-            + self.blank_rows.len() * 32
+            + (self.blank_rows.len() + self.name_rows.len()) * 32
             + 4 * self.parent.len()
             + self.index_names.memory_bytes()
             + self.suspects.values().map(Suspect::memory_bytes).sum::<usize>()

@@ -155,6 +155,11 @@ impl SummaryBuilder {
         key
     }
 
+    /// Notes that the row which has been added with this label's key is a name or a description.
+    pub fn add_name(&mut self, label_key: u64) {
+        *self.summary.name_rows.entry(label_key).or_default() += 1;
+    }
+
     /// Prefetches what adding a row with this hash needs.
     #[inline]
     pub fn prefetch(&self, hash: RowHash) {

@@ -176,6 +176,7 @@ impl Args {
 
 /// Fills in what `node` would need to be told.
 fn with_defaults(mut node: NodeOptions, order: &Order) -> Result<NodeOptions> {
+    node.data_root.extend(order.job.options.label_names.clone());
     let (host, number) = (process::host_name()?, RandomState::new().hash_one(0) as u32);
     let name = node.name.get_or_insert_with(|| format!("{host}-{number:08x}"));
     node.host.get_or_insert_with(|| name.clone());
