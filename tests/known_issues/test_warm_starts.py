@@ -33,11 +33,14 @@ def top1_on_corrected_rows(old_rows: int, corrected: range) -> tuple[float, floa
     ]:
         Path(f"{name}.tsv").write_text("".join(f"c{its_labels[it]}\t{texts[it]}\n" for it in rows))
 
+    # Only a model that learns its rows by heart shows whether it has forgotten their old labels.
+    terms = ["--ngrams", 2, "--char-ngrams", "2-4"]
+
     def top1(*options: object) -> float:
-        run("train", "new.tsv", *options, "--threads", 2, "--out", "model")
+        run("train", "new.tsv", *terms, *options, "--threads", 2, "--out", "model")
         return float(run("evaluate", "model", "corrected.tsv")["top1"])
 
-    run("train", "old.tsv", "--threads", 2, "--out", "parent")
+    run("train", "old.tsv", *terms, "--threads", 2, "--out", "parent")
     return top1("--warm-start", "parent"), top1()
 
 

@@ -297,7 +297,10 @@ impl JobPlan {
         if let Some(parent) = added_to {
             options = options.inheriting(&parent.header().options_for_training());
         }
-        if let Some(parent) = parent.filter(|_| self.values == Values::Scripts) {
+        // As for a user, a child keeps its parent's terms. Others might have no feature in common with them.
+        if let Some(parent) =
+            parent.filter(|_| [Values::Text, Values::Scripts].contains(&self.values))
+        {
             options.inherit_terms(parent.catalogue.options());
         }
         let (_, header) = self.values.file_format();

@@ -100,11 +100,7 @@ pub fn draw_jobs(
     let told = |plan| JobPlan { copies, has_groups, leaves_rows_out, ..plan };
     let mut jobs: Vec<_> = plans.into_iter().map(told).map(JobPlan::prepare).collect();
     if chance(0.15) {
-        let (mut plan, parent) = (told(draw()), &jobs[0].plan);
-        // No other kind of text has any of their words.
-        if [plan.values, parent.values].contains(&Values::Scripts) {
-            plan.values = parent.values;
-        }
+        let (plan, parent) = (told(draw()), &jobs[0].plan);
         let is_solved_table = jobs[0].is_solved && !parent.exact;
         let plan = match plan.seed / 5 % 3 {
             // Rows can only be added to rows of their own kind.
