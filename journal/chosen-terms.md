@@ -26,7 +26,7 @@ The real learner was not tried as the judge. It needs a whole ingest and a sched
 
 ## How well a contest predicts
 
-Changes of log-loss in percent against `fine`, from one run each, with the first weights of `early` (a half after 8 words). Each cell has the real job's change, then the contest's with a step of 4 and three epochs, then with 16 and two.
+These two tables were measured with a sample of twice the size, and up to 8,000 held-out rows in place of 3,000. Changes of log-loss in percent against `fine`, from one run each, with the first weights of `early` (a half after 8 words). Each cell has the real job's change, then the contest's with a step of 4 and three epochs, then with 16 and two.
 
 | Data | `early` | `plain` |
 |---|---|---|
@@ -55,7 +55,38 @@ Top-1, from one run each. A heading gives the words, and the runs of each length
 
 Only these two sets gain much, and both are WordNet's, so the constants rest on little.
 
+## The results
+
+From `benches/learner/no_worse.py` with three seeds, against release 0.11.0. Fifteen other sets of text keep their terms.
+
+| Data | What is chosen | Top-1: old, new | Change of log-loss, % |
+|---|---|---|---|
+| `places` | `latin` | 46.62, 74.05 | −61.0 |
+| `three-rows` | `latin` | 30.99, 53.82 | −43.4 |
+| `countries` | `latin` | 61.91, 76.18 | −39.3 |
+| `wordnet` | `early` | 60.62, 62.28 | −3.7 |
+| `wordnet-topics` | `early` | 80.58, 82.19 | −8.0 |
+| `function-names` | `early` | 84.75, 84.82 | −0.3 |
+
+In one run each, `translations` went from 26.2 to 29.2, with pairs and `latin`. With the larger sample, `wordnet` as two columns went from 57.0 to 61.6 (joined, and `early`). Two draws of 600 titles whose classes show in how often a run recurs went from 71.9 and 77.4
+to 82.4 and 80.4, where `plain` gives 81.5 and 80.4.
+
+The search added up to 0.8 processor seconds on small sets. In three turns on a busy machine, 600 rows took 0.08 s against 0.02 to 0.03, `thai` 0.64 to 0.71 against 0.31 to 0.46, `chinese-documents` 0.99 to 1.05 against
+0.25 to 0.35, and `sections` 2.6 to 3.2 against 2.4 to 2.9.
+
+**The first sample was too large.** With 1 MiB, a contest needed 12.7 MiB on the simulator's smallest nodes, which have 10.6, and four tests of paging had their job refused.
+
+## Labels' names
+
+The file is one more file of the data, with a decoder of its own, so uploads, shared folders, keys and second readings needed nothing new. A name's words may be in no other row,
+and `--min-count` would drop them. So a name counts twice for its terms, by the notes that a parent's terms have. Names that match no label are refused, unless they are few enough to be
+new classes. Its gain on real data was not measured here.
+
 ## What is not built
+
+- **Several labels a row.** The design: readers give a list of labels, and an example block keeps the further ones beside a row's class. A row's normalizer `R` then leaves out all of its labels, and a wrong
+  class's gradient is `exp(score) × Σ 1 / (exp(label's score) + R)`. That sum is a second stale number for each row. So it changes the kernel's tile, the mass and the merge, the stored normalizers, every reader,
+  and calibration, `evaluate`, `compare` and the gate. A prototype gave 89.5 for the best label of Debian's tags, against 87.7 for a copy of the row for each label, which needs only the readers.
 
 - **Purity,** which mixes idf with how well a term tells the class. A prototype gained 0.8 points on `wordnet` and 0.4 on `places`. It needs each term's count in each class from the
   shards, and a factor for each feature where the catalogue has one for each run of equal counts.

@@ -48,4 +48,4 @@ release 0.9.0, in turns on a busy machine. With `--terms plain` they took 48.1, 
 **Where it loses.** On 600 made-up titles of five noisy words, in which a class shows only by how often a run of characters recurs, top-1 fell
 from 94 to 86 between release 0.9.0 and this recipe. In recipe 12, over four draws, it has 86.0, and 76.0 if the words have digits. `--terms plain` gives 94.2 for both, as 0.9.0 does.
 With single words alone both releases have 89, so the loss is in the pairs or the runs of characters. Choosing the rule on held-out rows would cover such data, but a
-[trial](trials.md) sees only rows that are cut already, so the rows would have to be read twice.
+[trial](trials.md) sees only rows that are cut already, so the rows would have to be read twice. Recipe 13 [does that](chosen-terms.md).

@@ -11,7 +11,48 @@ quickest rotamax setting in the same series whose top-1 accuracy is at least as 
 
 ![Time to accuracy](time-to-accuracy.svg)
 
-## Every learner on an idle machine, 8 cores for each run, a limit of 130 s
+## rotamax and its closest rivals on an idle machine, 8 cores for each run
+
+Versions: Omikuji 0.5.2, fastText 0.9.3, napkinXC 0.7.2, rotamax 76c9cef3, rotamax on raw text 76c9cef3.
+
+| Data | One tuned napkinXC tree | rotamax at its quickest | With no options |
+| --- | --- | --- | --- |
+| WordNet | 52.3% in 3.7 s | `--epochs 3`: 54.8% in 0.26 s; 14.0× sooner | `(defaults)`: 54.9% in 0.46 s; 8.1× sooner |
+| Places | 44.6% in 16.0 s | `--epochs 3`: 45.5% in 1.02 s; 15.6× sooner | `(defaults)`: 46.3% in 1.98 s; 8.1× sooner |
+
+### WordNet: 85,000 rows, 2,404 classes
+
+| Learner | Options | Top-1 | Log-loss | Seconds | CPU seconds | Model MiB | Peak MiB | Predict s | Range (runs) | Repeatable | rotamax matches it in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rotamax | `--epochs 1` | 50.96% | 2.558 | 0.19 | 1.6 | 5.3 | 93 | 0.1 | 0.16 to 0.19 (3) | yes |  |
+| rotamax | `--epochs 3` | 54.78% | 2.243 | 0.26 | 2.4 | 7.6 | 95 | 0.1 | 0.26 to 0.36 (3) | yes |  |
+| rotamax | `(defaults)` | 54.94% | 2.203 | 0.46 | 3.8 | 6.3 | 93 | 0.1 | 0.46 to 0.49 (3) | yes |  |
+| rotamax | `--exact` | 52.97% | 2.581 | 2.40 | 12.4 | 33.4 | 112 | 0.2 | 2.35 to 2.97 (3) | yes |  |
+| napkinXC | `PLT(loss='l2', liblinear_c=1)` | 52.33% |  | 3.68 | 17.9 | 10.1 | 212 | 0.3 | 3.58 to 4.01 (3) | no | 0.3 s, 14.0× sooner |
+| napkinXC | `PLT(loss='l2', liblinear_c=1, ensemble=3)` | 54.34% |  | 11.63 | 56.9 | 30.1 | 222 | 1.1 | 9.86 to 12.11 (3) | no | 0.3 s, 44.1× sooner |
+| Omikuji | `HyperParam(n_trees=1)` | 52.71% |  | 1.57 | 7.0 | 10.9 | 192 | 1.5 | 1.42 to 1.63 (3) | no | 0.3 s, 5.9× sooner |
+| Omikuji | `HyperParam()` | 54.38% |  | 3.12 | 18.1 | 32.5 | 248 | 1.5 | 3.10 to 3.15 (3) | no | 0.3 s, 11.8× sooner |
+| fastText | `train_supervised(loss='ns', neg=20, epoch=25, lr=0.5)` | 41.25% | 3.467 | 7.21 | 53.1 | 18.8 | 241 | 2.3 | 6.99 to 7.67 (3) | no | 0.2 s, 38.7× sooner |
+| fastText | `train_supervised(epoch=10, lr=1.0, dim=100)` | 47.23% | 3.182 | 87.22 | 694.9 | 18.8 | 175 | 2.8 | 86.85 to 88.93 (3) | no | 0.2 s, 468.9× sooner |
+| rotamax on raw text | `(defaults)` | 62.36% | 1.800 | 2.60 | 18.2 | 23.1 | 398 | 0.3 | 2.15 to 2.63 (3) | yes |  |
+
+### Places: 170,000 rows, 15,800 classes
+
+| Learner | Options | Top-1 | Log-loss | Seconds | CPU seconds | Model MiB | Peak MiB | Predict s | Range (runs) | Repeatable | rotamax matches it in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rotamax | `--epochs 1` | 38.44% | 4.616 | 0.54 | 4.0 | 24.6 | 170 | 0.3 | 0.47 to 0.56 (3) | yes |  |
+| rotamax | `--epochs 3` | 45.50% | 4.027 | 1.02 | 7.7 | 29.3 | 181 | 0.4 | 0.85 to 1.13 (3) | yes |  |
+| rotamax | `(defaults)` | 46.31% | 3.974 | 1.98 | 14.7 | 23.7 | 171 | 0.3 | 1.81 to 1.98 (3) | yes |  |
+| rotamax | `--exact` | 43.39% | 4.699 | 28.13 | 153.5 | 286.7 | 512 | 1.1 | 25.17 to 28.52 (3) | yes |  |
+| napkinXC | `PLT(loss='l2', liblinear_c=2)` | 44.64% |  | 15.99 | 86.0 | 72.9 | 398 | 1.4 | 15.19 to 16.19 (3) | no | 1.0 s, 15.6× sooner |
+| napkinXC | `PLT(loss='l2', liblinear_c=2, ensemble=3)` | 47.04% |  | 43.59 | 250.8 | 217.9 | 406 | 7.4 | 40.85 to 44.00 (3) | no | **never**: 0.73 points short |
+| Omikuji | `HyperParam(n_trees=1)` | 44.01% |  | 4.18 | 19.2 | 80.1 | 561 | 3.3 | 4.05 to 4.24 (3) | no | 1.0 s, 4.1× sooner |
+| Omikuji | `HyperParam()` | 46.36% |  | 9.53 | 56.0 | 241.7 | 871 | 4.0 | 8.63 to 9.94 (3) | no | **never**: 0.05 points short |
+| fastText | `train_supervised(loss='ns', neg=20, epoch=25, lr=0.5)` | 55.16% | 3.836 | 21.36 | 159.8 | 84.0 | 333 | 27.0 | 19.88 to 24.03 (3) | no | **never**: 8.85 points short |
+| fastText | `train_supervised(loss='ns', neg=20, epoch=100, lr=0.5)` | 64.30% | 2.862 | 75.73 | 592.0 | 84.0 | 333 | 26.0 | 74.07 to 78.63 (3) | no | **never**: 17.99 points short |
+| rotamax on raw text | `(defaults)` | 74.00% | 1.723 | 2.06 | 14.5 | 21.0 | 258 | 0.3 | 1.78 to 2.20 (3) | yes |  |
+
+## Earlier: every learner on an idle machine, 8 cores for each run, a limit of 130 s
 
 Versions: LIBLINEAR 2.50.0, Omikuji 0.5.2, PECOS 1.2.8, Vowpal Wabbit 9.11.9, fastText 0.9.3, napkinXC 0.7.2, rotamax a2085fb, scikit-learn 1.9.1.
 
