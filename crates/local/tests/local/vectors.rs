@@ -306,7 +306,11 @@ fn a_warm_start_whose_vector_was_filled_in_is_as_good_as_a_cold_start_with_any_e
         let warm_start = Some(sparse.path("parent"));
         let options = Options { warm_start, ..split.options("title photo") };
         let warm = split.0.train(&config, &options).unwrap().epochs.pop().unwrap().validation;
-        assert_eq!(warm.unwrap().log_loss, split.measure("title photo", &config).log_loss);
+        // A warm start keeps its parent's terms, so the cold one must have them too.
+        let mut options = split.options("title photo");
+        rotamax_model::take_terms_from(&sparse.path("parent"), &mut options.read).unwrap();
+        let cold = split.0.train(&config, &options).unwrap().epochs.pop().unwrap().validation;
+        assert_eq!(warm.unwrap().log_loss, cold.unwrap().log_loss);
     }
 }
 
