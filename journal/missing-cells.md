@@ -76,8 +76,9 @@ The variants below were chosen on these same test rows.
 | 24 tables that take steps, in 0.11.0 | 59.0, 4.7, .556 | 55.6, 5.1, .829 | 42.3, 7.2, 1.537 | 22.1, 5.8, 2.137 |
 | **Now** | 59.0, 4.7, .556 | 55.6, 4.4, .824 | 42.3, 4.1, 1.483 | 22.1, 2.8, 2.087 |
 
-`Guns` has its 47% again, with a loss of 2.36 against 4.64, and `DoctorAUS` without any cell has 44% and not 21%. Nine tables have some case that is 3 points or 8% worse than with no allowance (2% for whole rows),
-where 0.11.0 had 23. Six of the nine have under 250 test rows. In `Fishing`, `ebmt1` and `peng` top-1 falls by 4 to 7 points while the loss falls by a quarter. Against 0.11.0, 23 tables have such a case, since one doubt must now
+`Guns` has its 47% again, with a loss of 2.36 against 4.64, and `DoctorAUS` without any cell has 44% and not 21%. Ten tables have some case that is 3 points or 8% worse than with no allowance (2% for whole rows),
+where 0.11.0 had 23. Seven of the ten have under 250 test rows. In `Fishing`, `ebmt1` and `peng` top-1 falls by 4 to 7 points while the loss falls by a quarter. `OldMaps` has 81% without one cell and 35% without half, where 0.11.0 had 91% and 65%.
+An earlier form of the fit kept those, and which of two later changes lost them is not known. Against 0.11.0, 23 tables have such a case, since one doubt must now
 suit one gap and many: `Produc` without one cell has 71% and not 77%, and without half 19% and not 2%. A table takes about 0.15 more processor seconds.
 
 | What failed | Result |
@@ -86,7 +87,8 @@ suit one gap and many: `Produc` without one cell has 71% and not 77%, and withou
 | No test of top-1 | A lower loss, and `Produc` without half of its cells had 6% against 20% |
 | The usual value's scores from the final model, and not from each fold's | .520 against .514 without one cell, together with two other small changes |
 | A limit of 0.5% on a real loss of next to nothing | `penguins` and `gapminder_unfiltered` got no allowance. The loss now counts as at least 0.2 |
+| No biases if the folds hardly beat the priors | It did not mend `OldMaps` |
 | Over three times the passes | .5127 against .5136, for a third more time |
 
-**Still open: `gap-for-a-reason-is-trusted`.** Rows of `txhousing` that lack one cell by chance have a loss of 2.6 and not 4.9, but are right in 40% at a stated 55%. More doubt would cost the rows that lack it for
+**Still open: `gap-for-a-reason-is-trusted`.** Rows of `txhousing` that lack one cell by chance have a loss of 3.8 and not 4.9, but are right in 38% at a stated 59%. More doubt would cost the rows that lack it for
 the old reason, and nothing in a row says which kind it is.
