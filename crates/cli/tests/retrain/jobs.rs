@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, MEDIUM, TINY, eventually};
+use crate::harness::{Cluster, MEDIUM, TINY, eventually, files_under};
 
 #[test]
 fn a_cancelled_job_keeps_its_model_and_a_deleted_one_leaves_nothing() {
@@ -40,7 +40,7 @@ fn a_cancelled_job_keeps_its_model_and_a_deleted_one_leaves_nothing() {
 fn users_take_turns_and_the_queue_survives_a_restart() {
     let cluster = Cluster::start(MEDIUM, 2, "--memory 96MiB --link-rate 200Mbit");
     // Each of these holds a node, which its priority keeps it from sharing. Only one will be
-    // cancelled, so the rest run one at a time.
+    // cancelled, so the rest begin one at a time.
     let [blocker, _] = ["ann", "cyd"].map(|user| {
         let job =
             cluster.submit(&format!("data/train --epochs 1000 --priority high --user {user}"));
@@ -56,16 +56,16 @@ fn users_take_turns_and_the_queue_survives_a_restart() {
     cluster.up(2);
     cluster.text(&format!("cancel {blocker}"));
 
-    let mut order = Vec::new();
-    eventually(|| {
-        let jobs = cluster.json("jobs");
-        let done = jobs["jobs"].as_array().unwrap().iter().filter(|job| job["state"] == "done");
-        for job in done.map(|job| job["job"].as_u64().unwrap()) {
-            if !order.contains(&job) {
-                order.push(job);
-            }
-        }
-        if order.len() == 3 { Ok(()) } else { Err(jobs.to_string()) }
+    let mut order = [ann_first, ann_second, bob];
+    for job in order {
+        cluster.text(&format!("wait {job}"));
+    }
+    // Two jobs can end between two polls, so the order is read from the logs, whose lines begin with the time.
+    let logs = files_under(&cluster.path("cluster/logs")).into_iter().map(std::fs::read_to_string);
+    let logs: String = logs.map(Result::unwrap).collect();
+    order.sort_by_key(|job| {
+        let placings = logs.lines().filter(|it| it.contains(&format!("job {job}: cut the data")));
+        placings.min().expect("the job has been given a node")
     });
     assert_eq!(order, [bob, ann_first, ann_second]);
     let waited: Value = serde_json::from_slice(&waiter.wait_with_output().unwrap().stdout).unwrap();
