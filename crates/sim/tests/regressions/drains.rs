@@ -182,6 +182,24 @@ fn a_drain_outlasts_its_leader_and_its_client_but_not_its_process() {
     });
 }
 
+/// The nodes of a new cluster wait before its first election. That wait once counted towards a leaving node's.
+#[test]
+fn a_drain_just_after_the_first_election_hands_on_the_lead() {
+    for seed in 0..40 {
+        let test = async move {
+            let cluster = Cluster::start(NodePlan::large(7)).await;
+            // With nothing to hand on, the leader would resign before any node knew that it is leaving.
+            let plan = JobPlan { epochs: 1, ..JobPlan::default() };
+            assert_finishes(&cluster, cluster.submit(&plan.prepare()).await.unwrap()).await;
+            let going = leader_and_others(&cluster, 5).await;
+            sleep(Duration::from_millis(75 * seed)).await;
+            cluster.drain(&going).await.unwrap();
+            assert!(!going.contains(&cluster.leader().await));
+        };
+        simulate(seed, test).assert_clean();
+    }
+}
+
 #[test]
 fn a_drain_is_refused_if_too_few_machines_would_be_left() {
     on_many_seeds(|| async {

@@ -32,6 +32,9 @@ use crate::{
 /// enough for another node to win one.
 const ABSTAINING_TIMEOUTS: u32 = 4;
 
+/// Since when a node has left an election to others, and when it last did.
+type Deferral = Mutex<Option<(Duration, Duration)>>;
+
 /// Why a stray node cannot lead.
 pub(crate) const OTHER_CLUSTERS_DISK: &str = "this node's disk belongs to another cluster than \
     etcd's records do; point the node at that cluster's etcd. If that etcd was emptied, keep the disk \
@@ -63,8 +66,10 @@ pub(crate) struct LeaderDriver {
     abstain_until: Mutex<Duration>,
     /// Whether another node has ever asked this process for a session, even in vain.
     has_been_called: Mutex<bool>,
-    /// Since when this node has left an election to nodes that are better suited, and when it last did.
-    deferring: Mutex<Option<(Duration, Duration)>>,
+    /// Its wait for nodes that are better suited to lead.
+    deferring: Deferral,
+    /// Its wait for nodes that stay. An earlier wait for another reason must not count towards this one.
+    deferring_to_leave: Deferral,
     /// When this process last heard from a settled leader.
     followed_at: Mutex<Option<Duration>>,
     /// The members that are down or leaving, as far as the latest session has said.
@@ -91,6 +96,7 @@ impl LeaderDriver {
             abstain_until: Mutex::default(),
             has_been_called: Mutex::default(),
             deferring: Mutex::default(),
+            deferring_to_leave: Mutex::default(),
             followed_at: Mutex::default(),
             away: Mutex::default(),
         })
@@ -146,7 +152,7 @@ impl LeaderDriver {
     pub async fn may_found_cluster(&self) -> Result<bool> {
         Ok(self.records.positions().latest.is_some()
             || self.records.peek_lineage().await?.is_some()
-            || self.has_deferred_for(self.time_for_others_to_arrive()))
+            || self.has_deferred_for(&self.deferring, self.time_for_others_to_arrive()))
     }
 
     /// Returns how long the nodes that are up may need to notice that etcd has been emptied or restored.
@@ -168,8 +174,8 @@ impl LeaderDriver {
     }
 
     /// Returns whether this node has left the present election to the others for this long.
-    fn has_deferred_for(&self, time: Duration) -> bool {
-        let (now, mut deferring) = (self.runtime.now(), self.deferring.lock().unwrap());
+    fn has_deferred_for(&self, deferral: &Deferral, time: Duration) -> bool {
+        let (now, mut deferring) = (self.runtime.now(), deferral.lock().unwrap());
         // After a longer pause there must have been a leader or an outage, so this is another election.
         let is_recent = |&(_, last): &(_, Duration)| now < last + self.timeouts.failure_timeout;
         let since = deferring.filter(is_recent).map_or(now, |it| it.0);
@@ -182,13 +188,14 @@ impl LeaderDriver {
     /// the list of its own copies. One that is leaving gives even a small node time to win.
     fn may_stand(&self, needed: LeaderMemory) -> Result<bool> {
         let is_leaving = self.departure.leaving().is_some();
-        if is_leaving && !self.has_deferred_for(2 * self.timeouts.failure_timeout) {
+        let timeout = self.timeouts.failure_timeout;
+        if is_leaving && !self.has_deferred_for(&self.deferring_to_leave, 2 * timeout) {
             return Ok(false);
         }
         if needed.leading_bytes <= self.memory_bytes {
             return Ok(true);
         }
-        if !self.has_deferred_for(self.timeouts.failure_timeout) {
+        if !is_leaving && !self.has_deferred_for(&self.deferring, timeout) {
             return Ok(false);
         }
         let least_bytes = overfull_bytes(needed, self.memory.list_bytes());
