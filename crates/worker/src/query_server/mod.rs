@@ -468,7 +468,7 @@ mod tests {
     /// Sends two queries in a request that says that it has `rows` of them.
     async fn ask(node: &TestNode, blocks: &[Object], rows: u32) -> Result<Scores> {
         let queries = vec![Query { class: Some(0), nonzeros: vec![(0, 1.0)], allowed: None }; 2];
-        let sent = postcard::to_stdvec(&queries).unwrap();
+        let sent = Query::encode_all(&queries);
         let work = ScoreWork::Queries { rows, top: 4, bytes: sent.len() as u64 };
         let mut call =
             node.peers.dialer().open_to_send("a", Score::alone(blocks.to_vec(), work)).await?;
