@@ -37,6 +37,17 @@ The slowest parsers ended 5 s after the median and not 10, having shipped six to
 But a machine still used 64 s of each core, so **the aim of 70 s was missed, and overlap can gain at most 30 s more.** Clearing pages took 37 core-seconds in parsing and 28 in assembling,
 probably for the first touch of the 26 GB that a node ends with. Some disks were busy for 70 to 80% of the assembling, at 300 MB/s.
 
+These are 2 billion rows on the same 128 machines, in this order. Release 0.11.0 had taken 136 s on others.
+
+| Seconds | Parse | Count | Number and scatter | Assemble | Until the first tile | GB that a machine sent |
+|---|---|---|---|---|---|---|
+| All the changes | 35.1 | 11.8 | 22.7 | 43.9 | **115.2** | 11.3 |
+| Release 0.9.0 | 41.3 | 39.2 | 22.6 | 76.4 | 184.2 | 20.6 |
+| All the changes | 34.3 | 13.1 | 30.7 | 49.0 | **129.5** | 11.8 |
+
+That is 0.63 and 0.70, against a target of 0.33. The cores' limit was 60 s both times. The median machine had scattered after 12 s, and in the second run one with half of its time stolen took 27,
+while it also served its runs to all the others. Scattering is never repeated elsewhere. From then on a quarter to two fifths of the cores idled with work, and we did not find out for what they waited.
+
 **The local targets were missed.** These have all the changes, in three turns on a machine with a load of 70 to 150, and `--terms plain`. Changes 4 to 6 were not timed one by one.
 
 | | Release 0.9.0 | Release 0.11.0 | Now | Against 0.9.0 | Target |
