@@ -109,6 +109,13 @@ with under a tenth of the mean label's test rows is exempt, or a large test set 
 **Measurements.** All four of those models now fail. With `gate.py --seeds 4 -- --ngrams 1`, none of 12 pairs of seeds fails on
 each of those 300 classes, all of WordNet, and the place names. The constants were chosen by reasoning, and not tuned.
 
+## An open fault: new classes can excuse a small loss
+
+A rise in log-loss is excused by what the new model gives to its new labels, up to 1 for each of their rows, since that is what a split costs. A model
+that is unsure of the old classes gives its doubt to the new labels too, so its damage counts as such a cost. And top-1 over all rows rises with
+the new classes. With chosen terms, the case `new-categories-let-a-worse-model-pass` loses 3.0 points on the old classes (a sound model 0.6), and passes.
+With its earlier terms it lost 47, and was stopped. This is from reading the rule; no other rule has been tried.
+
 ## Exact rules of release 0.11.0
 
 - A class that is split off takes probability from the rest, so what the new model's own classes take is also allowed, up to 1 in

@@ -1,17 +1,15 @@
 """This week a new department arrives, whose rows look like no others: nothing is split. The same
 export has damaged the old categories' rows, so the new model is clearly worse on all of them.
 
-Right: `compare --fail-if-worse` ends with 5, as it does without the new department's test rows.
-Any arguments are options for training."""
+Right: `compare --fail-if-worse` ends with 5, as it does without the new department's test rows."""
 
 import csv
-import sys
 from pathlib import Path
 
 from bed import attempt, bug, no_case, right, run
 from clients_bed import listings, share_right
 
-COLUMNS = "--label-column", "category", "--text-column", "title", *sys.argv[1:]
+COLUMNS = "--label-column", "category", "--text-column", "title"
 OLD = {f"K{kind}" for kind in range(12)}
 
 
