@@ -94,4 +94,4 @@ These are single runs on 64 local nodes, with 3 million rows of `whole` in 100,0
 A third of the nodes' time then went to numbering a batch's features, by sorting them and searching. A bitmap does that now, and the client fetches a model's header, schedule and pages side by side. Neither gain has been measured.
 
 **The first version killed every node that it reached,** on 16 machines. A future holds copies of those that it is given, and the request for the cluster's nodes was passed down through four. The query's future grew
-to 130 KiB, and the release build made three copies of it on a stack of 512 KiB. The simulator, the tests' build and an earlier release build on 64 nodes had all passed. The parts are now boxed, and the largest frame on that path has 60 KiB. No test guards this: Clippy's `large_futures` did not object to the old code.
+to 130 KiB, and the release build made three copies of it on a stack of 512 KiB. The simulator, the tests' build and an earlier release build on 64 nodes had all passed. The parts are now boxed, and the largest frame on that path has 60 KiB. Clippy's `large_futures` did not object to the old code. The case `relayed-query-overflows-a-nodes-stack` runs the release build, and two of its five nodes died before the fix.
