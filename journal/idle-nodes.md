@@ -85,6 +85,8 @@ One run of the full job had epochs of 34.3, 21.1 and 39.0 s, for 14.0, 14.6 and 
   raises that bucket's probability a hundred times or more, and later rows dilute it only as a square root. The last epoch's small step makes the probabilities highest. A memory of at most about 2,000 tiles,
   or a cap on what one row adds to a bucket that is seldom sampled, should mend it. Either changes the bits, and no run of 250 million rows showed the fault.
 - **Loading,** which cost about 13 s. The median node took 3 s and the last 24, and only half of the threads had work for the first 12 s.
+  In a second run, two nodes were spared during assembling, and the data was cut for 126 nodes and not 127. The median node then fetched 3 GB in place of 0.8, and loaded for 15 s, and the last for 52.
+  The planner's first cut does not follow where the blocks are stored. It should take the homes that ingest used, whenever those nodes are up.
 - **The commits,** of 1.4 to 2.9 s. The median merge takes 1 s, and the slowest 3.
 - **A lost node's mass.** Small nodes keep few checkpoints, so its laps start again, and a kill late in an epoch costs nearly the epoch so far. By our estimate, checkpoints on disk would halve that.
   Sending each stage's mass along with its class block would remove it, for about 5% of every calm run. Neither was built.
