@@ -7,18 +7,9 @@ from bed import Cluster, ask, attempt, bug, right, run
 
 run("synth", "--listings", "--whole", "--rows", 500_000, "--classes", 30_000, "--out", "data")
 cluster = Cluster(5, "--set", "failure-timeout=10s", memory="2GiB", threads=8)
-columns = "--label-column category --text-column title --text-column description --vector-column embedding --ngrams 2"
-job = ask(
-    "submit",
-    "data/train",
-    "--shared",
-    *columns.split(),
-    "--epochs",
-    2,
-    "--max-model-size",
-    "2GiB",
-    "--wait",
-)["job"]
+words = "submit data/train --shared --label-column category --text-column title --ngrams 2"
+words += " --text-column description --vector-column embedding --epochs 2 --max-model-size 2GiB"
+job = ask(*words.split(), "--wait")["job"]
 run("export", job, "--out", "model")
 call = attempt("evaluate", job, "data/test.parquet", "--json", timeout=100)
 if dead := [node for node in cluster.nodes if not cluster.alive(node)]:
