@@ -3,6 +3,8 @@
 from ..datasets import REPORT_FIELDS
 from .run import Run
 
+_FAR = "--exact has ended far from its optimum"
+
 
 def _reference(run: Run, job: int, epoch: int) -> dict:
     submit = run.jobs[job].submit if job in run.jobs else None
@@ -55,6 +57,11 @@ def reports_equal_the_reference(run: Run):
             continue
         submit = run.jobs[job].submit if job in run.jobs else None
         reference = run.references.get((submit and submit["spec"], "read", None, 0), {})
+        awaits_distance = view["state"] != "done" or view["awaits_model"]
+        if awaits_distance and view["findings"]["distance_from_optimum"] is None:
+            # That distance is measured on the finished model, and `wait` waits for it.
+            known = [it for it in reference.get("warnings") or [] if _FAR not in it]
+            reference = reference | {"warnings": known}
         for field in REPORT_FIELDS:
             if (found := view.get(field) or None) != (reference.get(field) or None):
                 yield f"{call['op']} at {call['t']:.3f} gave job {job} the {field} {found}"
