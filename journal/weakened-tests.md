@@ -108,3 +108,21 @@ Most of the tests below are new in this release, and were changed after their fi
 
 Another reader, who had not made them either, read that release's changes to the simulator's `cluster.rs`, `faults.rs`, `job.rs`, `logs.rs`, `executor.rs` and `record_store.rs`, and to `regressions/ingest.rs`.
 They add a fault, counts and backups, follow new signatures, and share three functions. No check, limit or seed changed. With 35 kinds of fault in place of 34, a seed may draw other faults than before.
+
+## Release 0.12.0
+
+A reader who had made none of these changes but the last read them, and did not run the Rust. No scenario of `tests/faults` was changed. New tests and renamed fields are left out.
+
+| Test | What changed | Is it as strict? |
+|---|---|---|
+| `a_job_is_unchanged_if_a_node_is_lost_with_the_lists_that_it_has_made_and_fetched`, and `the_first_seeds_keep_every_promise` | They wanted a shard to be counted from fetched lists. Now any step that finds prefetched sections will do | **No.** Assembling can satisfy it, so the counting could stop using its lists unnoticed. The bits are checked as before |
+| `records_in_a_store_keep_every_promise` | It has 2,500 seeds, because 1,500 gave 18 of the 20 deposed leaders' transactions that it wants | For the promises it is stricter, with the same first seeds and the same 20. But **a limit changed because the test failed,** and it would now miss a fall of 40% in that rate. Why the count fell was not shown |
+| `new-categories-let-a-worse-model-pass` | It is unchanged, but fails with the chosen terms, and is now expected to | **No.** It is an open wrong answer. A new case with its former terms keeps what it showed |
+| `test_corrections_do_not_hide_among_new_rows`, and its helper's other tests | They name the terms that they used to get | The data and bounds are the same. They **cover less,** since those are no longer the default terms |
+| `a_warm_start_whose_vector_was_filled_in_is_as_good_as_a_cold_start_with_any_epochs` | The cold start takes the parent's terms | The equality stays. It **covers less,** since a default cold start may now differ from the warm one |
+| `users_take_turns_and_the_queue_survives_a_restart` | It reads the order in which jobs got a node from the logs, and not the order of their ends from polls | Yes. A turn is the getting of a node, the expected order is the same, and each job must still finish |
+| `a_job_finishes_although_its_only_files_are_behind_a_very_slow_link` | It must now pass, on eight seeds | Stricter |
+| The simulator's jobs | A third of the text jobs have two scripts, half of the runs leave rows out of their tables, and a text's child takes its parent's terms | Yes. Every epoch is compared as before. Each earlier kind is drawn less often, and a seed may draw another job |
+| The simulator's scoring jobs | A third of the seeds exclude and skip two labels | Yes. The expected count of rows is still exact |
+| `test_gaps.py`, `test_warm_starts.py` and the two races of `test_cases.py` | Four expected failures and the races must now pass, and added rows may cost 1 point, and not 2 | Stricter. The known issue of missing texts now has a test of 60,000 rows |
+| `reports_equal_the_reference` | The warning of an `--exact` job's distance may be absent [until it has been measured](checks-of-0.12.md#the-history-checker) | Yes, but for that one warning before it can be known. Another reader checked it |
