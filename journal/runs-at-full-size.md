@@ -60,7 +60,12 @@ Power was cut within 1.7 s of the first commit, and took all that was not synced
 - **Writing the model is the largest gap, and the store does not cause it.** The leader alone makes four passes, one after another, while 31 machines idle: 8 s for the catalogue, 12 to fetch the folder's 2.5 GB, 18 to upload it and 18 to read it back.
   The last three run at its link's rate. If each node wrote and checked its own weights, the store would need about 5 s.
 - **Parsing is bound by this store,** and takes up to half as long again as `curl`'s last machine. So we cannot say what a faster store would give. Even with no time lost there, writing the model would miss the target.
-- Starting takes 5 to 6 s, of which 4 pass before the first election. The first epoch takes 21 to 28 s against 17 to 21.
+- Starting takes 5 to 6 s, of which 4 pass before the first election.
 - **Losing a third costs a whole second ingest, of about 50 s.** Some example blocks lose both copies, and their rows are in every file.
   The cut that follows used only 17 and 20 of the 32 nodes, so the next epoch took about twice as long. We did not find why.
 - When all went, a quarter of the last epoch's class blocks had no backup yet. Making those again needed the second ingest too, though the job was done.
+
+## 128 machines
+
+The tails, the exchanges and the size of `matching`'s model all grow with the cluster. Does `whole` take 0.45 of release 0.9.0's time on 128 machines of 8 cores, in turns and at the same accuracy?
+Does `matching` train a billion rows in ten minutes, and `compare` score 100,000 in one? 16 machines first show that the new build runs both.
