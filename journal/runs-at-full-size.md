@@ -1,6 +1,6 @@
 # Runs at full size
 
-All machines here are virtual. Their links are tunnels that use their cores and carry 200 to 400 MB/s, and their hosts withhold 4 to 12% of their time. Compare times only within a table.
+All machines here are virtual. Their links are tunnels that use their cores and carry 200 to 400 MB/s, and their hosts withhold up to 13% of their time. Compare times only within a table.
 
 ## What binds on 16 machines?
 
@@ -69,3 +69,104 @@ Power was cut within 1.7 s of the first commit, and took all that was not synced
 
 The tails, the exchanges and the size of `matching`'s model all grow with the cluster. Does `whole` take 0.45 of release 0.9.0's time on 128 machines of 8 cores, in turns and at the same accuracy?
 Does `matching` train a billion rows in ten minutes, and `compare` score 100,000 in one? 16 machines first show that the new build runs both.
+
+### The trial on 16 machines found a crash
+
+With a04f7218, `whole:250e6` took 166.1 s, against a limit of 124, and had the bits of the earlier run with larger example blocks, 86324578f598. `matching:125e6` reached its first tile after 112 s, and its first epoch had 0.11.0's bits. We stopped it there.
+
+**`evaluate` then killed all 16 nodes, again after each restart, with no line in their logs.** A debugger showed that a relayed query overflowed a thread's stack of 512 KiB, of which one frame took 411 KB in the release build. 59fbe446 mends it.
+`--keep-epochs` was refused for lack of disk, since each epoch is reserved for at the largest size that the data allows. `--max-model-size` let it in.
+
+### `whole`
+
+The new build is 18d43efc, with the stack's fix in its third run, and the old one is 80478066. They took turns, the new one first, on empty clusters of the same machines. `matching` ran after the third row.
+A further machine was the client. Both had the workload's options, so the new build's default terms gave it 12% more non-zeros. Times are seconds from the submission.
+
+| Build | Parse | Count | Scatter | Assemble | First tile | Slices | Epochs | Whole job |
+|---|---|---|---|---|---|---|---|---|
+| New | 35 | 47 | 70 | 113 | 115 | 127 | 34, 21, 39 | **209.8** |
+| 0.9.0 | 41 | 80 | 103 | 180 | 184 | 122 | 77, 31, 56 | 349.4 |
+| New | 34 | 47 | 78 | 127 | 129 | 126 | 66, 24, 42 | **262.1** |
+| 0.9.0 | 32 | 65 | 93 | 191 | 196 | 125 | 67, 28, 58 | 349.6 |
+| New | 48 | 60 | 95 | 138 | 141 | 124 | 70, 25, 44 | **279.9** |
+| 0.9.0 | 90 | 129 | 154 | 237 | 241 | 124 | 64, 35, 56 | 397.1 |
+
+**The medians' ratio is 0.75, which misses the target of 0.45.** Turn by turn it is 0.60, 0.75 and 0.70. Each build gave one fingerprint in its runs: 880f290b04df and 6966789d4393. No other cluster has trained either model.
+The accuracy is the same: top-1 is 85.74 against 85.76, and log-loss 1.153 against 1.154. `evaluate` of 100,000 rows through the client now takes 18.7 s, and gives the exported folder's figures.
+
+This is the median run. [`phases.py`](../benches/cluster/README.md#where-the-time-went) made the tables, and its page explains the columns. The limit is the time of the same work if it were spread evenly and nothing waited.
+
+|  | Seconds | Computing | All processor time | Links | GB sent by a machine |
+| --- | --- | --- | --- | --- | --- |
+| Ingest | 129.5 | 35.1 | 60.5 | 36.4 | 11.77 |
+| Epochs | 132.5 | 40.9 | 52.1 | 22.4 | 7.25 |
+| Whole job | 261.9 | 76.0 | 112.6 | 58.8 | 19.01 |
+
+That is **2.3 times the limit of 113 s.** The best run took 2.0 times its 106 s, and 0.9.0's first 2.7 times its 128. Computing is 76 s against 0.9.0's 79, so the gain came from fewer bytes and less waiting.
+
+| Phase | Machines | Began | 50% | 90% | Last | Ended | Tail | A step: 50%, 99% | Computing | In Linux | Network | Disk | Stolen | Idle, with work | Idle, with none | Link, MB/s | Disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Parse | 128 | 0.0 | 24.7 | 28.9 | 34.3 | 34.3 | 5.4 | 3.68, 6.17 | 41 | 19 | 8 | 0 | 8 | 19 | 5 | 88 | 8 |
+| Count | 127 | 34.3 | 40.3 | 43.7 | 47.4 | 47.4 | 3.8 | 4.77, 9.91 | 17 | 12 | 5 | 0 | 4 | 28 | 33 | 54 | 0 |
+| Number | 1 | 47.4 | 50.6 | 50.6 | 50.6 | 50.6 | 0.0 | 3.16, 3.16 | 0 | 0 | 1 | 0 | 1 | 2 | 96 | 1 | 0 |
+| Scatter | 128 | 50.6 | 62.7 | 66.7 | 78.2 | 78.1 | 11.4 | 2.61, 6.20 | 23 | 5 | 14 | 0 | 13 | 39 | 5 | 152 | 0 |
+| Assemble | 127 | 78.1 | 121.6 | 125.5 | 127.1 | 127.1 | 1.7 | 5.17, 15.14 | 36 | 13 | 9 | 0 | 8 | 27 | 7 | 96 | 10 |
+| Load | 126 | 127.1 | 142.5 | 162.0 | 179.4 | 179.4 | 17.4 | 15.20, 48.08 | 21 | 5 | 8 | 0 | 7 | 31 | 28 | 91 | 4 |
+| Epoch 1 | 126 | 129.5 | 192.3 | 193.1 | 194.0 | 195.9 | 0.9 | 0.08, 3.28 | 23 | 3 | 6 | 0 | 6 | 26 | 35 | 62 | 2 |
+| Epoch 2 | 126 | 195.9 | 215.5 | 216.5 | 217.5 | 219.9 | 1.0 | 0.09, 2.16 | 58 | 4 | 7 | 0 | 7 | 19 | 4 | 76 | 1 |
+| Epoch 3 | 126 | 219.9 | 245.8 | 256.1 | 260.4 | 261.9 | 4.3 | 0.10, 2.32 | 38 | 2 | 4 | 0 | 5 | 10 | 40 | 41 | 0 |
+
+"Stolen" is the core-seconds that the host withheld during the phase.
+
+| Phase | The last machines, against the median one | Cause |
+|---|---|---|
+| Parse | 66 to 105 stolen against 12, though they parsed only 38 to 40 pieces against 48 | Slower machines. In the worst run one had 207 stolen, and the tail was 16.5 s |
+| Count | The same 6 to 8 steps, and 45 stolen on the last | A slower machine. A step takes 5 s and all start at once, so nothing is left to deal out |
+| Scatter | 95 to 112 stolen against 17, with about as many steps | Slower machines, which must scatter their own rows. The tail was 4, 11 and 17 s in the three runs |
+| Assemble | They ended within 2 s of the 90% | The work is spread. Two reads timed out, and the leader spared two nodes for their links |
+| Load | They received 5 to 9 GB against 3, and the last had 144 stolen | More work, some of it on slower machines |
+| Epoch 1 | The median node began after 13 s, and the last after 51 | Waiting for loading |
+| Epoch 2 | The longest hand-offs were on a machine with 90 stolen against 6 | A slower machine, which got half of the stages |
+| Epoch 3 | Half of the machines ended 15 s before the last | More work: in the best run, one lap ran for 36 s |
+
+**What stands in the way,** largest first:
+
+- **Sparing a node spoils the preloading, which costs 32 to 35 s.** The best run cut 127 slices, and the median node then received 0.8 GB and loaded in 3 s. In the others the leader spared two or three nodes, and cut 126 and 124.
+  The median node then received 3 GB and took 15 s. We infer that fewer slices shift all their bounds away from where the blocks are stored. A cut that keeps the other nodes' bounds should mend it. No run on 16 machines spared a node so.
+- **[A few laps run away](idle-nodes.md) in the last epoch,** which takes 18 s longer than the second in all three runs. 0.9.0's last epoch has as long a tail.
+- **Ingest takes 115 to 141 s for 60 s of processor time.** Its five phases still wait for each other, their tails add up to 15 to 37 s, and cores idle with work for 19 to 39% of the time before that.
+  Counting and scattering compute for under a quarter of their 44 s. On the machine whose profile we read, making fresh pages is still 25% of parsing and 14% of assembling.
+
+Without the first two, the median run would take about 210 s and the best 190. The target is 157, so it also needs an ingest near its limit.
+
+### `matching`
+
+One run, with the stack's fix, `--keep-epochs` and `--max-model-size 80GiB`, took **283.6 s, which meets the ten minutes.** It has 2,979,365 classes and three epochs, and its fingerprint is 956192193a04. **It was not run again, so those bits are unchecked.**
+Top-1 is 79.32, top-5 92.48 and log-loss 1.501. **`compare` of the last two epochs on 100,000 rows took 52.9 s, which meets the minute.** Those two share a catalogue, so two jobs' models may take longer.
+
+|  | Seconds | Computing | All processor time | Links | GB sent by a machine |
+| --- | --- | --- | --- | --- | --- |
+| Ingest | 114.2 | 10.6 | 25.2 | 19.8 | 6.88 |
+| Epochs | 168.5 | 113.3 | 129.5 | 26.6 | 9.26 |
+| Whole job | 282.7 | 123.8 | 154.7 | 46.4 | 16.14 |
+
+That is **1.8 times the limit of 155 s.** Our forecast was nearly twice too long. The model only doubled, to 10.6 GB, and a slice had about eight holders, so the links never bound. A node peaked at 20 GiB.
+
+| Phase | Machines | Began | 50% | 90% | Last | Ended | Tail | A step: 50%, 99% | Computing | In Linux | Network | Disk | Stolen | Idle, with work | Idle, with none | Link, MB/s | Disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Parse | 128 | 0.0 | 4.6 | 6.2 | 9.3 | 9.3 | 3.1 | 0.65, 1.43 | 33 | 18 | 5 | 0 | 7 | 24 | 13 | 50 | 1 |
+| Count | 127 | 9.3 | 10.5 | 10.8 | 11.8 | 11.8 | 1.1 | 1.12, 1.78 | 12 | 4 | 4 | 0 | 5 | 48 | 28 | 16 | 0 |
+| Number | 1 | 11.8 | 24.1 | 24.1 | 24.1 | 24.0 | 0.0 | 7.71, 7.71 | 0 | 0 | 1 | 0 | 1 | 1 | 97 | 1 | 0 |
+| Scatter | 128 | 24.0 | 33.0 | 36.5 | 44.0 | 44.0 | 7.5 | 1.43, 4.89 | 7 | 4 | 12 | 0 | 13 | 54 | 12 | 73 | 0 |
+| Assemble | 127 | 44.0 | 62.7 | 63.8 | 65.4 | 65.4 | 1.6 | 1.32, 9.91 | 9 | 5 | 7 | 0 | 7 | 66 | 6 | 65 | 6 |
+| Load | 127 | 65.4 | 125.3 | 136.2 | 145.5 | 145.5 | 9.3 | 29.49, 48.54 | 23 | 11 | 7 | 0 | 7 | 15 | 37 | 105 | 2 |
+| Epoch 1 | 127 | 114.2 | 174.9 | 177.3 | 177.7 | 181.2 | 0.4 | 0.50, 15.38 | 60 | 6 | 6 | 0 | 5 | 13 | 10 | 72 | 1 |
+| Epoch 2 | 127 | 181.2 | 226.7 | 227.6 | 228.4 | 230.5 | 0.9 | 1.65, 6.14 | 78 | 4 | 5 | 0 | 5 | 6 | 3 | 43 | 1 |
+| Epoch 3 | 127 | 230.5 | 278.4 | 279.4 | 280.7 | 282.7 | 1.3 | 1.61, 6.38 | 79 | 4 | 5 | 0 | 4 | 5 | 3 | 44 | 1 |
+
+The last to parse and to scatter were slower machines, with about 30 stolen against 2, and 73 to 89 against 9. So were the last to load, with about 165 against 27. The epochs have no tail to speak of.
+
+- **The epochs are bound by arithmetic:** the later two compute for 78% of all cores' time. Only a cheaper tile will shorten them.
+- **Ingest takes 114 s for 25 s of processor time.** One node merges and numbers for 12 s. Scattering and assembling take 41 s and compute for under a tenth of it, and we have not found what they wait for.
+  The order and the schedule end 21 s after assembling. Only then does loading begin, which takes 29 s on the median machine.
+- The last epoch is better by every mean, but can answer only 26% of the rows at 90% precision, against the second's 37%. The model of 125 million rows can answer 4%. We did not look for the cause.

@@ -135,3 +135,5 @@ For comparison, these are 0.10.0's phases on the same machines:
 - Parsing and counting take 53 s, and compute for 40 and 21% of it. Linux takes another 22% during parsing.
 
 One fault has gone: 0.10.0 logged a full disk 192 times in this run, and 0.11.0 never.
+
+[runs-at-full-size.md](runs-at-full-size.md) has these tables for release 0.12.0, with three turns.
