@@ -170,3 +170,19 @@ The last to parse and to scatter were slower machines, with about 30 stolen agai
 - **Ingest takes 114 s for 25 s of processor time.** One node merges and numbers for 12 s. Scattering and assembling take 41 s and compute for under a tenth of it, and we have not found what they wait for.
   The order and the schedule end 21 s after assembling. Only then does loading begin, which takes 29 s on the median machine.
 - The last epoch is better by every mean, but can answer only 26% of the rows at 90% precision, against the second's 37%. The model of 125 million rows can answer 4%. We did not look for the cause.
+
+## Release 0.12.0 on one machine
+
+The epochs' changes might have slowed a calm job, since one local run had 13% more arithmetic. So release 0.11.0 and the final code took three turns on 32 idle cores.
+`train` had `--no-save`, and the options of the workloads. These are seconds, with each turn in its order.
+
+| Job | 0.11.0 | 0.12.0 | Fingerprint |
+|---|---|---|---|
+| `local.py calm`: `small` on 24 nodes | 6.7, 6.7, 6.6 | 6.8, 6.5, 6.4 | The same |
+| `train` of `small` | 4.1, 4.1, 4.1 | 2.8, 2.8, 2.8 | The same |
+| `train` of `listings:20e6` | 9.4, 9.3, 9.0 | 8.4, 6.9, 7.6 | The same |
+| Its processor time | 226, 224, 210 | 220, 191, 213 | |
+| `train` of `whole:3e6` | 30.1, 29.1, 27.8 | 26.8, 23.9, 25.1 | Another, since each text now has a feature that says it is there |
+| Its processor time | 819, 777, 738 | 811, 722, 760 | |
+
+The calm job is no slower. `train` takes 0.68 to 0.86 of the time at the median, and about the same processor time. We did not time the changes apart.
