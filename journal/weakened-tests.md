@@ -126,3 +126,6 @@ A reader who had made none of these changes but the last read them, and did not 
 | The simulator's scoring jobs | A third of the seeds exclude and skip two labels | Yes. The expected count of rows is still exact |
 | `test_gaps.py`, `test_warm_starts.py` and the two races of `test_cases.py` | Four expected failures and the races must now pass, and added rows may cost 1 point, and not 2 | Stricter. The known issue of missing texts now has a test of 60,000 rows |
 | `reports_equal_the_reference` | The warning of an `--exact` job's distance may be absent [until it has been measured](checks-of-0.12.md#the-history-checker) | Yes, but for that one warning before it can be known. Another reader checked it |
+
+A second reader, who had not made them, read the changes since 0.9.0 to the simulator's `files.rs`, `lib.rs`, `users.rs`, `promises/settled.rs`, `scenario/workload.rs`, `world/archive.rs` and
+`world/etcd.rs`, and to `regressions/last_copies.rs`. All are as strict, but for the drained copy above. A job that adds rows to a parent no longer shares its data with another job there.
