@@ -1,6 +1,9 @@
 //! The nodes' last copies of a model go only when two machines have just opened it in the archive.
 
-use rotamax_sim::archive::{self, ArchiveFault};
+use rotamax_sim::{
+    archive::{self, ArchiveFault},
+    network,
+};
 use rotamax_wire::{HoldJob, Source, Until, record::Dropped};
 
 use crate::{
@@ -229,6 +232,35 @@ fn a_job_is_held_until_the_last_of_its_holds_has_ended() {
         };
         simulate(0, test).assert_clean();
     }
+}
+
+#[test]
+fn a_job_that_expires_before_its_submitter_hears_of_it_is_submitted_again_and_held() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(3)).await;
+        cluster.expire_jobs().await.unwrap();
+        let plan = JobPlan::default().prepare();
+        let data = rotamax_client::Data::InPlace(cluster.share(&plan));
+        let mut submission =
+            std::pin::pin!(cluster.client.submit_and_hold(&plan.submission, &data, &|_| {}));
+        while records(1).is_none() {
+            tokio::select! {
+                biased;
+                _ = &mut submission => panic!("the submission ended before it was recorded"),
+                () = sleep(Duration::from_micros(10)) => {}
+            }
+        }
+        // The submitter is paused, since nothing polls it, and the reply is lost.
+        let deaf = network::cut(&[network::CLIENTS], &cluster.nodes());
+        rotamax_sim::give_up(1);
+        eventually("the job has expired", async || records(1).is_none()).await;
+        drop(deaf);
+        let (job, _hold) = submission.await.unwrap();
+        assert_eq!(job, 2);
+        assert_finishes(&cluster, job).await;
+        sleep(seconds(60)).await;
+        assert!(records(job).is_some());
+    });
 }
 
 /// An archived job on seven nodes, whose shared files have since been removed.

@@ -104,9 +104,6 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
     report.and_then(|report| tidied.map(|()| report))
 }
 
-/// A trial that keeps expiring before it is held is submitted this often.
-const MOST_SUBMISSIONS: u32 = 3;
-
 /// The trials so far, with their jobs in the same order.
 struct Progress {
     trials: Vec<Trial>,
@@ -277,24 +274,14 @@ impl Jobs<'_> {
     }
 
     fn submit(&mut self, job: &NewJob, data: &Data) -> Result<JobId> {
-        let mut tries = 0;
-        loop {
-            let bar = upload_bar(data);
-            let submitted =
-                self.cluster.run(self.cluster.submit(job, data, &|bytes| bar.inc(bytes)));
-            bar.finish_and_clear();
-            let id = submitted?.job;
-            self.disposable.insert(id);
-            tries += 1;
-            match self.cluster.run(self.cluster.hold(id)) {
-                // This command was paused, and the job has expired meanwhile.
-                Err(error) if error.kind == ErrorKind::NotFound && tries < MOST_SUBMISSIONS => {}
-                hold => {
-                    self.holds.insert(id, hold?);
-                    return Ok(id);
-                }
-            }
-        }
+        let bar = upload_bar(data);
+        let submitted =
+            self.cluster.run(self.cluster.submit_and_hold(job, data, &|bytes| bar.inc(bytes)));
+        bar.finish_and_clear();
+        let (id, hold) = submitted?;
+        self.disposable.insert(id);
+        self.holds.insert(id, hold);
+        Ok(id)
     }
 
     /// Deletes a job that is no longer needed, unless the user keeps them all.
