@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
-use rotamax_client::{Blocking, FoundModel, ModelName};
+use rotamax_client::{Blocking, FoundModel, ModelName, unreadable_archive};
 use rotamax_features::QueryOptions;
 use rotamax_model::{CompactModel, LocalModel, Scorer, default_memory};
 use rotamax_sources::{Format, TestRows};
@@ -82,9 +82,11 @@ impl ScoreArgs {
     ) -> Result<T> {
         let mut folders = 0;
         for model in &found {
-            if let Place::Path(path) = model {
-                folders += u64::from(!CompactModel::is_at(path)?);
-            }
+            folders += match model {
+                Place::Path(path) => u64::from(!CompactModel::is_at(path)?),
+                Place::Archived(_) => 1,
+                Place::Cluster(..) => 0,
+            };
         }
         if self.memory.is_some() && folders == 0 {
             return Err(Error::bad_input(
@@ -114,6 +116,8 @@ pub enum Place {
     Cluster(Box<Blocking>, ModelName),
     /// A folder or a compact file.
     Path(PathBuf),
+    /// A folder that was found in a cluster's archive. If it has gone since, the input is not at fault.
+    Archived(PathBuf),
 }
 
 impl Place {
@@ -123,11 +127,11 @@ impl Place {
         memory: Option<ByteSize>,
         global: &Global,
     ) -> Result<Box<dyn Scorer + Send + Sync>> {
+        let folder = |path| LocalModel::open(path, memory).inspect(|it| it.folder().hold_weights());
         Ok(match self {
             Self::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
-            Self::Path(path) => {
-                Box::new(LocalModel::open(path, memory).inspect(|it| it.folder().hold_weights())?)
-            }
+            Self::Path(path) => Box::new(folder(path)?),
+            Self::Archived(path) => Box::new(folder(path).map_err(unreadable_archive)?),
             Self::Cluster(cluster, job) => {
                 let model = cluster.open_model(*job)?;
                 say_which_epoch(*job, model.provenance().epoch, global);
@@ -158,7 +162,7 @@ impl Global {
                 if !self.json {
                     let _ = writeln!(io::stderr(), "answering from {}", path.display());
                 }
-                Place::Path(path)
+                Place::Archived(path)
             }
         })
     }

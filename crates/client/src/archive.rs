@@ -296,7 +296,7 @@ fn write_note(path: &Path) -> Result<()> {
 }
 
 /// An archive that cannot be read is never the fault of a command's input.
-pub(crate) fn unreadable(error: Error) -> Error {
+pub fn unreadable(error: Error) -> Error {
     match error.kind {
         ErrorKind::BadInput | ErrorKind::NotFound => Error::unavailable(error),
         _ => error,

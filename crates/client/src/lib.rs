@@ -33,7 +33,7 @@ mod submit;
 mod upload;
 mod withdrawals;
 
-pub use archive::Archive;
+pub use archive::{Archive, unreadable as unreadable_archive};
 pub use blocking::{Blocking, ClusterModel};
 pub use client::Client;
 pub use hold::Hold;

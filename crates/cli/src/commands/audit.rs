@@ -141,7 +141,7 @@ fn export_parent(job: JobId, global: &Global) -> Result<Option<(PathBuf, Option<
 /// long as the returned `WorkFolder`.
 fn as_folder(model: Place, parts: Parts, global: &Global) -> Result<(PathBuf, Option<WorkFolder>)> {
     let job = match model {
-        Place::Path(path) => return Ok((path, None)),
+        Place::Path(path) | Place::Archived(path) => return Ok((path, None)),
         Place::Cluster(_, job) => job,
     };
     let scratch = WorkFolder::temporary()?;

@@ -49,7 +49,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let place = global.find_model(Path::new(&args.model))?;
     let path = match &place {
-        models::Place::Path(path) => path,
+        models::Place::Path(path) | models::Place::Archived(path) => path,
         models::Place::Cluster(cluster, job) => {
             let model = cluster.open_to_compact(*job)?;
             models::say_which_epoch(*job, model.provenance().epoch, global);

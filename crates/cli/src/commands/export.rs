@@ -32,7 +32,7 @@ pub fn run(Args { job, out, no_normalizers }: Args, global: &Global) -> Result<(
     let (job, Provenance { epoch, fingerprint, .. }) = match &model {
         FoundModel::Job(name) => (Some(name.job), export(global, *name, &out, parts)?),
         FoundModel::Folder { path, job } => {
-            let folder = Folder::open(path)?;
+            let folder = Folder::open(path).map_err(rotamax_client::unreadable_archive)?;
             folder.copy_to(&out, parts)?;
             (*job, folder.manifest().provenance.clone())
         }

@@ -69,7 +69,7 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
     }
     let scratch;
     let folder = match global.find_model(&args.model)? {
-        Place::Path(path) => path,
+        Place::Path(path) | Place::Archived(path) => path,
         Place::Cluster(cluster, job) => {
             if job.epoch.is_none() && cluster.run(cluster.job(job.job))?.state != JobState::Done {
                 return Err(Error::bad_input(format!(

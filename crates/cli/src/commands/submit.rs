@@ -6,10 +6,12 @@ use std::{
 };
 
 use indicatif::ProgressBar;
-use rotamax_base::Result;
-use rotamax_client::{Blocking, Data, FoundModel, Input, ModelName, NewJob, Until, outcome};
+use rotamax_base::{ErrorKind, Result};
+use rotamax_client::{
+    Blocking, Data, FoundModel, Input, ModelName, NewJob, StoredModel, Until, outcome,
+};
 use rotamax_model::Folder;
-use rotamax_wire::{JobId, KeyedJob, Priority, Source};
+use rotamax_wire::{JobId, JobState, KeyedJob, Priority, Source};
 
 use crate::{
     Global,
@@ -111,8 +113,14 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let key = args.key.as_deref().map(|words| NewJob::key_of(user, words));
     let holder = cluster.run(cluster.holder_of_key(user, key))?;
     let source = args.source(&cluster, holder.as_ref())?;
-    let (parent, parent_folder) =
-        find_parent(args.warm_start.as_deref(), holder.as_ref(), &cluster, global)?;
+    let find = || find_parent(args.warm_start.as_deref(), holder.as_ref(), &cluster, global);
+    let (mut parent, mut parent_folder) = find()?;
+    let open_parent = parent.map(|it| open_if_done(&cluster, it));
+    if open_parent.as_ref().is_some_and(|it| matches!(it, Err(e) if e.kind == ErrorKind::NotFound))
+    {
+        // It has expired since it was found, and its model is then in the archive.
+        (parent, parent_folder) = find()?;
+    }
     let mut job = NewJob {
         priority: args.priority,
         key,
@@ -143,7 +151,14 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let bar = upload_bar(&data);
     let submitted = cluster.run(cluster.submit(&job, &data, &|bytes| bar.inc(bytes)));
     bar.finish_and_clear();
+    drop(open_parent);
     report(&cluster, submitted?.job, until, global)
+}
+
+/// Opens a finished job's model, so that the job cannot expire while the data is listed.
+fn open_if_done(cluster: &Blocking, model: ModelName) -> Result<Option<StoredModel>> {
+    let is_done = cluster.run(cluster.job(model.job))?.state == JobState::Done;
+    is_done.then(|| cluster.run(cluster.stored_model(model))).transpose()
 }
 
 fn report(cluster: &Blocking, job: JobId, until: Until, global: &Global) -> Result<()> {
@@ -178,7 +193,10 @@ pub fn find_parent(
         Some(name) if global.names_job(Path::new(name)) => {
             match cluster.find_parent(name, holder)? {
                 FoundModel::Job(job) => (Some(job), None),
-                FoundModel::Folder { path, .. } => (None, Some(Arc::new(Folder::open(&path)?))),
+                FoundModel::Folder { path, .. } => {
+                    let folder = Folder::open(&path).map_err(rotamax_client::unreadable_archive)?;
+                    (None, Some(Arc::new(folder)))
+                }
             }
         }
         Some(name) => {
