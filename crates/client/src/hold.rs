@@ -1,13 +1,10 @@
 //! Keeps a job's data and model on the nodes while a command needs them.
 
-use rotamax_base::{ErrorKind, Result};
+use rotamax_base::Result;
 use rotamax_runtime::Spawned;
 use rotamax_wire::{HoldJob, JobId};
 
 use crate::{Client, Data, NewJob};
-
-/// A job that keeps expiring before it is held is submitted this often.
-const MOST_SUBMISSIONS: u32 = 3;
 
 /// Renews a [`HoldJob`] in the background. If it is only dropped, the hold lapses by itself.
 pub struct Hold {
@@ -19,7 +16,23 @@ pub struct Hold {
 impl Client {
     /// Keeps one of the user's jobs from expiring, and from dropping its copies once it is archived.
     pub async fn hold(&self, job: JobId) -> Result<Hold> {
+        self.hold_as(job, self.runtime.random()).await
+    }
+
+    /// Does what [`submit`](Self::submit) does, and holds the job from the moment that it is recorded.
+    pub async fn submit_and_hold(
+        &self,
+        job: &NewJob,
+        data: &Data,
+        sent: &(dyn Fn(u64) + Sync),
+    ) -> Result<(JobId, Hold)> {
         let holder = self.runtime.random();
+        let id =
+            self.submit(&NewJob { holder: Some(holder), ..job.clone() }, data, sent).await?.job;
+        Ok((id, self.hold_as(id, holder).await?))
+    }
+
+    async fn hold_as(&self, job: JobId, holder: u64) -> Result<Hold> {
         self.ask(HoldJob { job, holder, held: true }).await?;
         let client = self.for_long_use();
         let renewal = self.runtime.spawn(async move {
@@ -30,28 +43,6 @@ impl Client {
             }
         });
         Ok(Hold { job, holder, renewal })
-    }
-
-    /// Does what [`submit`](Self::submit) does, and holds the job. If this process is paused or cut off
-    /// meanwhile, the job may expire before its number is known or before it is held. It is then
-    /// submitted again.
-    pub async fn submit_and_hold(
-        &self,
-        job: &NewJob,
-        data: &Data,
-        sent: &(dyn Fn(u64) + Sync),
-    ) -> Result<(JobId, Hold)> {
-        let attempt = async || -> Result<(JobId, Hold)> {
-            let id = self.submit(job, data, sent).await?.job;
-            Ok((id, self.hold(id).await?))
-        };
-        for _ in 1..MOST_SUBMISSIONS {
-            match attempt().await {
-                Err(error) if error.kind == ErrorKind::NotFound => {}
-                outcome => return outcome,
-            }
-        }
-        attempt().await
     }
 
     /// Ends a hold at once, and leaves any others on its job.

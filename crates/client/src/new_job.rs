@@ -52,6 +52,8 @@ pub struct NewJob {
     /// Submitting the same data and options with the same key again gives the same job. If it is
     /// `None`, a random key is used.
     pub key: Option<u64>,
+    /// See [`rotamax_wire::SubmitJob::holder`]. [`crate::Client::submit_and_hold`] sets it.
+    pub holder: Option<u64>,
     /// The job's owner. Only an admin may name someone else.
     pub user: String,
     /// A name by which users can refer to the job.
@@ -93,6 +95,7 @@ impl NewJob {
     pub fn new(user: &str, config: Config) -> Self {
         Self {
             key: None,
+            holder: None,
             user: user.to_owned(),
             name: None,
             priority: Priority::default(),
@@ -154,6 +157,7 @@ impl NewJob {
             validation_format: _,
             mut given_options,
             pins_recipe,
+            holder: _,
         } = self.clone();
         given_options.extend(pins_recipe.then(|| rotamax_wire::PINNED_RECIPE.to_owned()));
         Box::new(Submission {

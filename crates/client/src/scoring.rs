@@ -110,7 +110,7 @@ impl Client {
         let (by, test_rows) = (job.by.clone(), job.reading.test_rows.clone());
         let request = Box::new(ScoringRequest { models, work, out, local_answers, by, test_rows });
         let submission = new.submission(key, nonce, job.source.clone());
-        let job = SubmitJob { submission, next_job: 0, retries: None };
+        let job = SubmitJob { submission, next_job: 0, retries: None, holder: None };
         let (upload, uploaded) = (Upload::new(self, &new, key, nonce), Vec::new());
         let submit = upload.submit_scoring(SubmitScoring { job, request, uploaded }, folders);
         let no_job = || Error::damaged("the leader has made no job, and has given no reason");

@@ -121,7 +121,8 @@ impl Client {
             Data::InPlace(source) if job.validation.is_empty() && parent_inputs.is_empty() => {
                 let submission = job.submission(key, nonce, source.clone());
                 let next_job = self.ask(GetNextJob).await?;
-                return match self.ask(SubmitJob { submission, next_job, retries }).await? {
+                let request = SubmitJob { submission, next_job, retries, holder: job.holder };
+                return match self.ask(request).await? {
                     Submitted::Job(view) => Ok(Some(*view)),
                     Submitted::KeyTaken => Ok(None),
                     Submitted::UploadsMissing(_) => Err(Error::damaged(

@@ -92,8 +92,8 @@ impl<'a> Upload<'a> {
             submission.uploaded_parent =
                 Some(record_of(folder, &objects[objects.len() - parent.len()..]));
         }
-        let request =
-            SubmitJob { submission, next_job: self.client.ask(GetNextJob).await?, retries };
+        let next_job = self.client.ask(GetNextJob).await?;
+        let request = SubmitJob { submission, next_job, retries, holder: self.job.holder };
         self.ask_until_stored(inputs, &objects, || self.client.ask(request.clone())).await
     }
 

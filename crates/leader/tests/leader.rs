@@ -392,7 +392,7 @@ fn a_job_whose_records_no_leader_could_read_back_is_refused() {
         let submission = Submission { key, source, ..submission(epochs) };
         let Ok(Submitted::Job(job)) = ask(
             &mut leader,
-            SubmitJob { submission: submission.into(), next_job: 1, retries: None },
+            SubmitJob { submission: submission.into(), next_job: 1, retries: None, holder: None },
         ) else {
             panic!("it was not recorded")
         };
@@ -546,7 +546,8 @@ fn no_task_is_started_for_a_job_that_is_not_yet_in_etcd() {
         ClientRequest::from(SubmitJob {
             submission: submission(1).into(),
             next_job: 1,
-            retries: None
+            retries: None,
+            holder: None
         })
     )));
     assert!(starts_a_task(Event::Confirmed));
@@ -588,7 +589,12 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
         let source = Source::Shared(vec!["/".repeat(300); 5]);
         let name = Some("😀".repeat(100));
         let submission = Submission { key, user: user.into(), name, source, ..submission(1) };
-        let submit = asked(SubmitJob { submission: submission.into(), next_job: 1, retries: None });
+        let submit = asked(SubmitJob {
+            submission: submission.into(),
+            next_job: 1,
+            retries: None,
+            holder: None,
+        });
         let cancel = asked(CancelJob { job: key.max(2) });
         tell(&mut leader, [cancel, submit]).expect("it is answered")
     };
@@ -603,7 +609,7 @@ fn one_user_can_neither_overflow_the_list_of_jobs_nor_keep_others_from_submittin
 }
 
 fn submit(submission: Submission) -> Event {
-    asked(SubmitJob { submission: submission.into(), next_job: 1, retries: None })
+    asked(SubmitJob { submission: submission.into(), next_job: 1, retries: None, holder: None })
 }
 
 /// A billion rows make this many example blocks, whose list takes 2 MB.
@@ -757,7 +763,7 @@ fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_
     let mut leader = leader_of_two(etcd.clone());
     let request = |nonce, next_job| {
         let submission = Submission { key: nonce, nonce, ..submission(1) }.into();
-        SubmitJob { submission, next_job, retries: None }
+        SubmitJob { submission, next_job, retries: None, holder: None }
     };
     let mut carry_out = |request: ClientRequest| {
         tell_and_record(&mut leader, [asked(request)], &mut etcd).unwrap().unwrap();

@@ -146,6 +146,8 @@ pub struct SubmitJob {
     pub next_job: JobId,
     /// The failed job whose key this submission takes over, if there is one.
     pub retries: Option<JobId>,
+    /// Makes the job with this [`HoldJob::holder`]'s hold, so that it cannot expire before the reply arrives.
+    pub holder: Option<u64>,
 }
 
 /// Makes a scoring job. Sending the same request again gives the same job.

@@ -442,6 +442,7 @@ mod tests {
                 submission: Box::new(changed),
                 next_job: 1,
                 retries: None,
+                holder: None,
             });
             let error = client_request.check().expect_err(&format!("change {index} is refused"));
             assert_eq!(error.message, printable(&error.message));

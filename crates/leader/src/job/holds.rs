@@ -24,6 +24,13 @@ impl Holds {
 }
 
 impl Job {
+    /// Gives it a hold before its first records are written.
+    pub fn hold_from_the_start(&mut self, now: Duration, holder: u64) {
+        let by_holder = BTreeMap::from([(holder, now + HoldJob::TIME)]);
+        self.holds = Holds { by_holder, others: Duration::ZERO };
+        self.progress.held = true;
+    }
+
     /// Begins, renews or ends one client's hold on it.
     pub fn set_held(&mut self, cluster: &mut Cluster, holder: u64, held: bool) {
         let (holds, until) = (&mut self.holds, cluster.now + HoldJob::TIME);

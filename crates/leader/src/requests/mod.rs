@@ -250,7 +250,10 @@ impl RequestHandler<'_> {
             Checked::UploadsMissing(digests) => return Ok(Submitted::UploadsMissing(digests)),
         };
         records.progress.submitted_by = (records.submission.user != user).then(|| user.to_owned());
-        let job = Job::submitted(self.record.next_job, records, self.cluster);
+        let mut job = Job::submitted(self.record.next_job, records, self.cluster);
+        if let Some(holder) = request.holder {
+            job.hold_from_the_start(self.cluster.now, holder);
+        }
         let quota_bytes = self.accounts.quota_bytes(&job.submission().user);
         if let Some(quota) = quota_bytes.filter(|_| job.is_scoring()) {
             self.jobs.check_quota_to_score(self.cluster, &job, quota)?;

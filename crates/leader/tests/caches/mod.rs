@@ -139,7 +139,8 @@ fn one_user_keeps_a_year_of_retrains_and_can_submit_more() {
         1600
     );
     let submission = Submission { key: 1, nonce: 1, ..submission(10) }.into();
-    let submitted = ask(&mut leader, SubmitJob { submission, next_job: 1601, retries: None });
+    let submitted =
+        ask(&mut leader, SubmitJob { submission, next_job: 1601, retries: None, holder: None });
     assert!(matches!(submitted, Ok(Submitted::Job(_))), "{submitted:?}");
 }
 

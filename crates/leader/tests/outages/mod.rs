@@ -98,7 +98,9 @@ impl Bench {
 
     fn submit(&mut self, source: Source) {
         let submission = Submission { source, key: 2, nonce: 2, ..submission(1) }.into();
-        self.tell([asked(SubmitJob { submission, next_job: 2, retries: None })]).unwrap().unwrap();
+        self.tell([asked(SubmitJob { submission, next_job: 2, retries: None, holder: None })])
+            .unwrap()
+            .unwrap();
         self.wait(Duration::from_secs(1));
     }
 

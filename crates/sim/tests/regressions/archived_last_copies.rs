@@ -235,7 +235,7 @@ fn a_job_is_held_until_the_last_of_its_holds_has_ended() {
 }
 
 #[test]
-fn a_job_that_expires_before_its_submitter_hears_of_it_is_submitted_again_and_held() {
+fn a_job_that_is_submitted_with_a_hold_does_not_expire_before_its_submitter_hears_of_it() {
     on_many_seeds(|| async {
         let cluster = start_with_archive(NodePlan::large(3)).await;
         cluster.expire_jobs().await.unwrap();
@@ -252,14 +252,15 @@ fn a_job_that_expires_before_its_submitter_hears_of_it_is_submitted_again_and_he
         }
         // The submitter is paused, since nothing polls it, and the reply is lost.
         let deaf = network::cut(&[network::CLIENTS], &cluster.nodes());
-        rotamax_sim::give_up(1);
-        eventually("the job has expired", async || records(1).is_none()).await;
+        eventually("it is archived", async || is_archived(1)).await;
+        sleep(seconds(20)).await;
         drop(deaf);
-        let (job, _hold) = submission.await.unwrap();
-        assert_eq!(job, 2);
+        let (job, hold) = submission.await.unwrap();
         assert_finishes(&cluster, job).await;
-        sleep(seconds(60)).await;
-        assert!(records(job).is_some());
+        rotamax_sim::give_up(job);
+        cluster.client.release(hold).await.unwrap();
+        sleep(seconds(30)).await;
+        assert!(records(job).is_none());
     });
 }
 

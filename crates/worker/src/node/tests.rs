@@ -103,7 +103,7 @@ fn submit(paths: Vec<String>) -> Ask {
         "replicas": 2, "keep_epochs": false,
     });
     let submission: Box<Submission> = serde_json::from_value(submission).unwrap();
-    ask(SubmitJob { submission, next_job: 1, retries: None })
+    ask(SubmitJob { submission, next_job: 1, retries: None, holder: None })
 }
 
 fn upload(key: u64) -> WriteObject {
