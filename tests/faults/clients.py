@@ -132,11 +132,13 @@ class Client:
         model = job.number if epoch is None else f"{job.number}@{epoch}"
         rows = self.datasets.query(job.spec, query)
         about = {"job": job.number, "spec": job.spec.name, "query": query, "asked_epoch": epoch}
-        return self._call(op, [model, rows], summarise, **about)
+        options = self.datasets.scoring_options(job.spec, op, query)
+        return self._call(op, [model, rows, *options], summarise, **about)
 
     def score_on_nodes(self, op: str, job: Job, out: Path) -> dict:
         """Runs `predict` or `evaluate` as a job. `predict` writes to the new folder `out`."""
         args = [job.number, self.datasets.query(job.spec, ALL_ROWS), "--shared"]
+        args += self.datasets.scoring_options(job.spec, op, ALL_ROWS)
         about = {"job": job.number, "spec": job.spec.name, "query": ALL_ROWS, "asked_epoch": None}
         if op == "evaluate":
             return self._call(op, args, summarise, **about)

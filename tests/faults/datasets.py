@@ -13,6 +13,7 @@ from zlib import crc32
 
 import pyarrow.parquet as parquet
 
+from . import lakes
 from .record import Recorder
 
 QUERY_ROWS = [1, 3, 10, 40, 150]
@@ -27,6 +28,9 @@ LISTINGS = 5
 SIGNED = 6
 # VECTORS is `synth --listings --whole`: Parquet, with an embedding beside the other columns.
 VECTORS = 7
+# These are listings in a table that has deleted, unclassified and test rows. Their jobs choose
+# their terms, and learn the labels' names.
+DELTA, ICEBERG = LAKES = 8, 9
 FORM_NAMES = {
     PLAIN: "sparse",
     SIGNED: "signed",
@@ -36,8 +40,11 @@ FORM_NAMES = {
     TEXT: "text",
     LISTINGS: "listings",
     VECTORS: "vectors",
+    DELTA: "delta",
+    ICEBERG: "iceberg",
 }
 _SUFFIXES = {TEXT: "tsv", TABLE: "csv", LISTINGS: "csv", VECTORS: "parquet"}
+_SUFFIXES |= dict.fromkeys(LAKES, "parquet")
 # These rows cannot be read. A job may skip exactly this many, so it fails if it counts one twice.
 _BAD_LISTINGS = [
     "B1,Mug with no price,Acme,free,Mugs",
@@ -102,6 +109,8 @@ class Spec:
         if self.form == VECTORS:
             more = ["--text-column=description", "--vector-column=embedding", "--ngrams=1"]
             return ["--label-column=category", *columns, *more]
+        if self.form in LAKES:
+            return ["--label-column=category", *columns, "--text-column=notes"]
         return columns if self.form == TABLE else []
 
 
@@ -117,7 +126,7 @@ class JobOverrides:
     def add_arguments(parser: argparse.ArgumentParser):
         parser.add_argument(
             "--data",
-            choices=[name for form, name in FORM_NAMES.items() if form != LISTINGS],
+            choices=[name for form, name in FORM_NAMES.items() if form not in (LISTINGS, *LAKES)],
             help=f"the rows of each job with under {_LARGE_ROWS:,} of them [default: a mix]",
         )
         recipe = parser.add_mutually_exclusive_group()
@@ -253,6 +262,10 @@ class DataSets:
             shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
             self._run("synth", "--listings", *shape, "--parts", 6, "--out", folder)
             _add_bad_listings(folder)
+        elif not folder.exists() and spec.form in LAKES:
+            shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
+            self._run("synth", "--listings", *shape, "--parts", 6, "--out", folder)
+            lakes.rewrite(folder, spec.form == DELTA, QUERY_ROWS)
         elif not folder.exists() and spec.form == VECTORS:
             shape = ["--rows", spec.rows, "--classes", spec.classes, "--seed", self._data_seed]
             self._run("synth", "--listings", "--whole", *shape, "--parts", 6, "--out", folder)
@@ -278,6 +291,26 @@ class DataSets:
                 _rewrite_as_table(folder)
         return folder
 
+    def name_options(self, spec: Spec) -> list:
+        return ["--label-names", self.data(spec) / "names.csv"] if spec.form in LAKES else []
+
+    def reading_options(self, spec: Spec) -> list:
+        """Returns the spec's own, and those that depend on what is in its folder."""
+        filters = lakes.FILTERS if spec.form in LAKES else []
+        return [*spec.reading_options(), *filters, *self.name_options(spec)]
+
+    def scoring_options(self, spec: Spec, op: str, query: int) -> list:
+        """A lake is judged on its test rows, and about half of its queries limit their answers."""
+        if spec.form not in LAKES:
+            return []
+        if op == "evaluate":
+            return lakes.TEST_SPLIT if query == ALL_ROWS else []
+        limits = ["--exclude", self.data(spec) / "excluded.txt"]
+        limits += ["--label-separator", lakes.SEPARATOR]
+        if query == ALL_ROWS:
+            return limits
+        return [] if query % 2 else [*limits, "--within-column", "branch"]
+
     def query(self, spec: Spec, number: int) -> Path:
         if number == ALL_ROWS:
             return self.data(spec) / "train"
@@ -291,7 +324,7 @@ class DataSets:
         """Returns the folder of the reference's model for `spec.parent`."""
         folder = self._folder / f"parent-of-{spec.name}"
         if not folder.exists():
-            options = [*spec.parent.options(), *spec.reading_options(), "--reference"]
+            options = [*spec.parent.options(), *self.reading_options(spec.parent), "--reference"]
             self._run("train", self.data(spec.parent) / "train", *options, "--out", folder)
         return folder
 
@@ -303,9 +336,12 @@ class DataSets:
 
     def _record(self, recorder: Recorder, spec: Spec, calls: list[dict]):
         models = self._train(recorder, spec)
+        if spec.form in LAKES:
+            self._train_on_plain_rows(recorder, spec)
         if any(call.get("spec") == spec.name and "--validation" in call["args"] for call in calls):
             model, rows = models / f"epoch-{spec.last_epoch}", self.validation_rows(spec)
-            figures = json.loads(self._run("evaluate", model, rows, "--json"))
+            options = self.scoring_options(spec, "evaluate", ALL_ROWS)
+            figures = json.loads(self._run("evaluate", model, rows, *options, "--json"))
             recorder.add("reference", spec=spec.name, op="validate", query=None, **figures)
         questions = {
             (call["op"], call.get("query"), call["answer"]["epoch"])
@@ -321,7 +357,7 @@ class DataSets:
     def _train(self, recorder: Recorder, spec: Spec) -> Path:
         models = self._folder / f"reference-{spec.name}"
         how = ["--reference", "--keep-epochs", models, "--out", models.with_suffix(".last")]
-        reading = spec.reading_options()
+        reading = self.reading_options(spec)
         if spec.warm:
             how += ["--warm-start", self.parent_model(spec)]
         how += [*spec.options(), *reading, "--json"]
@@ -346,14 +382,23 @@ class DataSets:
             )
         return models
 
+    def _train_on_plain_rows(self, recorder: Recorder, spec: Spec) -> None:
+        how = [*spec.options(), *spec.reading_options(), *self.name_options(spec), "--threads", 1]
+        how += ["--warm-start", self.parent_model(spec)] if spec.warm else []
+        rows = self.data(spec) / "plain.parquet"
+        trained = json.loads(self._run("train", rows, *how, "--no-save", "--json"))
+        found = {key: trained[key] for key in ("fingerprint", "rows", "chosen_features")}
+        recorder.add("reference", spec=spec.name, op="plain", query=None, epoch=0, **found)
+
     def _ask(self, spec: Spec, model: Path, op: str, query: int | None) -> dict:
         if op == "export":
             return summarise_folder(model)
         if op == "compact":
             made = self._run(op, model, "--out", model.with_suffix(".rmx"), "--json")
             return summarise_compact(json.loads(made))
+        asked = [self.query(spec, query), *self.scoring_options(spec, op, query)]
         if query == ALL_ROWS and op == "predict":
             table = model.with_suffix(".parquet")
-            printed = self._run(op, model, self.query(spec, query), "--out", table, "--json")
+            printed = self._run(op, model, *asked, "--out", table, "--json")
             return summarise_table(json.loads(printed), [table])
-        return summarise(json.loads(self._run(op, model, self.query(spec, query), "--json")))
+        return summarise(json.loads(self._run(op, model, *asked, "--json")))

@@ -155,6 +155,12 @@ def the_data_changes(fleet: Fleet) -> None:
     fleet.place.write(name, b"".join(fleet.place.read(name).splitlines(keepends=True)[:-1]))
 
 
+def a_label_gets_a_name(fleet: Fleet) -> None:
+    """The file of `--label-names` is an input too."""
+    fleet.recorder.add("fault", fault="the data changes", victims=[])
+    fleet.place.write("names.csv", fleet.place.read("names.csv") + b"Sky > Lenses,Lenses\n")
+
+
 def _writer(fleet: Fleet) -> Machine:
     machines = fleet.running()
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from ..datasets import DataSets, Spec, summarise_folder
+from ..datasets import LAKES, DataSets, Spec, summarise_folder
 from ..disks import DiskWatcher
 from ..hosts import HEAD_START
 from ..logs import LOG_FILTER
@@ -126,7 +126,11 @@ class Fleet:
         self.place.copy_in(self.datasets.data(spec) / "train", "data")
         data, state, out = map(self.place.address, ["data", "state", "model"])
         self.place.copy_in(former := self.datasets.parent_model(spec), "model")
-        job = [*spec.options(), *spec.reading_options()]
+        job = [*spec.options(), *self.datasets.reading_options(spec)]
+        if spec.form in LAKES:
+            at = job.index("--label-names") + 1
+            self.place.write("names.csv", job[at].read_bytes())
+            job[at] = self.place.address("names.csv")
         if spec.warm:
             # The run's model will replace its own parent.
             job += ["--warm-start", out]

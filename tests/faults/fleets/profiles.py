@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ..cluster import MULTI_SLICE
-from ..datasets import LISTINGS, VECTORS, Spec
+from ..datasets import DELTA, ICEBERG, LISTINGS, VECTORS, Spec
 from . import faults
 from .fleet import Fleet
 
@@ -29,6 +29,7 @@ class Profile:
     memory: str = "96MiB"
     first_faults: tuple[Fault, ...] = ()
     failing_requests: float = 0.0
+    changes_the_data: Fault = faults.the_data_changes  # After the end.
 
     def play(self, fleet: Fleet, passes: int) -> None:
         spec = replace(self.spec, epochs=self.spec.epochs * passes)
@@ -53,7 +54,7 @@ class Profile:
             machine.wait()
         fleet.start(1, "later")[0].wait()
         fleet.start(1, "other options", "-C", 0.5)[0].wait()
-        faults.the_data_changes(fleet)
+        self.changes_the_data(fleet)
         fleet.start(1, "later")[0].wait()
         fleet.record_what_is_left()
         fleet.recorder.add("settled")
@@ -82,6 +83,9 @@ _ROUGH = Profile(
     spec=Spec(rows=2400, features=3000, classes=120, epochs=70, block_width=8, form=LISTINGS),
     link_rate="12Mbit",
 )
+_DELTA = replace(
+    _ROUGH, spec=replace(_ROUGH.spec, form=DELTA), changes_the_data=faults.a_label_gets_a_name
+)
 PROFILES = {
     "run-folder": _SHORT,
     "run-bucket": replace(_SHORT, in_bucket=True),
@@ -93,6 +97,8 @@ PROFILES = {
         spec=replace(_ROUGH.spec, form=VECTORS, epochs=130),
         failing_requests=0.02,
     ),
+    "run-delta": replace(_DELTA, in_bucket=True),
+    "run-iceberg": replace(_DELTA, spec=replace(_DELTA.spec, form=ICEBERG)),
     # The other jobs are so small that one node trains them.
     "run-slices": replace(
         _ROUGH, spec=replace(MULTI_SLICE, epochs=50), link_rate="100Mbit", memory="48MiB"

@@ -82,6 +82,7 @@ class MixedLoad(Traffic):
     """
 
     wanted: tuple[str, ...] = (*KINDS_OF_JOB, "deleted")  # What every run must have, but probes.
+    specs: list[Spec] = _SPECS
 
     def __init__(self, admin: Client, seed: int, scratch: Path, borrows_three_copies: bool):
         super().__init__(admin, seed)
@@ -96,7 +97,7 @@ class MixedLoad(Traffic):
         self._unanswered, self._is_abandoned = set(), False
 
     def begin(self, large_jobs: tuple[Spec, ...]):
-        self._prepared(_SPECS, with_parents=True)
+        self._prepared(self.specs, with_parents=True)
         self.users = [User(self.client, name) for name in USERS]
         self.start([], users=0, observers=self.users)
         self._users += [spawn(self._work, user) for user in self.users]
@@ -150,14 +151,14 @@ class MixedLoad(Traffic):
         """Takes one job to its end. It is added to `mine`, as is a parent that it had to train."""
         datasets = self.client.datasets
         # There are few seeds, so that some jobs are twins, whose objects have the same hashes.
-        spec = replace(rng.choice(_SPECS), seed=rng.randrange(3), epochs=rng.choice([2, 4, 8]))
+        spec = replace(rng.choice(self.specs), seed=rng.randrange(3), epochs=rng.choice([2, 4, 8]))
         is_wanted = {"data of": _can_lend_data, "warm from a job": _is_a_parent}.get(kind)
         options, is_validated = ["--keep-epochs"] * (rng.random() < 0.3), rng.random() < 0.3
         if rng.random() < (0.7 * self._borrows_three_copies if is_wanted else 0.25):
             options += ["--replicas", 3]
 
         def submit(spec: Spec, source: list | None, options: list) -> Job:
-            source = source or [datasets.data(spec) / "train", *spec.reading_options()]
+            source = source or [datasets.data(spec) / "train", *datasets.reading_options(spec)]
             options = options + ["--validation", datasets.validation_rows(spec)] * is_validated
             mine.append(job := self._submit(user, source, spec, FORM_NAMES[spec.form], options))
             self._owners[job.number] = user
@@ -285,7 +286,8 @@ class MixedLoad(Traffic):
                 else job.spec.parent
             )
             data = user.datasets.data(job.spec if is_own else other) / "train"
-            call = user.probe("audit", "audit", job.number, data, "--threads", 1, is_own=is_own)
+            options = ["--threads", 1, *user.datasets.name_options(job.spec)]
+            call = user.probe("audit", "audit", job.number, data, *options, is_own=is_own)
             return call["exit"] in (0, 4)
 
     def _predict_on_nodes(self, user: User, rng: random.Random, _: Job) -> bool:

@@ -4,7 +4,7 @@ import pickle
 from collections.abc import Sequence
 
 from ..checks import Run, saved
-from . import checks, retrain_checks, scorers
+from . import checks, retrain_checks, scorers, shop_checks
 
 _MUTATIONS = []  # Each is the check that must notice it, and the function.
 
@@ -193,3 +193,55 @@ def a_row_is_not_answered(events: list[dict]) -> None:
 def cancelled_jobs_are_reported_as_done(events: list[dict]) -> None:
     for probe in _probes(events, "watched scoring"):
         probe["exit"] = 0
+
+
+@_caught_by(shop_checks.tables_give_the_model_of_their_wanted_rows)
+def deleted_rows_are_learnt(events: list[dict]) -> None:
+    for plain in (it for it in events if it.get("op") == "plain"):
+        plain["fingerprint"] = "another"
+
+
+@_caught_by(shop_checks.taken_terms_give_the_same_model)
+def other_terms_are_taken(events: list[dict]) -> None:
+    probe = next(it for it in _probes(events, "same terms") if it["answer"])
+    probe["answer"]["fingerprint"] = "another"
+
+
+@_caught_by(shop_checks.answers_keep_to_their_limits)
+def the_exclusions_are_ignored(events: list[dict]) -> None:
+    next(it for it in events if it["kind"] == "limited")["excluded"] = []
+
+
+@_caught_by(shop_checks.answers_keep_to_their_limits)
+def barred_classes_keep_their_probability(events: list[dict]) -> None:
+    limited = next(it for it in events if it["kind"] == "limited")["limited"]
+    next(row for row in limited if row[0]["label"])[0]["probability"] /= 2
+
+
+@_caught_by(shop_checks.the_store_has_one_true_history)
+def models_are_judged_against_others(events: list[dict]) -> None:
+    for entry in _probes(events, "store's history")[0]["answer"]["entries"]:
+        entry["against"] = "another"
+
+
+@_caught_by(shop_checks.the_store_has_one_true_history)
+def a_stored_model_has_another_byte(events: list[dict]) -> None:
+    next(it for it in events if it["kind"] == "stored")["sha256"] = "another"
+
+
+@_caught_by(shop_checks.the_stores_commands_tell_the_truth)
+def the_store_answers_with_a_rejected_model(events: list[dict]) -> None:
+    asked = (it for it in _probes(events, "store") if it["op"] == "predict" and it["answer"])
+    next(asked)["answer"]["fingerprint"] = "another"
+
+
+@_caught_by(shop_checks.metrics_tell_the_truth)
+def metrics_are_an_epoch_ahead(events: list[dict]) -> None:
+    for scrape in (it for it in events if it["kind"] == "scrape"):
+        scrape["committed_epoch"] = {job: n + 1 for job, n in scrape["committed_epoch"].items()}
+
+
+@_caught_by(shop_checks.metrics_tell_the_truth)
+def metrics_stand_still(events: list[dict]) -> None:
+    for scrape in (it for it in events if it["kind"] == "scrape"):
+        scrape["committed_epoch"] = dict.fromkeys(scrape["committed_epoch"], 0)

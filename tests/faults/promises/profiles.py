@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 from ..cluster import MIB, Cluster
 from ..datasets import Spec
-from . import retrain_checks, rounds, scorers
+from . import retrain_checks, rounds, scorers, shop_checks, shops
 from .checks import Check
 from .load import LARGE, LARGE_WITH_VECTORS, MixedLoad
 from .retrains import ExpiringRetrains, Retrains
@@ -124,6 +124,13 @@ PROFILES = {
     ),
     "cancels": replace(
         _SCORERS, faults=(*rounds.ON_ONE_HOST, rounds.restless_leaders, rounds.blackout)
+    ),
+    "lakes": Profile(
+        (*rounds.ON_ONE_HOST, rounds.restless_leaders, rounds.reclaimed, rounds.blackout),
+        node_options=shops.NODE_OPTIONS,
+        large_jobs=(),
+        load=shops.Shops,
+        checks=shop_checks.CHECKS,
     ),
     "copysets": Profile((rounds.gathering_is_interrupted,) * 6, large_jobs=()),
     "vectors": Profile(
