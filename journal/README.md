@@ -71,6 +71,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [before-the-shuffle.md](before-the-shuffle.md) | Parsing uses chunks as large as the free memory allows, and no node holds every feature's index. It also measures six jobs at once. |
 | [small-objects.md](small-objects.md) | Thousands of small class blocks are read and saved in batches, and share files through hard links. |
 | [first-tile.md](first-tile.md) | Training starts sooner because rows take fewer bytes, example blocks are stored where they will be used, and the classes are ordered earlier. |
+| [resident-code.md](resident-code.md) | The program's own code gets an allowance on a small node, and a node's caches make room for the archive's writer. |
 | [memory-reuse.md](memory-reuse.md) | A node keeps a bounded amount of freed memory for reuse, so that it pays for fewer page faults. |
 | [ingest.md](ingest.md) | Files become example blocks in a few pure steps, whose result does not depend on files, threads or memory. |
 | [row-order.md](row-order.md) | A row's place in the shuffle follows from what it holds, and from its number among its copies. |

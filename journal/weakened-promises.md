@@ -16,7 +16,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 |---|---|---|
 | SV2, JB8: an archived job's data is dropped, and `--data-of` then fails | Open | [Rows whose files have changed are now kept](bugs/dropped-cache-takes-rows-whose-files-changed.md). Unchanged files could be read again. |
 | JB1: only the newest 2,000 dropped jobs are kept | Open | The manual now gives the number. Their models and names stay, but their numbers and figures go without a policy. Those could be archived too. |
-| AD8: the archive's writer is outside `--memory` | Open | (`archive-writer-passes-the-nodes-memory`) The guarantee gets no exception. |
+| AD8: the archive's writer is outside `--memory` | Open only while tasks need all of a node's memory | [The node's caches make room for it](resident-code.md#the-archives-writer). |
 | AD2: advice is "enough or only a bound" | Inherent for a refusal from a sample, and otherwise open | Rows that nobody has read can need any amount, and AD6 forbids reading them all first. Once they have been read, a second refusal is a bug, which is [fixed for Parquet](bugs/scoring-advice-is-refused-again-and-again.md). |
 | AD1, AD7: refusal at submission, and `plan` within 2% | Manual | `submit` waits for the verdict. The scenario `just_over_and_just_under` checks both. |
 | SC5: the gate passes a loss of up to 0.5 points | Open | `--tolerance 0` is the former gate. Two models cannot show whether a seed or the data made one worse, so some tolerance is needed. But it is a constant, and could be measured from further seeds. |
@@ -38,7 +38,7 @@ entry compares that list with the code and the manual during the work on 0.8.0. 
 |---|---|---|
 | A new leader adopts fenced-off work | Fixed | [The latest plan is recorded](bugs/fenced-work-is-adopted.md). |
 | A job fails for a catalogue that it could make again | Fixed | A copy was left that the leader [did not know of](bugs/unremoved-copy-is-hidden.md). |
-| A former leader runs out of memory | Open | [Two causes are fixed, and it has shown again](bugs/former-leader-passes-its-memory.md). |
+| A former leader runs out of memory | Fixed | [Two causes were in the heap](bugs/former-leader-passes-its-memory.md), and the third was [the program's own code](resident-code.md). |
 | Chains of warm starts lose 2 points | Fixed | [Such a parent becomes outdated](bugs/chain-of-warm-starts-falls-behind.md). |
 | Copies count towards `--min-count` | Open for uneven copies | [Popular rows need their terms](bugs/copies-count-towards-min-count.md). |
 | Vectors of uneven length | Fixed | [They are scaled to one length](bugs/vectors-of-uneven-length.md). |

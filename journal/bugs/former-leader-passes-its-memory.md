@@ -20,3 +20,5 @@ trimmed before the leader's share is given to tasks.
 
 **It is still open.** A tester ran eight profiles of the history checker on 0.8.0. In `rough`, with seed 80111, a node that had led three
 terms peaked at 101,814,272 bytes, with a `--memory` of 100,663,296. That did not repeat, so there is no script, and the cause is unknown.
+
+A leader of that size was later measured over its budget, with [38 MiB of the program's own code](../resident-code.md) resident.

@@ -13,13 +13,11 @@ HERE = Path(__file__).parent
 LIMIT_SECONDS = 900
 # What a script's exit status means. `beds/bed.py` sets it.
 RIGHT, BUG = 0, 1
-# These open bugs are not always shown by their scripts.
-RACES = {"archive-writer-passes-the-nodes-memory"}
 
 
 def case(script: Path) -> object:
     name = script.stem
-    marks = [known_issue(name, shows_always=name not in RACES)] if name in open_bugs() else []
+    marks = [known_issue(name)] if name in open_bugs() else []
     return pytest.param(script, id=name, marks=marks)
 
 

@@ -32,7 +32,7 @@ impl MachineArgs {
     /// Keeps the program's own code within a small `--memory`, and returns the machine to work on.
     pub fn prepare(self) -> Machine {
         let memory_bytes = self.memory.map(|size| size.0);
-        memory_bytes.into_iter().for_each(rotamax_server::process::split_code);
+        memory_bytes.into_iter().for_each(rotamax_server::resident_code::limit);
         Machine { threads: self.threads, memory_bytes, kernel: self.kernel }
     }
 }

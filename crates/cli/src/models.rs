@@ -96,7 +96,7 @@ impl ScoreArgs {
         if let Some(memory) = self.memory {
             // The models' budgets leave nothing over for the allocator, or for code that is not used.
             rotamax_base::keep_freed_mappings(0);
-            rotamax_server::process::split_code(memory.0);
+            rotamax_server::resident_code::limit(memory.0);
         }
         let memory = match self.memory {
             None if folders <= 1 => None,

@@ -18,6 +18,7 @@ mod lock;
 mod machine;
 mod notice;
 pub mod process;
+pub mod resident_code;
 mod run;
 mod state;
 mod web;

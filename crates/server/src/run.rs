@@ -13,11 +13,11 @@ use rotamax_worker::{Host, LogSpacing, Node, RecordLog};
 use tokio::{runtime::Runtime, sync::oneshot};
 
 use crate::{
-    Address, EtcdCluster, EtcdTls, FolderLock, State, WithdrawalNotes,
+    Address, EtcdCluster, EtcdTls, FolderLock, State, WithdrawalNotes, archive_writer,
     disk::{Folder, check_format},
     disk_budget, health,
     machine::{DataRoots, ThisMachine},
-    notice, process, usable_bytes, web,
+    notice, process, resident_code, usable_bytes, web,
 };
 
 /// A node takes one client's connection for each so many bytes of its memory. The connection's
@@ -152,7 +152,7 @@ impl Settings {
 /// then ends the process.
 pub fn run(settings: Settings) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
-    process::split_code(settings.memory_bytes);
+    resident_code::limit(settings.memory_bytes);
     let threads = process::prepare(settings.threads, settings.memory_bytes)?;
     threads.block_on(serve(settings, 0, drop))
 }
@@ -165,7 +165,7 @@ pub fn run_beside<T: Send>(
     _lock: FolderLock,
     work: impl FnOnce(RunningNode) -> Result<T> + Send,
 ) -> Result<T> {
-    process::split_code(settings.memory_bytes);
+    resident_code::limit(settings.memory_bytes);
     let ((started, start), (ended, end)) = (oneshot::channel(), oneshot::channel::<()>());
     let result = std::thread::scope(|scope| {
         let working = scope.spawn(move || {
@@ -217,7 +217,8 @@ async fn serve(
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
     notice::drain_on_sigterm(node.clone(), drained_status)?;
     started(RunningNode { node: node.clone(), address: settings.advertise.to_string(), network });
-    tokio::spawn(process::trim_heap(settings.memory_bytes));
+    tokio::spawn(process::trim_heap());
+    tokio::spawn(archive_writer::charge_writers(node.clone()));
     if settings.disk_bytes.is_none() {
         tokio::spawn(disk_budget::follow_free_space(
             node.clone(),

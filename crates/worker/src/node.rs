@@ -254,6 +254,12 @@ impl Node {
         self.memory.try_permit(bytes)
     }
 
+    /// Says how much memory the processes have that this node has started to write to the archive. Its caches
+    /// make room for them. Its tasks never wait for them, because an archive may hang.
+    pub fn set_writers_memory(&self, bytes: u64) {
+        self.memory.set_writer_bytes(bytes);
+    }
+
     /// Passes a request to the leader on behalf of this node itself, which may ask anything.
     pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
         let mut ask = Ask { client_request: request.into(), passed_on_for: None };

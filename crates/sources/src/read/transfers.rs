@@ -17,7 +17,7 @@ use rotamax_base::{Digest, Error, Hasher, Result, interruption::Interruption};
 
 use super::{
     ahead::{ObjectFile, extents, pool::ReadAhead},
-    cloud::bucket::{Key, LEAST_SENDING_BYTES, in_scratch_folder, scratch_file},
+    cloud::bucket::{Key, PART_BYTES, in_scratch_folder, scratch_file},
 };
 
 /// Transfers take this share of the process's memory, within these bounds.
@@ -54,8 +54,8 @@ pub fn read_ahead() -> ReadAhead {
 }
 
 /// How much of a model or a result may be on its way to a bucket.
-fn sending_bytes() -> u64 {
-    spare_bytes().max(LEAST_SENDING_BYTES)
+pub fn sending_bytes() -> u64 {
+    spare_bytes().max(PART_BYTES)
 }
 
 /// A share of something that the process's transfers count together.

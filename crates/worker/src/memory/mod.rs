@@ -53,6 +53,8 @@ struct Used {
     leader_bytes: u64,
     /// What the lists of this node's copies and files take, including the part that is not the tasks'.
     list_bytes: u64,
+    /// What the processes take that write to the archive for this node.
+    writer_bytes: u64,
     /// The part of `permit_bytes` that is in [abandoned](GrowingPermit::abandon) permits.
     abandoned_bytes: u64,
     /// How many calls of [`Memory::permit`] are waiting.
@@ -245,6 +247,17 @@ impl Memory {
         }
     }
 
+    /// Sets what the archive's writers take, and evicts or spills all that can be to make room for them.
+    pub fn set_writer_bytes(self: &Arc<Self>, bytes: u64) {
+        let mut used = self.used.lock().unwrap();
+        used.writer_bytes = bytes;
+        self.lend_unreserved(&used);
+        drop(used);
+        if bytes > 0 {
+            self.make_room_for(0);
+        }
+    }
+
     /// Returns the memory that is set aside for that list.
     pub fn list_bytes(&self) -> u64 {
         self.used.lock().unwrap().list_bytes
@@ -336,6 +349,7 @@ impl Memory {
     /// The node is nearly full if its permits have more than this.
     fn comfortable_bytes(&self, used: &Used) -> u64 {
         slice_budget_bytes(self.memory_bytes.saturating_sub(used.overhead_bytes()))
+            .saturating_sub(used.writer_bytes)
     }
 
     fn overhead_bytes(&self) -> u64 {
@@ -672,6 +686,21 @@ mod tests {
         assert!(permit(30 << 20).is_err());
         memory.set_leader_bytes(0);
         assert!(permit(30 << 20).is_ok());
+    }
+
+    #[test]
+    fn caches_make_room_for_the_archives_writer_and_tasks_do_not_wait_for_it() {
+        let (memory, digest) = (Arc::new(Memory::new(96 << 20)), Digest::of(&[]));
+        let keep = || memory.keep_original(digest, Buffer::zeroed(50 << 20));
+        keep();
+        assert!(memory.original(digest).is_some());
+        memory.set_writer_bytes(12 << 20);
+        keep();
+        assert!(memory.original(digest).is_none());
+        assert!(memory.permit(memory.budget_bytes()).now_or_never().is_some_and(|it| it.is_ok()));
+        memory.set_writer_bytes(0);
+        keep();
+        assert!(memory.original(digest).is_some());
     }
 
     #[test]

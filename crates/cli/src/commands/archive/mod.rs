@@ -28,8 +28,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::output;
 
-/// The writer runs beside a node, so it fetches little at a time.
-const IN_FLIGHT_BYTES: u64 = 8 << 20;
+/// The writer has its node's memory, so it fetches little at a time: this much of class blocks, and as much of
+/// normalizers.
+const IN_FLIGHT_BYTES: u64 = 4 << 20;
 const TIME_FOR_THE_MARK: Duration = Duration::from_secs(10);
 const TIME_FOR_A_STORE: Duration = Duration::from_secs(3);
 const TIME_BETWEEN_PROBES: Duration = Duration::from_secs(5);
@@ -215,6 +216,8 @@ fn serve_node<T: DeserializeOwned, R: Serialize>(carry_out: fn(T) -> Result<R>) 
     let order = serde_json::from_str(&line);
     let order = order.map_err(|_| Error::bad_input("only a node can use this command"))?;
     let memory_bytes = env::var(MEMORY_VARIABLE).ok().and_then(|it| it.parse().ok());
+    // Whatever it keeps is taken from its node.
+    rotamax_base::limit_allocator_slack(0);
     rotamax_sources::transfers::fit_into(memory_bytes.unwrap_or(0));
     thread::Builder::new().spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());

@@ -29,11 +29,11 @@ use super::{
 };
 
 /// A larger file is sent in parts of this size, or in [`MOST_PARTS`] larger ones.
-const PART_BYTES: u64 = 8 << 20;
+pub(crate) const PART_BYTES: u64 = 8 << 20;
 /// This is S3's own limit.
 const MOST_PARTS: u64 = 10_000;
 /// The parts that are on their way at one time may take this much memory, or more if a single one is larger.
-pub(crate) const LEAST_SENDING_BYTES: u64 = 2 * PART_BYTES;
+const SENDING_BYTES: u64 = 2 * PART_BYTES;
 pub(super) const REQUESTS_AT_ONCE: usize = 32;
 const MOST_SMALL_BYTES: u64 = 16 << 20;
 /// A write that has failed, and is then seen to have had no effect, is repeated after each of these pauses.
@@ -246,7 +246,7 @@ impl Key {
     /// Makes `file` the object, which appears whole or not at all. It may be written twice, so use
     /// [`crate::transfers::replace`] where another writer may put other bytes.
     pub fn upload(&self, file: &File) -> Result<()> {
-        self.upload_within(file, LEAST_SENDING_BYTES)
+        self.upload_within(file, SENDING_BYTES)
     }
 
     /// Like [`Self::upload`], with this much on its way at a time.
