@@ -14,7 +14,7 @@ buckets and Python needed nothing of their own, and the model is the one that a 
 | Question | Options | Choice |
 |---|---|---|
 | Which values are test rows? | A seeded draw; a hash of the value | A hash with a fixed seed, of the value's standard spelling. A seller stays on its side in every week and format, and `seller:50` is within `seller:10`. |
-| Does `evaluate` inherit the split? | Always; never, with a warning | Never. A separate test file would silently lose 49 rows in 50, and would need the column. Without the option, it warns. |
+| Does `evaluate` inherit the split? | Always; never, with a warning; a refusal | A refusal, unless the split or `none` is given. With "always", a separate test file would silently lose 49 rows in 50, and the gate its power. With the warning, which was built first, a script that forgot the option judged both models on their training rows and ended with 0. The model records its split, but nothing records whether a later table has its rows, so the user is asked. |
 | A model, or a warm start's parent, that lacks the split? | A warning; a refusal | A refusal. With the warning that was built first, the gate passed a model that had learnt the test rows, and a warm start silently showed 87% for a true 35%. |
 | Does `--validation` take the split? | Never; if it is a training file; always | Always. "Never" was built first, and showed 82% for 35% on the table itself. A copy of the table cannot be recognised, and a separate file only loses rows. |
 | Does it inherit the skipped labels? | | Yes. The model cannot answer them, so they would only count as errors. |

@@ -198,7 +198,8 @@ class Scoring(NamedTuple):
             "max_bad_rows": self.max_bad_rows,
             "label_map": label_lines(self.label_map),
             "by": column_names(self.by),
-            "test_rows": {"skip_labels": skipped, "split": self.test_split},
+            "skip_labels": skipped,
+            "test_split": self.test_split,
         }
 
     def json(self) -> str:
@@ -207,7 +208,7 @@ class Scoring(NamedTuple):
 
 def split_columns(test_split: Any) -> list[str]:
     """The column of `COLUMN:N`, if that is given."""
-    if test_split is None:
+    if test_split in (None, "none"):
         return []
     if not isinstance(test_split, str) or ":" not in test_split:
         raise BadInputError("test_split must be a column and a number, such as 'seller:50'")

@@ -282,7 +282,8 @@ class Model:
 
         With `label_separator`, labels are paths, and `levels` has the accuracy at each level.
         With `by`, `segments` has the figures for each value of those columns.
-        With `test_split`, only the rows that it has kept out of training are read.
+        With `test_split`, only the rows that it has kept out of training are read. A model that
+        was trained with one needs it here too, or `"none"` for rows that it has not seen.
         """
         rows = _data.Scoring(format, table_version, label_map, by, skip_label, test_split)
         with _inputs.test_files(data, y, self._reading, by=rows.columns) as files:

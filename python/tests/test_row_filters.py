@@ -1,7 +1,8 @@
 """`--skip-label` and `--test-split` give what a file of only the wanted rows gives."""
 
 import subprocess
-import warnings
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from rotamax.errors import BadInputError
 COLUMNS = {"text_column": "title", "number_column": "price", "epochs": 2}
 JOB = ["--text-column", "title", "--number-column", "price", "--epochs", 2]
 SPLIT = ["--test-split", "seller:4"]
+UNSEEN = ["--test-split", "none"]
 FILTERS = ["--skip-label", "unclassified", *SPLIT]
 # Stored models rely on the hash, so these must never change.
 TEST_SELLERS = [3, 5, 7, 8, 10, 17, 18]
@@ -47,10 +49,6 @@ class Table:
 @pytest.fixture(scope="module")
 def table(tmp_path_factory: pytest.TempPathFactory) -> Table:
     return Table(tmp_path_factory.mktemp("filters"))
-
-
-def without_warnings(report: dict[str, Any]) -> dict[str, Any]:
-    return {key: value for key, value in report.items() if key not in ("warning", "doubts")}
 
 
 def test_training_leaves_the_same_rows_out_everywhere(
@@ -88,8 +86,8 @@ def test_a_warm_start_and_a_tuning_never_see_the_test_rows(table: Table, tmp_pat
 def test_the_test_rows_are_judged_here_and_on_the_nodes(
     table: Table, tmp_path: Path, cluster: Path
 ) -> None:
-    alone = without_warnings(command("evaluate", table.model, table.test, "--by", "seller"))
-    pair = without_warnings(command("compare", table.other, table.model, table.test))
+    alone = command("evaluate", table.model, table.test, "--by", "seller", *UNSEEN)
+    pair = command("compare", table.other, table.model, table.test, *UNSEEN)
     for where in [], ["--shared", "--cluster", cluster]:
         assert (
             command("evaluate", table.model, table.whole, "--by", "seller", *SPLIT, *where) == alone
@@ -123,15 +121,37 @@ def test_python_judges_the_same_rows(table: Table, tmp_path: Path, cluster: Path
     )
 
 
-def test_rows_that_may_have_been_learnt_give_a_warning(table: Table) -> None:
-    model = Model.load(table.model)
-    with pytest.warns(UserWarning, match="too good"):
-        model.evaluate(table.whole)
-    with pytest.warns(UserWarning, match="too good"):
-        model.compare(model, table.whole)
-    with warnings.catch_warnings():
-        warnings.filterwarnings("error", ".*too good")
-        model.evaluate(table.whole, test_split="seller:8")
+def test_a_forgotten_split_gives_no_verdict(table: Table, tmp_path: Path, cluster: Path) -> None:
+    leak, store, cause = tmp_path / "leak", tmp_path / "store", "trained with --test-split seller:4"
+    command("train", table.whole, *JOB, "--out", leak)
+    command("promote", table.model, store, "--test", table.whole, *SPLIT, "--first")
+    for where in [], ["--shared", "--cluster", cluster]:
+        for words in [
+            ["evaluate", table.model, table.whole],
+            ["compare", table.model, leak, table.whole, "--fail-if-worse"],
+            ["compare", leak, table.model, table.whole],
+            ["promote", table.other, store, "--test", table.whole],
+            ["promote", table.other, tmp_path / "new", "--test", table.whole, "--first"],
+        ]:
+            with pytest.raises(subprocess.CalledProcessError) as failure:
+                command(*words, *where, stderr=subprocess.PIPE)
+            assert failure.value.returncode == 2 and cause in failure.value.stderr.decode(), words
+        assert command("compare", leak, table.model, "--unlabelled", table.whole, *where)
+        assert command("evaluate", table.model, table.test, *UNSEEN, *where)
+    model, other, client = Model.load(table.model), Model.load(table.other), Client(cluster)
+    calls: list[Callable[..., Any]] = [
+        partial(model.evaluate, table.rows.drop(columns="seller")),
+        partial(model.compare, other, table.rows),
+        partial(client.evaluate, model, table.whole, progress=False),
+        partial(client.compare, model, other, table.whole, progress=False),
+        partial(rotamax.Store(store).promote, other, table.rows),
+    ]
+    for call in calls:
+        assert len(rotamax.Store(store).history()) == 1
+        with pytest.raises(BadInputError, match=cause):
+            call()
+        assert call(test_split="none")
+    assert model.evaluate(table.whole, test_split="seller:8") and model.compare(other)
 
 
 def test_a_model_that_has_learnt_the_test_rows_is_neither_judged_nor_a_parent(
@@ -158,7 +178,8 @@ def test_a_model_that_has_learnt_the_test_rows_is_neither_judged_nor_a_parent(
 
 
 def test_validation_takes_the_test_rows(table: Table, tmp_path: Path, cluster: Path) -> None:
-    alone, held = command("evaluate", table.model, table.test), ["--validation", table.whole]
+    alone = command("evaluate", table.model, table.test, *UNSEEN)
+    held = ["--validation", table.whole]
     options: dict[str, Any] = {"skip_label": "unclassified", "test_split": "seller:4", **COLUMNS}
     for rows in table.whole, table.rows:
         figures = rotamax.train(rows, validation=rows, **options).epochs[-1]["validation"]

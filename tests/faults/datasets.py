@@ -304,7 +304,7 @@ class DataSets:
         if spec.form not in LAKES:
             return []
         if op == "evaluate":
-            return lakes.TEST_SPLIT if query == ALL_ROWS else []
+            return lakes.TEST_SPLIT if query == ALL_ROWS else ["--test-split", "none"]
         limits = ["--exclude", self.data(spec) / "excluded.txt"]
         limits += ["--label-separator", lakes.SEPARATOR]
         if query == ALL_ROWS:

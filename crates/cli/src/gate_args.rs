@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use rotamax_base::Result;
 use rotamax_features::QueryOptions;
 use rotamax_model::compare::{CompareOptions, Limits};
-use rotamax_sources::{LabelMap, TestRows, TestSplit};
+use rotamax_sources::{LabelMap, TestRows};
 
 use crate::on_nodes::for_nodes;
 
@@ -19,15 +19,17 @@ pub struct TestRowArgs {
     /// out. It may be repeated
     #[arg(long, value_name = "LABEL", requires = "data")]
     skip_label: Vec<String>,
-    /// Read only the rows that the same option has kept out of training, such as seller:50
+    /// Read only the rows that the same option has kept out of training, such as seller:50. A model
+    /// that had it needs it here too, or `none` for rows that it has not seen
     #[arg(long, value_name = "COLUMN:N", requires = "data")]
-    test_split: Option<TestSplit>,
+    test_split: Option<TestRows>,
 }
 
 impl TestRowArgs {
     pub fn add_to(&self, reading: QueryOptions) -> QueryOptions {
-        let (skip_labels, split) = (self.skip_label.clone(), self.test_split.clone());
-        QueryOptions { test_rows: TestRows { skip_labels, split }, ..reading }
+        let mut test_rows = self.test_split.clone().unwrap_or_default();
+        test_rows.skip_labels.clone_from(&self.skip_label);
+        QueryOptions { test_rows, ..reading }
     }
 }
 

@@ -221,7 +221,7 @@ impl Blocking {
         let model = self.open_for_nodes(&model)?;
         let catalogue = Catalogue::without_pages(model.header().clone());
         let map = job.label_map.as_ref().unwrap_or(&catalogue.options().label_map);
-        options.check(&catalogue, map)?;
+        options.check(&catalogue, map, &job.reading.test_rows)?;
         let penalty = self.run(model.penalty())?;
         let work = ScoringWork::Evaluate { counts_confusions: options.needs_confusions() };
         let job = &NewScoring { by: options.by.to_vec(), ..job.clone() };
@@ -233,7 +233,7 @@ impl Blocking {
         Report::of(
             (model.provenance(), &catalogue),
             (&measures, metrics, &scored.values[0]),
-            (map, &job.reading.test_rows),
+            map,
             options,
         )
     }
@@ -276,6 +276,9 @@ impl Blocking {
         };
         let unlabelled = options.unlabelled.iter().map(|it| it.to_string_lossy().into_owned());
         let has_test_rows = !std::mem::replace(paths, unlabelled.collect()).is_empty();
+        if has_test_rows {
+            options.check_test_rows(old.catalogue(), new.catalogue())?;
+        }
         let test = (has_test_rows || options.unlabelled.is_empty())
             .then(|| count(job, ScoringWork::Compare))
             .transpose()?;

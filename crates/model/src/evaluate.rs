@@ -100,9 +100,6 @@ pub struct Report {
     /// The figures for each value of each column of [`ReportOptions::by`], with the most mistakes first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub segments: Vec<SegmentMetrics>,
-    /// See [`TestRows::doubt`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub warning: Option<String>,
 }
 
 /// The parts of a [`Report`] that are made only on request.
@@ -211,8 +208,9 @@ impl ReportOptions<'_> {
         self.per_class || self.label_separator.is_some()
     }
 
-    /// Fails if the separator or the map does not suit the model.
-    pub fn check(&self, catalogue: &Catalogue, map: &LabelMap) -> Result<()> {
+    /// Fails if the separator, the map or the rows do not suit the model.
+    pub fn check(&self, catalogue: &Catalogue, map: &LabelMap, rows: &TestRows) -> Result<()> {
+        rows.check_chosen(catalogue.options().test_split.as_ref(), "the model")?;
         check_label_map(map, &[catalogue])?;
         self.taxonomy(catalogue, map).map(drop)
     }
@@ -235,8 +233,7 @@ impl Report {
     /// Scores `rows`, which must all have labels.
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
         let (catalogue, map) = (model.catalogue(), rows.label_map().clone());
-        options.check(catalogue, &map)?;
-        let test_rows = rows.test_rows().clone();
+        options.check(catalogue, &map, rows.test_rows())?;
         let mut answers = Answers::new(model, rows.by(options.by).labelled(), EVALUATED_TOP);
         let mut measures = Measures::new(options.needs_confusions());
         while let Some(answer) = answers.next_answer()? {
@@ -247,24 +244,23 @@ impl Report {
         Self::of(
             (model.provenance(), catalogue),
             (&measures, metrics, answers.values()),
-            (&map, &test_rows),
+            &map,
             options,
         )
     }
 
     /// Returns the warnings about its rows and their columns.
     pub fn warnings(&self) -> impl Iterator<Item = &String> {
-        self.unseen.iter().flat_map(|it| &it.warning).chain(&self.warning)
+        self.unseen.iter().flat_map(|it| &it.warning)
     }
 
     /// Describes a model by what has been counted. Its catalogue needs no pages.
     pub fn of(
         (provenance, catalogue): (&Provenance, &Catalogue),
         (measures, metrics, values): (&Measures, Metrics, &ValueCounts),
-        (map, test_rows): (&LabelMap, &TestRows),
+        map: &LabelMap,
         options: ReportOptions,
     ) -> Result<Self> {
-        let doubt = test_rows.doubt(catalogue.options().test_split.as_ref());
         let labels = measures.evaluation.by_label.iter();
         let confusions = ConfusionMatrix::from_iter(
             labels.map(|(label, it)| (label, it.given.by_label(catalogue, map))),
@@ -276,7 +272,6 @@ impl Report {
             fingerprint: provenance.fingerprint,
             epoch: provenance.epoch,
             metrics,
-            warning: doubt.map(|it| format!("the model: {it}")),
             coverage: measures.curve.at_usual_precisions(),
             unseen: catalogue.unseen_values(values),
             levels: options

@@ -18,7 +18,8 @@ pub struct Reading {
     format: String,
     table_version: Option<u64>,
     max_bad_rows: Option<u64>,
-    test_rows: TestRows,
+    skip_labels: Vec<String>,
+    test_split: Option<String>,
     label_map: Option<LabelPairs>,
     /// The columns by which the rows are judged.
     pub by: Vec<String>,
@@ -31,8 +32,9 @@ impl Reading {
 
     pub fn query_options(&self) -> Result<QueryOptions> {
         let Self { table_version, max_bad_rows, .. } = *self;
-        let (format, test_rows) = (self.format.parse()?, self.test_rows.clone());
-        Ok(QueryOptions { format, table_version, max_bad_rows, test_rows })
+        let split = self.test_split.as_deref().map(str::parse).transpose()?.unwrap_or_default();
+        let test_rows = TestRows { skip_labels: self.skip_labels.clone(), ..split };
+        Ok(QueryOptions { format: self.format.parse()?, table_version, max_bad_rows, test_rows })
     }
 
     pub fn label_map(&self) -> Result<Option<LabelMap>> {

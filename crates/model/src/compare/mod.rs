@@ -52,9 +52,6 @@ pub struct Comparison {
     /// The classes that the label map splits, and whose parts are judged as one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub splits: Vec<String>,
-    /// A warning for each model that may have been trained on the test rows.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub doubts: Vec<String>,
 }
 
 /// Compares two models, each of which comes with the name that the report should call it by. `data`
@@ -67,8 +64,8 @@ pub fn compare(
 ) -> Result<Comparison> {
     let data = Vec::from_iter(data.iter().map(|path| path.as_ref().to_owned()));
     let options: CompareOptions = options.into();
-    for (name, model) in [("the old model", old.1), ("the new model", new.1)] {
-        options.reading.test_rows.check(model.catalogue().options().test_split.as_ref(), name)?;
+    if !data.is_empty() {
+        options.check_test_rows(old.1.catalogue(), new.1.catalogue())?;
     }
     let (map, _) = &options.label_map_for(old.1.catalogue(), new.1.catalogue())?;
     let (models, reading) =
@@ -133,16 +130,10 @@ pub fn of_counts(
         test.worse.push("churn");
         test.passes = false;
     }
-    let doubt = |(side, model): (&str, &rotamax_features::Catalogue)| {
-        let doubt = options.reading.test_rows.doubt(model.options().test_split.as_ref());
-        Some(format!("{side} model: {}", doubt.filter(|_| test.is_some())?))
-    };
-    let doubts = ["old", "new"].into_iter().zip(catalogues).filter_map(doubt).collect();
     Ok(Comparison {
         identity: Identity::of(old, new, &label_map),
         test,
         unlabelled,
         splits,
-        doubts,
     })
 }

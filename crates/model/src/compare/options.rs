@@ -42,6 +42,13 @@ impl<T: Into<QueryOptions>> From<T> for CompareOptions {
 }
 
 impl CompareOptions {
+    /// Fails if either model may have learnt the test rows.
+    pub fn check_test_rows(&self, old: &Catalogue, new: &Catalogue) -> Result<()> {
+        [("the old model", old), ("the new model", new)].iter().try_for_each(|(name, model)| {
+            self.reading.test_rows.check_chosen(model.options().test_split.as_ref(), name)
+        })
+    }
+
     /// Returns how both models read the rows. They have the same limit on bad rows, by default the `new` one's, and
     /// leave out each label that either's training did.
     pub fn reading_for(&self, old: &Catalogue, new: &Catalogue) -> QueryOptions {

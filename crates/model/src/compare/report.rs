@@ -322,7 +322,6 @@ impl Comparison {
             self.test.iter().filter(|it| it.hides_old_model || it.rows >= FEWEST_ROWS_TO_PASS);
         let reason = test.flat_map(|it| &it.cannot_tell);
         of_columns
-            .chain(self.doubts.clone())
             .chain(reason.map(|it| format!("cannot tell which model is better: {it}")))
     }
 }

@@ -78,6 +78,19 @@ pub struct TestRows {
     pub skip_labels: Vec<String>,
     /// If it is set, only its rows are read.
     pub split: Option<TestSplit>,
+    /// Whether the user has said that no model has seen the rows, so that they need no split. Only the client uses it.
+    #[serde(skip)]
+    pub are_unseen: bool,
+}
+
+/// Reads the `--test-split` of a command that judges models.
+impl FromStr for TestRows {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let split = (text != "none").then(|| text.parse()).transpose()?;
+        Ok(Self { skip_labels: Vec::new(), are_unseen: split.is_none(), split })
+    }
 }
 
 impl TestRows {
@@ -87,18 +100,21 @@ impl TestRows {
             None => Ok(()),
             Some(split) => Err(Error::bad_input(format!(
                 "{model} was not trained with --test-split {split}, so it may have learnt those rows, and \
-                 they cannot judge it; leave the option out, and give rows that no model has seen"
+                 they cannot judge it; give rows that no model has seen, with --test-split none"
             ))),
         }
     }
 
-    /// A warning, if all the rows are read for a model whose training had this split.
-    pub fn doubt(&self, of_training: Option<&TestSplit>) -> Option<String> {
-        let split = of_training.filter(|_| self.split.is_none())?;
-        Some(format!(
-            "it was trained with --test-split {split}; if the rows are those of its training, give \
-             that option here too, or the figures are too good"
-        ))
+    /// Like [`Self::check`], but also fails if the model's training had a split and the user has named none. The rows
+    /// may then be its training table or a separate file, and only the user knows which.
+    pub fn check_chosen(&self, of_training: Option<&TestSplit>, model: &str) -> Result<()> {
+        match of_training.filter(|_| self.split.is_none() && !self.are_unseen) {
+            None => self.check(of_training, model),
+            Some(split) => Err(Error::bad_input(format!(
+                "{model} was trained with --test-split {split}, and has learnt its table's other rows; \
+                 give that option here too, or --test-split none if no model has seen these rows"
+            ))),
+        }
     }
 }
 
