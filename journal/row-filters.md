@@ -23,6 +23,19 @@ buckets and Python needed nothing of their own, and the model is the one that a 
 
 A row without a value in the split's column is trained on. Otherwise all such rows would land on one side by the luck of one hash.
 
+## A warm start and `--label-names`
+
+The names are one more file of the data, and no model keeps them. So a warm start that was not given them dropped every class that had only a name, and said nothing.
+
+| Option | Why not |
+|---|---|
+| Remember the file's path | The file may have changed or be on no node, and a model's folder would depend on where it was trained. |
+| Keep the names in the model | The model's format, its archive and the nodes' ingest would each need one more part. Not built. |
+| Keep the parent's classes that have no rows | With `replace`, a retired class would then never go. |
+| Record that the model had names, and refuse (chosen) | |
+
+`--new-rows add` keeps its parent's classes, so it needs no names, and passes the record on. A file that gives no name is refused too.
+
 ## Answers: `--within-column` and `--exclude`
 
 | Option | Exact? | Why not |

@@ -12,6 +12,7 @@ from conftest import COMMAND, command
 from test_buckets import refusal
 
 import rotamax
+from rotamax.errors import BadInputError
 
 COLUMNS = ["--label-column=brand", "--text-column=title", "--category-column=shop"]
 JOB = [*COLUMNS, "--number-column=price", "--ngrams=2", "--label-names=names.csv"]
@@ -60,8 +61,32 @@ def test_a_class_that_has_only_its_name_is_answered() -> None:
         "b2",
     ]
     assert command("audit", "model", "train.csv", "--label-names=names.csv")["passed"]
-    child = command("train", "train.csv", "--warm-start=model", "--no-save")
-    assert child["classes"] == 12
+
+
+def test_a_warm_start_never_loses_a_class_that_has_only_its_name(nodes: list[object]) -> None:
+    # A solved parent cannot be added to.
+    command("train", "train.csv", *JOB, "--epochs=3", "--out=model")
+    add, start = "--new-rows=add", ["train.csv", "--epochs=2", "--warm-start=model"]
+    assert command("train", *start, add, "--out=added")["classes"] == 14
+    for words in start, [*start, "--new-rows=replace"], ["train.csv", "--warm-start=added"]:
+        assert "trained with --label-names" in refusal("train", *words, "--no-save")
+        assert "trained with --label-names" in refusal("submit", *words, *nodes)
+    with pytest.raises(BadInputError, match="trained with --label-names"):
+        rotamax.train("train.csv", warm_start="model")
+    for more in add, JOB[-1]:
+        here = command("train", *start, more, "--no-save")
+        job = command("submit", *start, more, "--wait", *nodes)
+        assert (here["classes"], here["fingerprint"]) == (14, job["fingerprint"])
+        child = "submit", "train.csv", f"--warm-start={job['job']}", *nodes
+        assert "trained with --label-names" in refusal(*child)
+
+
+def test_a_file_without_names_is_refused(nodes: list[object]) -> None:
+    for text in "", "label,name\n", "label,name\nb0,\n":
+        Path("names.csv").write_text(text)
+        assert "names.csv" in refusal("train", "train.csv", *JOB, "--no-save")
+        for way in [], ["--shared"]:
+            assert "names.csv" in refusal("submit", "train.csv", *JOB, *way, "--wait", *nodes)
 
 
 def test_any_table_in_any_order_gives_one_model() -> None:

@@ -32,9 +32,10 @@ impl Client {
         if job.parent.is_some() || job.parent_folder.is_some() {
             job.given_options = given_options(&job.options);
         }
+        let new_rows = job.config.new_rows;
         if let Some(parent) = job.parent {
             job.options = match self.stored_model(parent).await {
-                Ok(model) => job.options.for_child_of(&model.header().options_for_training())?,
+                Ok(model) => job.options.for_child_of(&model.header().options_for_training(), new_rows)?,
                 // A repeat does not need the parent, whose options the key's job has inherited.
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     let holder = self.holder_of_key(&job.user, job.key).await?.ok_or(error)?;
@@ -45,7 +46,7 @@ impl Client {
             };
         } else if let Some(folder) = &job.parent_folder {
             job.options =
-                job.options.for_child_of(&folder.catalogue().header().options_for_training())?;
+                job.options.for_child_of(&folder.catalogue().header().options_for_training(), new_rows)?;
         }
         job.options.label_map.check_one_meaning()
     }

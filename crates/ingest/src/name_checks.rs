@@ -3,7 +3,7 @@
 
 use rotamax_algorithm::ClassStats;
 use rotamax_base::{Error, Result};
-use rotamax_sources::excerpt;
+use rotamax_sources::{ReadOptions, excerpt};
 
 use crate::Summary;
 
@@ -11,12 +11,17 @@ use crate::Summary;
 const FEWEST_NAMES_TO_JUDGE: usize = 5;
 
 impl Summary {
-    /// Returns a warning if some classes have only their names. Fails if no named label has a row, and they are too
-    /// many to be new classes. Rows that are added to a parent's need not have any of the labels.
-    pub(crate) fn check_label_names(&self, adds_rows: bool) -> Result<Option<String>> {
+    /// Returns a warning if some classes have only their names. Fails if the file has no name, or if no named label has
+    /// a row and they are too many to be new classes. Rows that are added to a parent's need not have any of the labels.
+    pub(crate) fn check_label_names(
+        &self,
+        options: &ReadOptions,
+        adds_rows: bool,
+    ) -> Result<Option<String>> {
         let named = self.name_rows.len();
-        if named == 0 {
-            return Ok(None);
+        if let Some(file) = options.label_names.as_ref().filter(|_| named == 0) {
+            let problem = "the file of --label-names gives no label a name or a description";
+            return Err(Error::bad_input(problem).at(file));
         }
         let name_rows = |label| self.name_rows.get(&ClassStats::new(label, 0, 0.0).label_key);
         let mut bare = self.labels.iter().filter(|it| name_rows(it.0) == Some(&it.1.rows));

@@ -760,7 +760,7 @@ impl NumberedFeatures {
         let mut report = summary.report(options);
         report.chosen_features = options.features_were_chosen.then(|| options.text_feature_flags());
         report.warnings.extend(summary.labels.look_alike_warning());
-        report.warnings.extend(summary.check_label_names(counts.parent.is_some())?);
+        report.warnings.extend(summary.check_label_names(options, counts.parent.is_some())?);
         report.warnings.extend(counts.limit_warning(&chosen).into_iter().chain(warning));
         let contents = Contents {
             stats: stats.clone(),

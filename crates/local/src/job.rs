@@ -98,7 +98,7 @@ pub fn train(
     config.check_new_rows(!options.bounds.is_empty())?;
     let parents = [parent.as_ref(), parent.as_ref().filter(|_| config.adds_rows())];
     let inherited =
-        parent.as_ref().map(|it| options.read.for_child_of(it.options())).transpose()?;
+        parent.as_ref().map(|it| options.read.for_child_of(it.options(), config.new_rows)).transpose()?;
     let read = inherited.as_ref().unwrap_or(&options.read);
     read.label_map.check_one_meaning()?;
 
@@ -164,7 +164,7 @@ pub fn read_data(
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
     let parent = ClosedParent::check(options.warm_start.as_deref(), None, &budget)?;
     let read = match &parent {
-        Some(parent) => options.read.for_child_of(parent.options())?,
+        Some(parent) => options.read.for_child_of(parent.options(), new_rows)?,
         None => options.read.clone(),
     };
     read.label_map.check_one_meaning()?;

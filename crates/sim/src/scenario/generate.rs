@@ -25,7 +25,7 @@ pub fn draw_jobs(
         Data::Signed => Values::Signed,
         Data::Dense => Values::Dense,
         Data::OutOfScale => Values::OutOfScale,
-        Data::Table => Values::Table,
+        Data::Table => pick(&[Values::Table, Values::Table, Values::Named]),
         Data::Text => pick(&[Values::Text, Values::Pairs, Values::Scripts]),
         Data::Vectors => Values::Vectors,
         Data::Weighted => Values::Weighted,
@@ -115,11 +115,16 @@ pub fn draw_jobs(
             _ => JobPlan { new_rows: Some(NewRows::Replace), ..plan },
         };
         // The encoder is the parent's. But a tiny parent can learn so much of a column of noise that it seems not to be.
-        let is_refused = plan.values == Values::Vectors
-            && plan
-                .clone()
-                .train("trial".into(), Some(&jobs[0]))
-                .is_err_and(|it| it.message.contains("encoder"));
+        // Names, and rows that are left out, change the counts of rows and of new classes.
+        let reason = match plan.values {
+            Values::Vectors => Some("encoder"),
+            Values::Table | Values::Named => Some("--new-rows replace"),
+            _ => None,
+        };
+        let is_refused = reason.is_some_and(|reason| {
+            let trial = plan.clone().train("trial".into(), Some(&jobs[0]));
+            trial.is_err_and(|it| it.message.contains(reason))
+        });
         let new_rows = if is_refused { Some(NewRows::Replace) } else { plan.new_rows };
         jobs.push(JobPlan { new_rows, ..plan }.prepare_from(&jobs[0]));
     }

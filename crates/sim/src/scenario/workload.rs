@@ -8,7 +8,7 @@ use rotamax_client::ModelName;
 use rotamax_wire::{JobId, Source};
 
 use crate::{
-    Cluster, JobRecords, TinyJob,
+    Cluster, JobRecords, TinyJob, Values,
     promises::{job_ids, records},
     random::{self, below, chance, pick, within},
     sleep,
@@ -55,9 +55,11 @@ impl Workload {
         let adds_rows = |job: &TinyJob| job.submission.config.adds_rows();
         let has_same_data =
             |other: &TinyJob| other.parts == job.parts && !adds_rows(other) && !adds_rows(job);
+        // The names' path is not that of the shared folder.
+        let may_share = self.may_share && job.plan.values != Values::Named;
         let source = match find_job(|it| it.data.is_some() && has_same_data(&it.job)) {
             Some(other) if chance(0.4) => Some(Source::SameAs(other)),
-            _ => (self.may_share && chance(0.3)).then(|| self.cluster.share(job)),
+            _ => (may_share && chance(0.3)).then(|| self.cluster.share(job)),
         };
         let submitted = self.cluster.submit_with(job, source, parent).await;
         submitted.map_err(|error| self.decline("submissions that failed", &error)).ok()

@@ -138,6 +138,8 @@ pub struct ReadOptions {
     /// Whether the model was trained on a table with a header, although no option named its feature
     /// columns.
     pub had_header: bool,
+    /// Whether the model has learnt [`Self::label_names`], or was added to one that has.
+    pub had_label_names: bool,
     /// Whether the model was trained on Parquet files that all had a column of values. Later ones must
     /// have it too.
     pub had_values: bool,
@@ -376,6 +378,7 @@ impl ReadOptions {
             options.skip_labels.clone_from(&parent.skip_labels);
         }
         options.test_split = options.test_split.or_else(|| parent.test_split.clone());
+        options.had_label_names = parent.had_label_names;
         options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
         options.weight_column = options.weight_column.or_else(|| parent.weight_column.clone());
@@ -411,6 +414,7 @@ impl ReadOptions {
             format: Format::Auto,
             table_version: None,
             label_names: None,
+            had_label_names: self.had_label_names || self.label_names.is_some(),
             table_versions: BTreeMap::new(),
             remembered: true,
             features_were_chosen: false,

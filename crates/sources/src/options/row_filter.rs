@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
+use rotamax_algorithm::NewRows;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -119,8 +120,16 @@ impl TestRows {
 }
 
 impl ReadOptions {
-    /// Like [`Self::inheriting`], but fails if the `parent` may have learnt the rows that are kept for testing.
-    pub fn for_child_of(&self, parent: &Self) -> Result<Self> {
+    /// Like [`Self::inheriting`], but fails if the `parent` may have learnt the rows that are kept for testing, or if
+    /// the child would lose the rows of the parent's [`Self::label_names`].
+    pub fn for_child_of(&self, parent: &Self, new_rows: Option<NewRows>) -> Result<Self> {
+        if parent.had_label_names && self.label_names.is_none() && new_rows != Some(NewRows::Add) {
+            return Err(Error::bad_input(
+                "the --warm-start model was trained with --label-names, and without them this job would \
+                 lose the classes that have only a name; give the file again, or train once without \
+                 --warm-start",
+            ));
+        }
         match self.test_split.as_ref().filter(|it| !it.is_unseen_after(parent.test_split.as_ref()))
         {
             None => Ok(self.inheriting(parent)),
