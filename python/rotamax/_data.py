@@ -112,7 +112,9 @@ def checked_labels(y: ArrayLike) -> NDArray[Any]:
 
 
 def paths(data: Paths) -> list[str]:
-    return [os.fspath(path) for path in ([data] if isinstance(data, str | os.PathLike) else data)]
+    names = [os.fspath(it) for it in ([data] if isinstance(data, str | os.PathLike) else data)]
+    # Other names need not be UTF-8.
+    return [_native.plain_metadata_location(it) if it[:5] == "file:" else it for it in names]
 
 
 def label_lines(label_map: LabelMap | None) -> list[tuple[str, str]] | None:

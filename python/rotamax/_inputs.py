@@ -527,7 +527,7 @@ def _paths(data: Any) -> list[str]:
     items: list[Any] = [data] if is_one else list(data) if is_list else [None]
     if not all(isinstance(item, str | os.PathLike) for item in items):
         raise BadInputError("give the labels as y, or give the paths of labelled files")
-    paths = [os.fspath(item) for item in items]
+    paths = _data.paths(items)
     if len(paths) > 1 and not any("://" in path or os.path.exists(path) for path in paths):
         raise BadInputError(
             f"{paths[0]}: no such file or folder; if these are texts, give their labels as y"

@@ -1,6 +1,7 @@
 """Iceberg tables that pyiceberg has written give the model of the rows that it reads."""
 
 import json
+import subprocess
 import uuid
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,8 @@ from pyiceberg.types import StringType
 from test_delta import JOB, fingerprint, refusal, rows
 from test_delta_features import answers, upload
 from test_run import Fleet
+
+import rotamax
 
 POSITIONS = pa.schema(
     pa.field(name, kind, nullable=False, metadata={"PARQUET:field_id": str(number)})
@@ -230,6 +233,30 @@ def test_a_partitions_column_that_a_file_lacks_is_not_read_as_null(tmp_path: Pat
     file = next(path_of(table).parents[1].glob("data/*/*.parquet"))
     pq.write_table(pq.ParquetFile(file).read().drop_columns("shop"), file)
     assert "a partition's value" in refusal(path_of(table))
+
+
+def test_a_location_is_read_as_its_catalogue_spells_it(tmp_path: Path) -> None:
+    for folder in "inside", "outside":
+        (tmp_path / folder).mkdir()
+    table, outside = new_table(tmp_path / "inside"), new_table(tmp_path / "outside")
+    location, model, wanted = table.metadata_location, tmp_path / "model", fingerprint(export(table))
+    assert location.startswith("file:///")
+    assert fingerprint(location) == fingerprint(f"file:{path_of(table)}") == wanted
+    command("train", location, *JOB, f"--validation={location}", "--out", model)
+    assert rotamax.Model.load(model).evaluate(location) == command("evaluate", model, location)
+    assert "the only addresses" in refusal(f"file://host{path_of(table)}")
+    nodes, patient = tmp_path / "cluster", ["--set=failure-timeout=10s", "--set=etcd-lease=10s"]
+    size = "--nodes=2", "--memory=128MiB", "--data-root", tmp_path / "inside"
+    command("cluster", "up", "--dir", nodes, *size, *patient)
+    try:
+        words = *JOB, "--shared", "--wait", "--cluster", nodes
+        assert command("submit", location, *words)["fingerprint"] == wanted
+        assert rotamax.Client(nodes).evaluate(rotamax.Model.load(model), location)["rows"] == 240
+        with pytest.raises(subprocess.CalledProcessError) as failure:
+            command("submit", outside.metadata_location, *words, stderr=subprocess.PIPE)
+        assert b"--data-root" in failure.value.stderr
+    finally:
+        command("cluster", "down", "--dir", nodes)
 
 
 def test_run_reads_the_table_of_a_metadata_file(tmp_path: Path) -> None:

@@ -1,6 +1,6 @@
 //! Refuses an address where a command needs a local path, before the command does any work.
 
-use std::{any::TypeId, path::PathBuf};
+use std::{any::TypeId, ffi::OsString, path::PathBuf};
 
 use clap::{ArgMatches, Command};
 use rotamax_base::{Result, address};
@@ -30,6 +30,13 @@ const MAY_BE_IN_A_BUCKET: [&str; 20] = [
 ];
 /// The commands whose `--out` is a result. That of the others, such as a credential, must be local.
 const WITH_RESULTS: [&str; 7] = ["synth", "train", "run", "tune", "export", "compact", "predict"];
+
+/// Takes any `file://` off an Iceberg table's `metadata_location`, which may be the value in `--option=VALUE`.
+pub fn with_plain_location(word: OsString) -> OsString {
+    let Some(text) = word.to_str() else { return word };
+    let start = text.find('=').filter(|_| text.starts_with("--")).map_or(0, |at| at + 1);
+    [&text[..start], rotamax_sources::plain_metadata_location(&text[start..])].concat().into()
+}
 
 /// Checks the arguments of `command` and of its subcommand. A path must be local unless it is
 /// listed above, so a new option is checked too.

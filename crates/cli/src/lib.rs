@@ -55,6 +55,7 @@ impl Cli {
     /// Parses a command line, and refuses an address in place of a path, or `--cluster` for a command
     /// that would not use it. `ROTAMAX_CLUSTER` is set once for many commands, so any may have it.
     fn parse_and_check(arguments: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
+        let arguments = arguments.into_iter().map(addresses::with_plain_location);
         let matches = Self::command().try_get_matches_from(arguments)?;
         addresses::check(&Self::command(), &matches)
             .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error}\n")))?;

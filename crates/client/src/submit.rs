@@ -35,7 +35,9 @@ impl Client {
         let new_rows = job.config.new_rows;
         if let Some(parent) = job.parent {
             job.options = match self.stored_model(parent).await {
-                Ok(model) => job.options.for_child_of(&model.header().options_for_training(), new_rows)?,
+                Ok(model) => {
+                    job.options.for_child_of(&model.header().options_for_training(), new_rows)?
+                }
                 // A repeat does not need the parent, whose options the key's job has inherited.
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     let holder = self.holder_of_key(&job.user, job.key).await?.ok_or(error)?;
@@ -45,8 +47,9 @@ impl Client {
                 Err(error) => return Err(error),
             };
         } else if let Some(folder) = &job.parent_folder {
-            job.options =
-                job.options.for_child_of(&folder.catalogue().header().options_for_training(), new_rows)?;
+            job.options = job
+                .options
+                .for_child_of(&folder.catalogue().header().options_for_training(), new_rows)?;
         }
         job.options.label_map.check_one_meaning()
     }

@@ -97,8 +97,10 @@ pub fn train(
     options.read.check_warm_start(parent.is_some())?;
     config.check_new_rows(!options.bounds.is_empty())?;
     let parents = [parent.as_ref(), parent.as_ref().filter(|_| config.adds_rows())];
-    let inherited =
-        parent.as_ref().map(|it| options.read.for_child_of(it.options(), config.new_rows)).transpose()?;
+    let inherited = parent
+        .as_ref()
+        .map(|it| options.read.for_child_of(it.options(), config.new_rows))
+        .transpose()?;
     let read = inherited.as_ref().unwrap_or(&options.read);
     read.label_map.check_one_meaning()?;
 

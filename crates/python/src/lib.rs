@@ -30,6 +30,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(data::write_matrix, module)?)?;
     module.add_function(wrap_pyfunction!(train::read_job_file, module)?)?;
     module.add_function(wrap_pyfunction!(check_address, module)?)?;
+    module.add_function(wrap_pyfunction!(plain_metadata_location, module)?)?;
     module.add_function(wrap_pyfunction!(check_output_place, module)?)?;
     module.add_function(wrap_pyfunction!(size_bytes, module)?)?;
     module.add_function(wrap_pyfunction!(standard_label, module)?)?;
@@ -54,6 +55,12 @@ fn check_address(name: std::path::PathBuf, may_be_in_bucket: bool) -> PyResult<b
         address::check_local(&name)
     };
     checked.map(|()| address::is_address(&name)).map_err(exception)
+}
+
+/// See [`rotamax_sources::plain_metadata_location`].
+#[pyfunction]
+fn plain_metadata_location(name: &str) -> &str {
+    rotamax_sources::plain_metadata_location(name)
 }
 
 /// Fails if `path` is inside a model, or another folder that rotamax keeps.

@@ -35,7 +35,7 @@ pub use read::{
     data_source::{DataSource, IN_MEMORY_FOLDER},
     evidence::{Clue, Evidence},
     fasttext::{before_separator, joined_label},
-    iceberg::root_of_data,
+    iceberg::{plain_metadata_location, root_of_data},
     json_lines::with_nulls_for_nans,
     label_map_file::{read_label_list, read_label_map},
     libsvm::read_line as read_libsvm_line,

@@ -130,10 +130,5 @@ pub fn of_counts(
         test.worse.push("churn");
         test.passes = false;
     }
-    Ok(Comparison {
-        identity: Identity::of(old, new, &label_map),
-        test,
-        unlabelled,
-        splits,
-    })
+    Ok(Comparison { identity: Identity::of(old, new, &label_map), test, unlabelled, splits })
 }

@@ -321,8 +321,7 @@ impl Comparison {
         let test =
             self.test.iter().filter(|it| it.hides_old_model || it.rows >= FEWEST_ROWS_TO_PASS);
         let reason = test.flat_map(|it| &it.cannot_tell);
-        of_columns
-            .chain(reason.map(|it| format!("cannot tell which model is better: {it}")))
+        of_columns.chain(reason.map(|it| format!("cannot tell which model is better: {it}")))
     }
 }
 

@@ -36,6 +36,13 @@ pub(super) fn split_metadata_path(path: &str) -> Option<(&str, &str)> {
         .then_some((table, file))
 }
 
+/// Returns the path in a `metadata_location` such as `file:///table/metadata/v1.metadata.json`, and any other `name` as
+/// it is. Iceberg escapes no character in it. Call it first, so that every later check sees a plain path.
+pub fn plain_metadata_location(name: &str) -> &str {
+    let path = name.strip_prefix("file://").or_else(|| name.strip_prefix("file:"));
+    path.filter(|it| it.starts_with('/') && split_metadata_path(it).is_some()).unwrap_or(name)
+}
+
 /// Returns the file or folder that must be readable for the data that `name` stands for.
 pub fn root_of_data(name: &str) -> &str {
     split_metadata_path(name).map_or(name, |(table, _)| if table.is_empty() { "." } else { table })
