@@ -109,12 +109,40 @@ with under a tenth of the mean label's test rows is exempt, or a large test set 
 **Measurements.** All four of those models now fail. With `gate.py --seeds 4 -- --ngrams 1`, none of 12 pairs of seeds fails on
 each of those 300 classes, all of WordNet, and the place names. The constants were chosen by reasoning, and not tuned.
 
-## An open fault: new classes can excuse a small loss
+## New classes could excuse a loss
 
-A rise in log-loss is excused by what the new model gives to its new labels, up to 1 for each of their rows, since that is what a split costs. A model
-that is unsure of the old classes gives its doubt to the new labels too, so its damage counts as such a cost. And top-1 over all rows rises with
-the new classes. With chosen terms, the case `new-categories-let-a-worse-model-pass` loses 3.0 points on the old classes (a sound model 0.6), and passes.
-With its earlier terms it lost 47, and was stopped. This is from reading the rule; no other rule has been tried.
+**Problem.** In the case `new-categories-let-a-worse-model-pass`, top-1 on the old classes fell from 97.3% to 94.3%, and the gate passed. Top-1 over all rows rises with the new classes. And a rise
+in log-loss is excused by what the new model gives to its new labels, up to 1 for each of their rows, since that is what a split costs. A model that gives old rows to new classes had all of that excused.
+
+**Rules.** Each is added to the former gate.
+
+- *Old rows:* judge top-1 on the rows whose label both models have.
+- *Old classes:* the same, with the new model's best answer among the old classes.
+- *Loss ×k:* excuse less log-loss. If the new classes have the share `m` of one of their own rows, it stands for `−(1 − m) ln(1 − m) / m`, and `k` times that is allowed.
+- *Top-1 ×k:* as *old rows*, but excuse rows that a new class has taken. If such a row of a new class gives `p` to the old model's answer, it stands for `p / m` of them, and `k` times that is allowed.
+
+**Measurements.** `benches/learner/new_classes.py`: 100 weeks of made-up rows or WordNet's, with 2,000 to 12,000 test rows. A spoilt model has lost words or rows of the old classes, or has some filed under a new one. It counts if it is 2 points behind the sound one
+on the old classes' rows. The rule was chosen on the first 100 seeds, and these are the next 100. The cells count wrong verdicts, and the program's own were within one of its column.
+
+| | Of | Former gate | Old rows | Old classes | Loss ×1 | Loss ×2 | Top-1 ×1 | **Top-1 ×2** | Top-1 ×3 |
+|---|---|---|---|---|---|---|---|---|---|
+| Spoilt, and passed | 717 | 162 | 12 | 160 | 96 | 138 | 34 | **83** | 104 |
+| Sound, nothing new | 100 | 0 | 0 | 0 | 0 | 0 | 0 | **0** | 0 |
+| Sound, a split | 100 | 0 | 3 | 0 | 0 | 0 | 0 | **0** | 0 |
+| Sound, a new department | 100 | 3 | 49 | 3 | 3 | 3 | 4 | **3** | 3 |
+| The same, with half of its test rows | 100 | 3 | 49 | 3 | 28 | 4 | 29 | **4** | 3 |
+| The same, with a fifth | 100 | 33 | 49 | 33 | 46 | 40 | 45 | **38** | 35 |
+| A split that the rows do not show | 100 | 79 | 94 | 79 | 82 | 80 | 91 | **86** | 79 |
+
+**Choice.** Top-1 ×2. It halves the false passes, and stops the case. *Old rows* stops half of all sound departments, and ×1 nearly a third as soon as the test rows have fewer new ones than training had. *Old classes* was the
+first guess, and gains nothing: the damage is in the rows that go to new classes.
+
+**What remains.** One spoilt model in nine still passes. A sound department costs the old classes more than the tolerance in half of these weeks, and the gate has no sound model to compare with. The report now
+shows the old classes' top-1, and `--skip-label` on the new labels makes the gate excuse none of its fall. A split by chance makes top-1 truly worse, and needs its label map, as before.
+
+Two tests of forgotten merges had a model that was 7 points worse on the old classes, and wanted it to pass once the merge was undone. Its fault is now in the merged class, where only the forgotten map shows it.
+
+**A year.** `ROTAMAX_WEEKS=52` runs the manual's function on a cluster while 12 classes grow to 50, in `test_weekly.py`. The 15 spoilt weeks had lost 4.4 to 5.8 points on the old classes, and were stopped. The 36 sound ones passed, of which 15 had new classes.
 
 ## Exact rules of release 0.11.0
 

@@ -107,6 +107,33 @@ def test_a_split_is_judged_at_the_old_class(tidy_cluster: Path) -> None:
     assert in_python["test"] == found["test"]
 
 
+def test_new_classes_excuse_only_the_rows_that_a_sound_model_would_lose(tidy_cluster: Path) -> None:
+    def week(rows: int, seed: int) -> pd.DataFrame:
+        """A quarter of the rows are of a new class, which has words of its own."""
+        table = listings(rows, seed)
+        is_new = table.index % 4 == 0
+        table.loc[is_new, "text"] = table.text[is_new].str.replace("w", "v")
+        return table.assign(label=table.label.mask(is_new, "Toys"))
+
+    rows, old = week(8000, 7), Model.load("old")
+    week(8000, 8).to_csv("toys.csv", index=False)
+    sound = old.compare(train(rows, **READING), "toys.csv")["test"]
+    assert sound["passes"] and sound["old_classes_top1"]["old"]["value"] > 0.5
+    is_misfiled = rows.label.isin(["K1", "K2"]) & (rows.index % 5 < 2)
+    misfiled = train(rows.assign(label=rows.label.mask(is_misfiled, "Toys")), **READING)
+    found = old.compare(misfiled, "toys.csv")["test"]
+    assert found["worse"] == ["old_classes_top1"] and found["top1"]["change"]["low"] > 0
+    assert Client(tidy_cluster).compare(old, misfiled, "toys.csv")["test"] == found
+
+    # Without a map, a class that keeps its name beside a new part loses many rows to that.
+    def halves(table: pd.DataFrame) -> pd.DataFrame:
+        return table.assign(label=table.colour.replace("Red", "Wine"))
+
+    found = old.compare(train(halves(listings(6000, 3)), **READING), halves(listings(8000, 5)))
+    assert found["test"]["passes"] and found["test"]["old_classes_top1"]["change"]["high"] < -0.005
+    assert "old_classes_top1" not in old.compare(Model.load("new"), "test.csv")["test"]
+
+
 def test_a_store_joins_a_split_only_until_its_live_model_has_the_parts(tmp_path: Path) -> None:
     store = Store(tmp_path)
     store.promote("old", "test.csv", first=True)

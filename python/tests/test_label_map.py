@@ -101,7 +101,7 @@ def test_a_merge_that_is_undone_is_not_made_again(old: rotamax.Model) -> None:
 def test_a_forgotten_merge_lets_no_worse_model_pass() -> None:
     labels = np.array(list("aaaabbbbcccccccccc"))
     merged = rotamax.train(np.eye(18), labels, label_map={"a": "b"}, C=2)
-    worse = rotamax.train(np.eye(18), [*labels[:-1], "b"], C=10)
+    worse = rotamax.train(np.eye(18), ["c", *labels[1:]], C=10)
     rows = np.tile(np.eye(18), (100, 1)), np.tile(labels, 100)
     found = merged.compare(worse, *rows)["test"]
     assert not found["passes"] and "if that still holds" in found["cannot_tell"]
@@ -137,7 +137,7 @@ def test_a_large_forgotten_merge_has_the_figures_of_its_map() -> None:
 def test_the_nodes_also_judge_under_the_old_map(files: None, tidy_cluster: Path) -> None:
     labels = list("aaaabbbbcccccccccc")
     rotamax.train(np.eye(18), labels, label_map={"a": "b"}, C=2, out="merged")
-    rotamax.train(np.eye(18), [*labels[:-1], "b"], C=10, out="new")
+    rotamax.train(np.eye(18), ["c", *labels[1:]], C=10, out="new")
     Path("test.svm").write_text("".join(f"{it} {n}:1\n" for n, it in enumerate(labels)) * 100)
     compare = "compare", "./merged", "./new", Path("test.svm").resolve()
     found = command(*compare, "--shared", "--cluster", tidy_cluster)["test"]

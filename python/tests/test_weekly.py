@@ -127,11 +127,13 @@ class Shop:
 
     def write(self, path: Path, rows: int, clarity: float = 0.7) -> pd.DataFrame:
         def word(kind: int) -> str:
-            kind = kind if self.draw.random() < clarity else self.draw.randrange(12)
+            kind = (
+                kind if self.draw.random() < clarity else self.draw.randrange(len(self.categories))
+            )
             # It has no digits, at which it would be cut.
             return f"w{kind}x{self.draw.randrange(30)}".translate(DIGITS_AS_LETTERS)
 
-        kinds = [self.draw.randrange(12) for _ in range(rows)]
+        kinds = [self.draw.randrange(len(self.categories)) for _ in range(rows)]
         table = pd.DataFrame({"sku": range(rows), "brand": "Acme", "price": 5})
         table["title"] = [" ".join(word(kind) for _ in range(5)) for kind in kinds]
         table["category"] = [self.categories[kind] for kind in kinds]
@@ -249,3 +251,36 @@ def test_a_year_with_forgotten_and_undone_merges_is_judged_by_the_true_categorie
         seen[event, status] += 1
         delete_jobs()
     assert has_seen_enough(), seen
+
+
+def test_weeks_with_new_categories_serve_no_model_that_is_worse_on_the_old_ones(
+    run: Callable[[str], int],
+) -> None:
+    """A spoilt week files some of the old categories' rows under the new ones."""
+    shop, seen = Shop(seed=3), Counter[str]()
+    for week in range(int(os.environ.get("ROTAMAX_WEEKS", 10))):
+        folder, old = Path(f"week-{week}"), Model.load("models") if week else None
+        del shop.categories[len(old.labels) if old else 12 :]
+        known, added = list(shop.categories), shop.draw.choice([1, 2, 3]) * (week < 10 or week % 2)
+        shop.categories += [f"Shop > New {week}-{it}" for it in range(added)]
+        rows = shop.write(folder / "train/part.csv", 250 * len(shop.categories))
+        shop.write(folder / "unlabelled.csv", 20)
+        test = shop.write(folder / "test.csv", 250 * len(shop.categories))
+        if is_spoilt := old and added and shop.draw.random() < 0.5:
+            victims = rows.category.isin(shop.draw.sample(known, len(known) // 5))
+            misfiled = rows.category.mask(victims & (rows.index % 5 < 2), shop.categories[-1])
+            rows.assign(category=misfiled).to_csv(folder / "train/part.csv", index=False)
+        status = run(f"{'' if week else 'FIRST=1'} retrain {folder}")
+        if old:
+            new, test = Client().model("listings"), test[test.category.isin(known)]
+            before, after = ((it.predict(test).labels[:, 0] == test.category) for it in (old, new))
+            fall = before.mean() - after.mean()
+            assert status in ([0] if not is_spoilt else [5] if fall > 0.03 else [0, 5]), (
+                week,
+                fall,
+            )
+            assert (served() == new.fingerprint) == (status == 0)
+            seen["stopped" if status else "passed"] += 1
+            print(week, len(known), added, bool(is_spoilt), round(fall, 4), status)
+        delete_jobs()
+    assert len(seen) == 2, seen

@@ -16,6 +16,7 @@ use super::{
     label_odds::{LabelOdds, UNITS_PER_LOSS},
     lost_features::SeenFeatures,
     lost_segments::SegmentCounts,
+    taken_rows::TakenRows,
 };
 use crate::{Answer, CoverageCurve, evaluate::GivenClasses, segments::BySegment};
 
@@ -30,6 +31,7 @@ pub struct Counts {
     pub(super) loss: Pairs,
     /// The part of the new model's `loss` that comes from giving probability to labels that only it has.
     lost_to_new_labels: u64,
+    pub(super) taken_rows: TakenRows,
     pub(super) changes: ChangeCounts,
     /// The rows whose label neither model has, and the first such label in the alphabet.
     pub(super) unknown_rows: u64,
@@ -122,6 +124,11 @@ impl Counts {
             }
             _ => {}
         }
+        let name = |model: usize, class: u32| {
+            label_map.apply(&answers[model].0.labels()[class as usize])
+        };
+        let is_old_answer = |class| name(1, class) == name(0, old.partial.best()[0].class);
+        self.taken_rows.add([old, new], is_new, is_old_answer);
         let has_label = old.class.or(new.class).is_some();
         self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
         self.by_segment.add(&new.segments, &SegmentCounts::of(old, new));
@@ -157,6 +164,7 @@ impl Counts {
         self.top5.merge(&other.top5);
         self.loss.merge(&other.loss);
         self.lost_to_new_labels += other.lost_to_new_labels;
+        self.taken_rows.merge(&other.taken_rows);
         self.changes.merge(other.changes);
         self.unknown_rows += other.unknown_rows;
         self.unknown_label = self.unknown_label.take().into_iter().chain(other.unknown_label).min();

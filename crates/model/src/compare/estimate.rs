@@ -53,7 +53,7 @@ pub struct Paired {
 }
 
 /// How two models have answered one group of rows.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Outcomes {
     pub rows: u64,
     pub both_right: u64,
@@ -61,6 +61,17 @@ pub(super) struct Outcomes {
     pub fixed: u64,
     /// The rows that only the old model gets right.
     pub broken: u64,
+}
+
+impl Outcomes {
+    pub fn sum(groups: impl IntoIterator<Item = Self>) -> Self {
+        groups.into_iter().fold(Self::default(), |all, it| Self {
+            rows: all.rows + it.rows,
+            both_right: all.both_right + it.both_right,
+            fixed: all.fixed + it.fixed,
+            broken: all.broken + it.broken,
+        })
+    }
 }
 
 impl Paired {

@@ -16,6 +16,7 @@ mod moved_labels;
 mod options;
 mod pairing;
 mod report;
+mod taken_rows;
 mod test_set;
 mod unmapped;
 

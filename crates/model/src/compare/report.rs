@@ -98,6 +98,7 @@ impl TestSet {
     pub(super) fn metrics(&self) -> Vec<Metric> {
         let all = [
             ("top1", "top-1", Some(self.top1), true),
+            ("old_classes_top1", "top-1 of old classes", self.old_classes_top1, true),
             ("top5", "top-5", Some(self.top5), true),
             ("macro_recall", "macro recall", Some(self.macro_recall), true),
             ("log_loss", "log-loss", self.log_loss, false),
@@ -105,12 +106,17 @@ impl TestSet {
         all.into_iter()
             .filter_map(|(key, name, paired, is_share)| {
                 let paired = paired?;
-                // The log-loss leaves out the rows that have moved to a new class, as in a split.
-                let is_explained =
-                    paired.seen_change.low <= self.limits.margin(false) + self.cost_of_new_labels;
+                // These two leave out the rows that have moved to a new class, as in a split.
+                let (Estimate { low, high, .. }, margin) =
+                    (paired.seen_change, self.limits.margin(is_share));
+                let is_explained = match key {
+                    "log_loss" => low <= margin + self.cost_of_new_labels,
+                    "old_classes_top1" => -high <= margin + self.excused_fall,
+                    _ => false,
+                };
                 let verdict =
-                    match Verdict::of(paired.seen_change, is_share, self.limits.margin(is_share)) {
-                        Verdict::Worse if !is_share && is_explained => Verdict::Unclear,
+                    match Verdict::of(paired.seen_change, is_share, margin) {
+                        Verdict::Worse if is_explained => Verdict::Unclear,
                         // A new model that loses even to a handicapped one is worse in any case.
                         Verdict::Worse => Verdict::Worse,
                         _ if self.hides_old_model => Verdict::CannotTell,

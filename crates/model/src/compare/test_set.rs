@@ -36,6 +36,9 @@ pub struct TestSet {
     pub bad_rows: u64,
     /// The share of rows whose label is the best answer.
     pub top1: Paired,
+    /// The same for the rows whose label both models have, if others have a label that only the new one has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub old_classes_top1: Option<Paired>,
     /// The share of rows whose label is among the five best answers.
     pub top5: Paired,
     /// The mean of each label's recall. Its interval treats each label's rows as a sample.
@@ -47,10 +50,10 @@ pub struct TestSet {
     pub limits: Limits,
     /// Whether a gate passes the new model: nothing is worse, and the rows could have shown it.
     pub passes: bool,
-    /// Those of `top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits, `segments`
+    /// Those of `top1`, `old_classes_top1`, `macro_recall`, `log_loss` and `churn` that are beyond their limits, `segments`
     /// if one is lost, and `collapsed` if of the means none but single classes are worse.
     /// If the rows lack features of the old model and
-    /// show none of that, the three metrics that may be.
+    /// show none of that, the metrics that may be.
     pub worse: Vec<&'static str>,
     /// Why the rows could not show that the new model is worse, if they could not.
     pub cannot_tell: Option<String>,
@@ -67,6 +70,9 @@ pub struct TestSet {
     /// See [`Counts::cost_of_new_labels`].
     #[serde(skip)]
     pub(super) cost_of_new_labels: f64,
+    /// The fall of `old_classes_top1` that the [new classes explain](super::taken_rows).
+    #[serde(skip)]
+    pub(super) excused_fall: f64,
     /// The second reading of the rows, if it is not known whether the old model's own map still holds.
     #[serde(skip)]
     pub(super) under_old_map: Option<Box<UnderOldMap>>,
@@ -208,6 +214,15 @@ impl Counts {
         })
     }
 
+    /// Returns [`TestSet::old_classes_top1`].
+    fn top1_of_old_classes(&self) -> Option<Paired> {
+        let known = || self.by_label.values().filter(|it| it.is_in_new_model);
+        let shared = known().filter(|it| it.old_class.is_some()).map(LabelCounts::outcomes);
+        let all = Outcomes::sum(shared);
+        let is_wanted = all.rows > 0 && known().any(|it| it.old_class.is_none());
+        is_wanted.then(|| Paired::mean_of_shares(&[all]))
+    }
+
     /// Judges the counts of [`Counts::under_old_map`], unless the user's map undoes each rename that it drops.
     fn judge_under_old_map(mut self, models: &Models, limits: Limits) -> Option<Box<UnderOldMap>> {
         let dropped = dropped_renames(models.catalogues[0], models.label_map);
@@ -269,6 +284,8 @@ impl Counts {
             rows,
             bad_rows,
             top1: self.top1.shares(),
+            old_classes_top1: self.top1_of_old_classes(),
+            excused_fall: self.taken_rows.excused() / self.loss.count().max(1) as f64,
             top5: self.top5.shares(),
             macro_recall: Paired::mean_of_shares(&outcomes),
             log_loss: (self.loss.count() > 0).then(|| self.loss.means(f64::INFINITY)),

@@ -134,13 +134,7 @@ fn why_worse_under_moves(
 
 fn is_worse(fates: &[Fate], margin: f64) -> bool {
     let labels = Vec::from_iter(fates.iter().map(|it| it.outcomes));
-    let sum = |count: fn(&Outcomes) -> u64| labels.iter().map(count).sum();
-    let all = Outcomes {
-        rows: sum(|it| it.rows),
-        both_right: sum(|it| it.both_right),
-        fixed: sum(|it| it.fixed),
-        broken: sum(|it| it.broken),
-    };
+    let all = Outcomes::sum(labels.iter().copied());
     let has_fallen = |groups: &[Outcomes]| {
         Verdict::of(Paired::mean_of_shares(groups).seen_change, true, margin) == Verdict::Worse
     };
