@@ -25,3 +25,17 @@ On 14 real tables that took the sound pairs that were stopped from 15 of 168 to 
 
 **Sharing the 1%.** Bonferroni's correction over 3,000 segments needs 19 broken rows. Tarone's counts only the segments with enough changed rows to raise
 an alarm, which were 1 to 31 here. So a brand of 7 to 12 test rows that is wholly lost is still seen. One with under 7 never is.
+
+## Small segments
+
+That is a limit of chance. Six rows that all go wrong have a chance of 1 in 64 if the models are equal, which is over the 1% that all the segments share. Could the
+rule be keener all the same? WordNet's 37,194 test nouns, labelled by topic and divided by concept, make 12,223 segments, of which 94% have under seven right answers. Four sound models,
+which differ in their seed and in 3% of their rows, make 12 pairs:
+
+| Right answers that a segment had, and lost all of | 1 | 2 | 3 | 4 | 5 or more |
+|---|---|---|---|---|---|
+| Segments, in all the pairs | 1,972 | 55 | 1 | 2 | 0 |
+| Pairs with such a segment | 12 | 12 | 1 | 2 | 0 |
+
+So stopping for four rows would have stopped a sixth of the sound pairs. Five and six did not occur here, but rows of one brand are more alike than those of one concept, and one tie can tip them all.
+The rule stays. Each segment now says whether it is `too_small` for any loss to count, and the report says how many are. More test rows mend that, or a coarser column.

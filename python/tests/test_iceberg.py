@@ -239,7 +239,11 @@ def test_a_location_is_read_as_its_catalogue_spells_it(tmp_path: Path) -> None:
     for folder in "inside", "outside":
         (tmp_path / folder).mkdir()
     table, outside = new_table(tmp_path / "inside"), new_table(tmp_path / "outside")
-    location, model, wanted = table.metadata_location, tmp_path / "model", fingerprint(export(table))
+    location, model, wanted = (
+        table.metadata_location,
+        tmp_path / "model",
+        fingerprint(export(table)),
+    )
     assert location.startswith("file:///")
     assert fingerprint(location) == fingerprint(f"file:{path_of(table)}") == wanted
     command("train", location, *JOB, f"--validation={location}", "--out", model)

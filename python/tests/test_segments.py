@@ -57,6 +57,15 @@ def test_the_gate_stops_a_lost_brand_and_passes_an_equal_model() -> None:
     assert misspelt.returncode == 2 and "--by" in misspelt.stderr
 
 
+def test_the_report_says_how_many_segments_are_too_small_to_judge() -> None:
+    report = Model.load("old").compare(Model.load("misfiled"), "test.csv", by="brand")
+    segments = report["test"]["segments"]
+    small = [it["old_right"] for it in segments if it["too_small"]]
+    others = [it["old_right"] for it in segments if not it["too_small"]]
+    assert 6 <= max(small) < min(others) <= 15 and not segments[0]["too_small"]
+    assert f"{len(small)} of the {len(segments)} segments are too small" in str(report)
+
+
 def test_a_label_that_trades_rows_with_another_is_not_lost() -> None:
     def rows(label_of_the_doubtful: list[str]) -> pd.DataFrame:
         pairs = [("cup", "cup"), ("mug", "mug")] * 300 + [

@@ -124,9 +124,8 @@ impl Counts {
             }
             _ => {}
         }
-        let name = |model: usize, class: u32| {
-            label_map.apply(&answers[model].0.labels()[class as usize])
-        };
+        let name =
+            |model: usize, class: u32| label_map.apply(&answers[model].0.labels()[class as usize]);
         let is_old_answer = |class| name(1, class) == name(0, old.partial.best()[0].class);
         self.taken_rows.add([old, new], is_new, is_old_answer);
         let has_label = old.class.or(new.class).is_some();

@@ -127,6 +127,7 @@ fn test_set(test: &TestSet) -> Markup {
             p { (other_reading.to_string()) }
         }
         p.quiet { (test.legend()) }
+        @if let Some(note) = test.note_on_small_segments() { p { (note) } }
         @let segments = test.segment_cells(CLASSES_SHOWN);
         @if !segments.is_empty() {
             h2 { "Segments that fell most" }

@@ -35,6 +35,8 @@ pub struct SegmentChange {
     pub new_right: u64,
     /// Whether the fall is beyond chance, so that the new model is worse.
     pub lost: bool,
+    /// Whether the old model has so few right answers that even the loss of all would be within chance.
+    pub too_small: bool,
 }
 
 /// Two models' sums over some rows.
@@ -111,6 +113,7 @@ pub(super) fn segment_changes(
         old_right: it.both_right + it.broken,
         new_right: it.both_right + it.fixed,
         lost: it.is_lost(freed_rows(column, value), margin, level),
+        too_small: sign_test(it.both_right + it.broken, 0) >= level,
     }));
     changes.sort_by_key(|it| (!it.lost, it.new_right as i64 - it.old_right as i64, it.rows));
     changes

@@ -114,14 +114,13 @@ impl TestSet {
                     "old_classes_top1" => -high <= margin + self.excused_fall,
                     _ => false,
                 };
-                let verdict =
-                    match Verdict::of(paired.seen_change, is_share, margin) {
-                        Verdict::Worse if is_explained => Verdict::Unclear,
-                        // A new model that loses even to a handicapped one is worse in any case.
-                        Verdict::Worse => Verdict::Worse,
-                        _ if self.hides_old_model => Verdict::CannotTell,
-                        verdict => verdict,
-                    };
+                let verdict = match Verdict::of(paired.seen_change, is_share, margin) {
+                    Verdict::Worse if is_explained => Verdict::Unclear,
+                    // A new model that loses even to a handicapped one is worse in any case.
+                    Verdict::Worse => Verdict::Worse,
+                    _ if self.hides_old_model => Verdict::CannotTell,
+                    verdict => verdict,
+                };
                 Some(Metric { key, name, paired, is_share, verdict })
             })
             .collect()
@@ -174,6 +173,18 @@ impl TestSet {
             "it has lost the segment where `{column}` is `{value}` (from {old_right} to {new_right} right of \
              {rows} rows){others}"
         ))
+    }
+
+    /// If any segment is too small to be judged, returns a sentence that says how many are.
+    pub(super) fn note_on_small_segments(&self) -> Option<String> {
+        let (small, all) =
+            (self.segments.iter().filter(|it| it.too_small).count(), self.segments.len());
+        (small > 0).then(|| {
+            format!(
+                "{small} of the {all} segments are too small to judge: they could lose all their right \
+                 answers by chance."
+            )
+        })
     }
 
     /// Returns the first few of the segments that have fewer right answers than before.
@@ -387,6 +398,7 @@ impl fmt::Display for TestSet {
         for loss in self.collapse().into_iter().chain(self.lost_segments()) {
             writeln!(f, "The new model is worse: {loss}.")?;
         }
+        self.note_on_small_segments().iter().try_for_each(|note| writeln!(f, "{note}"))?;
         let segments = self.segment_cells(CLASSES_SHOWN);
         if !segments.is_empty() {
             write!(
