@@ -15,7 +15,7 @@
 use rotamax_kernel::{Blend, Calibration, CandidateLosses, exp, ln};
 use serde::{Deserialize, Serialize};
 
-use crate::GapRule;
+use crate::{GapRule, gaps::GapFactors};
 
 /// The directions' shares are multiples of one over this, or coarser if that would make more directions
 /// than the second.
@@ -145,14 +145,22 @@ pub(crate) struct Fitted {
     pub odds_compression: f32,
     /// Each part's rule, without its `end`. It is empty if the model is to keep those that it has.
     pub gaps: Vec<GapRule>,
+    /// The factors for each gap in the texts that was measured.
+    pub of_texts: Vec<GapFactors>,
 }
 
 impl BlendFit {
     /// Returns the function that tells [`Blend::add_losses`] which of the [sets](loss_count) a loss is in.
-    pub fn placer(&self, has_sparse: bool) -> impl Fn(usize, u64) -> Option<usize> {
+    /// Each gap in the texts has one more set for each direction, after those.
+    pub fn placer(&self, has_sparse: bool) -> impl Fn(usize, u64, u32) -> Option<usize> {
         let bits = |it: &Vec<f64>| it.iter().rfold(0, |bits, &it| bits << 1 | u64::from(it > 0.0));
         let (used, parts) = (Vec::from_iter(self.directions().iter().map(bits)), self.parts.len());
-        move |direction, present| {
+        let (of_sparse, first_of_gaps) = (used.iter().rposition(|&it| it == 1), loss_count(parts));
+        move |direction, present, gap| {
+            if let Some(gap) = (gap as usize).checked_sub(1) {
+                let counts = present.count_ones() as usize == parts || of_sparse == Some(direction);
+                return counts.then(|| first_of_gaps + gap * used.len() + direction);
+            }
             let present = if has_sparse { present.max(1) } else { present >> 1 };
             if present.count_ones() > 1 {
                 let lacks_one = used[direction] & !present != 0;
@@ -192,7 +200,7 @@ impl BlendFit {
         let weights = first.iter().map(|weight| (weight * factor) as f32).collect();
         let odds_compression =
             if factor < 1.0 { best } else { self.parts[0].usual }.odds_compression;
-        Fitted { weights, odds_compression, gaps: Vec::new() }
+        Fitted { weights, odds_compression, gaps: Vec::new(), of_texts: Vec::new() }
     }
 
     /// The calibration for rows that have only this `part`. Those have the losses `own`, and other rows would
@@ -225,6 +233,7 @@ impl BlendFit {
     /// the ratio of the blend's scale to that of its parts, each of which alone would have its usual calibration.
     pub fn fit(&self, sets: &[CandidateLosses], presence: &[f64]) -> Fitted {
         let (directions, usual) = (self.directions(), self.parts[0].usual);
+        let (sets, of_gaps) = sets.split_at(loss_count(self.parts.len()).min(sets.len()));
         let (single, several) = sets.split_at(self.parts.len());
         let (whole, lacking) = several.split_at_checked(directions.len()).unwrap_or((single, &[]));
         let fit = |losses: &CandidateLosses| match self.on_held_out_rows {
@@ -272,6 +281,8 @@ impl BlendFit {
         let rarest = presence.iter().copied().fold(1.0, f64::min);
         let evidence = 1.0 / (1.0 / least + rarest / MOST_EVIDENCE);
         let (mut weights, mut compression, mut total) = (vec![0.0; self.parts.len()], 0.0, 0.0);
+        let of_gaps = Vec::from_iter(of_gaps.chunks(directions.len()));
+        let mut log_factors = vec![0.0; of_gaps.len()];
         for it in allowed {
             // Beforehand, each part alone is as likely as all blends together.
             let prior = if parts_in(it) == 1 { directions.len() as f64 } else { 1.0 };
@@ -282,6 +293,9 @@ impl BlendFit {
             let scale = 1.0 / f64::from(best[it].temperature);
             sums.for_each(|(sum, weight)| *sum += likelihood * scale * weight);
             compression += likelihood * f64::from(best[it].odds_compression);
+            for (sum, losses) in log_factors.iter_mut().zip(&of_gaps) {
+                *sum += likelihood * ln(losses[it].fit_factor(best[it]));
+            }
             total += likelihood;
         }
 
@@ -309,8 +323,16 @@ impl BlendFit {
             let alone = 1.0 / (temperature * weights[number] as f32);
             Some(GapRule { end: 0, without, alone, odds_compression })
         };
+        let of_text = |(log_factor, losses): (f64, &[CandidateLosses])| {
+            let factor = exp(log_factor / total);
+            let alone = || self.fit_alone(&self.parts[0], &single[0], &whole[vertex(0)]);
+            let without_vectors =
+                if self.parts.len() > 1 { losses[vertex(0)].fit_factor(alone()) } else { factor };
+            [factor as f32, without_vectors as f32]
+        };
         let fitted = (compression / total) as f32;
         Fitted {
+            of_texts: log_factors.into_iter().zip(of_gaps).map(of_text).collect(),
             gaps: self.parts.iter().enumerate().filter_map(rule).collect(),
             weights: weights.iter().map(|&it| it as f32).collect(),
             odds_compression: if self.on_held_out_rows { fitted } else { usual.odds_compression },

@@ -25,6 +25,8 @@ pub struct ParentBlock {
     pub vector_weights: Vec<Option<f32>>,
     /// Likewise, its [`crate::ClassBlock::gaps`], for the new data's parts.
     pub gaps: Vec<crate::GapRule>,
+    /// Likewise, its [`crate::GapRule::factors_of_texts`].
+    pub factors_of_texts: Vec<crate::gaps::GapFactors>,
     /// Whether the new data has other vector columns than the parent's, or has gained or lost the rest.
     pub has_other_parts: bool,
     /// Whether the parent had so few rows that most of the new data's must be new to it.

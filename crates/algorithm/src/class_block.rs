@@ -100,13 +100,15 @@ pub(crate) struct ScaledColumn {
     pub factor: f32,
 }
 
-/// What a class block stores of its vector columns. The default is for a block without any.
+/// What a class block stores of its vector columns, and of its fit. The default is for a block without either.
 #[derive(Default)]
 pub(crate) struct StoredVectors {
     pub section: Vec<u8>,
     /// The weights of the columns after the first, in a finished block.
     pub columns: Vec<ScaledColumn>,
     pub gaps: Vec<GapRule>,
+    /// The rules for missing texts that the lap has fitted. They take the place of the schedule's.
+    pub of_texts: Vec<GapRule>,
 }
 
 /// A class block. It never changes: a lap makes a new one.

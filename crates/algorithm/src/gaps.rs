@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DataStats, TableColumn};
 
+/// The factor on the scores of a row that lacks some text: if it has a vector, and if it has none.
+pub type GapFactors = [f32; 2];
+
 /// The kinds of rules for a run of a table's features. The rule has their column's doubt as `without`, and the column's number
 /// as its odds compression. Column 0 has the features between the runs, and no doubt. A row's scores are divided by one more
 /// than the doubts of all the columns that it lacks. A solved table has biases in its weights too.
@@ -20,7 +23,8 @@ const OF_A_SOLVED_TABLE: f32 = 0.0;
 const OF_A_TABLE: f32 = -1.0;
 
 /// The kind of rule whose `without` multiplies the scores of a row that has a feature of its run. The first run has the
-/// ordinary sparse features, and a row without those gets no factor. Each other is one feature `text is present`.
+/// ordinary sparse features, and a row without those gets no factor. Each other is one feature `text is present`. A row that
+/// lacks every text gets only the first rule's factor. The odds compression is the factor for a row without any vector.
 const OF_A_TEXT: f32 = -2.0;
 
 /// What one part means for rows with gaps. A model has either none of these, or one for its sparse features
@@ -60,16 +64,32 @@ impl GapRule {
         let texts = stats.blank_rows.feature.map(|first| first..stats.shape.sparse_features());
         match texts {
             Some(texts) if [texts.len(), stats.text_columns.claims.len()] == [doubts.len(); 2] => {
-                let factors = [0.0].iter().chain(doubts).map(|&it| exp((-it).into()) as f32);
-                let rule =
-                    |(end, without)| Self { end, without, alone: OF_A_TEXT, ..Self::zeroed() };
-                (texts.start..).zip(factors).map(rule).collect()
+                let doubts = std::iter::once(doubts.iter().sum()).chain(doubts.iter().copied());
+                Self::of_texts(texts.start, doubts.map(|it| [exp((-it).into()) as f32; 2]))
             }
             None if stats.table.len() == doubts.len() => {
                 Self::of_table(&stats.table, doubts, OF_A_TABLE)
             }
             _ => Vec::new(),
         }
+    }
+
+    /// The rules that give these `factors` to a row that lacks all its texts, and then to one that lacks each. The features
+    /// `text is present` start at the `first`.
+    pub(crate) fn of_texts(first: u32, factors: impl Iterator<Item = GapFactors>) -> Vec<Self> {
+        let rule = |(end, [without, odds_compression]): (u32, GapFactors)| Self {
+            end,
+            without,
+            alone: OF_A_TEXT,
+            odds_compression,
+        };
+        (first..).zip(factors).map(rule).collect()
+    }
+
+    /// The factors from which [`Self::of_texts`] has made some of these `rules`.
+    pub fn factors_of_texts(rules: &[Self]) -> Vec<GapFactors> {
+        let of_texts = rules.iter().filter(|it| it.alone == OF_A_TEXT);
+        of_texts.map(|it| [it.without, it.odds_compression]).collect()
     }
 
     /// The rules of a solved `table`, whose columns have these `doubts`.
@@ -113,15 +133,21 @@ impl GapRule {
 
     /// The factor that the `rules` of texts give a row with these `nonzeros`.
     fn factor_of_texts(nonzeros: &[(u32, f32)], rules: &[Self]) -> f32 {
-        let (mut factor, mut has_more) = (1.0, false);
+        let has_vector = nonzeros.iter().any(|it| it.0 >= rules[rules.len() - 1].end);
+        let of_rule = |rule: &Self| if has_vector { rule.without } else { rule.odds_compression };
+        let (mut factor, mut lacking, mut has_more) = (1.0, 0, false);
         for &(feature, value) in nonzeros {
             if feature < rules[0].end {
                 has_more |= value >= 0.0;
             } else if let Some(rule) = rules.iter().find(|it| feature < it.end) {
-                factor *= rule.without;
+                (factor, lacking) = (factor * of_rule(rule), lacking + 1);
             }
         }
-        if has_more { factor } else { 1.0 }
+        match has_more {
+            true if lacking == rules.len() - 1 => of_rule(&rules[0]),
+            true => factor,
+            false => 1.0,
+        }
     }
 
     /// The sum of the doubts of a table's columns in which a row has none of its `nonzeros`.
@@ -156,7 +182,7 @@ impl GapRule {
         of_parts.len() <= 1 + crate::RowVector::MOST_COLUMNS
             && rules.is_sorted_by_key(|rule| rule.end)
             && of_parts.iter().all(is_sound)
-            && of_texts.iter().all(|&rule| is_sound(&Self { alone: 1.0, ..rule }))
+            && of_texts.iter().all(|&rule| is_sound(&Self { alone: rule.odds_compression, ..rule }))
     }
 
     /// The factor on the scores of a row that has no vector.

@@ -26,9 +26,9 @@ pub(crate) fn score_size(losses: impl Iterator<Item = f32>) -> f32 {
 }
 
 /// The normalizers that hold an example block's losses.
-fn measured<'a>(shape: Shape, rows: &Examples, normalizers: &'a Normalizers) -> &'a [Normalizer] {
+fn measured<'a>(count: usize, rows: &Examples, normalizers: &'a Normalizers) -> &'a [Normalizer] {
     let rest = &normalizers.values()[rows.first_blend_normalizer()..];
-    &rest[..rest.len().min(LapLosses::count(shape))]
+    &rest[..rest.len().min(count)]
 }
 
 /// Each candidate's loss in each direction. They are integers, so the order of the rows does not matter.
@@ -36,25 +36,22 @@ fn measured<'a>(shape: Shape, rows: &Examples, normalizers: &'a Normalizers) -> 
 pub(crate) struct LapLosses(Vec<u64>);
 
 impl LapLosses {
-    /// How many numbers a job on data of this shape adds up.
-    pub fn count(shape: Shape) -> usize {
-        blend::loss_count(shape.model_parts()) * CandidateLosses::COUNT + 2 * shape.model_parts()
+    /// How many numbers a job on data of this shape adds up, if it measures this many `gaps` in its texts.
+    pub fn count(shape: Shape, gaps: usize) -> usize {
+        let parts = shape.model_parts();
+        let sets = blend::loss_count(parts) + gaps * blend::direction_count(parts);
+        sets * CandidateLosses::COUNT + 2 * parts
     }
 
-    /// The most bytes that they take in a class block.
-    pub fn most_bytes(shape: Shape) -> u64 {
-        (Self::count(shape) * size_of::<u64>()) as u64
-    }
-
-    /// Adds the losses that the last epoch has left in an example block's `normalizers`.
-    pub fn add_measured(&mut self, shape: Shape, rows: &Examples, normalizers: &Normalizers) {
-        let losses = measured(shape, rows, normalizers).iter();
+    /// Adds the `count` losses that the last epoch has left in an example block's `normalizers`.
+    pub fn add_measured(&mut self, count: usize, rows: &Examples, normalizers: &Normalizers) {
+        let losses = measured(count, rows, normalizers).iter();
         self.add(losses.map(|loss| (f64::from(loss.log_total()) * LOSS_ONE + 0.5) as u64));
     }
 
     /// Prefetches what [`Self::add_measured`] reads.
-    pub fn prefetch_measured(shape: Shape, rows: &Examples, normalizers: &Normalizers) {
-        let losses = measured(shape, rows, normalizers);
+    pub fn prefetch_measured(count: usize, rows: &Examples, normalizers: &Normalizers) {
+        let losses = measured(count, rows, normalizers);
         prefetch(losses.as_ptr(), losses.len());
     }
 
@@ -78,7 +75,7 @@ impl LapLosses {
         if header.is_finished() { &[] } else { &self.0 }
     }
 
-    /// The [`blend::loss_count`] sets of losses, for a model of this many `parts`.
+    /// The [`blend::loss_count`] sets of losses and those of any gaps, for a model of this many `parts`.
     pub fn sets(&self, parts: usize) -> Vec<CandidateLosses> {
         let of_set = |sums: &[u64; CandidateLosses::COUNT]| {
             CandidateLosses::new(sums.map(|sum| sum as f64 / LOSS_ONE))

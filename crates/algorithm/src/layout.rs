@@ -51,6 +51,9 @@ const MAX_PARTS: u64 = 64;
 const BLEND_ROWS: std::ops::RangeInclusive<u64> = 512..=3072;
 const ROWS_PER_BLEND_ROW: u64 = 6;
 
+/// Smaller data holds out too few rows to measure some of them without their texts.
+const FEWEST_ROWS_FOR_GAPS: u64 = 4096;
+
 /// A job's class blocks and laps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -99,6 +102,9 @@ impl BlockContents {
 }
 
 impl Layout {
+    /// A job measures at most this many gaps in its texts.
+    pub(crate) const MOST_GAPS: usize = 4;
+
     /// Lays out a job whose class blocks have these contents. `columns` is the number of rescaled
     /// columns.
     pub(crate) fn new(
@@ -156,7 +162,7 @@ impl Layout {
                 max_stored_bytes: HEADER_BYTES as u64
                     + vector_bytes(parts == 1)
                     + column_bytes
-                    + if parts > 1 { LapLosses::most_bytes(shape) } else { 0 }
+                    + if parts > 1 { most_loss_bytes(shape) } else { 0 }
                     + weight_bytes,
             }
         };
@@ -282,15 +288,23 @@ impl Layout {
     /// An upper bound on how many of those take room when they are [stored](crate::pack_normalizers).
     pub fn stored_normalizers(&self) -> u64 {
         let (rows, blocks) = (self.shape.rows, u64::from(self.shape.example_blocks));
-        let of_a_block = self.blend_rows(rows).min(1) * (LapLosses::count(self.shape) as u64 + 1);
+        let of_a_block = self.blend_rows(rows).min(1) * (most_losses(self.shape) + 1);
         self.normalizers_with(rows, 0, 0).saturating_add(blocks * of_a_block)
     }
 
     fn normalizers_with(&self, rows: u64, blend_rows: u64, example_blocks: u64) -> u64 {
         let parts = if self.blends() { self.shape.model_parts() as u64 } else { 1 };
         // The losses take the place of the rows' sums, and need room even if those are few.
-        let losses = example_blocks.min(blend_rows) * LapLosses::count(self.shape) as u64;
-        rows.saturating_mul(parts).saturating_add(blend_rows * self.sums_of_a_blend_row() + losses)
+        let blocks = example_blocks.min(blend_rows);
+        let losses = blocks * LapLosses::count(self.shape, 0) as u64;
+        let further = blend_rows * self.sums_of_a_blend_row() + losses;
+        rows.saturating_mul(parts).saturating_add(further.max(blocks * most_losses(self.shape)))
+    }
+
+    /// The most bytes in which the job's schedule says which text each feature is of. Features are numbered by their
+    /// counts, so their runs grow only with the root of the non-zeros.
+    pub fn text_gaps_bytes(&self) -> u64 {
+        if has_room_for_gaps(self.shape) { 16 * self.shape.nonzeros.isqrt() } else { 0 }
     }
 
     fn sums_of_a_blend_row(&self) -> u64 {
@@ -361,7 +375,7 @@ impl Layout {
         let vectors = vector_bytes(self.most_dense_features(), self.shape)(false);
         block
             .max_stored_bytes
-            .max(HEADER_BYTES as u64 + vectors + rows + LapLosses::most_bytes(self.shape))
+            .max(HEADER_BYTES as u64 + vectors + rows + most_loss_bytes(self.shape))
     }
 
     /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and
@@ -434,6 +448,20 @@ impl Layout {
     pub(crate) fn nonzero_format(&self) -> NonzeroFormat {
         self.nonzero_format
     }
+}
+
+fn has_room_for_gaps(shape: Shape) -> bool {
+    shape.rows >= FEWEST_ROWS_FOR_GAPS && shape.nonzeros > 0
+}
+
+/// The most [`LapLosses`] that a job can have, whatever its columns are.
+fn most_losses(shape: Shape) -> u64 {
+    LapLosses::count(shape, if has_room_for_gaps(shape) { Layout::MOST_GAPS } else { 0 }) as u64
+}
+
+/// The bytes that they take in a class block.
+fn most_loss_bytes(shape: Shape) -> u64 {
+    most_losses(shape) * size_of::<u64>() as u64
 }
 
 /// The shape of data as the sparse tiles see it. The exact recipe has one objective for all columns,

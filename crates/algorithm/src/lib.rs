@@ -107,9 +107,7 @@ pub use shape::{
     ClassStats, DataStats, MAX_EXAMPLE_BLOCKS, Shape, Tried, example_block_of, shuffle_key,
 };
 pub use table::TableColumn;
-pub use trial::{
-    DataTraits, DistanceCheck, Findings, TrialPlan, Trials, can_be_sampled, has_few_weights,
-};
+pub use trial::{DataTraits, DistanceCheck, Findings, TrialPlan, Trials, has_few_weights};
 pub use vector_basis::VectorBasis;
 pub use weight_histogram::WeightHistogram;
 pub use whitening::{DenseSample, Whitening};

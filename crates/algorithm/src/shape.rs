@@ -223,8 +223,7 @@ pub struct DataStats {
     pub earlier_rows: Vec<u64>,
     /// What the user has said of equal rows. A stored catalogue has it among its options.
     pub copy_kind: Option<crate::CopyKind>,
-    /// The columns of data that has a text and some other column, if it [has few classes](crate::can_be_sampled). It is empty in
-    /// a stored catalogue.
+    /// The columns of data that has a text and some other column. It is empty in a stored catalogue.
     pub text_columns: TextColumns,
     /// Only a job's [`crate::Trials`] set this.
     #[serde(skip)]
@@ -236,6 +235,8 @@ pub struct DataStats {
 pub struct Tried {
     /// How much less sure a row is for lacking each column of the [`DataStats::table`], or each text.
     pub(crate) doubts: Vec<f32>,
+    /// Whether those are left to a trial, so that the laps need not measure them. So it is in a trial's own candidates.
+    pub(crate) has_trial_of_gaps: bool,
     /// The share of the rows that are in the [`crate::Config::calibration_group`].
     pub(crate) share_of_group: Option<f64>,
 }

@@ -123,7 +123,7 @@ impl VectorState {
         }
         let section =
             VectorSection::write_in_lap(features(schedule), self.columns.len() as u32, &parts);
-        StoredVectors { section, columns: Vec::new(), gaps: self.gaps.clone() }
+        StoredVectors { section, gaps: self.gaps.clone(), ..StoredVectors::default() }
     }
 
     /// Gives the rules their features. Without a sparse part, a row that has no vector gets just the priors.
@@ -169,7 +169,7 @@ impl VectorState {
             header.model_intercepts =
                 scores_at_centre(basis, rounded).map(|it| 0.0 - it / self.weights[0]);
         }
-        StoredVectors { section, columns, gaps: self.gaps.clone() }
+        StoredVectors { section, columns, gaps: self.gaps.clone(), of_texts: Vec::new() }
     }
 
     /// Sets the weights from the model's, which `rows` has for each feature of the vector columns.

@@ -9,7 +9,6 @@ use std::{cmp::Reverse, ops::Range};
 
 use rotamax_algorithm::{
     BlankRows, ClassStats, Copies, CopyKind, DataStats, Limit, RowSetSketch, Shape, VectorBasis,
-    can_be_sampled,
 };
 use rotamax_base::{Error, Result};
 use rotamax_kernel::prefetch;
@@ -731,7 +730,8 @@ impl NumberedFeatures {
             table: groups.as_ref().map_or_else(Vec::new, |it| {
                 it.table(chosen.runs.iter().map(|it| (it.group, it.features)))
             }),
-            text_columns: (groups.as_ref().filter(|_| can_be_sampled(shape.classes)))
+            text_columns: groups
+                .as_ref()
                 .map(|it| it.text_columns(chosen.runs.iter().map(|it| (it.group, it.features))))
                 .unwrap_or_default(),
             tried: Default::default(),

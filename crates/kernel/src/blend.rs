@@ -55,11 +55,12 @@ impl Blend {
     ///
     /// `place` says where a row's losses under the blend with some number go, if anywhere. It is also given
     /// what the row has: the lowest bit stands for sparse features, and each further one for a vector column.
+    /// Last comes the row's [`BlendRow::gap`].
     pub fn add_losses(
         blends: &[Self],
         (examples, log_classes): (&Examples, f32),
         totals: &[PartialSum],
-        place: impl Fn(usize, u64) -> Option<usize>,
+        place: impl Fn(usize, u64, u32) -> Option<usize>,
         losses: &mut [CandidateLosses],
     ) {
         let columns = examples.vector_columns();
@@ -79,7 +80,7 @@ impl Blend {
                 own.columns.iter().rfold(0, |bits, it| bits << 1 | u64::from(it.is_some()));
             let present = vectors << 1 | u64::from(row.nonzeros > 0);
             for (number, (blend, sums)) in blends.iter().zip(sums.as_chunks().0).enumerate() {
-                if let Some(place) = place(number, present) {
+                if let Some(place) = place(number, present, row.gap) {
                     add_losses(
                         &mut losses[place],
                         (blend.apply(&own), sums),
@@ -143,6 +144,8 @@ pub struct BlendTile<'a> {
     pub class_block: u32,
     /// The class block's sparse weights and its intercepts, if the job has any.
     pub sparse: Option<(&'a WeightTable, &'a [f32; LANES])>,
+    /// The part of those intercepts that belongs to the texts.
+    pub excess: &'a [f32; LANES],
     /// Its weights for each vector column.
     pub columns: &'a mut [VectorWeights],
     /// Its classes' log priors.
@@ -169,16 +172,23 @@ impl BlendTile<'_> {
 
     /// Overwrites `scores` with one row's.
     #[inline(always)]
-    fn score<S: Simd>(&self, row: u16, terms: &mut Terms, scores: &mut PartScores<S>) {
+    fn score<S: Simd>(&self, measured: BlendRow, terms: &mut Terms, scores: &mut PartScores<S>) {
+        let BlendRow { row, nonzeros, gap, share_taken_back, factor, .. } = measured;
         let (rows, number, lift) = (self.rows.view(), row.into(), Self::LIFT * self.log_classes);
         let normalizers = &self.normalizers.values()[number..];
         if let Some((table, intercepts)) = self.sparse {
             terms.clear();
             terms.push(rows.nonzeros(number));
+            if gap > 0 {
+                terms.keep_first(nonzeros.into());
+            }
             terms.look_up::<S>(table);
             let dot: S = terms.dot(table.rows(), 0..terms.len());
-            let base = S::from_array(intercepts).add(S::splat(lift - normalizers[0].log_total()));
-            let unit = table.unit as f32 * rows.head(number).value_unit();
+            // The normalizer is the whole row's. That of a row without any evidence is about 1.
+            let level = (1.0 - share_taken_back) * normalizers[0].log_total();
+            let base = S::from_array(intercepts).add(S::splat(lift - level));
+            let base = S::from_array(self.excess).mul_add(S::splat(-share_taken_back), base);
+            let unit = table.unit as f32 * rows.head(number).value_unit() * factor;
             scores.sparse = dot.mul_add(S::splat(unit), base);
         }
         for (column, weights) in self.columns.iter().enumerate() {
@@ -249,9 +259,9 @@ impl Routine for BlendTile<'_> {
         let sums = Blend::sums_of_a_row(self.blends.len(), self.columns.len());
         let firsts = (self.rows.first_blend_normalizer()..).step_by(sums);
         let scales = scales_and_levels(self.log_classes);
-        for (first, &BlendRow { row, .. }) in firsts.zip(blend_rows) {
-            self.score(row, &mut terms, &mut scores);
-            self.record((first, rows.head(row as usize).target), &scores, &scales);
+        for (first, &measured) in firsts.zip(blend_rows) {
+            self.score(measured, &mut terms, &mut scores);
+            self.record((first, rows.head(measured.row.into()).target), &scores, &scales);
         }
     }
 }

@@ -64,6 +64,14 @@ impl Calibration {
     pub fn intercept_shift(self, relative_size: f64) -> f64 {
         (1.0 - 1.0 / f64::from(self.temperature)) * ln(relative_size.min(1.0))
     }
+
+    /// Its place among the candidates' scales, and among their compressions.
+    fn place(self) -> [f64; 2] {
+        [
+            (SCALES / 2) as f64 - ln(self.temperature.into()) / ln(SCALE_RATIO),
+            ln(1.0 + f64::from(self.odds_compression) / FIRST_COMPRESSION) / ln(2.0),
+        ]
+    }
 }
 
 /// Returns the amount by which odds compression lowers the score of the best class, if the softmax
@@ -134,13 +142,30 @@ impl CandidateLosses {
     /// Returns the calibration with the least loss, and that loss. Few rows cannot move it far from
     /// the `usual` one, because it has a normal prior whose spread is the gap between two candidates.
     pub fn fit(&self, usual: Calibration) -> (Calibration, f64) {
-        let usual_scale = (SCALES / 2) as f64 - ln(usual.temperature.into()) / ln(SCALE_RATIO);
-        let usual_compression =
-            ln(1.0 + f64::from(usual.odds_compression) / FIRST_COMPRESSION) / ln(2.0);
+        let [usual_scale, usual_compression] = usual.place();
         self.search(COMPRESSIONS, |scale, compression| {
             let distances = [scale - usual_scale, compression - usual_compression];
             distances.iter().map(|it| it * it / 2.0).sum()
         })
+    }
+
+    /// The factor on the scores of a model with the `usual` calibration that suits these rows best. The prior is
+    /// that of [`Self::fit`].
+    pub fn fit_factor(&self, usual: Calibration) -> f64 {
+        let [usual_scale, compression] = usual.place();
+        let logs = self.0.map(|it| interpolate(&it.map(|loss| ln(loss + 2.0)), compression));
+        let charged = |scale: f64| {
+            exp(interpolate(&logs, scale)) + (scale - usual_scale) * (scale - usual_scale) / 2.0
+        };
+        let least = |scales: &mut dyn Iterator<Item = f64>| {
+            let scales = scales.filter(|it| (0.0..=(SCALES - 1) as f64).contains(it));
+            let best = scales.map(|it| (charged(it), it)).min_by(|a, b| a.0.total_cmp(&b.0));
+            best.map_or(usual_scale, |it| it.1)
+        };
+        // The loss is convex in the scale, so the best lies beside the best candidate.
+        let (near, points) = (least(&mut (0..SCALES).map(|it| it as f64)), POINTS_BETWEEN as f64);
+        let best = least(&mut (0..=2 * POINTS_BETWEEN).map(|it| near - 1.0 + it as f64 / points));
+        scale_at(best) * f64::from(usual.temperature)
     }
 
     /// Like [`Self::fit`], for a plain softmax with a temperature in this `range`.

@@ -53,6 +53,12 @@ impl Terms {
         self.count = end.next_multiple_of(GROUP);
     }
 
+    /// Makes all terms but the first `count` add nothing.
+    #[inline(always)]
+    pub fn keep_first(&mut self, count: usize) {
+        self.values[count..self.count].fill(0);
+    }
+
     #[inline(always)]
     fn make_room(&mut self, terms: usize) {
         let room = terms + UNPACKED_AT_ONCE + WEIGHTS_AHEAD;

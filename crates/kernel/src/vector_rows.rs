@@ -161,10 +161,24 @@ impl<'a> VectorRows<'a> {
 pub struct BlendRow {
     /// The row's number in its example block.
     pub row: u16,
-    /// How many sparse features it has, as far as that fits.
+    /// How many sparse features it has, as far as that fits. With a `gap`, only these first ones are scored.
     pub nonzeros: u16,
     /// How many rows it counts as.
     pub weight: f32,
+    /// The number of the text or texts that it is to be scored without, from 1. A whole row has 0.
+    pub gap: u32,
+    /// The share of the [`crate::BlendTile::excess`] that its scores then lose.
+    pub share_taken_back: f32,
+    /// The factor on its remaining values.
+    pub factor: f32,
+}
+
+impl BlendRow {
+    /// The `row` with this number and this many `nonzeros`, to be scored as it is.
+    pub fn whole(row: u16, nonzeros: usize, weight: f32) -> Self {
+        let nonzeros = nonzeros.min(u16::MAX.into()) as u16;
+        Self { row, nonzeros, weight, gap: 0, share_taken_back: 0.0, factor: 1.0 }
+    }
 }
 
 /// Collects the vectors of an [`crate::Examples`]: every row of one column, and then those of the

@@ -321,6 +321,7 @@ impl Footprint {
     pub(crate) fn schedule_bytes(&self) -> u64 {
         512 + u64::from(self.layout.shape.classes) * 64
             + self.layout.vector_recipe_bytes()
+            + self.layout.text_gaps_bytes()
             + self.solution_bytes
     }
 

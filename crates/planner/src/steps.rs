@@ -70,7 +70,8 @@ impl StepMemory {
         Self {
             shuffling_bytes: [scattering_bytes, assembling_bytes, ordering_bytes],
             scheduling_bytes: schedule_bytes(layout.shape, layout.class_blocks().into())
-                + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES,
+                + u64::from(measured.scaled_columns) * SCHEDULING_COLUMN_BYTES
+                + 4 * layout.text_gaps_bytes(),
             ..Self::default()
         }
     }

@@ -62,7 +62,8 @@ impl Schedule {
                 || is_matrix
                 || self.vectors.is_empty()
                 || self.layout.blends_sparse_part();
-            let is_held_out = is_scored && held_out.consider(number, row, weight);
+            let is_held_out =
+                is_scored && held_out.consider((number, row), weight, (&mut features, &mut values));
             let factor = if is_held_out { self.recipe.hold_out.weight } else { 1.0 };
             let squared_norm: f64 = values.iter().map(|&x| f64::from(x) * f64::from(x)).sum();
             // The sum of no values is negative zero, and adding zero makes it positive.

@@ -30,22 +30,45 @@ impl Schedule {
         self.blend_fit.as_ref().filter(is_due)
     }
 
+    /// Whether this epoch's laps add up the [`LapLosses`]. No block hands the factors of its texts on, so every lap fits them.
+    pub(crate) fn adds_up_losses(&self, epoch: u32) -> bool {
+        let is_measured = self.blend_fit.as_ref().is_some_and(|it| it.epoch < epoch);
+        self.fit_in(epoch).is_some() || (is_measured && self.text_gaps.is_some())
+    }
+
+    /// How many of those there are.
+    pub(crate) fn loss_count(&self) -> usize {
+        LapLosses::count(self.layout.shape, self.gap_count())
+    }
+
     /// Marks the header of a block that has met every example block as finished. If its lap has
     /// collected `losses`, it fits the calibration, and returns the fit with only the vector columns' weights.
-    pub(crate) fn finish_header(&self, header: &mut Header, losses: &LapLosses) -> Option<Fitted> {
+    /// It also returns the [`StoredVectors::of_texts`].
+    pub(crate) fn finish_header(
+        &self,
+        header: &mut Header,
+        losses: &LapLosses,
+    ) -> (Option<Fitted>, Vec<GapRule>) {
         (header.part, header.tiles_done) = (FINISHED, 0);
         // Data that is too small to have room for measured rows keeps the calibration that it began with.
-        let fit = self.fit_in(header.epoch).filter(|_| !losses.is_empty())?;
+        let Some(fit) = self.blend_fit.as_ref().filter(|_| !losses.is_empty()) else {
+            return (None, Vec::new());
+        };
         let has_sparse = self.has_sparse_part();
         let parts = fit.parts.len();
         let mut presence = vec![self.sparse_share; parts - self.vector_facts.len()];
         presence.extend(self.vector_facts.iter().map(|it| it.share));
-        let Fitted { mut weights, odds_compression, gaps } =
-            fit.fit(&losses.sets(parts), &presence);
+        let mut fitted = fit.fit(&losses.sets(parts), &presence);
+        let of_texts = self.rules_of_gaps(&fitted.of_texts);
+        if self.fit_in(header.epoch).is_none() {
+            return (None, of_texts);
+        }
+        let (weights, odds_compression) = (&mut fitted.weights, fitted.odds_compression);
         weights.iter_mut().zip(losses.growth(parts)).for_each(|(weight, growth)| *weight /= growth);
-        let temperature = 1.0 / blend::with_weights(&weights, has_sparse).sparse;
+        let temperature = 1.0 / blend::with_weights(weights, has_sparse).sparse;
         header.set_calibration(Calibration { temperature, odds_compression });
-        Some(Fitted { weights: weights.split_off(has_sparse.into()), odds_compression, gaps })
+        weights.drain(..usize::from(has_sparse));
+        (Some(fitted), of_texts)
     }
 
     /// Makes the block that ends a lap or a part of one. `write_rows` must give the rows to its
@@ -63,7 +86,10 @@ impl Schedule {
         mut write_rows: impl FnMut(&mut FinalRows) -> Result<()>,
     ) -> Result<ClassBlock> {
         let (bounds, columns) = (self.layout.block(header.index), &self.recipe.units.columns);
-        let doubts = if header.part == FINISHED { &self.rules_of_doubts[..] } else { &[] };
+        let doubts = match &vectors.of_texts[..] {
+            [] if header.part == FINISHED => &self.rules_of_doubts,
+            fitted => fitted,
+        };
         let overhead = HEADER_BYTES
             + vectors.section.len()
             + size_of_val(&*vectors.gaps)

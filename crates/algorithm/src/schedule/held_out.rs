@@ -79,8 +79,14 @@ impl<'a> HeldOutRows<'a> {
         }
     }
 
-    /// Returns whether the `row` that has this `number` and this `weight` is held out.
-    pub fn consider(&mut self, number: usize, row: Row, weight: f32) -> bool {
+    /// Returns whether the `row` that has this `number` and this `weight` is held out. If it is to be measured
+    /// with a [gap](super::text_gaps), its `nonzeros` are put in the order for that.
+    pub fn consider(
+        &mut self,
+        (number, row): (usize, Row),
+        weight: f32,
+        nonzeros: (&mut [u32], &mut [f32]),
+    ) -> bool {
         let Some(fit) = &self.schedule.blend_fit else { return false };
         let (draw, copies) = self.draw(number);
         let rule = &self.schedule.class_rules[row.class as usize];
@@ -100,11 +106,13 @@ impl<'a> HeldOutRows<'a> {
             *rows += 1.0;
         } else if self.measured.len() < self.most_measured {
             self.measured_draws.insert(draw, (self.measured.len(), 1.0));
-            self.measured.push(BlendRow {
-                row: number as u16,
-                nonzeros: row.count().min(u16::MAX.into()) as u16,
-                weight: weight.min(MOST_WEIGHT),
-            });
+            let mut measured = BlendRow::whole(number as u16, row.count(), weight.min(MOST_WEIGHT));
+            // The few rows that have a rare part are all needed whole.
+            let is_common = self.share_for(row) == self.schedule.recipe.hold_out.share;
+            if let Some(gaps) = self.schedule.text_gaps.as_ref().filter(|_| is_common) {
+                gaps.take_out(mix(!draw), &mut measured, nonzeros);
+            }
+            self.measured.push(measured);
         }
         is_held_out
     }

@@ -8,6 +8,7 @@ mod normalizers;
 mod solved;
 mod steps;
 mod stored;
+mod text_gaps;
 mod text_presence;
 mod training_rows;
 
@@ -19,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::normalizers::LossSum;
 pub(crate) use self::solved::Fit;
-use self::text_presence::TextPresence;
 pub(crate) use self::training_rows::TrainingRows;
+use self::{text_gaps::TextGaps, text_presence::TextPresence};
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Config, CopyKind, DataStats, GapRule, InheritedColumns,
     Layout, Limit, Novelty, ParentBlock, RECIPE, Recurrence, Row, Whitening,
@@ -127,6 +128,9 @@ pub struct Schedule {
     /// The rules that stand for them in every finished block.
     #[serde(skip)]
     rules_of_doubts: Vec<GapRule>,
+    /// The gaps that the laps measure, if they do.
+    #[serde(skip)]
+    text_gaps: Option<TextGaps>,
     /// The [`crate::Row::group`] of the [`Config::calibration_group`], and its share of the rows.
     #[serde(skip)]
     calibration_group: Option<(u32, f64)>,
@@ -191,7 +195,15 @@ impl Schedule {
             .for_each(BlockContents::add_room_to_grow);
         let layout = Layout::new(config, shape, stats.scaled_columns(), &contents);
         let doubts = if config.adds_rows() { &novelty.doubts } else { &stats.tried.doubts };
-        let rules_of_doubts = GapRule::of_doubts(stats, doubts);
+        let mut rules_of_doubts = GapRule::of_doubts(stats, doubts);
+        let (texts, inherited) = (&stats.text_columns, of_parent.map(|it| &it.factors_of_texts));
+        if let Some((first, factors)) = stats.blank_rows.feature.zip(inherited)
+            && factors.len() == 1 + texts.claims.len()
+            && rules_of_doubts.is_empty()
+            && !config.exact
+        {
+            rules_of_doubts = GapRule::of_texts(first, factors.iter().copied());
+        }
         // The settings must suit all that the model has learnt, and not only the rows at hand.
         let (own_stats, stats) = (stats, &*stats.with_earlier_rows());
         let mut positions = vec![0; shape.classes as usize];
@@ -226,6 +238,11 @@ impl Schedule {
             of_parent,
             (&mut recipe, rows_to_spare),
         );
+        let can_measure_gaps = blend_fit.as_ref().is_some_and(|fit| {
+            fit.on_held_out_rows && !fit.parts.iter().any(|it| it.may_know_the_rows)
+        });
+        let measures_gaps = can_measure_gaps && !config.exact && !stats.tried.has_trial_of_gaps;
+        let text_gaps = measures_gaps.then(|| TextGaps::new(texts, &layout)).flatten();
         let penalty = 1.0 / (recipe.c * total);
         if !penalty.is_finite() {
             return Err(Error::bad_input(format!(
@@ -251,6 +268,7 @@ impl Schedule {
             first_gaps: of_parent.map(|it| it.gaps.clone()).unwrap_or_default(),
             doubts: doubts.clone(),
             rules_of_doubts,
+            text_gaps,
             calibration_group: (config.calibration_group.as_ref())
                 .map(|name| Row::group_named(name.as_bytes()))
                 .zip(stats.tried.share_of_group),
@@ -342,6 +360,7 @@ impl Schedule {
             + vectors
             + solution
             + size_of_val(&*self.rules_of_doubts)
+            + self.text_gaps.as_ref().map_or(0, TextGaps::memory_bytes)
             + size_of_val(&*self.label_shifts)
     }
 

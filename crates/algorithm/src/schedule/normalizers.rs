@@ -4,11 +4,7 @@ use rotamax_kernel::{Blend, CandidateLosses, Drift, Examples, Summing, Target};
 use serde::{Deserialize, Serialize};
 
 use super::Schedule;
-use crate::{
-    Normalizer, PartialSum,
-    blend::loss_count,
-    lap_losses::{LapLosses, score_size},
-};
+use crate::{Normalizer, PartialSum, lap_losses::score_size};
 
 /// The `ln Z` that a warm start measures its first masses against. Screening scores too few blocks for
 /// a row whose own is far lower, and needlessly many if it is far higher.
@@ -122,7 +118,7 @@ impl Schedule {
         (next, loss)
     }
 
-    /// The normalizers that hold an example block's part of the [`LapLosses`] after this epoch. `old` and
+    /// The normalizers that hold an example block's part of the [`crate::lap_losses`] after this epoch. `old` and
     /// `total` start where the rows' own end, and `sizes` are the parts' latest.
     fn lap_losses(
         &self,
@@ -136,7 +132,8 @@ impl Schedule {
             return Vec::new();
         };
         if fit.epoch == epoch {
-            let mut losses = vec![CandidateLosses::default(); loss_count(fit.parts.len())];
+            let sets = (self.loss_count() - 2 * sizes.len()) / CandidateLosses::COUNT;
+            let mut losses = vec![CandidateLosses::default(); sets];
             let (rows, place) =
                 ((examples, self.log_classes()), fit.placer(self.has_sparse_part()));
             Blend::add_losses(&self.blends(), rows, total, place, &mut losses);
@@ -144,7 +141,7 @@ impl Schedule {
             let losses = losses.map(|&loss| Normalizer::holding(loss as f32));
             return losses.chain(sizes.iter().flat_map(|&size| [size; 2])).collect();
         }
-        let mut kept = old[..LapLosses::count(self.layout.shape)].to_vec();
+        let mut kept = old[..self.loss_count()].to_vec();
         let latest = kept.iter_mut().rev().step_by(2);
         latest.zip(sizes.iter().rev()).for_each(|(to, &size)| *to = size);
         kept

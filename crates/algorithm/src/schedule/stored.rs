@@ -46,7 +46,8 @@ impl Schedule {
             });
         }
         if self.recipe_number >= 13 {
-            let since_recipe_13 = (&self.doubts, &self.rules_of_doubts, self.calibration_group);
+            let since_recipe_13 =
+                (&self.doubts, &self.rules_of_doubts, self.calibration_group, &self.text_gaps);
             front = front.and_then(|bytes| postcard::to_extend(&since_recipe_13, bytes));
         }
         let start = (self, &self.limits);
@@ -95,8 +96,8 @@ impl Schedule {
             ..11 => ((false, Vec::new()), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
-        let ((doubts, rules_of_doubts, calibration_group), rest) = match recipe_number {
-            ..13 => ((Vec::new(), Vec::new(), None), rest),
+        let ((doubts, rules_of_doubts, calibration_group, text_gaps), rest) = match recipe_number {
+            ..13 => ((Vec::new(), Vec::new(), None, None), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
@@ -113,6 +114,7 @@ impl Schedule {
             calibration_group,
             doubts,
             rules_of_doubts,
+            text_gaps,
             first_gaps,
             first_log_lift,
             weight_power,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rotamax_kernel::WeightRow;
+use rotamax_kernel::{LANES, WeightRow};
 use serde::{Deserialize, Serialize};
 
 use super::Schedule;
@@ -42,9 +42,15 @@ impl Schedule {
 
     /// The weights that each of those has, if the block with this `header` has finished a lap.
     pub(super) fn weights_of_text_presence(&self, header: &Header) -> Option<WeightRow> {
-        let presence =
-            self.text_presence.as_ref().filter(|_| header.is_finished() && header.epoch > 0)?;
-        let (temperature, mut row) = (f64::from(header.temperature), WeightRow::default());
+        let excess = self.excess_of_intercepts(header);
+        let excess = excess.filter(|_| header.is_finished() && header.epoch > 0)?;
+        Some(WeightRow(excess.map(|it| (it / header.unit).round() as i16)))
+    }
+
+    /// By how much a block's intercepts are over those that a blank row should get, in training's units.
+    pub(crate) fn excess_of_intercepts(&self, header: &Header) -> Option<[f64; LANES]> {
+        let presence = self.text_presence.as_ref()?;
+        let (temperature, mut excess) = (f64::from(header.temperature), [0.0; LANES]);
         // In a blend, a row that has only a vector gets the other half of the prior from that.
         let share = if self.vectors.is_empty() { 1.0 } else { 0.5 };
         for (lane, &class) in self.classes_of(header.index).iter().enumerate() {
@@ -53,10 +59,9 @@ impl Schedule {
                 f64::from(self.log_prior(class) + self.log_classes()) + of_class(&self.balancing);
             let wanted = share * prior + of_class(&presence.log_ratios)
                 - self.intercept_shift(header.calibration(), class);
-            let excess =
+            excess[lane] =
                 f64::from(header.intercepts[lane] + self.log_classes()) - temperature * wanted;
-            row.0[lane] = (excess / header.unit).round() as i16;
         }
-        Some(row)
+        Some(excess)
     }
 }

@@ -115,6 +115,7 @@ impl<'a> Fold<'a> {
         stats.classes.iter_mut().for_each(|it| it.rows = it.rows.max(1));
         let halvings = (all.rows / rows).ilog2() as usize;
         stats.frequency_steps.drain(..halvings.min(stats.frequency_steps.len().saturating_sub(1)));
+        stats.tried.has_trial_of_gaps = true;
         stats.blank_rows.count = part_of(stats.blank_rows.count);
         let copies = &mut stats.copies;
         (copies.repeats, copies.fewest_repeats) =

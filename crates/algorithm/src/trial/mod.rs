@@ -29,7 +29,7 @@ use rotamax_base::Result;
 use serde::{Deserialize, Serialize};
 
 pub use self::distance::DistanceCheck;
-pub use self::plan::{DataTraits, TrialPlan, can_be_sampled, has_few_weights};
+pub use self::plan::{DataTraits, TrialPlan, has_few_weights};
 use self::sample::Sample;
 use crate::{
     ClassOrder, Config, DataStats, DropReason, ExampleBlock, GuessedCopies, Schedule, Tried,
@@ -192,6 +192,7 @@ impl Trials {
         }
         if let Some(size) = plan.for_gaps.filter(|_| trials.solved.is_none()) {
             trials.tried.doubts = gaps::doubts(&rival, &sample, size)?;
+            trials.tried.has_trial_of_gaps = true;
         }
         if let Some(size) = plan.for_encoder {
             trials.findings.encoder_looks_fitted = encoder::has_signs(&rival, &sample, size)?;

@@ -179,11 +179,14 @@ impl TrialPlan {
             plan.for_dense_share = plan.cut_down(dense_sample, most_bytes, telling_rows);
         }
         if can_judge && (traits.is_table || traits.has_text_and_more) {
-            // What a gap costs changes with the number of rows, so the sample must have half of them.
+            // What a gap costs changes with the number of rows, so the sample must have half of them. In a table
+            // it stops changing once each class and each feature has some.
+            let enough = ROWS_OF_A_CLASS * u64::from(shape.classes.max(shape.features));
+            let fewest_rows = (shape.rows / 2).min(if traits.is_table { enough } else { u64::MAX });
             let of_rival =
                 if solves { plan.training_bytes(SEARCH_SAMPLE.within(shape)) } else { 0 };
             let most_bytes = BYTES_FOR_GAPS.max(of_rival);
-            plan.for_gaps = plan.cut_down(POWER_SAMPLE.within(shape), most_bytes, shape.rows / 2);
+            plan.for_gaps = plan.cut_down(POWER_SAMPLE.within(shape), most_bytes, fewest_rows);
         }
         if can_judge && traits.has_text_and_vectors {
             plan.for_encoder =
@@ -302,7 +305,7 @@ fn values(shape: Shape) -> u64 {
 }
 
 /// Whether a sample of bounded size can stand for data with this many `classes`.
-pub fn can_be_sampled(classes: u32) -> bool {
+fn can_be_sampled(classes: u32) -> bool {
     classes <= MOST_SAMPLED_CLASSES
 }
 

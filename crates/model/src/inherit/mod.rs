@@ -113,6 +113,7 @@ impl Inheritance {
             calibration: *calibration,
             vector_weights: self.vectors.weights_in_child(vector_weights),
             gaps: self.vectors.gaps_in_child(gaps, calibration.odds_compression),
+            factors_of_texts: GapRule::factors_of_texts(gaps),
             has_other_parts: self.vectors.has_other_parts,
             had_few_rows: self.vectors.had_few_rows,
             keeps_blend: self.vectors.keeps_blend,

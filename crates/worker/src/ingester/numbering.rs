@@ -108,6 +108,7 @@ async fn save_numbered(
             classes: Vec::new(),
             earlier_rows: Vec::new(),
             table: Vec::new(),
+            text_columns: Default::default(),
             ..header.stats().clone()
         }
         .to_bytes();
