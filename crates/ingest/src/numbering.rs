@@ -316,6 +316,7 @@ impl Counts {
             Some(parent) => parent.header.contents.groups.clone(),
             None => self.is_text().then(|| {
                 FeatureGroups::new(options, &summary.numbers, &summary.by_class, rows_per_class)
+                    .with_factors_of_joined(&summary.factors_of_joined)
             }),
         };
         let chosen = self.choose(groups.as_ref())?;

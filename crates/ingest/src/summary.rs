@@ -78,6 +78,9 @@ pub struct Summary {
     pub(crate) text_sizes: TextSizes,
     /// A sample of the texts, if their terms are to be chosen.
     pub(crate) text_sample: TextSample,
+    /// What [`Self::choose_features`] has measured on that. See [`TextSample::factors_of_joined`].
+    #[serde(skip)]
+    pub(crate) factors_of_joined: Vec<(usize, u8)>,
     /// The types of the cells in each column that features are made from.
     pub(crate) column_types: Vec<CellTypes>,
     /// A sample of the rows that have several groups of features.
@@ -182,7 +185,11 @@ impl Summary {
     /// It uses up the sample of the texts, and runs up to this many `tasks` at once on the current rayon pool.
     pub fn choose_features(&mut self, options: &ReadOptions, tasks: usize) -> FeatureChoice {
         let sample = std::mem::take(&mut self.text_sample);
-        self.choose_features_on(&sample, options, tasks)
+        let choice = self.choose_features_on(&sample, options, tasks);
+        if let FeatureChoice::AsRead(options) = &choice {
+            self.factors_of_joined = sample.factors_of_joined(options);
+        }
+        choice
     }
 
     /// The most memory that each task of [`Self::choose_features`] takes.

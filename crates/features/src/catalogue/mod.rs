@@ -406,7 +406,7 @@ impl Catalogue {
         let found = self.feature_by_key.find_all(&row.keys, &self.keys);
         let with_runs = found.iter().map(|it| it.map(|feature| (feature, self.run(feature))));
         let NumberedRow { mut features, mut values, .. } =
-            self.number(&row.keys, &row.values, with_runs);
+            self.number((&row.keys, &row.values, empty_joined(row)), with_runs);
         self.add_vectors(&row.vectors, &mut features, &mut values);
         let (class, counts) = (self.class_of(&row.label), self.count_values(row, &found));
         Ok(EncodedRow { class, features, values, counts })
@@ -416,8 +416,7 @@ impl Catalogue {
     #[inline]
     fn number<'a>(
         &self,
-        keys: &[u64],
-        values: &[f32],
+        (keys, values, empty_joined): (&[u64], &[f32], u64),
         found: impl Iterator<Item = Option<(u32, &'a FeatureRun)>>,
     ) -> NumberedRow {
         let mut numbered = NumberedRow::with_capacity(keys.len());
@@ -431,6 +430,9 @@ impl Catalogue {
             groups.weigh(&mut numbered);
             let presence = self.header.text_presence();
             if !presence.is_empty() {
+                if empty_joined != 0 {
+                    groups.allow_for_joined_texts(&mut numbered, empty_joined, presence.start);
+                }
                 groups.allow_for_missing_text(&mut numbered, presence);
             }
         }
@@ -504,6 +506,11 @@ pub fn data_hash(catalogue: Digest, example_blocks: &[Digest]) -> Digest {
         hasher.update(&block.0);
     }
     hasher.finish()
+}
+
+/// The joined texts that a `row` lacks. See [`rotamax_sources::Terms::empty_joined`].
+fn empty_joined(row: &RawRow) -> u64 {
+    row.text.as_ref().and_then(|it| it.empty_joined).unwrap_or(0)
 }
 
 #[cfg(test)]

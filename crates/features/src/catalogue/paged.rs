@@ -38,8 +38,8 @@ pub struct PagedEncoder<T> {
     fit: Option<TableFit>,
 }
 
-/// What is kept with a row, its class and raw values, its keys and its vectors.
-type WaitingRow<T> = (T, EncodedRow, Box<[u64]>, Option<Box<Vectors>>);
+/// What is kept with a row, its class and raw values, its keys, its vectors and the joined texts that it lacks.
+type WaitingRow<T> = (T, EncodedRow, Box<[u64]>, Option<Box<Vectors>>, u64);
 
 /// How far the pages have been searched for the rows' keys.
 #[derive(Default)]
@@ -75,7 +75,8 @@ impl<T: Send> PagedEncoder<T> {
                 (!raw.vectors.numbers().is_empty()).then(|| Box::new(raw.vectors.clone()));
             let (nonzeros, counts_bytes) =
                 (raw.keys.len() + raw.vectors.numbers().len(), row.counts.memory_bytes());
-            let waiting = (kept, row, Box::<[u64]>::from(&raw.keys[..]), vectors);
+            let waiting =
+                (kept, row, Box::<[u64]>::from(&raw.keys[..]), vectors, super::empty_joined(raw));
             let bytes = kept_bytes
                 + size_of_val(&waiting)
                 + counts_bytes
@@ -123,7 +124,7 @@ impl<T: Send> PagedEncoder<T> {
     /// Returns each row, with what was kept with it.
     pub fn into_rows(self) -> impl Iterator<Item = (T, EncodedRow)> {
         let Self { catalogue, rows, search: Search { features, .. }, .. } = self;
-        rows.into_iter().map(move |(kept, mut row, keys, vectors)| {
+        rows.into_iter().map(move |(kept, mut row, keys, vectors, empty)| {
             let find = |key| {
                 let (feature, run) = features[&key];
                 (feature != NOT_FOUND)
@@ -134,7 +135,7 @@ impl<T: Send> PagedEncoder<T> {
                     .inspect(|(_, run)| catalogue.count_as_seen(&mut row.counts, run.group, value));
             }
             let NumberedRow { mut features, mut values, .. } =
-                catalogue.number(&keys, &row.values, keys.iter().map(|&key| find(key)));
+                catalogue.number((&keys, &row.values, empty), keys.iter().map(|&key| find(key)));
             vectors.inspect(|vectors| catalogue.add_vectors(vectors, &mut features, &mut values));
             (kept, EncodedRow { features, values, ..row })
         })

@@ -13,6 +13,9 @@ use super::{
 };
 use rotamax_sources::ReadOptions;
 
+/// From this key on, the first group's damping has the factor of a row that lacks each of its joined texts, by their inputs.
+const OF_JOINED_TEXTS: u64 = OF_A_MISSING_TEXT - 64;
+
 /// What a model that reads text or tables knows about each of its groups of features. Its size
 /// does not grow with the number of terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,7 +27,7 @@ pub struct FeatureGroups {
     /// For each group of terms, the factor from [`Scaling::scales`]. It is empty if there is only one,
     /// and in models from before groups had scales.
     scales: Vec<f32>,
-    /// For each group, the factors from [`Scaling::damping`]. It is empty whenever `scales` is.
+    /// For each group, the factors from [`Scaling::damping`]. Unless texts are joined, it is empty whenever `scales` is.
     damping: Vec<BTreeMap<u64, f32>>,
     typical_norm: f32,
 }
@@ -50,6 +53,16 @@ impl FeatureGroups {
         let scaling = Scaling::new(by_class, with_terms(&groups), &centres);
         let (scales, damping) = (scaling.scales(), scaling.damping());
         Self { groups, centres, scales, damping, typical_norm: scaling.typical_norm() }
+    }
+
+    /// Adds the result of [`super::TextSample::factors_of_joined`].
+    #[must_use]
+    pub fn with_factors_of_joined(mut self, factors: &[(usize, u8)]) -> Self {
+        for &(input, percent) in factors.iter().filter(|it| it.0 < 64) {
+            self.damping.resize_with(self.damping.len().max(1), BTreeMap::new);
+            self.damping[0].insert(OF_JOINED_TEXTS + input as u64, f32::from(percent) / 100.0);
+        }
+        self
     }
 
     /// The groups of a model that was saved with version 1 or 2 of the catalogue.
@@ -305,9 +318,31 @@ impl FeatureGroups {
         columns.filter(|it| self.is_text(it.start))
     }
 
+    /// Whether there are a text and some other column that is no vector.
+    fn has_text_and_more(&self) -> bool {
+        self.texts().next().is_some_and(|it| it.len() < with_terms(&self.groups).len())
+    }
+
+    /// Shrinks the evidence of a weighed `row` that lacks some of its joined texts, but not all. `empty` is its
+    /// [`rotamax_sources::Terms::empty_joined`], and `presence` is the feature `text is present`. Beside other columns that
+    /// feature would stand for a row without any text, so there the intercepts stay whole.
+    pub fn allow_for_joined_texts(&self, row: &mut NumberedRow, empty: u64, presence: u32) {
+        let inputs = (0..64).filter(|input| empty >> input & 1 == 1);
+        let factor: f32 = inputs.map(|it| self.look_up_damping(0, OF_JOINED_TEXTS + it)).product();
+        if factor == 1.0 || !row.groups.iter().any(|&group| self.is_text(group)) {
+            return;
+        }
+        let of_text = row.values.iter_mut().zip(&row.groups).filter(|it| self.is_text(*it.1));
+        of_text.for_each(|(value, _)| *value *= factor);
+        if !self.has_text_and_more() {
+            row.features.push(presence);
+            row.values.push(factor - 1.0);
+        }
+    }
+
     /// See [`rotamax_algorithm::DataStats::text_columns`]. `runs` are those of [`Self::table`].
     pub fn text_columns(&self, runs: impl Iterator<Item = (u16, u32)>) -> TextColumns {
-        if self.texts().next().is_none_or(|it| it.len() == with_terms(&self.groups).len()) {
+        if !self.has_text_and_more() {
             return TextColumns::default();
         }
         let numbers = (0..self.len() as u16).filter(|&it| self.bins(it) > 0).map(|it| it..it + 1);
@@ -469,7 +504,7 @@ impl FeatureGroups {
             }
         }
         let length = |group: u16| match u64::from(self.bins(group)) {
-            0 => self.mean_square(group, 0..u64::MAX),
+            0 => self.mean_square(group, 0..OF_JOINED_TEXTS),
             bins if self.has_trend(group) => 2.0 * self.mean_square(group, 0..2 * bins),
             bins => self.mean_square(group, 0..bins),
         };

@@ -457,6 +457,8 @@ impl Featuriser {
             return Ok(None);
         }
         terms.texts_to_come -= 1;
+        *terms.empty_joined.get_or_insert(0) |=
+            u64::from(text.trim_ascii().is_empty()).unbounded_shl(input as u32);
         let texts = self.joined.iter().map(|&input| &terms.text_cells[input][..]);
         Ok((terms.texts_to_come == 0).then(|| Vec::from_iter(texts).join(&b' ')))
     }
@@ -497,7 +499,7 @@ impl CellSink for Featuriser {
         terms.inputs_not_utf8.clear();
         terms.types.resize(self.inputs.len(), CellTypes::default());
         terms.text_sizes.clear();
-        terms.texts_to_come = self.joined.len();
+        (terms.texts_to_come, terms.empty_joined) = (self.joined.len(), None);
         terms.lengths.resize(self.seeds.len(), 0);
         row.keys.clear();
         row.values.clear();

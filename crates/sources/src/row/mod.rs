@@ -104,6 +104,8 @@ pub struct Terms {
     pub text_cells: Vec<Vec<u8>>,
     /// How many of the texts that are to be joined have not been given yet.
     pub texts_to_come: usize,
+    /// If the texts are joined, this has a bit for each of the first 64 inputs that is such a text, and is empty.
+    pub empty_joined: Option<u64>,
     /// The featuriser's inputs whose text or category has bytes that are not UTF-8.
     pub inputs_not_utf8: Vec<usize>,
     /// The type of the cell of each of the featuriser's inputs.

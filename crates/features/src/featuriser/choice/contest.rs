@@ -27,7 +27,7 @@ const INTERCEPT_STEP: f32 = 0.02;
 /// A row's loss counts as no more than this, so that a few wrong labels cannot decide.
 const MOST_LOSS: f32 = 6.0;
 
-type Scores = [f32; CONTEST_CLASSES];
+pub(super) type Scores = [f32; CONTEST_CLASSES];
 
 /// How one candidate has done.
 #[derive(Clone, Default)]
@@ -91,11 +91,16 @@ impl Contest {
     const COUNT_BITS: u32 = 13;
 
     /// Makes the rows much as ingest would with these `options`, which name only texts. `shares` has the factor on
-    /// each text's squared length.
-    pub fn new(sampled: &[(u8, &SampledTexts)], options: &ReadOptions, shares: &[f32]) -> Self {
+    /// each text's squared length. A `gap` has a text, and a fold whose rows are to lack it.
+    pub fn new(
+        sampled: &[(u8, &SampledTexts)],
+        options: &ReadOptions,
+        shares: &[f32],
+        gap: Option<(usize, u8)>,
+    ) -> Self {
         let mut featuriser = Featuriser { merger: None, ..Featuriser::new(options) };
         let mut contest = Self::default();
-        let mut terms = contest.cut(sampled, &mut featuriser, options.term_rule());
+        let mut terms = contest.cut(sampled, &mut featuriser, options.term_rule(), gap);
         let (rows, term_of) = (contest.rows.len(), |it: u32| (it >> Self::COUNT_BITS) as usize);
         let mut words = vec![0; featuriser.groups.len()];
         for row in &contest.rows {
@@ -149,6 +154,7 @@ impl Contest {
         sampled: &[(u8, &SampledTexts)],
         featuriser: &mut Featuriser,
         rule: TermRule,
+        gap: Option<(usize, u8)>,
     ) -> Vec<Term> {
         let (most_terms, mut raw) = (4 * most_features(bytes_of(sampled)), RawRow::default());
         self.nonzeros.reserve_exact(TERMS_OF_A_BYTE * bytes_of(sampled));
@@ -161,8 +167,11 @@ impl Contest {
 
         let (mut terms, mut numbers) = (Vec::new(), HashMap::<u32, u32>::default());
         for (hash, class, texts) in sampled {
+            let draw = if texts.group == 0 { hash } else { texts.group.into() };
+            let fold = scale_hash(mix(draw), FOLDS) as u8;
             featuriser.begin(&mut raw);
             for (input, text) in texts.texts().enumerate() {
+                let text = if gap == Some((input, fold)) { &[] } else { text };
                 featuriser.add(input, Cell::Text(text), &mut raw).expect("a short text can be cut");
             }
             let (start, places) =
@@ -187,8 +196,6 @@ impl Contest {
                     *nonzero = (*nonzero + count).min(*nonzero | ((1 << Self::COUNT_BITS) - 1));
                 }
             }
-            let draw = if texts.group == 0 { hash } else { texts.group.into() };
-            let fold = scale_hash(mix(draw), FOLDS) as u8;
             self.rows.push(Row { class, fold, nonzeros: start..self.nonzeros.len() });
         }
         self.terms = self.nonzeros.len() as u64;
@@ -201,16 +208,31 @@ impl Contest {
         pulp::Arch::new().dispatch(
             #[inline(always)]
             || {
-                let (mut weights, mut held_out) = (Vec::new(), Vec::new());
-                for fold in 0..folds as u8 {
-                    let intercepts = self.train(fold, &mut weights);
-                    for row in self.rows.iter().filter(|row| row.fold == fold) {
-                        held_out.push((row.class, self.scores(row, intercepts, &weights)));
-                    }
-                }
-                Outcome { losses: calibrated_losses(&held_out), terms: self.terms }
+                let losses = calibrated_losses(&self.held_out(0..folds as u8));
+                Outcome { losses, terms: self.terms }
             },
         )
+    }
+
+    /// The class and the scores of each row of these `folds`, while its fold is held out.
+    #[inline(always)]
+    pub fn held_out(&self, folds: Range<u8>) -> Vec<(u8, Scores)> {
+        let (mut weights, mut held_out) = (Vec::new(), Vec::new());
+        for fold in folds {
+            let intercepts = self.train(fold, &mut weights);
+            for row in self.rows.iter().filter(|row| row.fold == fold) {
+                held_out.push((row.class, self.scores(row, intercepts, &weights)));
+            }
+        }
+        held_out
+    }
+
+    /// The logarithms of the classes' rows.
+    #[inline(always)]
+    pub fn log_priors(&self) -> Scores {
+        let mut counts = [0.0; CONTEST_CLASSES];
+        self.rows.iter().for_each(|row| counts[usize::from(row.class)] += 1.0);
+        counts.map(|count| if count > 0.0 { ln(count) as f32 } else { -1e3 })
     }
 
     /// Learns from the rows outside a `fold`, and returns the intercepts.
@@ -219,9 +241,7 @@ impl Contest {
         weights.clear();
         weights.resize(self.features, [0.0; CONTEST_CLASSES]);
         let learnt = Vec::from_iter(self.rows.iter().filter(|row| row.fold != fold));
-        let mut counts = [0.0; CONTEST_CLASSES];
-        self.rows.iter().for_each(|row| counts[usize::from(row.class)] += 1.0);
-        let mut intercepts = counts.map(|count| if count > 0.0 { ln(count) as f32 } else { -1e3 });
+        let mut intercepts = self.log_priors();
         let steps = EPOCHS * learnt.len();
         for (left, row) in (1..=steps).rev().zip(learnt.iter().cycle()) {
             let mut change = probabilities(&self.scores(row, intercepts, weights), 1.0);
@@ -275,7 +295,7 @@ fn add_to(sum: &mut Scores, factor: f32, other: &Scores) {
 }
 
 #[inline(always)]
-fn probabilities(scores: &Scores, sharpness: f32) -> Scores {
+pub(super) fn probabilities(scores: &Scores, sharpness: f32) -> Scores {
     let best = scores.iter().fold(f32::MIN, |best, &it| if it > best { it } else { best });
     let mut odds = *scores;
     odds.iter_mut().for_each(|it| *it = fast_exp(sharpness * (*it - best)));

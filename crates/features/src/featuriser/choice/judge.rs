@@ -25,6 +25,29 @@ const LEAST_LOSS: f64 = 0.05;
 const GAIN_FOR_TWICE_THE_TERMS: f64 = 0.15;
 const GAIN_FOR_READING_AGAIN: f64 = 0.03;
 
+/// The rows of each of a `sample`'s contests, if it has enough, and how many folds of each are held out.
+pub(super) fn contests_and_folds(sample: &TextSample) -> (Vec<Vec<(u8, &SampledTexts)>>, u64) {
+    let mut contests = sample.contests();
+    let rows: usize = contests.iter().map(Vec::len).sum();
+    if rows < FEWEST_ROWS {
+        contests.clear();
+    }
+    (contests, (FOLDS * WANTED_HELD_OUT_ROWS as u64).div_ceil(rows.max(1) as u64).min(FOLDS))
+}
+
+/// What some `options` say of their texts, and nothing else.
+pub(super) fn of_texts_alone(options: &ReadOptions) -> ReadOptions {
+    ReadOptions {
+        text_columns: options.text_names(),
+        ngrams: options.ngrams,
+        char_ngrams: options.char_ngrams,
+        text_features: options.text_features.clone(),
+        terms: options.terms,
+        joined_texts: options.joined_texts.clone(),
+        ..ReadOptions::default()
+    }
+}
+
 /// Holds the best terms so far, and tries others against them.
 pub(super) struct Judge<'a> {
     contests: Vec<Vec<(u8, &'a SampledTexts)>>,
@@ -47,12 +70,7 @@ impl<'a> Judge<'a> {
         (shares, price): (Vec<f32>, f64),
         tasks: usize,
     ) -> Self {
-        let mut contests = sample.contests();
-        let rows: usize = contests.iter().map(Vec::len).sum();
-        if rows < FEWEST_ROWS {
-            contests.clear();
-        }
-        let folds = (FOLDS * WANTED_HELD_OUT_ROWS as u64).div_ceil(rows.max(1) as u64).min(FOLDS);
+        let (contests, folds) = contests_and_folds(sample);
         Self { contests, folds, shares, price, tasks: tasks.max(1), best: start, outcome: None }
     }
 
@@ -115,21 +133,12 @@ impl<'a> Judge<'a> {
 
     /// Runs every contest for each of the `candidates`.
     fn measure(&self, candidates: &[ReadOptions]) -> Vec<Outcome> {
-        let all = candidates.iter().map(|it| ReadOptions {
-            text_columns: it.text_names(),
-            ngrams: it.ngrams,
-            char_ngrams: it.char_ngrams,
-            text_features: it.text_features.clone(),
-            terms: it.terms,
-            joined_texts: it.joined_texts.clone(),
-            ..ReadOptions::default()
-        });
-        let all = Vec::from_iter(all);
+        let all = Vec::from_iter(candidates.iter().map(of_texts_alone));
         let runs = Vec::from_iter(
             all.iter().flat_map(|it| self.contests.iter().map(move |rows| (rows, it))),
         );
         let run = |&(rows, options): &(&Vec<_>, _)| {
-            Contest::new(rows, options, &self.shares).run(self.folds)
+            Contest::new(rows, options, &self.shares, None).run(self.folds)
         };
         let outcomes: Vec<Outcome> = match self.tasks {
             1 => runs.iter().map(run).collect(),

@@ -9,6 +9,7 @@
 //! `journal/chosen-terms.md` has the measurements.
 
 mod contest;
+mod joined_gaps;
 mod judge;
 mod sample;
 

@@ -89,10 +89,11 @@ impl TextSample {
         &text[..text.len().min(TEXT_BYTES)]
     }
 
-    /// Adds a row, if its texts were measured and its hashes put it in the sample.
+    /// Adds a row, if its texts were measured or joined, and its hashes put it in the sample.
     #[inline]
     pub fn offer(&mut self, row: &RawRow, label_hash: u64, hash: u64) {
-        let Some(terms) = row.text.as_ref().filter(|it| !it.text_sizes.is_empty()) else { return };
+        let is_wanted = |it: &&Terms| !it.text_sizes.is_empty() || it.empty_joined.is_some();
+        let Some(terms) = row.text.as_ref().filter(is_wanted) else { return };
         if row.weight == 0.0 || !self.has_room_for(label_hash, hash) {
             return;
         }
