@@ -80,31 +80,87 @@ def test_blank_rows_keep_the_class_that_they_had_in_training() -> None:
     assert found.top1 == 1 and found.excess > -0.1
 
 
-@pytest.mark.parametrize(
-    "rows", [9000, pytest.param(60_000, marks=known_issue("rest-of-a-row-has-no-fitted-factor"))]
-)
+@pytest.mark.parametrize("rows", [9000, 60_000])
 def test_a_text_makes_up_for_a_missing_one_that_repeats_it(rows: int) -> None:
     table = texts(rows + 3000, 60, 0.3)
     known, new = split(table | {"text2": table["text"]}, rows)
     found = quality(train(known), new | {"text2": np.full(3000, "")})
-    symptom(found.excess < -0.1, str(found))
+    assert abs(found.excess) < 0.1, found
 
 
+@pytest.mark.parametrize("rows", [5000, 60_000])
 def test_the_factors_of_texts_reach_every_form_of_the_model(
-    local_cluster: Callable[..., LocalCluster],
+    rows: int, local_cluster: Callable[..., LocalCluster]
 ) -> None:
-    table = texts(9000, 60, 0.3)
+    table = texts(rows + 4000, 60, 0.3)
     table |= {"text2": table["text"], "vector": vectors(table["label"], 8, 0.2)}
-    known, new = split(table, 6000)
+    known, new = split(table, rows + 1000)
     new["text2"] = np.full(3000, "")
-    found = quality(train(take(known, slice(5000)), out="parent"), new)
+    found = quality(train(take(known, slice(rows)), out="parent"), new)
     assert abs(found.excess) < 0.07
     run("compact", "parent", "--prune", 0, "--out", "parent.rmx")
     assert quality("parent.rmx", new).log_loss == pytest.approx(found.log_loss, rel=0.02)
     added = ["--warm-start", "parent", "--new-rows", "add"]
-    assert abs(quality(train(take(known, slice(5000, None)), *added), new).excess) < 0.07
+    assert abs(quality(train(take(known, slice(rows, None)), *added), new).excess) < 0.07
     job = local_cluster(nodes=2).run("submit", "train.parquet", *added, "--wait")
     assert job["fingerprint"] == run("train", "train.parquet", *added, "--no-save")["fingerprint"]
+
+
+def test_the_laps_fit_a_factor_for_each_choice_of_texts_and_vectors(
+    local_cluster: Callable[..., LocalCluster],
+) -> None:
+    table = texts(63_000, 60, 0.3)
+    hint = np.where(np.random.default_rng(1).random(63_000) < 0.5, table["label"] // 3, 0)
+    table |= {"text2": table["text"], "town": hint, "vector": vectors(table["label"], 8, 0.6)}
+    known, new = split(table, 60_000)
+    # Its laps are split, so their parts carry the losses.
+    model, empty = train(known, "--part-rows", 10_000), np.full(3000, "")
+    for gap in {}, {"text": empty}, {"text": empty, "text2": empty}:
+        for vector in new["vector"], np.nan * new["vector"]:
+            found = quality(model, new | gap | {"vector": vector})
+            assert abs(found.excess) < 0.07, (list(gap), vector[0], found)
+    job = ["train.parquet", "--text-column", "text", "--text-column", "text2", "--ngrams", 1]
+    job += ["--category-column", "town", "--vector-column", "vector", "--part-rows", 10_000]
+    expected = run("train", *job, "--no-save")["fingerprint"]
+    assert local_cluster(nodes=2).run("submit", *job, "--wait")["fingerprint"] == expected
+
+
+def test_a_row_may_lack_one_of_its_joined_texts(local_cluster: Callable[..., LocalCluster]) -> None:
+    table = texts(9000, 60, 0.3)
+    words = [text.split() for text in table["text"]]
+    table |= {
+        "text": np.array([" ".join(it[:2]) for it in words]),
+        "text2": np.array([" ".join(it[2:]) for it in words]),
+    }
+    known, new = split(table, 6000)
+    joined = ["--join-text", "text", "--join-text", "text2"]
+    model = train(known, *joined)
+    for name in "text", "text2":
+        found = quality(model, new | {name: np.full(3000, "")})
+        assert abs(found.excess) < 0.05, (name, found)
+    run("compact", model, "--prune", 0, "--out", "model.rmx")
+    compact = quality("model.rmx", new | {"text2": np.full(3000, "")})
+    assert compact.log_loss == pytest.approx(found.log_loss, rel=0.02)
+
+    cluster = local_cluster(nodes=2)
+    job = ["train.parquet", "--text-column", "text", "--text-column", "text2", "--ngrams", 1]
+    trained = cluster.run("submit", *job, *joined, "--wait")
+    assert trained["fingerprint"] == run("train", *job, *joined, "--no-save")["fingerprint"]
+    on_the_cluster = cluster.run("evaluate", trained["job"], "test.parquet")
+    assert on_the_cluster["log_loss"] == pytest.approx(found.log_loss, rel=1e-4)
+
+
+@known_issue("rest-of-a-row-has-no-fitted-factor")
+def test_a_vector_makes_up_for_one_of_the_joined_texts() -> None:
+    table = texts(9000, 60, 0.5)
+    table |= {"text2": texts(9000, 60, 0, seed=1)["text"]}
+    topics = [[int(word[1:]) // 100 for word in text.split()] for text in table["text"]]
+    counts = np.array([np.bincount(row, minlength=80)[:60] for row in topics])
+    noise = np.random.default_rng(1).normal(size=counts.shape)
+    known, new = split(table | {"vector": counts + 0.7 * noise}, 6000)
+    model = train(known, "--join-text", "text", "--join-text", "text2")
+    found = quality(model, new | {"text": np.full(3000, "")})
+    symptom(abs(found.excess) > 0.1, str(found))
 
 
 def towns(rows: int) -> Table:
@@ -130,10 +186,11 @@ def test_a_row_of_a_solved_table_may_lack_any_number_of_cells() -> None:
     assert found[4].top1 > 0.7 and found[8].log_loss < np.log(50) + 0.2, found
 
 
-def test_a_table_that_takes_steps_allows_for_a_missing_cell() -> None:
-    numbers = np.random.default_rng(0).normal(size=(3, 5000))
+@pytest.mark.parametrize("rows", [3000, 200_000])
+def test_a_table_that_takes_steps_allows_for_a_missing_cell(rows: int) -> None:
+    numbers = np.random.default_rng(0).normal(size=(3, rows + 2000))
     prices = {f"price{at}": column for at, column in enumerate(numbers)}
-    known, new = split({"label": (numbers.sum(axis=0) > 0).astype(int)} | prices, 3000)
+    known, new = split({"label": (numbers.sum(axis=0) > 0).astype(int)} | prices, rows)
     assert abs(quality(train(known, "--epochs", 11), without_cells(new, 1)).excess) < 0.05
 
 

@@ -55,6 +55,15 @@ const KEPT_BY_A_NEW_PART: f64 = 0.7;
 /// Chance alone lets a calibration of their own lower some rows' loss by about 1, and seldom by this.
 const GAIN_BY_CHANCE: f64 = 2.0;
 
+/// A row that lacks a text gets the priors in place of a part of the intercepts, and those are not divided by the temperature,
+/// which is still unknown. So a model of one part measures each gap as if it had each of these, and interpolates.
+pub(crate) const TEMPERATURES_OF_GAPS: [f32; 2] = [0.75, 1.5];
+
+/// At how many of those a model of this many `parts` measures each gap. In a blend the priors count for little.
+pub(crate) fn temperatures_of_a_gap(parts: usize) -> usize {
+    if parts == 1 { TEMPERATURES_OF_GAPS.len() } else { 1 }
+}
+
 /// The blend that has these `weights`, of which the first is the sparse part's if the job `has_sparse`.
 pub(crate) fn with_weights(weights: &[f32], has_sparse: bool) -> Blend {
     let (sum, of_columns) = (weights.iter().sum::<f32>(), &weights[usize::from(has_sparse)..]);
@@ -151,7 +160,7 @@ pub(crate) struct Fitted {
 
 impl BlendFit {
     /// Returns the function that tells [`Blend::add_losses`] which of the [sets](loss_count) a loss is in.
-    /// Each gap in the texts has one more set for each direction, after those.
+    /// Each gap in the texts has one more set for each direction and [temperature](TEMPERATURES_OF_GAPS), after those.
     pub fn placer(&self, has_sparse: bool) -> impl Fn(usize, u64, u32) -> Option<usize> {
         let bits = |it: &Vec<f64>| it.iter().rfold(0, |bits, &it| bits << 1 | u64::from(it > 0.0));
         let (used, parts) = (Vec::from_iter(self.directions().iter().map(bits)), self.parts.len());
@@ -323,16 +332,22 @@ impl BlendFit {
             let alone = 1.0 / (temperature * weights[number] as f32);
             Some(GapRule { end: 0, without, alone, odds_compression })
         };
-        let of_text = |(log_factor, losses): (f64, &[CandidateLosses])| {
-            let factor = exp(log_factor / total);
-            let alone = || self.fit_alone(&self.parts[0], &single[0], &whole[vertex(0)]);
-            let without_vectors =
-                if self.parts.len() > 1 { losses[vertex(0)].fit_factor(alone()) } else { factor };
-            [factor as f32, without_vectors as f32]
+        let in_a_blend = |(log_factor, losses): (&f64, &[CandidateLosses])| {
+            let alone = self.fit_alone(&self.parts[0], &single[0], &whole[vertex(0)]);
+            [exp(log_factor / total), losses[vertex(0)].fit_factor(alone)].map(|it| it as f32)
+        };
+        let interpolated = |&[at_low, at_high]: &[f64; 2]| {
+            let [low, high] = TEMPERATURES_OF_GAPS;
+            let place = f64::from((best[0].temperature - low) / (high - low)).clamp(-0.25, 1.5);
+            [exp((at_low + place * (at_high - at_low)) / total) as f32; 2]
+        };
+        let of_texts = match self.parts.len() {
+            1 => log_factors.as_chunks().0.iter().map(interpolated).collect(),
+            _ => log_factors.iter().zip(of_gaps).map(in_a_blend).collect(),
         };
         let fitted = (compression / total) as f32;
         Fitted {
-            of_texts: log_factors.into_iter().zip(of_gaps).map(of_text).collect(),
+            of_texts,
             gaps: self.parts.iter().enumerate().filter_map(rule).collect(),
             weights: weights.iter().map(|&it| it as f32).collect(),
             odds_compression: if self.on_held_out_rows { fitted } else { usual.odds_compression },

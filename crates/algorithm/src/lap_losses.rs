@@ -39,7 +39,8 @@ impl LapLosses {
     /// How many numbers a job on data of this shape adds up, if it measures this many `gaps` in its texts.
     pub fn count(shape: Shape, gaps: usize) -> usize {
         let parts = shape.model_parts();
-        let sets = blend::loss_count(parts) + gaps * blend::direction_count(parts);
+        let of_a_gap = blend::temperatures_of_a_gap(parts) * blend::direction_count(parts);
+        let sets = blend::loss_count(parts) + gaps * of_a_gap;
         sets * CandidateLosses::COUNT + 2 * parts
     }
 

@@ -144,8 +144,8 @@ pub struct BlendTile<'a> {
     pub class_block: u32,
     /// The class block's sparse weights and its intercepts, if the job has any.
     pub sparse: Option<(&'a WeightTable, &'a [f32; LANES])>,
-    /// The part of those intercepts that belongs to the texts.
-    pub excess: &'a [f32; LANES],
+    /// The part of those intercepts that belongs to the texts, for the rows whose [`BlendRow::gap`] is even, and odd.
+    pub excesses: &'a [[f32; LANES]; 2],
     /// Its weights for each vector column.
     pub columns: &'a mut [VectorWeights],
     /// Its classes' log priors.
@@ -187,7 +187,8 @@ impl BlendTile<'_> {
             // The normalizer is the whole row's. That of a row without any evidence is about 1.
             let level = (1.0 - share_taken_back) * normalizers[0].log_total();
             let base = S::from_array(intercepts).add(S::splat(lift - level));
-            let base = S::from_array(self.excess).mul_add(S::splat(-share_taken_back), base);
+            let excess = S::from_array(&self.excesses[gap as usize % 2]);
+            let base = excess.mul_add(S::splat(-share_taken_back), base);
             let unit = table.unit as f32 * rows.head(number).value_unit() * factor;
             scores.sparse = dot.mul_add(S::splat(unit), base);
         }

@@ -37,6 +37,9 @@ const LEAST_COMPRESSION: f64 = 1e-9;
 /// The search tries this many points from each scale to the next, and a quarter as many between compressions.
 const POINTS_BETWEEN: usize = 16;
 
+/// Chance alone lets a factor of their own lower some rows' loss by about this much.
+const GAIN_OF_A_FACTOR_BY_CHANCE: f64 = 1.0;
+
 /// Log-odds beyond this are compressed no further, because a softmax's sum is not precise enough.
 const LARGEST_LOG_ODDS: f64 = 15.0;
 
@@ -150,7 +153,7 @@ impl CandidateLosses {
     }
 
     /// The factor on the scores of a model with the `usual` calibration that suits these rows best. The prior is
-    /// that of [`Self::fit`].
+    /// that of [`Self::fit`], and the factor is drawn towards 1 as far as chance could have given it.
     pub fn fit_factor(&self, usual: Calibration) -> f64 {
         let [usual_scale, compression] = usual.place();
         let logs = self.0.map(|it| interpolate(&it.map(|loss| ln(loss + 2.0)), compression));
@@ -165,7 +168,9 @@ impl CandidateLosses {
         // The loss is convex in the scale, so the best lies beside the best candidate.
         let (near, points) = (least(&mut (0..SCALES).map(|it| it as f64)), POINTS_BETWEEN as f64);
         let best = least(&mut (0..=2 * POINTS_BETWEEN).map(|it| near - 1.0 + it as f64 / points));
-        scale_at(best) * f64::from(usual.temperature)
+        let gain = charged(usual_scale) - charged(best);
+        let share = 1.0 - GAIN_OF_A_FACTOR_BY_CHANCE / gain.max(GAIN_OF_A_FACTOR_BY_CHANCE);
+        exp(share * (best - usual_scale) * ln(SCALE_RATIO))
     }
 
     /// Like [`Self::fit`], for a plain softmax with a temperature in this `range`.
@@ -259,6 +264,15 @@ mod tests {
             }
         }
         losses
+    }
+
+    #[test]
+    fn a_factor_turns_the_usual_temperature_into_the_true_one() {
+        assert_eq!(CandidateLosses::default().fit_factor(USUAL), 1.0);
+        for temperature in [0.5, 1.3, 3.0] {
+            let found = losses_if_true(Calibration { temperature, ..USUAL }).fit_factor(USUAL);
+            assert!((found * f64::from(temperature) / 1.3 - 1.0).abs() < 0.04, "{found}");
+        }
     }
 
     #[test]

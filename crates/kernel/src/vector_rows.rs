@@ -165,9 +165,9 @@ pub struct BlendRow {
     pub nonzeros: u16,
     /// How many rows it counts as.
     pub weight: f32,
-    /// The number of the text or texts that it is to be scored without, from 1. A whole row has 0.
+    /// If it is to be scored without some text, the number of the losses that it counts towards, from 1. A whole row has 0.
     pub gap: u32,
-    /// The share of the [`crate::BlendTile::excess`] that its scores then lose.
+    /// The share of an [excess](crate::BlendTile::excesses) that its scores then lose.
     pub share_taken_back: f32,
     /// The factor on its remaining values.
     pub factor: f32,

@@ -6,11 +6,13 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use rotamax_kernel::{BlendRow, scale_hash};
+use rotamax_kernel::{BlendRow, LANES, scale_hash};
 use serde::{Deserialize, Serialize};
 
 use super::Schedule;
-use crate::{GapRule, Layout, MissingTexts, TextColumns, gaps::GapFactors};
+use crate::{
+    GapRule, Layout, MissingTexts, TextColumns, blend, class_block::Header, gaps::GapFactors,
+};
 
 /// For each row that is measured with some one gap, this many are measured whole.
 const WHOLE_ROWS: u64 = 4;
@@ -20,6 +22,8 @@ const WHOLE_ROWS: u64 = 4;
 pub(super) struct TextGaps {
     /// The texts that have the most features, if there are several.
     single: Vec<u16>,
+    /// See [`blend::temperatures_of_a_gap`].
+    temperatures: u32,
     /// See [`TextColumns::claims`].
     claims: Vec<f32>,
     /// Where each run of features starts, and its place among the [`TextColumns::features`], if it has one.
@@ -42,7 +46,8 @@ impl TextGaps {
         let mut single = Vec::from_iter((0..claims.len() as u16).filter(|_| claims.len() > 1));
         single.sort_by_cached_key(|text| Reverse(size(text)));
         single.truncate(Layout::MOST_GAPS - 1);
-        let gaps = Self { single, claims: claims.clone(), runs };
+        let temperatures = blend::temperatures_of_a_gap(layout.shape.model_parts()) as u32;
+        let gaps = Self { single, temperatures, claims: claims.clone(), runs };
         (!claims.is_empty() && gaps.memory_bytes() as u64 <= layout.text_gaps_bytes())
             .then_some(gaps)
     }
@@ -89,7 +94,8 @@ impl TextGaps {
         let claims = has_texts.iter().zip(&self.claims).map(|(has, &it)| (!has).then_some(it));
         let missing =
             MissingTexts::new(claims, has_numbers.iter().filter(|&&it| it).count(), false);
-        (measured.gap, measured.nonzeros) = (1 + gap as u32, kept.len() as u16);
+        measured.gap = 1 + gap as u32 * self.temperatures + draw as u32 % self.temperatures;
+        measured.nonzeros = kept.len() as u16;
         (measured.share_taken_back, measured.factor) = (missing.share(), missing.factor());
         for (place, nonzero) in kept.into_iter().chain(lacking).enumerate() {
             (features[place], values[place]) = nonzero;
@@ -101,6 +107,18 @@ impl Schedule {
     /// How many gaps the job measures.
     pub(crate) fn gap_count(&self) -> usize {
         self.text_gaps.as_ref().map_or(0, TextGaps::count)
+    }
+
+    /// The [`rotamax_kernel::BlendTile::excesses`] of the block with this `header`.
+    pub(crate) fn excesses_for_gaps(&self, header: &Header) -> [[f32; LANES]; 2] {
+        let [low, high] = blend::TEMPERATURES_OF_GAPS;
+        let has_both = self.text_gaps.as_ref().is_some_and(|it| it.temperatures > 1);
+        let temperatures = if has_both { [high, low] } else { [header.temperature; 2] };
+        temperatures.map(|temperature| {
+            let mut header = *header;
+            header.temperature = temperature;
+            self.excess_of_intercepts(&header).unwrap_or_default().map(|it| it as f32)
+        })
     }
 
     /// The rules that stand for the `factors` of those gaps.

@@ -48,7 +48,7 @@ impl Schedule {
     }
 
     /// By how much a block's intercepts are over those that a blank row should get, in training's units.
-    pub(crate) fn excess_of_intercepts(&self, header: &Header) -> Option<[f64; LANES]> {
+    pub(super) fn excess_of_intercepts(&self, header: &Header) -> Option<[f64; LANES]> {
         let presence = self.text_presence.as_ref()?;
         let (temperature, mut excess) = (f64::from(header.temperature), [0.0; LANES]);
         // In a blend, a row that has only a vector gets the other half of the prior from that.
