@@ -68,3 +68,68 @@ One factor cannot suit a column that only narrows the classes down, such as a la
 
 **Not built.** Measuring in the laps, as the blend does, would suit any size, and the rules and features for it now exist. It needs other non-zeros for some measured rows, and more sums in every job's normalizers.
 Until then larger data has the fixed factors, and `rest-of-a-row-has-no-fitted-factor` stays open for it.
+
+## The laps measure it after all
+
+**The problem.** Over about 10,000 rows no factor was fitted. On 200,000 rows of `whole`, a row without its title was right in 63% and stated 27%.
+
+**The choice.** A row's non-zeros are in no order. So a measured row can have one text's last, and the blend's tile stops before them (`schedule/text_gaps.rs`). That needs no new sums: such a row takes the place of a whole one.
+There are at most four *gaps*: the three texts with the most features, and all texts together. Each gets one measured row for four whole ones, and its own losses in each of the blend's directions.
+Its factor is averaged over the directions as the blend's weights are. A row without any vector has a second factor, from the direction that has only the sparse part. Warm starts inherit them. Small data keeps its trial, which has far more cases.
+
+Cells have top-1, the mean stated probability and the log-loss, from one run each. The variants below were chosen on these same test rows.
+
+| Data | It lacks | Before | Now |
+|---|---|---|---|
+| `whole`, 200,000 rows in 1,000 classes | The title | 63, 27, 1.98 | 66, 57, 1.47 |
+| The same without its vector | The title | 7, 11, 4.77 | 7, 16, 4.82 |
+| A Debian package's section | Its name | 60, 51, 1.53 | 60, 58, 1.48 |
+| | Its description | 81, 76, 0.86 | 81, 82, 0.85 |
+| The same, 6,000 rows | Its name | 57, 44, 1.77 | 57, 52, 1.70 |
+| Its maintainer, with its section and size | Its name | 76, 69, 1.36 | 76, 77, 1.31 |
+| | Its description | 72, 68, 1.56 | 72, 76, 1.53 |
+| WordNet, with `--ngrams 2` | The words | 47, 45, 2.96 | 47, 52, 2.89 |
+| | The definition | 21, 23, 5.50 | 21, 19, 5.52 |
+| Its topics | The words | 76, 75, 0.87 | 76, 80, 0.88 |
+| | The definition | 43, 36, 2.22 | 43, 37, 2.22 |
+| WordNet's definition and topic | The definition | 8, 17, 5.11 | 8, 16, 5.11 |
+
+Large errors go, and small ones are exchanged for noise of a few points. The second line got worse. We think that is because 30% of its training rows are near-duplicates, which its test rows are not.
+
+**What whole rows pay.** Their fit has up to half fewer rows. Over five seeds `whole` had a top-1 of 81.8 and a log-loss of 1.031 before, and has 81.7 and 1.034. Seeds differ by up to 2.3 points, so a cost of half a point could hide there.
+On the ten other sets no log-loss moved by over 0.5%. No tile does more arithmetic. Data of 4,096 rows or more reserves room for the losses, which for a text and a vector is up to 2,160 more normalizers in an example block.
+
+| What failed | Result |
+|---|---|
+| Taking back the intercepts' excess at the usual temperature | The priors that take its place are not divided by the final one, which was 0.9 and not 1.3. The best factor was 1.17, the fit saw 0.99, and rows of `wordnet-topics` stated 32% for 43%. Each gap is now measured at two temperatures |
+| No shrinking of a factor towards 1 | Noise made rows of `wordnet-topics` state 81% for 76%, and now 80% |
+
+**A large table** needed less. What a missing cell costs stops changing once a sample has eight rows for each class and each feature, so its trial now takes such a sample in place of half of the rows.
+With 200,000 drawn rows of three numbers, a row that lacks one was 19 points too sure, and is now within 5. Real tables of that size were not tried.
+
+## Joined texts
+
+What is left of a row is brought to the full length, so two words count as much as twenty. An example block does not say which text a term came from, so the laps cannot take one out.
+
+| Way | Result |
+|---|---|
+| Keeping the row's own length, which is the root of its share of the characters | Far too unsure: 15% stated for 28% right on WordNet without the definition, and 68 for 84 on Debian's sections without the description |
+| A fixed power of that share | The best power ran from 0 to 0.32. With 0.15, errors of up to 11 points were left |
+| A power from a random 30% of each row's words, which the laps could measure | It does not predict a real gap's: 0.45 against 0.04, and 0.13 against 0.31 |
+| **A [contest](chosen-terms.md) whose held-out rows lack the text** | Below |
+
+The contest's sample has the texts themselves, and is now drawn whenever they are joined. The factor is the largest under which those rows are no surer than they are right. It is in the catalogue, and scales the row's text
+and the intercepts' excess, so no scorer changed. Whole rows keep their scores.
+
+| Data | It lacks | Before | Now |
+|---|---|---|---|
+| WordNet | The definition | 27, 47, 5.01 | 27, 35, 4.83 |
+| | The words | 56, 60, 2.21 | 56, 60, 2.21 |
+| 6,000 rows of it | The definition | 48, 58, 2.85 | 47, 50, 2.75 |
+| Its topics | The definition | 49, 59, 2.06 | 49, 47, 1.97 |
+| 6,000 rows of those, with `--join-text` | The definition | 36, 51, 2.58 | 35, 38, 2.46 |
+| Debian's sections, with `--join-text` | The name | 54, 66, 1.72 | 54, 66, 1.72 |
+| `whole`, with `--join-text` | The title | 66, 41, 1.63 | 68, 37, 1.69 |
+
+**Still open: `rest-of-a-row-has-no-fitted-factor`.** A contest has 32 classes of few rows, and no other column. So it missed the sixth line, and cannot raise a vector that should make up for the text, as in the last.
+One factor also cannot suit a column that only narrows the classes down, and a table with more features than an eighth of its sample's rows has none.

@@ -169,7 +169,18 @@ The last to parse and to scatter were slower machines, with about 30 stolen agai
 - **The epochs are bound by arithmetic:** the later two compute for 78% of all cores' time. Only a cheaper tile will shorten them.
 - **Ingest takes 114 s for 25 s of processor time.** One node merges and numbers for 12 s. Scattering and assembling take 41 s and compute for under a tenth of it, and we have not found what they wait for.
   The order and the schedule end 21 s after assembling. Only then does loading begin, which takes 29 s on the median machine.
-- The last epoch is better by every mean, but can answer only 26% of the rows at 90% precision, against the second's 37%. The model of 125 million rows can answer 4%. We did not look for the cause.
+- The last epoch is better by every mean, but can answer only 26% of the rows at 90% precision, against the second's 37%. The model of 125 million rows can answer 4%. We did not look for the cause then.
+
+**That is the data's ceiling, and no fault.** A tenth of the test rows have a wrong label, whatever else they hold. So even perfect answers have a precision of 90%, and luck decides where the curve last touches that.
+With 300,000 rows in 3,000 classes, `evaluate` gave 23% of 30,000 test rows, at a top-1 of 81.4. The precision of the surest rows is flat:
+
+| The surest rows, % | 4 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 |
+|---|---|---|---|---|---|---|---|---|---|
+| Right, % | 89.0 | 90.4 | 90.2 | 89.9 | 89.9 | 89.8 | 89.9 | 89.7 | 88.8 |
+| Stated, % | 96.5 | 95.8 | 95.0 | 94.3 | 93.6 | 92.9 | 92.0 | 90.7 | 88.2 |
+
+A third of a point, which is about the sampling error, moves the share from 0 to 70%. So this figure cannot compare two models of `whole` or `matching`. The surest rows state 7 points too much, since an odds compression has no ceiling.
+We did not score the large models again.
 
 ## Release 0.12.0 on one machine
 

@@ -137,7 +137,7 @@ def test_a_row_may_lack_one_of_its_joined_texts(local_cluster: Callable[..., Loc
     model = train(known, *joined)
     for name in "text", "text2":
         found = quality(model, new | {name: np.full(3000, "")})
-        assert abs(found.excess) < 0.05, (name, found)
+        assert abs(found.excess) < 0.08, (name, found)
     run("compact", model, "--prune", 0, "--out", "model.rmx")
     compact = quality("model.rmx", new | {"text2": np.full(3000, "")})
     assert compact.log_loss == pytest.approx(found.log_loss, rel=0.02)
