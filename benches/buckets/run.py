@@ -29,17 +29,17 @@ KEY, BUCKET = "dummy-key", "s3://shop"
 
 
 @contextlib.contextmanager
-def minio(program: str, scratch: Path) -> Iterator[int]:
+def minio(program: str, scratch: Path, host: str = "127.0.0.1") -> Iterator[int]:
     """Serves the tables, and returns the port."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
+    with socket.create_server((host, 0)) as free:
         port = free.getsockname()[1]
     settings = {"MINIO_ROOT_USER": KEY, "MINIO_ROOT_PASSWORD": KEY, "MINIO_BROWSER": "off"}
-    words = [program, "server", "--quiet", "--address", f"127.0.0.1:{port}", scratch / "minio"]
+    words = [program, "server", "--quiet", "--address", f"{host}:{port}", scratch / "minio"]
     environment = os.environ | settings | {"MINIO_UPDATE": "off"}
     server = subprocess.Popen(words, env=environment, stderr=subprocess.DEVNULL)
     try:
         time.sleep(2)
-        s3 = boto3.client("s3", endpoint_url=f"http://127.0.0.1:{port}")
+        s3 = boto3.client("s3", endpoint_url=f"http://{host}:{port}")
         if not s3.list_buckets()["Buckets"]:
             s3.create_bucket(Bucket="shop")
             files = [it for it in (scratch / "tables").rglob("*") if it.is_file()]

@@ -4,8 +4,8 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rotamax_algorithm::{ClassBlock, RECIPE};
-use rotamax_base::{Error, Result};
+use rotamax_algorithm::RECIPE;
+use rotamax_base::Result;
 use rotamax_features::CatalogueHeader;
 use rotamax_model::{BlockSpool, CatalogueWriter, LastCheck, Manifest, ModelWriter, Parts};
 
@@ -75,8 +75,9 @@ impl StoredModel {
     pub async fn spool_blocks(&self, folder: &Path) -> Result<BlockSpool> {
         let mut spool = BlockSpool::new(folder)?;
         let indices = stream::iter(0..self.read_pin.view().blocks.len());
-        let mut blocks =
-            indices.map(|index| self.block(index)).buffered(self.blocks_in_flight(IN_FLIGHT_BYTES));
+        let mut blocks = indices
+            .map(|index| self.read_pin.class_block(index))
+            .buffered(self.blocks_in_flight(IN_FLIGHT_BYTES));
         while let Some(block) = blocks.try_next().await? {
             spool.push(&block)?;
         }
@@ -99,7 +100,7 @@ impl StoredModel {
     }
 
     /// The catalogue's header, in a form that the release which trained the model can read.
-    async fn stored_header(&self) -> Result<Vec<u8>> {
+    pub(crate) async fn stored_header(&self) -> Result<Vec<u8>> {
         let config = &self.provenance().config;
         if config.recipe == RECIPE {
             return Ok(self.header.to_bytes());
@@ -111,20 +112,6 @@ impl StoredModel {
     fn blocks_in_flight(&self, memory_bytes: u64) -> usize {
         let largest = self.read_pin.view().blocks.iter().map(|block| block.object.bytes).max();
         (memory_bytes / largest.unwrap_or(0).max(1)).clamp(1, MOST_IN_FLIGHT) as usize
-    }
-
-    async fn block(&self, index: usize) -> Result<ClassBlock> {
-        let what = format!("class block {index}");
-        // A block's digest is its object's, which `fetch` checks.
-        let block =
-            ClassBlock::from_buffer(self.read_pin.fetch(&what, |view| &view.blocks[index]).await?)?;
-        if block.index() as usize != index {
-            return Err(Error::damaged(format!(
-                "{what} says that it is class block {}",
-                block.index()
-            )));
-        }
-        Ok(block)
     }
 
     async fn export_normalizers(
@@ -140,7 +127,7 @@ impl StoredModel {
     }
 
     async fn export_block(&self, writer: &Arc<ModelWriter>, index: usize) -> Result<()> {
-        let (block, writer) = (self.block(index).await?, writer.clone());
+        let (block, writer) = (self.read_pin.class_block(index).await?, writer.clone());
         self.read_pin.client().runtime.blocking(move || writer.write_block(&block)).await.map(drop)
     }
 }

@@ -29,6 +29,7 @@ mod query;
 mod read_pin;
 mod releases;
 mod scoring;
+mod shared_export;
 mod submit;
 mod upload;
 mod withdrawals;

@@ -44,6 +44,11 @@ pub async fn read_normalizers(
     Ok(())
 }
 
+/// Returns about the size of one epoch's normalizers.
+pub async fn bytes_of_normalizers(read_pin: &ReadPin, epoch: u32) -> Result<u64> {
+    Ok(locate(read_pin, epoch, ASK_LIMIT).await?.iter().map(|it| it.object.object.bytes).sum())
+}
+
 /// Fetches the shards that cover a run of example blocks, each with the sections that are wanted of
 /// it. That is one whole shard, unless the epoch's normalizers have been rebuilt in the meantime.
 async fn fetch_run(

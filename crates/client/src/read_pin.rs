@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures::channel::oneshot;
+use rotamax_algorithm::ClassBlock;
 use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result};
 use rotamax_runtime::{PIECE_BYTES, Spawned};
 use rotamax_wire::{
@@ -158,6 +159,19 @@ impl ReadPin {
             async move { self.client().fetch(what, &located).await }
         };
         self.retry(FETCH_LIMIT, attempt).await
+    }
+
+    pub async fn class_block(&self, index: usize) -> Result<ClassBlock> {
+        let what = format!("class block {index}");
+        // A block's digest is its object's, which `fetch` checks.
+        let block = ClassBlock::from_buffer(self.fetch(&what, |view| &view.blocks[index]).await?)?;
+        if block.index() as usize != index {
+            return Err(Error::damaged(format!(
+                "{what} says that it is class block {}",
+                block.index()
+            )));
+        }
+        Ok(block)
     }
 }
 

@@ -55,9 +55,10 @@ pub use evaluate::{
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
-    BlockEntry, CatalogueWriter, DenseBlock, Durability, Folder, LastCheck, Manifest, ModelWriter,
-    NormalizerReader, NormalizerWriter, Parts, Provenance, SavedBlocks, StoredBlock,
-    UnloadedFolder, Unpacker, pack, set_remains_aside, version_in_bucket,
+    BlockEntry, CatalogueWriter, Courier, Delivery, DenseBlock, Durability, Folder, LargeFile,
+    LastCheck, Manifest, ModelDraft, ModelWriter, NormalizerReader, NormalizerWriter, Parts,
+    Provenance, SavedBlocks, SharedWriter, StoredBlock, UnloadedFolder, Unpacker, pack,
+    set_remains_aside, version_in_bucket,
 };
 pub use history::{
     Entry, History, KeptModel, ModelStore, StoreEvent, kept_in_store, label_maps_at,

@@ -58,7 +58,8 @@ pub enum Security {
 #[derive(Clone)]
 pub struct RunningNode {
     node: Arc<Node>,
-    address: String,
+    spec: NodeSpec,
+    link_rate: Option<BitRate>,
     network: Arc<dyn Network>,
 }
 
@@ -70,7 +71,17 @@ impl RunningNode {
 
     /// Returns where the node is reached.
     pub fn address(&self) -> &str {
-        &self.address
+        &self.spec.peer.address
+    }
+
+    /// Returns what the node says about itself when it joins.
+    pub fn spec(&self) -> &NodeSpec {
+        &self.spec
+    }
+
+    /// Returns the limit on its traffic, if it has one.
+    pub fn link_rate(&self) -> Option<BitRate> {
+        self.link_rate
     }
 
     /// Returns a network on which the caller counts as this node.
@@ -213,10 +224,11 @@ async fn serve(
     let objects = Arc::new(Folder::open(&objects_path)?);
     let host = real_host(&settings, link, objects.clone())?;
     let network = host.network.clone();
-    let node = Node::start(settings.spec(&host, &objects)?, settings.timeouts, host).await?;
+    let spec = settings.spec(&host, &objects)?;
+    let node = Node::start(spec.clone(), settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
     notice::drain_on_sigterm(node.clone(), drained_status)?;
-    started(RunningNode { node: node.clone(), address: settings.advertise.to_string(), network });
+    started(RunningNode { node: node.clone(), spec, link_rate: settings.link_rate, network });
     tokio::spawn(process::trim_heap());
     tokio::spawn(archive_writer::charge_writers(node.clone()));
     if settings.disk_bytes.is_none() {

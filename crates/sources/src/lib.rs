@@ -28,7 +28,8 @@ pub use read::{
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
     cloud::{
-        BucketRequests, Object as BucketObject, bucket, has_expired_credentials, strict::Creation,
+        BucketRequests, Object as BucketObject, Upload, bucket, has_expired_credentials,
+        strict::Creation,
     },
     column_names::find_column,
     csr::CsrRows,

@@ -186,3 +186,66 @@ def writer_is_paused(fleet: Fleet) -> None:
     (writer := _writer(fleet)).send(SIGSTOP)
     fleet.await_that("the run ends without its writer", fleet.state.has_result)
     writer.send(SIGCONT)
+
+
+def _shares_begun(fleet: Fleet) -> dict[Machine, int]:
+    return {it: it.log().count("of the model's files") for it in fleet.running()}
+
+
+def _next_sharer(fleet: Fleet, before: dict[Machine, int]) -> Machine | None:
+    """Returns a follower as it begins a share that is not in `before`, unless the run ends first."""
+
+    def find() -> list[Machine]:
+        begun = [it for it, count in _shares_begun(fleet).items() if count > before.get(it, 0)]
+        return [it for it in begun if it.name != fleet.state.leader()]
+
+    fleet.await_that("a share is begun", lambda: find() or fleet.state.has_result())
+    time.sleep(fleet.rng.uniform(0, 0.05))
+    return next(iter(find()), None)
+
+
+def _shares_after_this_attempt(fleet: Fleet) -> dict[Machine, int]:
+    """Waits until the leader has ended its present attempt at the model."""
+
+    def attempts() -> int:
+        return sum(it.startswith("writing-") for it in fleet.place.names("state"))
+
+    before, begun = attempts(), _shares_begun(fleet)
+
+    def has_ended() -> bool:
+        counted = _shares_begun(fleet)
+        if attempts() > before or fleet.state.has_result():
+            return True
+        begun.update(counted)
+        return False
+
+    fleet.await_that("the attempt ends", has_ended)
+    return begun
+
+
+def each_attempt_at_the_model_is_broken(fleet: Fleet) -> None:
+    """As the model's files are shared out, a follower or the leader is paused or replaced.
+
+    A paused machine wakes during the next attempt, except that the last one sleeps past the end.
+    """
+    faults = [(is_leader, is_paused) for is_leader in (False, True) for is_paused in (False, True)]
+    begun: dict[Machine, int] = {}
+    asleep: list[Machine] = []
+    for is_leader, is_paused in [*fleet.rng.sample(faults, 4), (False, True)]:
+        if not (sharer := _next_sharer(fleet, begun)):
+            break
+        leaders = [it for it in fleet.running() if is_leader and it.name == fleet.state.leader()]
+        victim = next(iter(leaders), sharer)
+        while asleep:
+            asleep.pop().send(SIGCONT)
+        if is_paused:
+            victim.send(SIGSTOP)
+            asleep.append(victim)
+        else:
+            _replace(fleet, [victim])
+        begun = _shares_after_this_attempt(fleet)
+    fleet.await_that("the run ends without those that sleep", fleet.state.has_result)
+    for machine in asleep:
+        machine.send(SIGCONT)
+    is_shared = any(it.startswith("written-") for it in fleet.place.names("state"))
+    fleet.recorder.add("expect", that="the machines share the model's files", ok=is_shared)

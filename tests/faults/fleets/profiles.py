@@ -86,9 +86,16 @@ _ROUGH = Profile(
 _DELTA = replace(
     _ROUGH, spec=replace(_ROUGH.spec, form=DELTA), changes_the_data=faults.a_label_gets_a_name
 )
+_PUBLISHING = Profile(
+    (),
+    (faults.each_attempt_at_the_model_is_broken,),
+    spec=Spec(rows=6000, features=20000, classes=100, epochs=6, block_width=8),
+)
 PROFILES = {
     "run-folder": _SHORT,
     "run-bucket": replace(_SHORT, in_bucket=True),
+    "run-publish-folder": _PUBLISHING,
+    "run-publish-bucket": replace(_PUBLISHING, in_bucket=True),
     "run-rough-folder": _ROUGH,
     "run-rough-bucket": replace(
         _ROUGH,

@@ -79,6 +79,20 @@ impl WorkFolder {
         outer_name(output, suffix)
     }
 
+    /// Opens the work folder that another process of this user has beside `output`, by its [name](Self::name).
+    /// Dropping the result leaves it. Its path leads nowhere once that run has ended or been unseated.
+    pub fn join_beside(output: &Path, suffix: &str, run: &str) -> Result<Self> {
+        let outer_name = outer_name(output, suffix);
+        let (outer, _) = open_own(&outer_name)?;
+        let path = root_of(&outer_name, &outer).join(run);
+        Ok(Self { outer_name, path, is_kept: true, _outer: outer })
+    }
+
+    /// Returns its name in the outer folder, which no other run's has.
+    pub fn name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
     /// Opens an empty work folder in `$TMPDIR`.
     pub fn temporary() -> Result<Self> {
         // Machines may share the folder, and not see each other's locks.
@@ -99,7 +113,7 @@ impl WorkFolder {
     }
 
     fn enter(name: &Path, outer: File, is_ours: fn(&str) -> bool) -> io::Result<Self> {
-        let root = Some(path_of(&outer)).filter(|it| it.exists()).unwrap_or(name.to_owned());
+        let root = root_of(name, &outer);
         let path = root.join(format!("{RUN}{:016x}", random()));
         let entries = fs::read_dir(&root)?.collect::<io::Result<Vec<_>>>()?;
         let is_a_run = |entry: &&fs::DirEntry| {
@@ -186,6 +200,19 @@ fn lock(name: &Path) -> Result<(File, bool)> {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(at_name(error)),
         _ => {}
     }
+    let (outer, about) = open_own(name)?;
+    let locked = outer.try_lock();
+    // The last owner may have removed the folder between our opening it and locking it.
+    let is_current = name.symlink_metadata().is_ok_and(|it| it.ino() == about.ino());
+    if matches!(locked, Err(TryLockError::WouldBlock)) || !is_current {
+        return Err(Error::unavailable("another process is writing this output").at(name.display()));
+    }
+    Ok((outer, locked.is_ok()))
+}
+
+/// Opens an outer folder, unless it is a link or another user's.
+fn open_own(name: &Path) -> Result<(File, fs::Metadata)> {
+    let at_name = |error: io::Error| Error::from(error).at(name.display());
     let flags = libc::O_NOFOLLOW | libc::O_DIRECTORY;
     let outer = File::options().read(true).custom_flags(flags).open(name).map_err(|error| {
         match error.raw_os_error() {
@@ -197,13 +224,12 @@ fn lock(name: &Path) -> Result<(File, bool)> {
     if !is_own(name, &about) {
         return Err(in_the_way(name, "another user's folder"));
     }
-    let locked = outer.try_lock();
-    // The last owner may have removed the folder between our opening it and locking it.
-    let is_current = name.symlink_metadata().is_ok_and(|it| it.ino() == about.ino());
-    if matches!(locked, Err(TryLockError::WouldBlock)) || !is_current {
-        return Err(Error::unavailable("another process is writing this output").at(name.display()));
-    }
-    Ok((outer, locked.is_ok()))
+    Ok((outer, about))
+}
+
+/// Returns the path through which an open outer folder is reached.
+fn root_of(name: &Path, outer: &File) -> PathBuf {
+    Some(path_of(outer)).filter(|it| it.exists()).unwrap_or(name.to_owned())
 }
 
 fn in_the_way(name: &Path, what: &str) -> Error {

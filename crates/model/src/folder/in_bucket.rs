@@ -67,9 +67,24 @@ fn generation_of(name: &str) -> Option<u64> {
     name.split_once('/').filter(|(_, file)| is_model_file(file)).and_then(|it| number_of(it.0))
 }
 
+pub(super) fn not_as_sent() -> Error {
+    Error::unavailable(
+        "the model is not saved, as the store does not give this file back as it was sent",
+    )
+}
+
 /// Returns the subfolder with the model's files, if `folder` was downloaded from a bucket.
 pub(super) fn downloaded_generation(folder: &Path) -> Option<PathBuf> {
     Some(folder.join(Pointer::parse(&fs::read(folder.join(POINTER)).ok()?).ok()?.folder))
+}
+
+/// A generation that has been begun, and what its writer saw then.
+pub(super) struct NewGeneration {
+    pub name: String,
+    number: u64,
+    old: Option<(Pointer, SmallObject)>,
+    old_names: Vec<String>,
+    replaces: Option<String>,
 }
 
 /// The address of a model's folder in a bucket, with a slash at its end.
@@ -82,7 +97,7 @@ impl InBucket {
         Some(Self(format!("{}/", address.strip_suffix('/').unwrap_or(address))))
     }
 
-    fn key(&self, name: &str) -> Result<Key> {
+    pub fn key(&self, name: &str) -> Result<Key> {
         Key::new(&format!("{}{name}", self.0))
     }
 
@@ -142,7 +157,7 @@ impl InBucket {
         }
     }
 
-    fn contended(&self) -> Error {
+    pub fn contended(&self) -> Error {
         Error::unavailable("other writers keep replacing this model; try again").at(&self.0)
     }
 
@@ -192,28 +207,43 @@ impl InBucket {
         last_check: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
         for _ in 0..MOST_ATTEMPTS {
-            if self.try_to_publish(folder, files, last_check)? {
+            if self.try_to_publish(self.begin()?, (folder, files), &[], last_check)? {
                 return Ok(());
             }
         }
         Err(self.contended())
     }
 
-    /// Returns false, and leaves nothing behind, if another writer has published first.
-    fn try_to_publish(
-        &self,
-        folder: &Path,
-        files: &Checksums,
-        last_check: &dyn Fn() -> Result<()>,
-    ) -> Result<bool> {
+    /// Chooses the name of a generation. It writes nothing.
+    pub fn begin(&self) -> Result<NewGeneration> {
         let (old_names, replaces) = self.own_names()?;
         let old = self.pointer()?;
         let number = old.as_ref().and_then(|it| number_of(&it.0.folder)).map_or(1, |it| it + 1);
         let random = RandomState::new().hash_one(std::process::id());
-        let generation = format!("model-{number}-{random:016x}");
-        let new_names = Vec::from_iter(files.0.keys().map(|file| format!("{generation}/{file}")));
-        let source = |(file, name): (_, &String)| Ok((self.key(name)?, folder.join(file)));
-        let sources = files.0.keys().zip(&new_names).map(source).collect::<Result<Vec<_>>>()?;
+        let name = format!("model-{number}-{random:016x}");
+        Ok(NewGeneration { name, number, old, old_names, replaces })
+    }
+
+    /// Removes what has been written of a generation that the pointer will never name.
+    pub fn abandon(&self, generation: &NewGeneration) {
+        let files = names_under(&format!("{}{}/", self.0, generation.name)).unwrap_or_default();
+        self.remove(&Vec::from_iter(files.iter().map(|it| format!("{}/{it}", generation.name))));
+    }
+
+    /// Returns false, and leaves nothing behind, if another writer has published first. Of the `files`, those
+    /// that are `delivered` are in the generation already, and have been read back from there.
+    pub fn try_to_publish(
+        &self,
+        NewGeneration { name: generation, number, old, old_names, replaces }: NewGeneration,
+        (folder, files): (&Path, &Checksums),
+        delivered: &[String],
+        last_check: &dyn Fn() -> Result<()>,
+    ) -> Result<bool> {
+        let name_of = |file: &String| format!("{generation}/{file}");
+        let new_names = Vec::from_iter(files.0.keys().map(name_of));
+        let local = Vec::from_iter(files.0.iter().filter(|(file, _)| !delivered.contains(file)));
+        let source = |&(file, _): &(_, _)| Ok((self.key(&name_of(file))?, folder.join(file)));
+        let sources = local.iter().map(source).collect::<Result<Vec<_>>>()?;
         transfers::upload_all(&sources).inspect_err(|_| self.remove(&new_names))?;
 
         let current = || Ok::<_, Error>(self.pointer()?.map(|it| it.0.folder));
@@ -221,9 +251,8 @@ impl InBucket {
         // If the pointer was wrongly called missing, a generation that was here all along is no later writer's.
         let listed = old_names.iter().filter_map(|name| generation_of(name));
         let highest_listed = listed.max().filter(|_| old.is_none()).unwrap_or(0);
-        let digests = Vec::from_iter(files.0.values().zip(&new_names));
-        let read_back = |&(&digest, name): &(_, &String)| self.read_back(name, digest);
-        if let Err(error) = transfers::side_by_side(&digests, read_back) {
+        let read_back = |&(file, &digest): &(_, _)| self.read_back(&name_of(file), digest);
+        if let Err(error) = transfers::side_by_side(&local, read_back) {
             self.remove(&new_names);
             // Other writers remove the files of one that they have overtaken.
             let is_overtaken = newer()? >= Some(number);
@@ -257,9 +286,7 @@ impl InBucket {
     /// Fails unless the store gives back the bytes that were uploaded.
     fn read_back(&self, name: &str, digest: Digest) -> Result<()> {
         let found = transfers::digest_of(&self.key(name)?)?;
-        let problem =
-            "the model is not saved, as the store does not give this file back as it was sent";
-        let differs = || Error::unavailable(problem).at(format_args!("{}{name}", self.0));
+        let differs = || not_as_sent().at(format_args!("{}{name}", self.0));
         (found == Some(digest)).then_some(()).ok_or_else(differs)
     }
 

@@ -12,6 +12,7 @@ mod own_files;
 mod packed;
 mod reader;
 mod remains;
+mod shared;
 mod staging;
 mod tensors;
 mod weights_file;
@@ -25,6 +26,7 @@ pub use self::{
     packed::{Unpacker, pack},
     reader::{Folder, SavedBlocks, UnloadedFolder},
     remains::set_remains_aside,
+    shared::{Courier, Delivery, LargeFile, ModelDraft, SharedWriter},
     staging::{Durability, LastCheck},
     writer::{CatalogueWriter, ModelWriter},
 };

@@ -325,7 +325,7 @@ pub(super) fn read_back(path: &Path) -> Result<()> {
     folder.saved.verify()
 }
 
-fn another_catalogue() -> Error {
+pub(super) fn another_catalogue() -> Error {
     Error::damaged(
         "it does not match the model's fingerprint, so it has been changed or belongs to another \
          model; restore the model or train it again",

@@ -15,14 +15,17 @@ use rotamax_base::{
     Digest, Error, Hasher, Result, address,
     guard::{self, WorkFolder},
 };
+use rotamax_sources::Upload;
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 
 use super::{
-    CHECKSUMS, NORMALIZERS, WEIGHTS, at, checksums::Checksums, in_bucket::InBucket,
+    CHECKSUMS, NORMALIZERS, WEIGHTS, at,
+    checksums::Checksums,
+    in_bucket::{InBucket, NewGeneration},
     own_files::own_files,
 };
 
-const PARTIAL: &str = "partial";
+pub(super) const PARTIAL: &str = "partial";
 const NEW: &str = "new";
 const OLD: &str = "old";
 
@@ -58,6 +61,8 @@ pub(super) struct Staging {
     work: WorkFolder,
     checksums: Arc<Mutex<Checksums>>,
     scratch_files: AtomicU32,
+    /// In a bucket, the generation to which other processes are delivering files, and those that they have.
+    shared: Option<(NewGeneration, Vec<String>)>,
     pub last_check: LastCheck,
 }
 
@@ -92,10 +97,18 @@ impl Staging {
         durability: Durability,
         place: Place,
     ) -> Result<Self> {
-        let (checksums, scratch_files) = Default::default();
+        let (checksums, scratch_files, shared) = Default::default();
         let last_check = Box::new(|| Ok(()));
-        let staging =
-            Self { durability, destination, place, work, checksums, scratch_files, last_check };
+        let staging = Self {
+            durability,
+            destination,
+            place,
+            work,
+            checksums,
+            scratch_files,
+            shared,
+            last_check,
+        };
         staging.clear().map_err(staging.at(&staging.destination))?;
         Ok(staging)
     }
@@ -111,7 +124,33 @@ impl Staging {
         let shown = self.destination.join(name);
         let file = File::create(self.work.path().join(NEW).join(name)).map_err(self.at(&shown))?;
         let entry = Some((self.checksums.clone(), name.to_owned()));
-        Ok(NewFile { entry, durability: self.durability, shown, out: Hashed::buffered(file) })
+        Ok(NewFile {
+            entry,
+            durability: self.durability,
+            shown,
+            out: Hashed::buffered(Sink::Disk(file)),
+        })
+    }
+
+    /// Lets other processes deliver files, and returns the name under which they do. That is the generation's
+    /// in a bucket, and the work folder's on a disk.
+    pub fn share(&mut self) -> Result<String> {
+        let Place::Bucket(bucket) = &self.place else { return Ok(self.work.name()) };
+        Ok(self.shared.insert((bucket.begin()?, Vec::new())).0.name.clone())
+    }
+
+    /// Adds a file that another process has delivered, and has read back.
+    pub fn adopt(&mut self, name: &str, digest: Digest) -> Result<()> {
+        match &mut self.shared {
+            Some((_, delivered)) => delivered.push(name.to_owned()),
+            None => {
+                let (work, shown) = (self.work.path(), self.destination.join(name));
+                let moved = fs::rename(delivery_path(&self.work, name), work.join(NEW).join(name));
+                moved.map_err(self.at(&shown))?;
+            }
+        }
+        self.checksums.lock().expect("no writer panicked").0.insert(name.to_owned(), digest);
+        Ok(())
     }
 
     /// Opens a file that has been finished, to read it.
@@ -157,7 +196,7 @@ impl Staging {
     }
 
     /// Puts the folder in place, if `read_back` accepts it where it has been filled.
-    pub fn commit(self, read_back: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    pub fn commit(mut self, read_back: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         let checksums = self.checksums.lock().expect("no writer panicked").to_string();
         self.write(CHECKSUMS, &[checksums.as_bytes()])?;
         read_back(&self.work.path().join(NEW)).map_err(|error| {
@@ -170,7 +209,17 @@ impl Staging {
             Place::WorkFolder => {}
             Place::Bucket(bucket) => {
                 let checksums = self.checksums.lock().expect("no writer panicked");
-                return bucket.publish(&self.work.path().join(NEW), &checksums, &*self.last_check);
+                let (new, last_check) = (self.work.path().join(NEW), &*self.last_check);
+                let Some((generation, delivered)) = self.shared.take() else {
+                    return bucket.publish(&new, &checksums, last_check);
+                };
+                let is_published = bucket.try_to_publish(
+                    generation,
+                    (&new, &checksums),
+                    &delivered,
+                    last_check,
+                )?;
+                return is_published.then_some(()).ok_or_else(|| bucket.contended());
             }
         }
         // No other writer can come between, except by taking the work folder away.
@@ -232,7 +281,16 @@ impl Drop for Staging {
         if self.restore_old().is_err() {
             self.work.keep();
         }
+        if let (Place::Bucket(bucket), Some((generation, _))) = (&self.place, &self.shared) {
+            bucket.abandon(generation);
+        }
     }
+}
+
+/// Where in a work folder another process delivers a file. It is outside the new model, and repeats the folder's
+/// name, so a late process does no harm even if its machine still finds the folder under a former name.
+pub(super) fn delivery_path(work: &WorkFolder, file: &str) -> PathBuf {
+    work.path().join(format!("{}-{}", work.name(), file.replace('/', "-")))
 }
 
 /// Returns `destination` itself if it is local. For an address, returns a path in `$TMPDIR` that is
@@ -352,8 +410,13 @@ impl NewFile {
     /// Creates a file outside any [`Staging`]. It must not exist, since a model may have a hard
     /// link to an old one.
     pub fn alone(path: &Path) -> Result<Self> {
-        let out = Hashed::buffered(File::create_new(path).map_err(at(path))?);
-        Ok(Self { entry: None, durability: Durability::Unsynced, shown: path.to_owned(), out })
+        let file = File::create_new(path).map_err(at(path))?;
+        Ok(Self::to(Sink::Disk(file), Durability::Unsynced, path.to_owned()))
+    }
+
+    /// Begins a file outside any [`Staging`], which errors call `shown`.
+    pub fn to(sink: Sink, durability: Durability, shown: PathBuf) -> Self {
+        Self { entry: None, durability, shown, out: Hashed::buffered(sink) }
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
@@ -363,9 +426,11 @@ impl NewFile {
     /// Completes the file, and returns its hash.
     pub fn finish(mut self) -> Result<Digest> {
         self.out.flush().map_err(|error| self.explain(error))?;
-        let Hashed { file, hasher } = self.out.get_ref();
-        if self.durability == Durability::Synced {
-            file.sync_all().map_err(|error| self.explain(error))?;
+        let (Hashed { sink, hasher }, _) = self.out.into_parts();
+        match sink {
+            Sink::Disk(_) if self.durability == Durability::Unsynced => {}
+            Sink::Disk(file) => file.sync_all().map_err(at(&self.shown))?,
+            Sink::Bucket(upload) => upload.finish()?,
         }
         let digest = hasher.finish();
         if let Some((checksums, name)) = self.entry {
@@ -376,29 +441,40 @@ impl NewFile {
 
     /// Names this file in an error.
     pub fn explain(&self, error: io::Error) -> Error {
-        at(&self.shown)(error)
+        error.downcast().unwrap_or_else(at(&self.shown))
     }
 }
 
+/// Where the bytes of a [`NewFile`] go.
+pub(super) enum Sink {
+    Disk(File),
+    Bucket(Box<Upload>),
+}
+
 struct Hashed {
-    file: File,
+    sink: Sink,
     hasher: Hasher,
 }
 
 impl Hashed {
-    fn buffered(file: File) -> BufWriter<Self> {
-        BufWriter::with_capacity(64 << 10, Self { file, hasher: Hasher::default() })
+    fn buffered(sink: Sink) -> BufWriter<Self> {
+        BufWriter::with_capacity(64 << 10, Self { sink, hasher: Hasher::default() })
     }
 }
 
 impl Write for Hashed {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.file.write(bytes)?;
+        let written = match &mut self.sink {
+            Sink::Disk(file) => file.write(bytes)?,
+            Sink::Bucket(upload) => {
+                upload.write(bytes).map(|()| bytes.len()).map_err(io::Error::other)?
+            }
+        };
         self.hasher.update(&bytes[..written]);
         Ok(written)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        Ok(())
     }
 }

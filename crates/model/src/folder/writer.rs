@@ -37,7 +37,7 @@ const WEIGHTS_FILES: u32 = 8;
 /// bytes are always the same. Nothing appears at the destination before [`Self::commit`], and
 /// dropping the writer leaves no trace.
 pub struct ModelWriter {
-    staging: Staging,
+    pub(super) staging: Staging,
     config: Config,
     data_hash: Digest,
     sources: Vec<rotamax_sources::DataSource>,
@@ -46,11 +46,11 @@ pub struct ModelWriter {
     shape: Shape,
     block_width: u32,
     /// The classes of each class block.
-    classes: Vec<Vec<u32>>,
+    pub(super) classes: Vec<Vec<u32>>,
     blocks_per_file: u32,
     files: Vec<Mutex<WeightsFile>>,
     penalty: f64,
-    blocks: Mutex<Vec<Option<BlockEntry>>>,
+    pub(super) blocks: Mutex<Vec<Option<BlockEntry>>>,
 }
 
 impl ModelWriter {
@@ -137,7 +137,7 @@ impl ModelWriter {
         Ok(Self::new(staging, config, schedule, None, data_hash))
     }
 
-    fn new(
+    pub(super) fn new(
         staging: Staging,
         config: &Config,
         schedule: &Schedule,
@@ -169,8 +169,7 @@ impl ModelWriter {
 
     /// The class blocks of each file. Writing is fastest if one thread gives each run, in order.
     pub fn runs_of_blocks(&self) -> Vec<Range<u32>> {
-        let (count, each) = (self.classes.len() as u32, self.blocks_per_file);
-        (0..count).step_by(each as usize).map(|first| first..count.min(first + each)).collect()
+        runs_of_blocks(self.classes.len() as u32)
     }
 
     /// Takes a finished block, and returns its digest. Each block must be given once.
@@ -182,25 +181,12 @@ impl ModelWriter {
         if !belongs {
             return Err(Error::damaged(format!("class block {index} belongs to another model")));
         }
-        let BlockSummary { rows, nonzeros, squared_norm } = match self.catalogue_digest {
+        let summary = match self.catalogue_digest {
             Some(_) => BlockSummary::of(block)?,
             // A checkpoint is never scored, so it is not worth reading every weight for its figures.
             None => BlockSummary { rows: block.features_used(), nonzeros: 0, squared_norm: 0.0 },
         };
-        if !(squared_norm.is_finite() && block.intercepts().iter().all(|c| c.is_finite())) {
-            return Err(Error::damaged(format!("class block {index} holds a NaN or an infinity")));
-        }
-        let entry = BlockEntry {
-            digest: block.digest(),
-            file: index / self.blocks_per_file,
-            // It is set by `commit`, when the length of every earlier block is known.
-            offset: 0,
-            bytes: block.as_bytes().len() as u64,
-            classes: block.classes().len() as u32,
-            stored_rows: rows,
-            nonzeros,
-            squared_norm,
-        };
+        let entry = entry_of(block, summary, index / self.blocks_per_file)?;
         let mut file = self.files[entry.file as usize].lock().expect("no writer panicked");
         file.write(&self.staging, index, block.as_bytes())?;
         self.blocks.lock().expect("no writer panicked")[index as usize] = Some(entry);
@@ -233,16 +219,20 @@ impl ModelWriter {
     /// Puts the model in place, durably. `losses` has one mean loss for each epoch that was run.
     /// The normalizers must have been given for every epoch, or for none.
     pub fn commit(self, losses: &[f64]) -> Result<Manifest> {
-        self.commit_after(losses, |_| Ok(()))
+        self.commit_after(losses, |_, _| Ok(()))
     }
 
     /// Like [`Self::commit`], for a model whose parts another process has made. It is put in place
     /// only once it has been opened, which takes the memory of its catalogue's header again.
     pub fn commit_if_it_opens(self, losses: &[f64]) -> Result<Manifest> {
-        self.commit_after(losses, read_back)
+        self.commit_after(losses, |folder, _| read_back(folder))
     }
 
-    fn commit_after(self, losses: &[f64], check: fn(&Path) -> Result<()>) -> Result<Manifest> {
+    pub(super) fn commit_after(
+        self,
+        losses: &[f64],
+        check: impl FnOnce(&Path, &Manifest) -> Result<()>,
+    ) -> Result<Manifest> {
         let epoch = losses.len() as u32;
         let blocks = self.blocks.into_inner().expect("no writer panicked");
         let mut class_blocks: Vec<_> =
@@ -277,9 +267,34 @@ impl ModelWriter {
         };
         let text = json(&manifest);
         self.staging.write(MANIFEST, &[&text, b"\n"])?;
-        self.staging.commit(|folder| Manifest::parse(&text).and_then(|_| check(folder)))?;
+        self.staging.commit(|folder| Manifest::parse(&text).and_then(|it| check(folder, &it)))?;
         Ok(manifest)
     }
+}
+
+/// The class blocks of each file of weights, in a model that has `count` of them.
+pub(super) fn runs_of_blocks(count: u32) -> Vec<Range<u32>> {
+    let each = count.div_ceil(WEIGHTS_FILES);
+    (0..count).step_by(each as usize).map(|first| first..count.min(first + each)).collect()
+}
+
+/// Describes a block for the manifest, unless it has a weight that is not a number.
+pub(super) fn entry_of(block: &ClassBlock, summary: BlockSummary, file: u32) -> Result<BlockEntry> {
+    let (BlockSummary { rows, nonzeros, squared_norm }, index) = (summary, block.index());
+    if !(squared_norm.is_finite() && block.intercepts().iter().all(|c| c.is_finite())) {
+        return Err(Error::damaged(format!("class block {index} holds a NaN or an infinity")));
+    }
+    Ok(BlockEntry {
+        digest: block.digest(),
+        file,
+        // It is set by `commit`, when the length of every earlier block is known.
+        offset: 0,
+        bytes: block.as_bytes().len() as u64,
+        classes: block.classes().len() as u32,
+        stored_rows: rows,
+        nonzeros,
+        squared_norm,
+    })
 }
 
 /// Begins a model whose catalogue comes a page at a time, and is never in memory whole. Give it every

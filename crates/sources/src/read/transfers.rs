@@ -138,17 +138,30 @@ pub fn replace<T>(key: &Key, write: impl FnOnce(&File) -> Result<T>) -> Result<T
 
 /// Passes all of an object through `each`. Returns false if it is missing.
 fn read_through(key: &Key, mut each: impl FnMut(&[u8]) -> Result<()>) -> Result<bool> {
-    let Some(object) = key.object()? else { return Ok(false) };
+    let found = with_stream(key, |stream| {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        let unreadable =
+            |it: io::Error| it.downcast().unwrap_or_else(Error::from).at(key.address());
+        while let count @ 1.. = stream.read(&mut buffer).map_err(unreadable)? {
+            each(&buffer[..count])?;
+        }
+        Ok(())
+    });
+    Ok(found?.is_some())
+}
+
+/// Gives `read` a stream of an object, which is fetched ahead of it. Returns `None` if it is missing.
+pub fn with_stream<T>(
+    key: &Key,
+    read: impl FnOnce(&mut dyn Read) -> Result<T>,
+) -> Result<Option<T>> {
+    let Some(object) = key.object()? else { return Ok(None) };
     let wanted_bytes = ReadAhead::bytes_to_hold(object.len()).min(ReadAhead::READER_BYTES);
     let memory = Share::take(&FETCHING_BYTES, wanted_bytes, spare_bytes());
     let file = ObjectFile::of(key.address(), object, Some(&ReadAhead::new(memory.1, 1)));
     file.plan(|window| extents::of_stream(0..file.bytes(), window));
-    let (mut stream, mut buffer) = (Arc::new(file).stream_from(0), vec![0; BUFFER_BYTES]);
-    let unreadable = |it: io::Error| it.downcast().unwrap_or_else(Error::from).at(key.address());
-    while let count @ 1.. = stream.read(&mut buffer).map_err(unreadable)? {
-        each(&buffer[..count])?;
-    }
-    Ok(true)
+    let mut stream = Arc::new(file).stream_from(0);
+    read(&mut stream).map(Some)
 }
 
 /// Copies an object to a file in `$TMPDIR` that has no name. Returns `None` if it is missing.

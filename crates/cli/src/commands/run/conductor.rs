@@ -4,20 +4,23 @@
 //! state, and does no harm if two processes take it at once.
 
 use std::{
-    path::Path,
     sync::Arc,
     thread::sleep,
     time::{Duration, Instant},
 };
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Result};
-use rotamax_client::{Blocking, Data, ModelName, NewJob, outcome};
-use rotamax_model::{Folder, ModelWriter, Parts};
+use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_client::{Blocking, Data, NewJob, outcome};
+use rotamax_model::Folder;
 use rotamax_server::RunningNode;
 use rotamax_sources::has_expired_credentials;
 use rotamax_wire::{JobId, JobState, JobView, Source};
 
-use super::pins::{Parent, PinnedRun, Trained};
+use super::{
+    pins::{Parent, PinnedRun, Trained},
+    publisher::Publisher,
+    share_writer::ShareWriter,
+};
 use crate::job_view::{headline, warnings};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -32,13 +35,12 @@ const RELISTING: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(5 * 60);
 /// So does bad input after this long, unless there is a trained model to lose.
 const PATIENCE_WITH_BAD_INPUT: Duration = Duration::from_secs(15);
-const MOST_EXPORT_BYTES: u64 = 256 << 20;
 
 pub struct Conductor<'a> {
     run: &'a PinnedRun,
     node: &'a RunningNode,
     nodes: usize,
-    memory: ByteSize,
+    publisher: Publisher<'a>,
     /// When the attempts that have failed one after the other began to.
     failing_since: Option<Instant>,
 }
@@ -51,8 +53,14 @@ enum Ending {
 }
 
 impl<'a> Conductor<'a> {
-    pub fn new(run: &'a PinnedRun, node: &'a RunningNode, nodes: u32, memory: ByteSize) -> Self {
-        Self { run, node, nodes: nodes as usize, memory, failing_since: None }
+    pub fn new(run: &'a PinnedRun, node: &'a RunningNode, nodes: u32) -> Self {
+        let publisher = Publisher::new(run, node);
+        Self { run, node, nodes: nodes as usize, publisher, failing_since: None }
+    }
+
+    /// Returns what writes this process's share of the model, whether or not it leads.
+    pub fn own_share(&mut self) -> &mut ShareWriter {
+        &mut self.publisher.own_share
     }
 
     /// Works until the run has a result, this node no longer leads, or something fails.
@@ -83,7 +91,7 @@ impl<'a> Conductor<'a> {
     }
 
     /// Returns the run's result. The outer error is this process's, and another attempt may not meet it.
-    fn conduct(&self, is_trained: &mut bool) -> Result<Result<Trained>> {
+    fn conduct(&mut self, is_trained: &mut bool) -> Result<Result<Trained>> {
         let node = self.node.clone();
         let check_leads = move || match node.is_leading() {
             true => Ok(()),
@@ -215,19 +223,8 @@ impl<'a> Conductor<'a> {
         Ok(Ending::Abandoned)
     }
 
-    fn publish(&self, cluster: &Blocking, view: &JobView) -> Result<Trained> {
-        let out = Path::new(&self.run.order().out);
-        tracing::info!("writing the model to {}", out.display());
-        let model = cluster.run(cluster.stored_model(ModelName { job: view.job, epoch: None }))?;
-        // The job has ended, so its slices have left this much of the node's budget free.
-        let bytes = MOST_EXPORT_BYTES.min(self.memory.0 / 8);
-        // A former leader may be paused while it writes. It must neither hold this one up, nor wake to
-        // replace a later run's model. This process may be that leader too.
-        let run = self.run.clone();
-        run.check_is_going_on()?;
-        ModelWriter::unseat_other_writer(out)?;
-        let last_check = Box::new(move || run.check_is_going_on());
-        let manifest = cluster.run(model.export_if(last_check, bytes, out, Parts::All, &|| ()))?;
+    fn publish(&mut self, cluster: &Blocking, view: &JobView) -> Result<Trained> {
+        let manifest = self.publisher.publish(cluster, view.job)?;
         Ok(Trained {
             fingerprint: manifest.provenance.fingerprint,
             committed_epoch: view.committed_epoch,

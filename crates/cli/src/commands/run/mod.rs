@@ -1,10 +1,13 @@
 //! `rotamax run`.
 //!
 //! Every process is a node, and waits for the result to appear in the state (`pins`). The one that leads is
-//! also the cluster's only client (`conductor`).
+//! also the cluster's only client (`conductor`). All share the writing of the model (`publisher`).
 
 mod conductor;
 mod pins;
+mod publisher;
+mod share_writer;
+mod shares;
 
 use std::{
     fs,
@@ -35,7 +38,7 @@ use crate::{
 
 /// How often a node sees whether it leads.
 const TICK: Duration = Duration::from_millis(100);
-/// A node's looks for the result are this far apart for each node, so all together make 200 a second.
+/// A node's looks for the result, and for a share of the model, are this far apart for each node, so all together make 200 a second.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
 /// With one look in this many, it also sees whether the state is still there.
 const LOOKS_PER_CHECK: u64 = 8;
@@ -128,7 +131,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
             let security = Security::OwnKey(run.state().enrol(run.id())?);
             let node = with_defaults(args.node, run.order())?;
             let settings = node.settings(folder.clone(), memory, records, security)?;
-            let work = |node| await_result(&run, &node, args.nodes, memory);
+            let work = |node| await_result(&run, &node, args.nodes);
             let result = rotamax_server::run_beside(threads, settings, lock, work)?;
             // Nothing in it is of any use once the result is in the state.
             let _ = fs::remove_dir_all(&folder);
@@ -215,14 +218,9 @@ fn own_folder(parent: PathBuf, run: &PinnedRun) -> Result<(PathBuf, FolderLock)>
 }
 
 /// Returns the run's result once it is in the state, and works towards it whenever this node leads.
-fn await_result(
-    run: &PinnedRun,
-    node: &RunningNode,
-    nodes: u32,
-    memory: ByteSize,
-) -> Result<Result<Trained>> {
-    let (mut conductor, mut next_look) = (Conductor::new(run, node, nodes, memory), Instant::now());
-    let mut looks = 0_u64;
+fn await_result(run: &PinnedRun, node: &RunningNode, nodes: u32) -> Result<Result<Trained>> {
+    let (mut conductor, mut next_look) = (Conductor::new(run, node, nodes), Instant::now());
+    let (mut looks, warn) = (0_u64, |error| tracing::warn!("cannot read the state: {error}"));
     loop {
         let leads = node.is_leading();
         if leads || Instant::now() >= next_look {
@@ -236,11 +234,14 @@ fn await_result(
             match exists.and_then(|()| run.result()) {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) if leads => conductor.take_turn(),
-                Ok(None) => {}
+                Ok(None) => conductor.own_share().look().unwrap_or_else(warn),
                 Err(error) if error.kind == ErrorKind::NotFound => return Err(error),
-                Err(error) => tracing::warn!("cannot read the state: {error}"),
+                Err(error) => warn(error),
             }
-            next_look = Instant::now() + (PAUSE_PER_NODE * nodes).max(5 * TICK);
+            // Once the model is being written, the result is near.
+            let least =
+                if conductor.own_share().attempts() > 0 { Duration::ZERO } else { 5 * TICK };
+            next_look = Instant::now() + (PAUSE_PER_NODE * nodes).max(least);
         }
         std::thread::sleep(TICK);
     }

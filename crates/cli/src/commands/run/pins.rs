@@ -18,7 +18,7 @@ use rotamax_base::{Digest, Error, Hasher, RELEASE, Result};
 use rotamax_client::NewJob;
 use rotamax_model::Folder;
 use rotamax_server::State;
-use rotamax_sources::list_training_parts;
+use rotamax_sources::{Location, list_training_parts};
 use rotamax_wire::JobId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -262,11 +262,18 @@ impl PinnedRun {
         Error::bad_input(format!("--state {}: {why}; {ADVICE}", self.state.location()))
     }
 
-    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let file = self.state.location().join(name);
-        let parse = |bytes: Vec<u8>| serde_json::from_slice(&bytes);
-        let read = file.read()?.map(parse).transpose();
-        read.map_err(|error| self.refusal(format!("its {name} is not a run's ({error})")))
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        Ok(self.read_all(&[name.to_owned()])?.remove(0))
+    }
+
+    /// Reads several files side by side.
+    pub fn read_all<T: DeserializeOwned>(&self, names: &[String]) -> Result<Vec<Option<T>>> {
+        let files = Vec::from_iter(names.iter().map(|it| self.state.location().join(it)));
+        let parse = |(name, bytes): (&String, Option<Vec<u8>>)| {
+            let read = bytes.map(|it| serde_json::from_slice(&it)).transpose();
+            read.map_err(|error| self.refusal(format!("its {name} is not a run's ({error})")))
+        };
+        names.iter().zip(Location::read_all(&files)?).map(parse).collect()
     }
 
     fn expect<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
@@ -274,7 +281,7 @@ impl PinnedRun {
     }
 
     /// Writes a file unless it exists, and returns what it holds.
-    fn pin<T: Serialize + DeserializeOwned>(&self, name: &str, value: T) -> Result<T> {
+    pub fn pin<T: Serialize + DeserializeOwned>(&self, name: &str, value: T) -> Result<T> {
         let bytes = serde_json::to_vec_pretty(&value).expect("it is plain data");
         if self.state.location().join(name).claim(&bytes)? { Ok(value) } else { self.expect(name) }
     }

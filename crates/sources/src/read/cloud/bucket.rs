@@ -31,7 +31,7 @@ use super::{
 /// A larger file is sent in parts of this size, or in [`MOST_PARTS`] larger ones.
 pub(crate) const PART_BYTES: u64 = 8 << 20;
 /// This is S3's own limit.
-const MOST_PARTS: u64 = 10_000;
+pub(super) const MOST_PARTS: u64 = 10_000;
 /// The parts that are on their way at one time may take this much memory, or more if a single one is larger.
 const SENDING_BYTES: u64 = 2 * PART_BYTES;
 pub(super) const REQUESTS_AT_ONCE: usize = 32;
@@ -194,7 +194,7 @@ impl Key {
 
     /// Makes a write that is not safe to repeat blindly. A failure does not say whether the store has carried
     /// it out, so `read_back` looks. That returns `None` if nothing has changed.
-    fn settle<T>(
+    pub(super) fn settle<T>(
         &self,
         write: impl Fn() -> Result<T, Failure>,
         read_back: impl Fn() -> Result<Option<T>>,
@@ -253,12 +253,7 @@ impl Key {
     pub(crate) fn upload_within(&self, file: &File, sending_bytes: u64) -> Result<()> {
         let bytes = file.metadata()?.len();
         if bytes <= PART_BYTES {
-            let whole = read_part(file, 0..bytes)?;
-            let put = ask(|| {
-                let (bucket, path, whole) = (self.bucket.store(), self.path.clone(), whole.clone());
-                async move { bucket.put(&path, whole.into()).await }
-            });
-            return put.map(drop).map_err(|failure| self.explain(failure));
+            return self.put(&read_part(file, 0..bytes)?);
         }
         let upload = self.begin_upload(|error| error)?;
         let parts = self.send_parts(&upload, file, sending_bytes).map_err(|it| self.explain(it));
@@ -267,6 +262,15 @@ impl Key {
             self.settle(|| self.finish_upload(&upload, &parts), read_back)
         });
         finished.inspect_err(|_| self.abandon(upload))
+    }
+
+    /// Makes these bytes the object in one request, which may be carried out twice.
+    pub(super) fn put(&self, whole: &Bytes) -> Result<()> {
+        let put = ask(|| {
+            let (bucket, path, whole) = (self.bucket.store(), self.path.clone(), whole.clone());
+            async move { bucket.put(&path, whole.into()).await }
+        });
+        put.map(drop).map_err(|failure| self.explain(failure))
     }
 
     /// Like [`Self::upload`], but a write that has failed is repeated only while the old object is there.
@@ -322,7 +326,7 @@ impl Key {
         }
     }
 
-    fn begin_upload(&self, describe: fn(Error) -> Error) -> Result<String> {
+    pub(super) fn begin_upload(&self, describe: fn(Error) -> Error) -> Result<String> {
         let begin = || {
             let upload = ask(|| {
                 let (bucket, path) = (self.bucket.store(), self.path.clone());
@@ -334,7 +338,7 @@ impl Key {
         self.settle(begin, || Ok(None))
     }
 
-    fn finish_upload(&self, upload: &str, parts: &[PartId]) -> Result<(), Failure> {
+    pub(super) fn finish_upload(&self, upload: &str, parts: &[PartId]) -> Result<(), Failure> {
         let answer = ask(|| {
             let (bucket, path) = (self.bucket.store(), self.path.clone());
             let (upload, parts) = (upload.to_owned(), parts.to_vec());
@@ -383,7 +387,7 @@ impl Key {
     }
 
     /// If this fails, the upload's parts stay until the bucket's own rules remove them.
-    fn abandon(&self, upload: String) {
+    pub(super) fn abandon(&self, upload: String) {
         let _ = ask(|| {
             let (bucket, path, upload) = (self.bucket.store(), self.path.clone(), upload.clone());
             async move { bucket.abort_multipart(&path, &upload).await }

@@ -16,6 +16,7 @@ mod settings;
 pub(crate) mod strict;
 #[cfg(test)]
 mod tests;
+mod upload;
 
 pub use self::{
     failure::has_expired_credentials,
@@ -24,4 +25,5 @@ pub use self::{
     object::{FULL_REQUEST_BYTES, Object},
     pages::{Listed, Room},
     requests::BucketRequests,
+    upload::Upload,
 };
