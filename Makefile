@@ -103,7 +103,8 @@ test-faults: build build-tests .venv/ready
 
 # Several users' work under faults, checked against tests/faults/PROMISES.md.
 test-promises: build .venv/ready
-	cd tests && ../.venv/bin/python -m faults promises short run-folder run-bucket
+	cd tests && ../.venv/bin/python -m faults promises short run-folder run-bucket \
+		run-publish-folder run-publish-bucket
 
 # The Job of deploy/kubernetes on real pods. It needs root and micromamba, and is not part of `make test`.
 test-kubernetes: build .venv/ready

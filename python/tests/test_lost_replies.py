@@ -1,6 +1,8 @@
 """Writes to a bucket whose replies do not arrive."""
 
 import http.client
+import json
+import re
 import shutil
 import socket
 import struct
@@ -12,7 +14,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, Catalogue, command, eventually
+from conftest import COMMAND, Catalogue, command, eventually, files
 from object_store import ObjectStore
 
 
@@ -173,3 +175,49 @@ def test_a_file_without_a_reply_is_written_unless_a_later_one_is_there(
     write(2)
     write(2 if fault == "reset before" else 3, "answers.csv")
     assert store.get(key) == Path("answers.csv").read_bytes()
+
+
+def run_together(*job: object, name: str) -> str:
+    """Runs three machines, which must all succeed. Returns their logs."""
+    words = [COMMAND, "run", *job, "--state", "state", "--out", f"s3://shop/{name}", "--nodes", 3]
+    # At this rate, a model of a few megabytes is worth sharing.
+    words += ["--link-rate", "200Mbit", "--memory", "256MiB", "--threads", 1]
+    words += ["--listen", "127.0.0.1:0", "--dir", "disks"]
+    with open("log", "a") as log:
+        machines = [subprocess.Popen(list(map(str, words)), stderr=log) for _ in range(3)]
+    try:
+        assert [it.wait(300) for it in machines] == [0] * 3, Path("log").read_text()
+    finally:
+        for machine in machines:
+            machine.kill()
+    return Path("log").read_text()
+
+
+@pytest.fixture(scope="module")
+def wordy(tmp_path_factory: pytest.TempPathFactory) -> tuple[list[object], Path]:
+    """A job whose `words.json` is sent in parts, and the model that `train` makes of it."""
+    folder = tmp_path_factory.mktemp("wordy")
+    words = [f"{'long' * 10}{number}" for number in range(240_000)]
+    rows = [f"{row % 4},{' '.join(words[row // 2 :: 4000])}\n" for row in range(8000)]
+    (folder / "rows.csv").write_text("label,text\n" + "".join(rows))
+    job = [folder / "rows.csv", "--label-column", "label", "--text-column", "text"]
+    job += ["--ngrams", 1, "--epochs", 2]
+    command("train", *job, "--out", folder / "model")
+    assert (folder / "model/words.json").stat().st_size > 8 << 20
+    return job, folder / "model"
+
+
+@pytest.mark.parametrize("fault", ["reset before", "reset after", "spoilt"])
+def test_machines_that_share_a_model_publish_only_what_they_have_read_back(
+    proxy: Proxy, store: ObjectStore, wordy: tuple[list[object], Path], fault: str
+) -> None:
+    (job, expected), name = wordy, f"shared/{fault.replace(' ', '-')}"
+    proxy.is_target = lambda request: request.startswith("POST") and "json?uploadId" in request
+    proxy.fault = "none" if fault == "spoilt" else fault
+    if fault == "spoilt":
+        proxy.meanwhile = lambda: store.put(re.split("/shop/|[?]", proxy.spoiled[0])[1], b"[]")
+    log = run_together(*job, name=name)
+    assert "nodes share the model's files" in log
+    assert fault != "spoilt" or "does not give this file back" in log
+    store.copy_out(f"{name}/{json.loads(store.get(f'{name}/current.json'))['folder']}", Path("out"))
+    assert files(Path("out")) == files(expected)
