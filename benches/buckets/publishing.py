@@ -3,9 +3,9 @@
 
     unshare --mount --net benches/buckets/publishing.py SCRATCH PROGRAM... [--minio PROGRAM]
 
-It needs root. Each node has a network namespace, and MinIO's own link has no limit. The programs take
-turns, and all must write the same files. The time runs from the leader's first word of writing
-until the last node has exited.
+It needs root. Each node has a network namespace, and MinIO's own link has no limit. The programs
+take turns, and all must write the same files. The time runs from the leader's first word of
+writing until the last node has exited.
 """
 
 import argparse

@@ -207,17 +207,19 @@ def wordy(tmp_path_factory: pytest.TempPathFactory) -> tuple[list[object], Path]
     return job, folder / "model"
 
 
-@pytest.mark.parametrize("fault", ["reset before", "reset after", "spoilt"])
+@pytest.mark.parametrize("fault", ["reset before", "reset after", "flipped", "longer"])
 def test_machines_that_share_a_model_publish_only_what_they_have_read_back(
     proxy: Proxy, store: ObjectStore, wordy: tuple[list[object], Path], fault: str
 ) -> None:
     (job, expected), name = wordy, f"shared/{fault.replace(' ', '-')}"
     proxy.is_target = lambda request: request.startswith("POST") and "json?uploadId" in request
-    proxy.fault = "none" if fault == "spoilt" else fault
-    if fault == "spoilt":
-        proxy.meanwhile = lambda: store.put(re.split("/shop/|[?]", proxy.spoiled[0])[1], b"[]")
+    proxy.fault, words = fault, (expected / "words.json").read_bytes()
+    spoilt = {"flipped": words[:-1] + b"?", "longer": words + b" "}.get(fault)
+    if spoilt:
+        proxy.fault = "none"
+        proxy.meanwhile = lambda: store.put(re.split("/shop/|[?]", proxy.spoiled[0])[1], spoilt)
     log = run_together(*job, name=name)
-    assert "nodes share the model's files" in log
-    assert fault != "spoilt" or "does not give this file back" in log
+    assert "nodes share the model's files" in log and "reading back" in log
+    assert not spoilt or "does not give this file back" in log
     store.copy_out(f"{name}/{json.loads(store.get(f'{name}/current.json'))['folder']}", Path("out"))
     assert files(Path("out")) == files(expected)

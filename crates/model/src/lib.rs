@@ -57,7 +57,7 @@ pub use explain::{Contribution, explain};
 pub use folder::{
     BlockEntry, CatalogueWriter, Courier, Delivery, DenseBlock, Durability, Folder, LargeFile,
     LastCheck, Manifest, ModelDraft, ModelWriter, NormalizerReader, NormalizerWriter, Parts,
-    Provenance, SavedBlocks, SharedWriter, StoredBlock, UnloadedFolder, Unpacker, pack,
+    Provenance, SavedBlocks, SharedWriter, StoredBlock, Stretch, UnloadedFolder, Unpacker, pack,
     set_remains_aside, version_in_bucket,
 };
 pub use history::{

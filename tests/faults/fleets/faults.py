@@ -193,7 +193,7 @@ def _shares_begun(fleet: Fleet) -> dict[Machine, int]:
 
 
 def _next_sharer(fleet: Fleet, before: dict[Machine, int]) -> Machine | None:
-    """Returns a follower as it begins a share that is not in `before`, unless the run ends first."""
+    """Returns a follower as it begins a share that is not in `before`, unless the run ends."""
 
     def find() -> list[Machine]:
         begun = [it for it, count in _shares_begun(fleet).items() if count > before.get(it, 0)]

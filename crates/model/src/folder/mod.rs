@@ -14,6 +14,7 @@ mod reader;
 mod remains;
 mod shared;
 mod staging;
+mod stretches;
 mod tensors;
 mod weights_file;
 mod writer;
@@ -28,6 +29,7 @@ pub use self::{
     remains::set_remains_aside,
     shared::{Courier, Delivery, LargeFile, ModelDraft, SharedWriter},
     staging::{Durability, LastCheck},
+    stretches::Stretch,
     writer::{CatalogueWriter, ModelWriter},
 };
 

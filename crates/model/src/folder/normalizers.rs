@@ -39,10 +39,15 @@ impl NormalizerWriter {
     }
 
     /// Returns the hash of the file.
-    pub fn finish(mut self) -> Result<Digest> {
+    pub fn finish(self) -> Result<Digest> {
+        self.into_file()?.finish()
+    }
+
+    /// Writes the file's end.
+    pub(super) fn into_file(mut self) -> Result<NewFile> {
         assert_eq!(self.ends.len(), self.example_blocks as usize, "a section for each block");
         self.file.write(cast_slice(&self.ends))?;
-        self.file.finish()
+        Ok(self.file)
     }
 }
 

@@ -1,7 +1,8 @@
 //! A model whose large files are written by several processes at once, on any machines.
 //!
 //! One process has the [`SharedWriter`], and names a [`ModelDraft`]. Others deliver files to that, each through a
-//! [`Courier`], and read them back. The first then commits the model as any writer does.
+//! [`Courier`], and read them back, or leave that to be shared out in [stretches](Stretch). The first then commits the
+//! model as any writer does.
 //!
 //! **Each file of a draft must be left to one process, once.** If that fails, the whole draft is dropped. So a late
 //! process can only touch a draft that will never be committed.
@@ -15,7 +16,7 @@ use std::{
 
 use bytemuck::cast_slice;
 use rotamax_algorithm::{ClassBlock, Schedule, Shape};
-use rotamax_base::{Digest, Error, Hasher, Result, guard::WorkFolder};
+use rotamax_base::{Digest, Error, Result, guard::WorkFolder};
 use rotamax_features::{CatalogueHeader, CataloguePages, catalogue_digest};
 use rotamax_sources::{Upload, bucket::Key, transfers};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ use super::{
     normalizers_name,
     reader::another_catalogue,
     staging::{Durability, LastCheck, NewFile, PARTIAL, Sink, Staging, delivery_path, resolve},
+    stretches::{Cutter, Hashing, Stretch},
     weights_name,
     writer::{entry_of, runs_of_blocks},
 };
@@ -81,11 +83,12 @@ impl LargeFile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelDraft(String);
 
-/// Says that a file is in the draft, and has been read back from there.
+/// Says that a file is in the draft, and that all but its `unread` stretches have been read back from there.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Delivery {
     file: LargeFile,
     digest: Digest,
+    unread: Vec<Stretch>,
     /// Each class block in the file, with the hash of its classes' numbers.
     blocks: Vec<(BlockEntry, Digest)>,
     /// If the file is the catalogue, the part of the fingerprint that a reader finds in it.
@@ -99,6 +102,7 @@ pub struct SharedWriter<'a> {
     header: &'a CatalogueHeader,
     draft: ModelDraft,
     missing: Vec<LargeFile>,
+    unread: Vec<Stretch>,
     found_catalogue: Option<Digest>,
     fingerprint: Digest,
 }
@@ -118,7 +122,15 @@ impl<'a> SharedWriter<'a> {
         let writer = ModelWriter::new(staging, config, schedule, Some(digest), data_hash);
         let missing = LargeFile::all(header, schedule.layout().class_blocks(), epoch);
         let writer = writer.with_sources(sources);
-        Ok(Self { writer, header, draft, missing, found_catalogue: None, fingerprint })
+        Ok(Self {
+            writer,
+            header,
+            draft,
+            missing,
+            unread: Vec::new(),
+            found_catalogue: None,
+            fingerprint,
+        })
     }
 
     /// Returns where the large files are to be delivered.
@@ -153,13 +165,25 @@ impl<'a> SharedWriter<'a> {
         writer.blocks.get_mut().expect("no writer panicked").splice(run, entries);
         self.found_catalogue = self.found_catalogue.or(delivery.catalogue_digest);
         self.missing.swap_remove(place);
+        self.unread.extend_from_slice(&delivery.unread);
         Ok(())
+    }
+
+    /// Returns what somebody must still [read back](Courier::read_stretches) of the files that it has taken.
+    pub fn unread(&self) -> &[Stretch] {
+        &self.unread
+    }
+
+    /// Notes that these have been read back.
+    pub fn confirm(&mut self, read: &[Stretch]) {
+        self.unread.retain(|it| !read.contains(it));
     }
 
     /// Puts the model in place, if its files have its fingerprint and `last_check` then passes.
     pub fn commit(self, losses: &[f64], last_check: LastCheck) -> Result<Manifest> {
-        let Some(found) = self.found_catalogue.filter(|_| self.missing.is_empty()) else {
-            return Err(Error::internal("some of the model's files have not been delivered"));
+        let is_whole = self.missing.is_empty() && self.unread.is_empty();
+        let Some(found) = self.found_catalogue.filter(|_| is_whole) else {
+            return Err(Error::internal("some of the model's files have not been read back"));
         };
         self.writer.with_last_check(last_check).commit_after(losses, |_, manifest| {
             let is_right = manifest.provenance.fingerprint == self.fingerprint
@@ -174,6 +198,7 @@ pub struct Courier {
     destination: PathBuf,
     place: Place,
     sending_bytes: u64,
+    most_read_back_bytes: u64,
 }
 
 enum Place {
@@ -182,14 +207,20 @@ enum Place {
 }
 
 impl Courier {
-    /// Each file that is being sent to a bucket takes `sending_bytes` of memory, or what [`Upload`] needs.
-    pub fn to(destination: &Path, draft: &ModelDraft, sending_bytes: u64) -> Result<Self> {
+    /// Each file that is being sent to a bucket takes `sending_bytes` of memory, or what [`Upload`] needs. Unless it
+    /// is the catalogue, one of over `most_read_back_bytes` is left to be read back in stretches.
+    pub fn to(
+        destination: &Path,
+        draft: &ModelDraft,
+        sending_bytes: u64,
+        most_read_back_bytes: u64,
+    ) -> Result<Self> {
         let destination = resolve(destination)?;
         let place = match InBucket::at(&destination) {
             Some(bucket) => Place::Bucket(bucket, draft.clone()),
             None => Place::Disk(WorkFolder::join_beside(&destination, PARTIAL, &draft.0)?),
         };
-        Ok(Self { destination, place, sending_bytes })
+        Ok(Self { destination, place, sending_bytes, most_read_back_bytes })
     }
 
     /// Delivers a file of weights. `fill` passes each of its class blocks, in order, to the function that it gets.
@@ -212,7 +243,7 @@ impl Courier {
             blocks.push((entry, Digest::of(cast_slice(block.classes()))));
             new.write(block.as_bytes())
         })?;
-        Ok(Delivery { blocks, ..self.read_back(file, new.finish()?, |_| Ok(None))? })
+        Ok(Delivery { blocks, ..self.finish(file, new, |_| Ok(None))? })
     }
 
     /// Delivers the normalizers that an epoch ended with.
@@ -225,7 +256,7 @@ impl Courier {
         let file = LargeFile::Normalizers(epoch);
         let mut new = NormalizerWriter::new(self.create(file, bytes)?, shape);
         fill(&mut new)?;
-        self.read_back(file, new.finish()?, |_| Ok(None))
+        self.finish(file, new.into_file()?, |_| Ok(None))
     }
 
     /// Delivers the catalogue, whose header has this stored form. It is read back as a model's reader would.
@@ -239,7 +270,7 @@ impl Courier {
         new.write(&header)?;
         drop(header);
         pages.visit_pages(&mut |page| new.write(page))?;
-        self.read_back(LargeFile::Catalogue, new.finish()?, |stored| {
+        self.finish(LargeFile::Catalogue, new, |stored| {
             let read = CatalogueHeader::read_from((&mut *stored).take(header_bytes as u64))?;
             let is_sound = |(header, end): &(CatalogueHeader, u64)| {
                 *end == header_bytes as u64 && header.reads_as_its_digest_implies()
@@ -259,7 +290,19 @@ impl Courier {
         let copy = CatalogueCopy::ALL.into_iter().find(|it| it.name() == file.name());
         let mut new = self.create(file, bytes)?;
         copy.expect("the file is a copy").write(pages, |bytes| new.write(bytes))?;
-        self.read_back(file, new.finish()?, |_| Ok(None))
+        self.finish(file, new, |_| Ok(None))
+    }
+
+    /// Fails unless the bucket gives these back as they were sent.
+    pub fn read_stretches(&self, stretches: &[Stretch]) -> Result<()> {
+        let read = |it: &Stretch| {
+            let Place::Bucket(bucket, draft) = &self.place else {
+                return Err(Error::internal("only files in a bucket have stretches"));
+            };
+            let key = bucket.key(&format!("{}/{}", draft.0, it.file))?;
+            it.read_back(&key).map_err(at(&self.destination.join(&it.file)))
+        };
+        transfers::side_by_side(stretches, read).map(drop)
     }
 
     /// Removes files of which the draft's writer has not been told, as far as it can.
@@ -286,26 +329,35 @@ impl Courier {
     fn create(&self, file: LargeFile, bytes: u64) -> Result<NewFile> {
         let shown = self.destination.join(file.name());
         let sink = match self.key_of(file) {
-            Some(key) => Sink::Bucket(Upload::new(key?, bytes, self.sending_bytes).into()),
+            Some(key) => {
+                let is_cut = bytes > self.most_read_back_bytes && file != LargeFile::Catalogue;
+                let upload = Upload::new(key?, bytes, self.sending_bytes);
+                Sink::Bucket(upload.into(), is_cut.then(|| Cutter::new(bytes).into()))
+            }
             None => Sink::Disk(File::create_new(self.path_of(file)).map_err(at(&shown))?),
         };
         Ok(NewFile::to(sink, Durability::Synced, shown))
     }
 
-    /// Fails unless the file that is stored has this digest. `parse` may read it on the way, as a catalogue.
-    fn read_back(
+    /// Completes a file, and reads it back unless it has been cut. `parse` may read it on the way, as a catalogue.
+    fn finish(
         &self,
         file: LargeFile,
-        digest: Digest,
+        new: NewFile,
         parse: impl FnOnce(&mut dyn BufRead) -> Result<Option<Digest>>,
     ) -> Result<Delivery> {
+        let (digest, cutter) = new.close()?;
+        let (unread, blocks, catalogue_digest) = Default::default();
+        let delivery = Delivery { file, digest, unread, blocks, catalogue_digest };
+        if let Some(cutter) = cutter {
+            return Ok(Delivery { unread: cutter.finish(&file.name()), ..delivery });
+        }
         let check = |stored: &mut dyn Read| {
-            let mut stored =
-                BufReader::with_capacity(256 << 10, Hashing(stored, Hasher::default()));
+            let mut stored = BufReader::with_capacity(256 << 10, Hashing::new(stored));
             let parsed = parse(&mut stored);
             io::copy(&mut stored, &mut io::sink())?;
             // Damage on the way explains a failure to parse.
-            if stored.get_ref().1.finish() == digest { parsed } else { Err(not_as_sent()) }
+            if stored.get_ref().digest() == digest { parsed } else { Err(not_as_sent()) }
         };
         let found = match self.key_of(file) {
             Some(key) => {
@@ -316,17 +368,6 @@ impl Courier {
                 .and_then(|mut it| check(&mut it)),
         };
         let catalogue_digest = found.map_err(at(&self.destination.join(file.name())))?;
-        Ok(Delivery { file, digest, blocks: Vec::new(), catalogue_digest })
-    }
-}
-
-/// Hashes all that is read through it.
-struct Hashing<R>(R, Hasher);
-
-impl<R: Read> Read for Hashing<R> {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let count = self.0.read(out)?;
-        self.1.update(&out[..count]);
-        Ok(count)
+        Ok(Delivery { catalogue_digest, ..delivery })
     }
 }

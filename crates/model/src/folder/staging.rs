@@ -23,6 +23,7 @@ use super::{
     checksums::Checksums,
     in_bucket::{InBucket, NewGeneration},
     own_files::own_files,
+    stretches::Cutter,
 };
 
 pub(super) const PARTIAL: &str = "partial";
@@ -424,19 +425,24 @@ impl NewFile {
     }
 
     /// Completes the file, and returns its hash.
-    pub fn finish(mut self) -> Result<Digest> {
+    pub fn finish(self) -> Result<Digest> {
+        self.close().map(|it| it.0)
+    }
+
+    /// Like [`Self::finish`], and gives back the [`Cutter`] of its [`Sink`].
+    pub fn close(mut self) -> Result<(Digest, Option<Cutter>)> {
         self.out.flush().map_err(|error| self.explain(error))?;
         let (Hashed { sink, hasher }, _) = self.out.into_parts();
-        match sink {
-            Sink::Disk(_) if self.durability == Durability::Unsynced => {}
-            Sink::Disk(file) => file.sync_all().map_err(at(&self.shown))?,
-            Sink::Bucket(upload) => upload.finish()?,
-        }
+        let cutter = match sink {
+            Sink::Disk(_) if self.durability == Durability::Unsynced => None,
+            Sink::Disk(file) => file.sync_all().map(|()| None).map_err(at(&self.shown))?,
+            Sink::Bucket(upload, cutter) => upload.finish().map(|()| cutter.map(|it| *it))?,
+        };
         let digest = hasher.finish();
         if let Some((checksums, name)) = self.entry {
             checksums.lock().expect("no writer panicked").0.insert(name, digest);
         }
-        Ok(digest)
+        Ok((digest, cutter))
     }
 
     /// Names this file in an error.
@@ -448,7 +454,7 @@ impl NewFile {
 /// Where the bytes of a [`NewFile`] go.
 pub(super) enum Sink {
     Disk(File),
-    Bucket(Box<Upload>),
+    Bucket(Box<Upload>, Option<Box<Cutter>>),
 }
 
 struct Hashed {
@@ -466,7 +472,8 @@ impl Write for Hashed {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = match &mut self.sink {
             Sink::Disk(file) => file.write(bytes)?,
-            Sink::Bucket(upload) => {
+            Sink::Bucket(upload, cutter) => {
+                cutter.iter_mut().for_each(|it| it.update(bytes));
                 upload.write(bytes).map(|()| bytes.len()).map_err(io::Error::other)?
             }
         };

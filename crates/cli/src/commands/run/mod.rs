@@ -239,8 +239,7 @@ fn await_result(run: &PinnedRun, node: &RunningNode, nodes: u32) -> Result<Resul
                 Err(error) => warn(error),
             }
             // Once the model is being written, the result is near.
-            let least =
-                if conductor.own_share().attempts() > 0 { Duration::ZERO } else { 5 * TICK };
+            let least = if conductor.own_share().rounds() > 0 { Duration::ZERO } else { 5 * TICK };
             next_look = Instant::now() + (PAUSE_PER_NODE * nodes).max(least);
         }
         std::thread::sleep(TICK);

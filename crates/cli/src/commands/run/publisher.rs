@@ -1,7 +1,7 @@
 //! How the leader's process gets a run's model to `--out`.
 //!
-//! It deals the large files out to the nodes, and commits the model when all have been reported. If a share fails, it
-//! drops the whole draft and begins another without that node. In the end it writes the model alone.
+//! It deals the large files out to the nodes, and then the reading back of the largest. It commits the model when
+//! every share has been reported. If one fails, it drops the whole draft and begins another without that node. In the end it writes the model alone.
 //! `journal/shared-publishing.md` has the reasons.
 
 use std::{
@@ -12,14 +12,14 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, ModelName, StoredModel};
-use rotamax_model::{LargeFile, LastCheck, Manifest, ModelDraft, ModelWriter, Parts};
+use rotamax_model::{LastCheck, Manifest, ModelDraft, ModelWriter, Parts, SharedWriter};
 use rotamax_server::RunningNode;
 use rotamax_wire::{JobId, NodeSpec, NodeView};
 
 use super::{
     pins::PinnedRun,
     share_writer::{ShareWriter, export_bytes},
-    shares::{Attempt, Report, Share, attempt_name, deal, report_name},
+    shares::{Report, Round, Share, deal, deal_stretches, report_name, round_name},
 };
 
 const POLL: Duration = Duration::from_millis(50);
@@ -27,7 +27,7 @@ const POLL: Duration = Duration::from_millis(50);
 const CHECK: Duration = Duration::from_millis(500);
 /// After so many of its drafts have failed, a process writes the model alone.
 const MOST_DRAFTS: u32 = 3;
-/// The nodes take half a second to hear of a draft. So a model that one link carries in this time is not shared.
+/// The nodes take half a second to hear of a draft. So work that one link carries in this time is not shared.
 const LEAST_SHARED_SECONDS: f64 = 0.25;
 const USUAL_BYTES_PER_SECOND: f64 = 125e6;
 /// A node that is up but does not report is given this long, and a second for each file, and the time that the whole
@@ -56,7 +56,7 @@ impl<'a> Publisher<'a> {
         tracing::info!("writing the model to {}", out.display());
         let model = cluster.run(cluster.stored_model(ModelName { job, epoch: None }))?;
         let files = cluster.run(model.large_files())?;
-        let is_large = self.seconds_to_carry(&files) >= LEAST_SHARED_SECONDS;
+        let is_large = files.iter().map(|it| it.1).sum::<u64>() >= self.least_shared_bytes();
         while is_large && self.failed_drafts < MOST_DRAFTS {
             let nodes = self.choose_nodes(cluster)?;
             if nodes.len() < 2 {
@@ -95,9 +95,12 @@ impl<'a> Publisher<'a> {
         Box::new(move || run.check_is_going_on())
     }
 
-    fn seconds_to_carry(&self, files: &[(LargeFile, u64)]) -> f64 {
-        let rate = self.node.link_rate().map_or(USUAL_BYTES_PER_SECOND, |it| it.bytes_per_second());
-        files.iter().map(|it| it.1).sum::<u64>() as f64 / rate
+    fn bytes_per_second(&self) -> f64 {
+        self.node.link_rate().map_or(USUAL_BYTES_PER_SECOND, |it| it.bytes_per_second())
+    }
+
+    fn least_shared_bytes(&self) -> u64 {
+        (LEAST_SHARED_SECONDS * self.bytes_per_second()) as u64
     }
 
     /// This node comes last, because it has the small files too. One with much less memory may have no room for
@@ -116,14 +119,17 @@ impl<'a> Publisher<'a> {
         Ok(nodes)
     }
 
-    /// Writes the next attempt to the state, begins this process's share of it, and returns its number.
+    /// Writes the next round to the state, begins this process's share of it, and returns its number.
     fn announce(&mut self, job: JobId, draft: Option<ModelDraft>, shares: &[Share]) -> Result<u32> {
         let leader = self.node.spec().incarnation;
         self.own_share.look()?;
-        let (number, shares) = (self.own_share.attempts(), shares.to_vec());
-        let attempt = Attempt { leader, job, draft, shares };
-        let pinned = self.run.pin(&attempt_name(number), attempt.clone())?;
-        if (pinned.leader, pinned.draft) != (leader, attempt.draft) {
+        let (number, shares) = (self.own_share.rounds(), shares.to_vec());
+        // The writer of a file of half the largest share has read it back by the time that share has been sent.
+        let largest = shares.iter().map(Share::bytes).max().unwrap_or(0);
+        let most_read_back_bytes = self.least_shared_bytes().max(largest / 2);
+        let round = Round { leader, job, draft, shares, most_read_back_bytes };
+        let pinned = self.run.pin(&round_name(number), round.clone())?;
+        if (pinned.leader, pinned.draft) != (leader, round.draft) {
             return Err(overtaken());
         }
         self.own_share.look().map(|()| number)
@@ -139,21 +145,44 @@ impl<'a> Publisher<'a> {
         let number = self.announce(job, Some(writer.draft().clone()), &shares)?;
         tracing::info!("{} nodes share the model's files", shares.len());
         cluster.write_small_files(model, &writer)?;
-        let seconds =
-            |it: &Share| it.files.len() as f64 + self.seconds_to_carry(&it.files) / SLOWEST_PART;
+        self.await_round(cluster, &mut writer, number, &shares)?;
+        if !writer.unread().is_empty() {
+            let mut nodes = self.choose_nodes(cluster)?;
+            nodes.extend(nodes.is_empty().then(|| self.node.spec().clone()));
+            let shares = deal_stretches(writer.unread(), &nodes);
+            let number = self.announce(job, Some(writer.draft().clone()), &shares)?;
+            self.await_round(cluster, &mut writer, number, &shares)?;
+        }
+        writer.commit(&model.losses(), self.last_check())
+    }
+
+    /// Gives the writer what each share has done, and fails as soon as one does.
+    fn await_round(
+        &mut self,
+        cluster: &Blocking,
+        writer: &mut SharedWriter,
+        number: u32,
+        shares: &[Share],
+    ) -> Result<()> {
+        let slowest = SLOWEST_PART * self.bytes_per_second();
+        let seconds = |it: &Share| it.files.len() as f64 + it.bytes() as f64 / slowest;
         let patience = LEAST_PATIENCE_SECONDS + shares.iter().map(seconds).sum::<f64>();
         let (due, mut checked_at) =
             (Instant::now() + Duration::from_secs_f64(patience), Instant::now());
         let mut awaited = Vec::from_iter(shares.iter().enumerate());
         while !awaited.is_empty() {
             sleep(POLL);
+            self.own_share.begin()?;
             let names = Vec::from_iter(awaited.iter().map(|it| report_name(number, it.0)));
             let reports = self.run.read_all::<Report>(&names)?;
             for (entry @ (_, share), report) in
                 std::mem::take(&mut awaited).into_iter().zip(reports)
             {
                 match report {
-                    Some(Ok(delivered)) => delivered.iter().try_for_each(|it| writer.accept(it))?,
+                    Some(Ok(delivered)) => {
+                        delivered.iter().try_for_each(|it| writer.accept(it))?;
+                        writer.confirm(&share.stretches);
+                    }
                     Some(Err(error)) => return Err(self.avoid(share, error)),
                     None => awaited.push(entry),
                 }
@@ -163,10 +192,10 @@ impl<'a> Publisher<'a> {
                 checked_at = Instant::now();
             }
         }
-        writer.commit(&model.losses(), self.last_check())
+        Ok(())
     }
 
-    /// Fails if the attempt with this number has been ended, or one of its shares is not likely to be reported.
+    /// Fails if the round with this number has been ended, or one of its shares is not likely to be reported.
     fn check_on(
         &mut self,
         cluster: &Blocking,
@@ -176,7 +205,7 @@ impl<'a> Publisher<'a> {
     ) -> Result<()> {
         self.run.check_is_going_on()?;
         self.own_share.look()?;
-        if !self.node.is_leading() || self.own_share.attempts() > number + 1 {
+        if !self.node.is_leading() || self.own_share.rounds() > number + 1 {
             return Err(overtaken());
         }
         let (nodes, mut result) = (cluster.run(cluster.cluster())?.nodes, Ok(()));
