@@ -51,10 +51,6 @@ impl Machine for ThisMachine {
         self.backups.clone()
     }
 
-    fn is_in_a_run(&self) -> bool {
-        self.backups.is_some()
-    }
-
     fn readable(&self, path: &str) -> Result<CheckedPath> {
         self.roots.check(path)
     }

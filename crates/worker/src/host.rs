@@ -82,11 +82,6 @@ pub trait Machine: Send + Sync + 'static {
         None
     }
 
-    /// Whether the cluster exists for one job, and its own processes are its only clients.
-    fn is_in_a_run(&self) -> bool {
-        false
-    }
-
     /// Notes withdrawals where a restore of the node's folder leaves them alone. It blocks.
     fn note_withdrawals(&self, _withdrawals: &[Withdrawal]) {}
 

@@ -53,7 +53,6 @@ pub(crate) struct LeaderDriver {
     machine_cores: u32,
     ingest_scale: rotamax_planner::IngestScale,
     keeps_backups: bool,
-    is_in_a_run: bool,
     memory_bytes: u64,
     memory: Arc<Memory>,
     timeouts: Timeouts,
@@ -84,7 +83,6 @@ impl LeaderDriver {
             incarnation: shared.spec.incarnation,
             ingest_scale: shared.machine.ingest_scale(),
             keeps_backups: shared.machine.backups().is_some(),
-            is_in_a_run: shared.machine.is_in_a_run(),
             machine_cores: shared.machine.cores(),
             memory_bytes: shared.spec.memory_bytes,
             memory: shared.memory.clone(),
@@ -151,10 +149,8 @@ impl LeaderDriver {
 
     /// Returns false while a node with an empty disk leaves an empty etcd to the others. If etcd was
     /// emptied, those that are up stop the cluster before a new one can answer clients in its place.
-    /// A run has no other clients, and a new cluster could only train the same model, so it does not wait.
     pub async fn may_found_cluster(&self) -> Result<bool> {
-        Ok(self.is_in_a_run
-            || self.records.positions().latest.is_some()
+        Ok(self.records.positions().latest.is_some()
             || self.records.peek_lineage().await?.is_some()
             || self.has_deferred_for(&self.deferring, self.time_for_others_to_arrive()))
     }
