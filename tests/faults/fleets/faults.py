@@ -188,64 +188,65 @@ def writer_is_paused(fleet: Fleet) -> None:
     writer.send(SIGCONT)
 
 
-def _shares_begun(fleet: Fleet) -> dict[Machine, int]:
-    return {it: it.log().count("of the model's files") for it in fleet.running()}
+_WRITING, _READING = r"writing \d+ of the model's files", "reading back .* of the model's files"
 
 
-def _next_sharer(fleet: Fleet, before: dict[Machine, int]) -> Machine | None:
-    """Returns a follower as it begins a share that is not in `before`, unless the run ends."""
+def _rounds(fleet: Fleet) -> int:
+    return sum(it.startswith("writing-") for it in fleet.place.names("state"))
+
+
+def _next_sharer(fleet: Fleet, line: str, seen: dict[Machine, int]) -> Machine | None:
+    """Returns a follower that logs `line` after its `seen` characters, unless the run ends."""
 
     def find() -> list[Machine]:
-        begun = [it for it, count in _shares_begun(fleet).items() if count > before.get(it, 0)]
+        begun = [it for it in fleet.running() if re.search(line, it.log()[seen.get(it, 0) :])]
         return [it for it in begun if it.name != fleet.state.leader()]
 
     fleet.await_that("a share is begun", lambda: find() or fleet.state.has_result())
-    time.sleep(fleet.rng.uniform(0, 0.05))
     return next(iter(find()), None)
 
 
-def _shares_after_this_attempt(fleet: Fleet) -> dict[Machine, int]:
-    """Waits until the leader has ended its present attempt at the model."""
+def _await_next_round(fleet: Fleet, rounds: int) -> dict[Machine, int]:
+    """Returns how long the logs were just before it."""
+    seen: dict[Machine, int] = {}
 
-    def attempts() -> int:
-        return sum(it.startswith("writing-") for it in fleet.place.names("state"))
-
-    before, begun = attempts(), _shares_begun(fleet)
-
-    def has_ended() -> bool:
-        counted = _shares_begun(fleet)
-        if attempts() > before or fleet.state.has_result():
+    def has_come() -> bool:
+        lengths = {it: len(it.log()) for it in fleet.running()}
+        if _rounds(fleet) > rounds or fleet.state.has_result():
             return True
-        begun.update(counted)
+        seen.update(lengths)
         return False
 
-    fleet.await_that("the attempt ends", has_ended)
-    return begun
+    fleet.await_that("the next round begins", has_come)
+    return seen
 
 
 def each_attempt_at_the_model_is_broken(fleet: Fleet) -> None:
     """As the model's files are shared out, a follower or the leader is paused or replaced.
 
-    A paused machine wakes during the next attempt, except that the last one sleeps past the end.
+    In a bucket, some of that comes as stretches are read back. A paused machine wakes during the
+    next attempt, except that the last one sleeps past the end.
     """
-    faults = [(is_leader, is_paused) for is_leader in (False, True) for is_paused in (False, True)]
-    begun: dict[Machine, int] = {}
+    late = _READING if isinstance(fleet.place, Bucket) else _WRITING
+    faults = [(False, it, _WRITING) for it in (False, True)]
+    faults += zip((True, True), (False, True), fleet.rng.sample([_WRITING, late], 2), strict=True)
+    seen: dict[Machine, int] = {}
     asleep: list[Machine] = []
-    for is_leader, is_paused in [*fleet.rng.sample(faults, 4), (False, True)]:
-        if not (sharer := _next_sharer(fleet, begun)):
+    for is_leader, is_paused, line in [*fleet.rng.sample(faults, 4), (False, True, late)]:
+        if not (sharer := _next_sharer(fleet, line, seen)):
             break
+        time.sleep(fleet.rng.uniform(0, 0.02))
         leaders = [it for it in fleet.running() if is_leader and it.name == fleet.state.leader()]
-        victim = next(iter(leaders), sharer)
+        (victim := next(iter(leaders), sharer)).send(SIGSTOP)
+        rounds = _rounds(fleet)
         while asleep:
             asleep.pop().send(SIGCONT)
         if is_paused:
-            victim.send(SIGSTOP)
             asleep.append(victim)
         else:
             _replace(fleet, [victim])
-        begun = _shares_after_this_attempt(fleet)
+        seen = _await_next_round(fleet, rounds)
     fleet.await_that("the run ends without those that sleep", fleet.state.has_result)
     for machine in asleep:
         machine.send(SIGCONT)
-    is_shared = any(it.startswith("written-") for it in fleet.place.names("state"))
-    fleet.recorder.add("expect", that="the machines share the model's files", ok=is_shared)
+    fleet.recorder.add("expect", that="the machines share the model", ok=_rounds(fleet) > 0)

@@ -89,7 +89,8 @@ _DELTA = replace(
 _PUBLISHING = Profile(
     (),
     (faults.each_attempt_at_the_model_is_broken,),
-    spec=Spec(rows=6000, features=100_000, classes=100, epochs=6, block_width=8),
+    spec=Spec(rows=6000, features=100_000, classes=100, epochs=4, block_width=8),
+    link_rate="4Mbit",
 )
 PROFILES = {
     "run-folder": _SHORT,

@@ -64,7 +64,8 @@ impl<'a> Publisher<'a> {
             }
             self.take_over(out)?;
             match self.write_together(cluster, (job, &model), deal(files.clone(), &nodes)) {
-                Err(error) if self.node.is_leading() => {
+                // One that has been overtaken may not yet know that it no longer leads, so it must pause.
+                Err(error) if self.node.is_leading() && error != overtaken() => {
                     tracing::warn!("the model must be written again: {error}");
                     self.failed_drafts += 1;
                 }
