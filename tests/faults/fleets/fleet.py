@@ -184,6 +184,7 @@ class Fleet:
     def look(self) -> None:
         """Asks the model at `--out`, as its users do while the run goes on."""
         words = [self._binary, "evaluate", self.place.address("model"), self._query, "--json"]
+        words += ["--test-split", "none"]
         began, done = time.time(), subprocess.run(words, capture_output=True, text=True)
         found = json.loads(done.stdout)["fingerprint"] if done.returncode == 0 else None
         self.recorder.add("look", t=began, end=time.time(), fingerprint=found, error=done.stderr)
