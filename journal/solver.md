@@ -69,3 +69,6 @@ No rule or constant went, since larger jobs and the guard still need the steps.
 Since recipe 13, an exact job that is not solved has one more step after its last epoch. A node reads the first example blocks and streams the class blocks twice, so the figure has the bits of `train`'s, which the simulator checks.
 Whoever waits for the job waits for that step. It is given up if an input is lost or no node has its memory, because the model is saved already. Running it before the last commit was not built: the slices would
 still hold the nodes' memory.
+
+It was first given up silently, three seconds into an outage. The history checker's profile `rough` found such a job, which was 88% from its optimum and had no warning.
+The step now waits for ten repair delays while nodes that may have an input are down, and a job whose step is given up warns that it may be far from its optimum.

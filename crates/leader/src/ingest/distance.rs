@@ -10,6 +10,9 @@ use super::{
 };
 use crate::{cluster::Cluster, committed_epochs::Committed};
 
+/// An input whose nodes are down is awaited for this many repair delays.
+const DELAYS_FOR_AN_OUTAGE: u32 = 10;
+
 /// Drives the step. The model is saved already, so the step is given up if it cannot fit or keeps failing.
 pub(crate) struct Measuring {
     steps: StepScheduler,
@@ -17,12 +20,16 @@ pub(crate) struct Measuring {
 }
 
 impl Measuring {
+    /// The warning of a job whose step was given up. Without one, it would seem to be near its optimum.
+    pub const GIVEN_UP: &str = "--exact may have ended far from its optimum, because the cluster could \
+                                not measure that; the leader's log says why";
+
     pub fn new() -> Self {
         Self { steps: StepScheduler::new(false), slot: Slot::default() }
     }
 
     /// Starts the step, or starts it again after a fault. Returns the distance once it is known. A lost input is
-    /// waited for only while the job `is_rebuilding`.
+    /// waited for while the job `is_rebuilding`, or for the length of a short outage.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
@@ -39,7 +46,10 @@ impl Measuring {
         let sample = &data.example_blocks[..DistanceCheck::example_blocks(data.shape) as usize];
         let blocks = Vec::from_iter(model.blocks.iter().map(|block| block.object));
         let inputs = || [&data.stats, &schedule].into_iter().chain(sample).chain(&blocks);
-        if !is_rebuilding && inputs().any(|it| cluster.replicas.is_lost(it)) {
+        let is_gone = |it: &Object| {
+            cluster.is_missing(it) || cluster.replicas.is_lost_for(it, DELAYS_FOR_AN_OUTAGE)
+        };
+        if !is_rebuilding && inputs().any(is_gone) {
             return Err(Error::not_found("some of its rows or weights are on no node that is up"));
         } else if !cluster.replicas.has_all(inputs()) {
             return Ok(None);

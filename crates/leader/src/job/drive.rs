@@ -417,6 +417,7 @@ impl Job {
         progress.findings.distance_from_optimum = distance.as_ref().ok().copied();
         progress.warnings.extend(progress.findings.warning());
         if let Err(error) = distance {
+            progress.warnings.push(Measuring::GIVEN_UP.to_owned());
             let job = self.id;
             cluster.log.announce(format!(
                 "job {job} cannot measure its distance from the optimum: {error}"

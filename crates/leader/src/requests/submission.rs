@@ -11,6 +11,7 @@ use rotamax_wire::{
 use super::no_such_job;
 use crate::{
     cluster::Cluster,
+    ingest::Measuring,
     job::{Job, JobRecords},
     queue::JobQueue,
 };
@@ -49,6 +50,7 @@ pub(super) fn check(
         let Progress { has_parquet, has_no_tables, dialect, sources, .. } = found;
         let Progress { files_digest, input, file_names, .. } = found;
         warnings.retain(|it| Some(it) != found.findings.warning().as_ref());
+        warnings.retain(|it| it != Measuring::GIVEN_UP);
         let model_columns = submission
             .options
             .columns_on((stored, chosen_features.as_deref()), (!has_no_tables, has_parquet));
