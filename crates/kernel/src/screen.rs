@@ -46,6 +46,11 @@ const FIRST_THRESHOLD: f32 = 0.7;
 /// Before a bucket is measured, its estimate counts as much as this many measured rows.
 const PRIOR_ROWS: f32 = 4.0;
 
+/// With a [`ScreenRule::memory`] above this, one tile can multiply a bucket's sum of squares by at most
+/// [`MOST_GROWTH`]. See [`ScreenState::limit_growth`].
+const LONG_MEMORY: f32 = 1.0 - 1.0 / 2048.0;
+const MOST_GROWTH: f32 = 4.0;
+
 /// Draws and probabilities are compared as integers, where this stands for a probability of 1.
 const CERTAIN: f32 = i16::MAX as f32;
 
@@ -83,6 +88,14 @@ pub struct ScreenRule {
     pub hint_cost_share: f32,
     /// The factor by which one tile moves the threshold.
     pub threshold_step: f32,
+}
+
+impl ScreenRule {
+    /// The root mean square mass from which a bucket is always scored, in a tile with this `step`.
+    #[inline(always)]
+    fn certain_mass_at(&self, step: f32) -> f32 {
+        self.certain_mass + (self.certain_mass_per_step * step).max(self.certain_mass)
+    }
 }
 
 /// What a class block has learnt about screening. It travels and is saved with the block.
@@ -151,14 +164,30 @@ impl ScreenState {
             count += 1;
         }
         let (mut probabilities, mut end) = ([0; BUCKETS], BUCKETS);
-        let certain_mass =
-            rule.certain_mass + (rule.certain_mass_per_step * step).max(rule.certain_mass);
+        let certain_mass = rule.certain_mass_at(step);
         for &(first, rows, squares) in pools[..count].iter().rev() {
             let probability = ((squares / rows).sqrt() / certain_mass).max(rule.least_probability);
             probabilities[first..end].fill(((probability * CERTAIN) as i16).max(1));
             end = first;
         }
         probabilities
+    }
+
+    /// Keeps one tile from raising a bucket's probability far above what it was `before`, if a lap has very many.
+    ///
+    /// A bucket that is seldom scored now and then has a row with a large mass. That row alone would make the rest
+    /// of the lap ten times as slow. Rows that keep coming still raise it in a few tiles. See journal/runaway-laps.md.
+    #[inline(always)]
+    pub(crate) fn limit_growth(&mut self, before: &Self, rule: &ScreenRule, step: f32) {
+        if rule.memory <= LONG_MEMORY {
+            return;
+        }
+        // Up to this root mean square, a bucket has the least probability anyway.
+        let least_mass = rule.least_probability * rule.certain_mass_at(step);
+        for (bucket, sum) in self.squared_masses.iter_mut().enumerate() {
+            let least_sum = self.rows[bucket] * least_mass * least_mass;
+            *sum = sum.min(MOST_GROWTH * before.squared_masses[bucket].max(least_sum));
+        }
     }
 
     /// Ends a tile. Older measurements fade, and the threshold moves so as to balance the cost of
@@ -536,6 +565,41 @@ fn log_sum_exp<S: Simd>(values: &[f32; LANES]) -> f32 {
 mod tests {
     use super::*;
     use crate::{mix, simd::Portable};
+
+    const UNLUCKY_BUCKET: u8 = 8;
+
+    /// By how much a bucket's probability has risen after each of some tiles that find a mass of 1 in it,
+    /// if a lap has this many `tiles`.
+    fn rises_after_unlucky_rows(tiles: f32) -> [i16; 8] {
+        let rule = ScreenRule {
+            certain_mass: 0.2,
+            certain_mass_per_step: 0.0,
+            least_probability: 1e-3,
+            memory: 1.0 - 1.0 / tiles,
+            least_threshold: 0.4,
+            hint_cost_share: 0.35,
+            threshold_step: 1.02,
+        };
+        let mut state = ScreenState::default();
+        (0..1000).for_each(|_| state.record(UNLUCKY_BUCKET, 1e-6, true));
+        let probability = |state: &ScreenState| {
+            state.probabilities::<Portable>(&rule, 0.0)[UNLUCKY_BUCKET as usize]
+        };
+        let least = probability(&state);
+        from_fn(|_| {
+            let before = state;
+            state.record(UNLUCKY_BUCKET, 1.0, true);
+            state.limit_growth(&before, &rule, 0.0);
+            probability(&state) / least
+        })
+    }
+
+    #[test]
+    fn one_row_at_most_doubles_the_scoring_of_a_long_lap_and_several_raise_it_fully() {
+        let [short, long] = [2048.0, 2049.0].map(rises_after_unlucky_rows);
+        assert!(short[0] > 50, "{short:?}");
+        assert!(long[0] <= 2 && long[7] > short[0], "{long:?}");
+    }
 
     #[test]
     fn no_run_that_could_be_drawn_is_passed_over() {

@@ -182,6 +182,7 @@ impl Routine for Tile<'_> {
         let mut work = Work::default();
         rows.prefetch_own_rows(self.classes.index);
         self.weights.prepare::<S>(self.rule.least_unit, self.key);
+        let screen_state_before = *self.screen_state;
         let mut chosen = std::mem::take(&mut self.scratch.chosen);
         let inverse_probabilities = self.choose_rows::<S>(rows, &mut chosen, &mut work);
 
@@ -205,6 +206,7 @@ impl Routine for Tile<'_> {
         }
 
         if let Some(rule) = self.screen_rule {
+            self.screen_state.limit_growth(&screen_state_before, rule, self.step);
             self.screen_state.finish_tile(rule, &work, rows.len());
         }
         self.scratch.chosen = chosen;
