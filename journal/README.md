@@ -13,6 +13,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | The learner | What it decides or measures |
 |---|---|
 | [screening.md](screening.md) | A class block scores only a sample of the rows, and keeps weights for only some features, so that time grows slowly with the number of classes. |
+| [runaway-laps.md](runaway-laps.md) | One unlucky row made the rest of a long lap ten times as slow. A shorter memory did not help, and a limit on growth did. |
 | [recipe.md](recipe.md) | How the default margin, step size and penalties were chosen, and how much accuracy each of them gains. |
 | [recipe-5.md](recipe-5.md) | What tests against a known model found, how recipe 5 mends it, and what that changed on real text. |
 | [split-laps.md](split-laps.md) | How the parts of a split lap are combined, so that rare classes are learnt. |
@@ -119,6 +120,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [overlapping-the-shuffle.md](overlapping-the-shuffle.md) | Runs are fetched during scattering, freed pages are reused, and a slow machine ships its pieces early. |
 | [adopting-ingest.md](adopting-ingest.md) | Nodes keep receipts for their steps, so that a new leader need not begin an ingest again. |
 | [indexing-ahead.md](indexing-ahead.md) | Example blocks are indexed while others are assembled, and the classes are ordered on several nodes. |
+| [cutting-at-home.md](cutting-at-home.md) | The first cut keeps the bounds of ingest's homes if a few are absent, and a new leader uses the nodes that replace lost ones. |
 
 | Models and users | What it decides or measures |
 |---|---|

@@ -8,6 +8,7 @@ mod chunks;
 mod cost;
 mod disk;
 mod footprint;
+mod homes;
 mod ingest;
 mod lack;
 mod messages;
@@ -31,6 +32,7 @@ pub use footprint::{
     memory_for_slices, memory_for_task, process_bytes, query_batch_bytes, side_bytes,
     slice_budget_bytes, task_budget_bytes,
 };
+pub use homes::AtHome;
 pub use ingest::{IngestScale, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes};
 pub use messages::check_messages;
 pub use metadata::{

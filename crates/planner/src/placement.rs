@@ -257,7 +257,7 @@ impl<'a> Problem<'a> {
         self.with_risk(placement, self.job_seconds(placement))
     }
 
-    fn with_risk(&self, placement: &Placement, seconds: f64) -> f64 {
+    pub(crate) fn with_risk(&self, placement: &Placement, seconds: f64) -> f64 {
         let slices = &placement.slices;
         let alone = slices.iter().filter(|&&(_, replicas)| replicas == 1).count();
         let share = if slices.len() > 1 { alone as f64 / slices.len() as f64 } else { 0.0 };
@@ -273,7 +273,7 @@ impl<'a> Problem<'a> {
             && runs.iter().filter_map(slice_budget).any(|it| it.can_combine)
     }
 
-    fn assess(&self, runs: Vec<(usize, BlockRun)>, nodes: &[Candidate]) -> Placement {
+    pub(crate) fn assess(&self, runs: Vec<(usize, BlockRun)>, nodes: &[Candidate]) -> Placement {
         let cut = BlockRun::cut(runs.iter().map(|it| it.1), self.footprint.example_blocks());
         let mut replicas = vec![Vec::new(); cut.len()];
         for &(node, run) in &runs {
@@ -290,7 +290,7 @@ impl<'a> Problem<'a> {
     }
 
     /// Ignores what the nodes hold, so that every option is charged for loading all of its slices.
-    fn best_new_placement(&self, nodes: &[Candidate]) -> Option<Placement> {
+    pub(crate) fn best_new_placement(&self, nodes: &[Candidate]) -> Option<Placement> {
         let least_bytes = self.footprint.least_slice_budget_bytes();
         let mut usable = Vec::from_iter(0..nodes.len());
         usable.retain(|&it| slice_budget_bytes(nodes[it].memory_bytes) >= least_bytes);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{Config, Layout, Shape};
-use rotamax_planner::{Candidate, Footprint, Placement, Problem, Throughput};
+use rotamax_planner::{AtHome, Candidate, Footprint, Placement, Problem, Throughput};
+use rotamax_wire::BlockRun;
 
 /// The standard workload `many`.
 fn footprint() -> Footprint {
@@ -127,4 +128,54 @@ fn a_long_job_that_has_no_room_for_a_second_copy_keeps_most_of_one() {
     let held: u32 = placement.runs.iter().map(|(_, run)| run.count()).sum();
     assert_eq!((placement.nodes(), placement.copies()), (100, 1));
     assert!(2 * held > 3 * shape.example_blocks, "{held} example blocks are held");
+}
+
+/// Places the standard workload `whole` on 127 homes whose memory just holds it twice, but for the `absent` ones
+/// and with so many `new` nodes. Returns how many example blocks each home has to fetch, fewest first: for the plain
+/// placement, and for the one at the homes if there is any.
+fn whole_without(absent: &[u32], new: usize) -> (Vec<u32>, Option<(Vec<u32>, AtHome)>) {
+    const HOMES: u32 = 127;
+    let shape = Shape::new(2_000_000_000, 150_000_000_000, 16_000_000, 100_000).with_vectors(64, 1);
+    let footprint = Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape)));
+    let present = Vec::from_iter((0..HOMES).filter(|home| !absent.contains(home)));
+    let mut nodes = nodes(present.len() + new, footprint.all_slices_bytes() / 50);
+    nodes.iter_mut().for_each(|it| (it.threads, it.throughput) = (8, Throughput::assumed(8)));
+    let start = |share: u32| (share * shape.example_blocks).div_ceil(HOMES);
+    let fetched = |placement: &Placement| {
+        let to_fetch = |&(node, run): &(usize, BlockRun)| {
+            let home = *present.get(node)?;
+            let stored = BlockRun::new(start(home)..start(home + 2), shape.example_blocks);
+            Some(run.count() - run.overlap(stored))
+        };
+        let mut counts = Vec::from_iter(placement.runs.iter().filter_map(to_fetch));
+        counts.sort_unstable();
+        counts
+    };
+    let problem = Problem::new(&footprint, 2, 3, None);
+    let plain = problem.place(&nodes).expect("it fits");
+    let homes = Vec::from_iter((0..HOMES).map(|home| present.binary_search(&home).ok()));
+    let at_home = problem.at_home(&nodes, &homes, &plain);
+    (fetched(&plain), at_home.map(|it| (fetched(&it.placement), it)))
+}
+
+#[test]
+fn homes_keep_what_they_have_stored_if_a_few_others_are_absent() {
+    for absent in [&[60][..], &[10], &[20, 90], &[5, 50, 100], &[3, 20, 40, 60, 70, 80, 100, 120]] {
+        let (plain, at_home) = whole_without(absent, 0);
+        let (fetched, AtHome { placement, vacancies }) = at_home.expect("it is the better");
+        assert!(plain[63] > 50 && fetched.iter().all(|&blocks| blocks <= 1));
+        assert_eq!((placement.slices.len(), vacancies.len()), (127, absent.len()));
+    }
+}
+
+#[test]
+fn a_new_node_takes_the_run_of_an_absent_home() {
+    let (fetched, AtHome { placement, vacancies }) = whole_without(&[20, 90], 1).1.unwrap();
+    assert!(fetched.iter().all(|&blocks| blocks <= 1));
+    assert_eq!((placement.nodes(), vacancies.len()), (126, 1));
+}
+
+#[test]
+fn the_plain_cut_is_made_if_no_home_is_absent_or_if_both_of_some_blocks_are() {
+    assert!(whole_without(&[], 0).1.is_none() && whole_without(&[40, 41], 0).1.is_none());
 }

@@ -15,7 +15,7 @@ use crate::{promises, trace, world::executor};
 static VERBOSE: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ROTAMAX_SIM_LOG").is_some());
 
 /// How some lines of the nodes' logs begin, and the name under which each is counted.
-const PHRASES: [(&str, &str); 26] = [
+const PHRASES: [(&str, &str); 27] = [
     ("starting step NumberFeatures", "numberings of features begun"),
     ("rejected a transaction", "rejected: a deposed leader's transaction"),
     ("rejected a transfer", "rejected: a transfer"),
@@ -37,6 +37,7 @@ const PHRASES: [(&str, &str); 26] = [
     ("shipping a piece to a busy node", "ingest: pieces shipped to busy nodes"),
     ("parsed a shipped piece", "ingest: shipped pieces parsed"),
     ("merging while laps are running", "training: early merges"),
+    ("keeping its slices where", "training: first cuts at the homes"),
     ("adopting epoch", "recovered: epochs adopted"),
     ("starting fewer laps", "recovered: jams"),
     ("reading part of its data from disk", "recovered: slices paged"),

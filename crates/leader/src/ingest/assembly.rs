@@ -191,6 +191,11 @@ impl Assembly {
             .then(|| self.homes.bands())
     }
 
+    /// The homes in their order, if the data is large.
+    pub fn homes(&self) -> &[NodeName] {
+        if self.is_large { self.homes.nodes() } else { &[] }
+    }
+
     pub fn arrivals(&self) -> &[(u32, Object)] {
         &self.arrivals
     }

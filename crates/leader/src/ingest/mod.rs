@@ -63,7 +63,7 @@ use rotamax_ingest::ReadReport;
 use rotamax_planner::Footprint;
 use rotamax_sources::ModelColumns;
 use rotamax_wire::{
-    FileNames, FixedInput, IngestPhase, Measured, NumberedData, Submission,
+    FileNames, FixedInput, IngestPhase, Measured, NodeName, NumberedData, Submission,
     record::{DataRecord, ParentRecord, Progress},
 };
 
@@ -487,6 +487,11 @@ impl Ingest {
             return Ok(());
         };
         preloading.advance(cluster, submission, (&data, parent, columns), assembled)
+    }
+
+    /// The [`homes`] of the example blocks, unless the data is too small for them to matter.
+    pub fn homes(&self) -> &[NodeName] {
+        self.pipeline().map_or(&[], Pipeline::homes)
     }
 
     /// Ends the preloading, and returns the step that it was given.

@@ -5,7 +5,7 @@ use rotamax_features::{catalogue_digest, data_hash};
 use rotamax_ingest::ReadReport;
 use rotamax_planner::HARMLESS_ROW_SPREAD;
 use rotamax_wire::{
-    IngestPhase, NumberedData, NumberingResult, Object, StepOutput,
+    IngestPhase, NodeName, NumberedData, NumberingResult, Object, StepOutput,
     record::{DataRecord, Progress},
 };
 
@@ -73,6 +73,11 @@ impl Pipeline {
     pub fn so_far(&self) -> Option<(DataRecord, &[(u32, Object)])> {
         let (shuffled, arrivals) = self.shuffle.as_ref()?.so_far()?;
         Some((data_record(self.numbered()?.0, shuffled), arrivals))
+    }
+
+    /// See [`Shuffle::homes`].
+    pub fn homes(&self) -> &[NodeName] {
+        self.shuffle.as_ref().map_or(&[], Shuffle::homes)
     }
 
     fn has_runs_of(&self, piece: usize) -> bool {

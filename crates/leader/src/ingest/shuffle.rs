@@ -191,6 +191,11 @@ impl Shuffle {
         Some((Shuffled { example_blocks: Vec::new(), pages, order }, self.assembly.arrivals()))
     }
 
+    /// See [`Assembly::homes`].
+    pub fn homes(&self) -> &[NodeName] {
+        self.assembly.homes()
+    }
+
     /// Stops every step. Call it if the numbering is lost, so that its nodes are free to make it again.
     pub fn cancel(&mut self) {
         self.scattering.iter().for_each(|&piece| self.scatters[piece].cancel());

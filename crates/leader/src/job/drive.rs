@@ -176,6 +176,7 @@ impl Job {
         }
         let Some(data) = data else { return self.advance_preloading(cluster) };
         let early_scheduling = ingest.take_scheduling();
+        self.homes = ingest.homes().to_vec();
         if ingest.is_on_trial() {
             // Whichever leader admits the job needs these.
             self.progress.measured = ingest.measured();
@@ -270,6 +271,9 @@ impl Job {
         let Some(Laps { training, .. }) = self.work.laps_mut() else { return Ok(()) };
         if let Some((then, age)) = self.epoch_age.take() {
             training.backdate(cluster.now, age + (cluster.now - then));
+        }
+        if !self.homes.is_empty() {
+            training.set_homes(std::mem::take(&mut self.homes));
         }
         training.adopt_from(std::mem::take(&mut self.to_adopt));
         training.collect(cluster, &mut self.committed_epochs)?;

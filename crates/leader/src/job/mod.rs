@@ -44,7 +44,7 @@ use std::{cell::OnceCell, sync::Arc, time::Duration};
 use rotamax_algorithm::{Config, Layout, Shape};
 use rotamax_planner::{Footprint, Metadata, StepMemory};
 use rotamax_wire::{
-    JobId, Object, READ_PIN_TIME, Source, Submission,
+    JobId, NodeName, Object, READ_PIN_TIME, Source, Submission,
     record::{DataRecord, Dropped, JobKey, Key, ParentRecord, Progress, ScoringRecord},
 };
 
@@ -135,6 +135,8 @@ pub(crate) struct Job {
     layout: Option<Arc<Layout>>,
     /// See [`rotamax_wire::Scheduled::parent_blocks`]. It is fetched with the layout.
     parent_blocks: Vec<u32>,
+    /// The nodes on which this leader has stored a large data set, in order, until its training is told of them.
+    homes: Vec<NodeName>,
     /// The parts of [`Self::needs`] that are slow to work out. Clear it when `data` or `layout` is set.
     sizes: OnceCell<(Footprint, StepMemory)>,
     committed_epochs: CommittedEpochs,
@@ -174,7 +176,7 @@ pub(crate) struct Job {
     /// When a node last said how long it had been working on the next epoch, and what it said.
     epoch_age: Option<(Duration, Duration)>,
     /// The nodes that have its next epoch from an earlier leader, until its training is told of them.
-    to_adopt: std::collections::BTreeSet<rotamax_wire::NodeName>,
+    to_adopt: std::collections::BTreeSet<NodeName>,
 }
 
 impl Job {
@@ -209,6 +211,7 @@ impl Job {
             layout: None,
             sizes: OnceCell::new(),
             parent_blocks: Vec::new(),
+            homes: Vec::new(),
             committed_epochs,
             damage: None,
             readers,

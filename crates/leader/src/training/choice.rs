@@ -8,7 +8,7 @@ use std::{
 };
 
 use rotamax_base::Digest;
-use rotamax_planner::{Candidate, Placement, Problem, Throughput, slice_budget_bytes};
+use rotamax_planner::{AtHome, Candidate, Placement, Problem, Throughput, slice_budget_bytes};
 use rotamax_wire::{BlockRun, NodeName, Object};
 
 use super::{Offer, SliceData, Training, rebalancing::is_crawling};
@@ -154,6 +154,10 @@ impl Training {
         }
         self.sort_best_first(cluster, &mut offer.free);
         let has_adopted = self.adopt_placement(cluster, committed_epochs, &mut offer);
+        if has_adopted {
+            // Once its gaps are filled it is a placement like any other, which further nodes can join.
+            self.fill_vacancies(cluster, &mut offer);
+        }
         if is_between_epochs {
             self.drop_spare_laggards(cluster);
         }
@@ -170,21 +174,11 @@ impl Training {
                 return;
             }
         }
-        let slice_data = SliceData {
-            footprint: &self.footprint,
-            schedule: self.schedule,
-            example_blocks: &self.data.example_blocks,
-            is_irreplaceable: !self.has_files,
-            stand_ins: &self.stand_ins,
-        };
-        let capacity = offer.share.saturating_sub(self.placement.nodes().len());
-        self.placement.fill_vacancies(cluster, slice_data, &offer.free, capacity);
+        self.fill_vacancies(cluster, &mut offer);
         if self.is_placed() {
             return;
         }
-        let held = BTreeSet::from_iter(self.nodes().cloned());
-        offer.free.retain(|node| !held.contains(node));
-        let most = offer.share.max(held.len());
+        let most = offer.share.max(self.nodes().len());
         if self.plan_second_copy(cluster, committed_epochs, &offer) {
             return;
         }
@@ -197,6 +191,20 @@ impl Training {
         if !(has_last_resort && self.plan(cluster, committed_epochs, &all, most)) {
             self.plan_on_largest(cluster, committed_epochs, &all, most);
         }
+    }
+
+    /// Gives the vacant runs to nodes from the offer.
+    fn fill_vacancies(&mut self, cluster: &Cluster, offer: &mut Offer) {
+        let slice_data = SliceData {
+            footprint: &self.footprint,
+            schedule: self.schedule,
+            example_blocks: &self.data.example_blocks,
+            is_irreplaceable: !self.has_files,
+            stand_ins: &self.stand_ins,
+        };
+        let capacity = offer.share.saturating_sub(self.placement.nodes().len());
+        self.placement.fill_vacancies(cluster, slice_data, &offer.free, capacity);
+        offer.free.retain(|node| !self.holds(node));
     }
 
     /// If the job has no nodes yet, takes from the offer those that have its epoch from an earlier leader,
@@ -339,7 +347,7 @@ impl Training {
         let latest = absent.map(|member| member.suspected_since.unwrap_or(member.down_since)).max();
         let steady_seconds = latest.map_or(f64::INFINITY, |it| (cluster.now - it).as_secs_f64());
         let (epoch, up) = (committed_epochs.last_epoch(), cluster.members.up_count());
-        let has_lost_nodes = self.placement.has_vacancy() || self.nodes().len() > most;
+        let has_lost_nodes = self.placement.has_lost_replica() || self.nodes().len() > most;
         let problem = self.problem(committed_epochs).steady_for(steady_seconds).keeping_cut(
             self.is_placed()
                 && !has_lost_nodes
@@ -357,8 +365,16 @@ impl Training {
         cluster: &Cluster,
         committed_epochs: &CommittedEpochs,
         nodes: &[NodeName],
-        placement: Placement,
+        mut placement: Placement,
     ) {
+        if let Some(at_home) = self.at_home(cluster, committed_epochs, nodes, &placement) {
+            let (job, vacant) = (self.job, at_home.vacancies.len());
+            tracing::info!(
+                "job {job}: keeping its slices where they were stored, with {vacant} runs vacant"
+            );
+            self.placement.leave_vacant(at_home.vacancies);
+            placement = at_home.placement;
+        }
         tracing::debug!(
             "job {}: expecting epochs of {:.2} s on {} nodes that hold {} copies of the data, after \
              {:.2} s of loading",
@@ -374,6 +390,25 @@ impl Training {
         if self.placement.cut() != cut_before {
             self.cut_backoff.note_cut(committed_epochs.last_epoch(), cluster.members.up_count());
         }
+    }
+
+    /// A first placement that leaves the data where ingest has put it, if that is better than `plain`.
+    fn at_home(
+        &mut self,
+        cluster: &Cluster,
+        committed_epochs: &CommittedEpochs,
+        nodes: &[NodeName],
+        plain: &Placement,
+    ) -> Option<AtHome> {
+        let homes = std::mem::take(&mut self.homes);
+        // Such nodes have been shuffled on purpose.
+        let is_suspect = |node| cluster.members.has_suspect_link(&cluster.members[node]);
+        if homes.is_empty() || !self.placement.cut().is_empty() || nodes.iter().any(is_suspect) {
+            return None;
+        }
+        let places = BTreeMap::from_iter(nodes.iter().zip(0..));
+        let homes = Vec::from_iter(homes.iter().map(|home| places.get(home).copied()));
+        self.problem(committed_epochs).at_home(&self.candidates(cluster, nodes), &homes, plain)
     }
 
     /// Describes the job to the planner.

@@ -95,6 +95,8 @@ pub(super) struct Training {
     /// The value of `--replicas-per-slice`, if it was given.
     replicas_per_slice: Option<u32>,
     placement: SlicePlacement,
+    /// Where ingest has stored the example blocks, if that is known and matters, until the first cut is made.
+    homes: Vec<NodeName>,
     /// The job's next epoch, unless it has run them all.
     forward: Option<Pass>,
     /// Laps of a committed epoch, which are run again to rebuild what is lost of it. They go before
@@ -151,6 +153,7 @@ impl Training {
             footprint,
             whole_footprint: None,
             replicas_per_slice: submission.replicas_per_slice,
+            homes: Vec::new(),
             forward: None,
             replay: None,
             remakes: Remakes::default(),
@@ -173,6 +176,11 @@ impl Training {
     /// See [`RetryLimit::set_admitted_memory`].
     pub fn set_admitted_memory(&mut self, bytes: u64) {
         self.retries.set_admitted_memory(bytes);
+    }
+
+    /// See [`rotamax_planner::Problem::at_home`].
+    pub fn set_homes(&mut self, homes: Vec<NodeName>) {
+        self.homes = homes;
     }
 
     pub fn job(&self) -> JobId {

@@ -15,6 +15,7 @@ mod connections;
 mod copysets;
 mod counting;
 mod crowds;
+mod cuts;
 mod damaged_inputs;
 mod damaged_records;
 mod distances;

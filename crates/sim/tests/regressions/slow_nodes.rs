@@ -4,17 +4,17 @@ use rotamax_sim::count_of;
 
 use crate::*;
 
-fn plan(epochs: u32) -> JobPlan {
+pub fn plan(epochs: u32) -> JobPlan {
     JobPlan { rows: 672, classes: 120, block_width: 1, epochs, ..JobPlan::default() }
 }
 
 /// Nodes of which `slices` hold the data once, and whose epochs take some seconds.
-fn nodes(count: usize, slices: u32) -> Vec<NodePlan> {
+pub fn nodes(count: usize, slices: u32) -> Vec<NodePlan> {
     let slowed = |node: NodePlan| NodePlan { longest_work: node.longest_work * 5, ..node };
     nodes_for_slices(count, &plan(1), slices).into_iter().map(slowed).collect()
 }
 
-fn on_a_few_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
+pub fn on_a_few_seeds<F: Future<Output = ()> + 'static>(regression_test: fn() -> F) {
     (0..8).for_each(|seed| simulate(seed, regression_test()).assert_clean());
 }
 

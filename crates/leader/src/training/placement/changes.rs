@@ -74,6 +74,12 @@ impl SlicePlacement {
         }
     }
 
+    /// Keeps these runs for nodes that come later. They must be made of whole slices of the next plan.
+    pub fn leave_vacant(&mut self, runs: Vec<BlockRun>) {
+        self.vacancies.extend(&runs);
+        self.left_vacant = runs;
+    }
+
     /// Makes a vacant run of each stretch of example blocks that no replica has.
     pub fn make_gaps_vacant(&mut self) {
         let counts = self.replica_counts(self.replicas.values());
@@ -149,6 +155,7 @@ impl SlicePlacement {
         };
         self.replicas.insert(spec.peer.name.clone(), replica);
         self.vacancies.iter().position(|&it| it == run).map(|place| self.vacancies.remove(place));
+        self.left_vacant.retain(|&it| it != run);
         self.is_recorded = false;
     }
 }

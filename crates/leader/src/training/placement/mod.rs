@@ -90,8 +90,10 @@ pub(super) struct SlicePlacement {
     /// The example blocks of each slice. Every replica's run, and every vacant run, is made of
     /// whole slices.
     cut: Vec<Range<u32>>,
-    /// The runs of the replicas that have been lost.
+    /// The runs that lack a replica, usually because that has been lost.
     vacancies: Vec<BlockRun>,
+    /// Those of them that were [left vacant](Self::leave_vacant) on purpose.
+    left_vacant: Vec<BlockRun>,
     replicas: BTreeMap<NodeName, SliceReplica>,
     /// For a [guest](super::guest), the memory that each node is taken to have. It is empty otherwise.
     guest_memory: BTreeMap<NodeName, u64>,
@@ -106,6 +108,7 @@ impl SlicePlacement {
             cut: Vec::new(),
             example_blocks,
             vacancies: Vec::new(),
+            left_vacant: Vec::new(),
             replicas: BTreeMap::new(),
             guest_memory: BTreeMap::new(),
             is_recorded: true,
@@ -246,9 +249,14 @@ impl SlicePlacement {
         self.replicas.get(node).is_some_and(|it| it.slice_budget.paging.is_some())
     }
 
-    /// Whether a replica has been lost and not replaced.
+    /// Whether some run is waiting for a node.
     pub fn has_vacancy(&self) -> bool {
         !self.vacancies.is_empty()
+    }
+
+    /// Whether a replica has been lost and not replaced.
+    pub fn has_lost_replica(&self) -> bool {
+        self.vacancies.iter().any(|run| !self.left_vacant.contains(run))
     }
 
     /// For each slice, how many of `replicas` have it.
