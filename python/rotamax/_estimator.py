@@ -237,10 +237,7 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         else:
             rows, y = X, _data.checked_labels(y)
             labels = y
-        # scikit-learn does not know integers that fit neither int64 nor uint64.
-        if not _are_python_integers(labels):
-            check_classification_targets(labels)
-        classes = np.unique(labels)
+        classes = _checked_classes(labels)
         if self.new_rows == "add" and self._parent():
             classes = np.union1d(vars(self)["classes_"], classes)
         if len(classes) < 2:
@@ -415,6 +412,19 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
 
 def _are_python_integers(labels: Any) -> bool:
     return labels.dtype == object and all(type(label) is int for label in labels)
+
+
+def _checked_classes(labels: Any) -> NDArray[Any]:
+    """Returns the distinct labels in order, and refuses those that cannot be classes."""
+    are_strings = labels.dtype == object and set(map(type, labels)) == {str}
+    # Sorting every row's string takes longer than training. Strings are always valid classes, and
+    # scikit-learn only warns if most rows have one of their own.
+    if are_strings and 2 * len(distinct := set(labels)) <= len(labels):
+        return np.array(sorted(distinct), object)
+    # scikit-learn does not know integers that fit neither int64 nor uint64.
+    if not _are_python_integers(labels):
+        check_classification_targets(labels)
+    return np.unique(labels)
 
 
 def _checked_weights(weights: Any, rows: int) -> NDArray[np.float64] | None:

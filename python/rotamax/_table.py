@@ -24,6 +24,7 @@ FEATURE_KEYS = "text_column", "category_column", "number_column", "vector_column
 _ROWS_AT_ONCE = 65_536
 _MOST_NAMES_SHOWN = 30
 _UUID_BYTES = 16
+_PLAIN_TYPES = {str, int, float, bool, type(None)}
 _FLOAT32_NAMES = "float32", "float", "float[pyarrow]"
 # Line breaks become spaces, which every kind of column treats alike, so row N is on line N + 2.
 _ON_ONE_LINE = str.maketrans("\r\n\0", "   ")
@@ -114,7 +115,10 @@ class Table:
         self.require([name])
         column = self.columns[name]
         for start in range(0, len(column), _ROWS_AT_ONCE):
-            for row, label in enumerate(_values(column, start, start + _ROWS_AT_ONCE), start):
+            labels = _values(column, start, start + _ROWS_AT_ONCE)
+            if set(map(type, labels)) == {str} and "".join(labels).isprintable():
+                continue
+            for row, label in enumerate(labels, start):
                 text = label.decode(errors="replace") if isinstance(label, bytes) else label
                 if isinstance(text, str) and _NOT_IN_A_LABEL.search(text.strip()):
                     raise BadInputError(
@@ -288,8 +292,12 @@ def _value_type(part: Any) -> str:
 
 
 def _texts(name: str, column: Any, start: int) -> list[str]:
-    texts = []
-    for value in _values(column, start, start + _ROWS_AT_ONCE):
+    values, texts = _values(column, start, start + _ROWS_AT_ONCE), []
+    if set(map(type, values)) <= _PLAIN_TYPES:
+        # Nearly every column is so, and needs none of the checks below.
+        texts = ["" if it is None or it != it else str(it) for it in values]
+        return [it if it.isprintable() else it.translate(_ON_ONE_LINE) for it in texts]
+    for value in values:
         if isinstance(value, bytes):
             value = _decoded(name, value, column)
         if isinstance(value, str):

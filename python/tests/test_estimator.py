@@ -147,3 +147,16 @@ def test_ctrl_c_stops_training_and_leaves_nothing(catalogue, tmp_path, monkeypat
 def test_bad_input_is_named(parameters, weights, complaint):
     with pytest.raises(errors.BadInputError, match=complaint):
         SoftmaxClassifier(**parameters).fit(np.eye(2), ["a", "b"], weights)
+
+
+def test_plain_cells_and_labels_give_the_model_of_their_numpy_twins():
+    # Columns of Python's own types take a shorter path, both as cells and as labels.
+    cells = ["red\nmug", None, 2.5, float("nan"), 7, True, "blue\0cup", 1e300] * 5
+    labels = ["b", "a", "10", "9"] * 10
+    twins = [np.str_(it) if isinstance(it, str) else it for it in cells]
+    plain, general = (
+        SoftmaxClassifier(category_column="kind", n_jobs=2).fit({"kind": column}, y)
+        for column, y in [(cells, np.array(labels, object)), (twins, np.array(labels))]
+    )
+    assert plain.fingerprint_ == general.fingerprint_
+    assert list(plain.classes_) == list(general.classes_) == ["10", "9", "a", "b"]
