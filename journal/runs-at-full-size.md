@@ -197,3 +197,9 @@ The epochs' changes might have slowed a calm job, since one local run had 13% mo
 | Its processor time | 819, 777, 738 | 811, 722, 760 | |
 
 The calm job is no slower. `train` takes 0.68 to 0.86 of the time at the median, and about the same processor time. We did not time the changes apart.
+
+## From a store and back, with the writing shared
+
+The nodes now [share the writing of the model](shared-publishing.md), and the cut uses replacements. Both were measured only with processes of one machine, whose links are not real.
+On 24 machines, with the store on others: how long do `run` and its writing of the model take, against the build before and against local disks? What does losing a third cost now?
+Are the bits those of `train` and of a cluster of another size?
