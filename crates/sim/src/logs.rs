@@ -52,12 +52,17 @@ pub fn listen() {
         .call_once(|| tracing::subscriber::set_global_default(Listener).expect("it is the first"));
 }
 
+/// Whether the checker sees such lines. That must not depend on whether others are printed.
+fn is_checked(metadata: &Metadata) -> bool {
+    *metadata.level() <= Level::INFO || metadata.target() == "decisions"
+}
+
 /// Each event arrives on the thread of the run that it belongs to.
 struct Listener;
 
 impl Subscriber for Listener {
     fn enabled(&self, metadata: &Metadata) -> bool {
-        *VERBOSE || *metadata.level() <= Level::INFO || metadata.target() == "decisions"
+        *VERBOSE || is_checked(metadata)
     }
 
     fn event(&self, event: &Event) {
@@ -67,7 +72,7 @@ impl Subscriber for Listener {
             if *VERBOSE {
                 eprintln!("{:10.4} {node:>7} {message}", executor::now().as_secs_f64());
             }
-            if event.metadata().target() == trace::NOTES {
+            if event.metadata().target() == trace::NOTES || !is_checked(event.metadata()) {
                 return;
             }
             promises::see_log_line(&node, &message);
