@@ -315,6 +315,7 @@ impl JobPlan {
             order,
             header_bytes,
             page_bytes,
+            read_with,
         } = ingest((&parts[0].0, &text), of_names, &options, added_to)?;
         let inheritance =
             parent.map(|it| Inheritance::new(&catalogue, &it.catalogue)).transpose()?;
@@ -394,14 +395,7 @@ impl JobPlan {
             scaled_columns,
             traits,
             has_short_values: catalogue.header().has_short_values(),
-            ..measure(
-                &parts,
-                &ReadOptions {
-                    label_names: options.label_names.clone(),
-                    ..catalogue.options().clone()
-                },
-                added_to,
-            )?
+            ..measure(&parts, &read_with, added_to)?
         }
         .with_catalogue(header_bytes, page_bytes, stats_bytes);
         let parent_bytes = Vec::from_iter(parent_blocks.iter().map(|block| block.bytes));
@@ -559,6 +553,8 @@ struct Ingested {
     header_bytes: u64,
     /// The bound on the size of the catalogue's pages, which is all that admission knows of them.
     page_bytes: u64,
+    /// The options of the last reading. If they leave the terms open, each summary has a sample of the texts.
+    read_with: ReadOptions,
 }
 
 /// Runs the steps of ingest in their simplest form: the chunks are as large as can be, and all the terms
@@ -576,6 +572,7 @@ fn ingest(
         chunks.extend(its_chunks);
         summary.merge(its_summary);
     }
+    let read_with = options.clone();
     let options = &match summary.choose_features(options, 1) {
         FeatureChoice::AsRead(chosen) => chosen,
         FeatureChoice::ReadAgain(chosen) => {
@@ -631,6 +628,7 @@ fn ingest(
         order: ClassOrder::from_profiles(stats, profiles.collect::<Result<Vec<_>>>()?, false)?,
         header_bytes,
         page_bytes,
+        read_with,
     })
 }
 
