@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from ..datasets import LAKES, DataSets, Spec, summarise_folder
+from ..datasets import LAKES, QUERY_ROWS, DataSets, Spec, summarise_folder
 from ..disks import DiskWatcher
 from ..hosts import HEAD_START
 from ..logs import LOG_FILTER
@@ -149,7 +149,8 @@ class Fleet:
         # The leader submits the job without a name. This tells the shared checks what it is.
         call = {"op": "submit", "key": None, "spec": spec.name, "args": [], "answer": None}
         self._submission = self.recorder.add("call", exit=0, **call)
-        self._query = self.datasets.query(spec, 0)
+        # The former model has fewer classes, so it may not know a single row's label.
+        self._query = self.datasets.query(spec, len(QUERY_ROWS) - 1)
         spawn(self._keep_looking)
 
     def start(self, count: int, purpose: str = "work", *options: object) -> list[Machine]:
