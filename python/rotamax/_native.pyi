@@ -20,6 +20,7 @@ __all__ = [
     "job_file_text",
     "label_maps_at",
     "period_text",
+    "plain_metadata_location",
     "read_job_file",
     "read_label_list",
     "read_label_map",
