@@ -5,8 +5,7 @@
 //!
 //! In larger data the gradient is measured on a sample, whose noise would pass for distance. So the square is
 //! replaced by the product of the gradients of the sample's two halves, and two standard errors are taken off.
-//! Features that are too rare for that are [judged together](super::rare_weights). What a sample cannot see is left
-//! out, so the true distance may be greater.
+//! What a sample cannot see is left out, so the true distance may be greater.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,7 +14,6 @@ use rotamax_kernel::{LANES, exp};
 
 use super::{
     batch::{Batch, Tally},
-    rare_weights::RareWeights,
     sample::SampledRow,
 };
 use crate::{
@@ -28,7 +26,7 @@ use crate::{
 const MOST_ROWS: u64 = 4096;
 const MOST_BATCH_BYTES: u64 = 4 << 20;
 
-/// A feature that fewer of a sample's rows have is rare.
+/// A feature that fewer of a sample's rows have is left out.
 const FEWEST_ROWS_OF_A_FEATURE: usize = 16;
 
 /// For each class of a block, the gradient in each half of the sample, and the curvature.
@@ -99,9 +97,7 @@ impl DistanceCheck {
         let loss: f64 =
             tallies.iter().zip(&sums.shares).map(|(it, shares)| shares[2] * it.loss(0.0)).sum();
         let noise = if sums.is_whole { 0.0 } else { 2.0 * sums.squared_gains.sqrt() };
-        let of_rare = sums.rare.gain(sums.shares.iter().map(|it| it[2]), sums.penalty);
-        let gain = (sums.gain - noise).max(0.0) + of_rare;
-        let distance = gain / (loss + sums.penalty * sums.squared_weights / 2.0);
+        let distance = (sums.gain - noise) / (loss + sums.penalty * sums.squared_weights / 2.0);
         if distance > 0.0 { distance.min(1.0) } else { 0.0 }
     }
 }
@@ -117,7 +113,6 @@ struct Measuring {
     dense: BTreeMap<u32, f64>,
     /// Their principal axes, each with the variance along it.
     axes: Vec<(Vec<f64>, f64)>,
-    rare: RareWeights,
     gain: f64,
     squared_gains: f64,
     squared_weights: f64,
@@ -161,7 +156,6 @@ impl Measuring {
             shares,
             dense: means,
             axes,
-            rare: RareWeights::new(rows.len()),
             gain: 0.0,
             squared_gains: 0.0,
             squared_weights: 0.0,
@@ -214,11 +208,8 @@ impl Measuring {
                         sums[2] + penalty,
                     ]);
                 }
-            } else {
-                self.rare.add_feature(&weights, values);
             }
         })?;
-        self.rare.end_block(classes, batch.rows.iter().map(|it| it.0).zip(&probabilities));
         let of_dense = Vec::from_iter(self.dense.iter().map(|(feature, mean)| {
             let (sums, weights) = (
                 derivatives(&mut batch.by_feature[feature].iter().copied()),

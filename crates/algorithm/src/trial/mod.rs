@@ -19,7 +19,6 @@ mod gaps;
 mod losses;
 mod plan;
 mod power;
-mod rare_weights;
 mod sample;
 mod search;
 mod solving;
