@@ -72,3 +72,19 @@ still hold the nodes' memory.
 
 It was first given up silently, three seconds into an outage. The history checker's profile `rough` found such a job, which was 88% from its optimum and had no warning.
 The step now waits for ten repair delays while nodes that may have an input are down, and a job whose step is given up warns that it may be far from its optimum.
+
+## An open fault: a sample does not see how far sparse data is
+
+On sparse rows the estimate is near 0 however far the job is. We guessed that this is because it leaves out rare features. So 04ca4979 also judged those together, by the slope
+and the curvature along one factor for all their weights, which a sample measures well. These are single runs, in percent. "At least" is measured against 80 epochs.
+
+| Data | At least, after 1, 2, 5 and 10 epochs | Stated | With the factor |
+|---|---|---|---|
+| Made up: 30,000 rows, 50,000 features, 15 classes | 59, 46, 16, 4 | 0, 0, 0, 0 | 2, 8, 2, 0 |
+| The same with 2,000 features, solved from 10 epochs on | 40, 29, 13, 0 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 20,000 features, 100 classes | 45, 27, 10, 4 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| `wordnet-topics` | 52, 31, 8, 3 | 3, 1, 3, 3 | 8, 3, 3, 3 |
+| `sections` | 48, 30, 9, 3 | 3, 0, 0, 0 | 7, 2, 0, 0 |
+
+**It warned of only 3 of the 15 jobs that were far, so it is reverted.** The guess was at best a part of the cause, since data with few rare features is missed too. Probably 4,096 rows cannot show a gradient
+that is spread over tens of thousands of weights. A pass over all the rows could, and so might the fall of the running loss in the last epoch. Neither has been tried. With ten epochs all five sets were within 4%.
