@@ -44,6 +44,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. An outdated parent is dropped. |
 | [ingest-speed.md](ingest-speed.md) | Chunks keep the order of the text. It gives the distance of each step of ingest from its limit. |
 | [dense-columns.md](dense-columns.md) | Dense columns are whitened inside the sparse tiles, each by its own density. |
+| [losses-since-0.9.md](losses-since-0.9.md) | Release 0.12.0 keeps the rule for losses on the benchmarks' sets, and the default terms cost `whole` 0.6 points if its classes are tiny. |
 | [missing-parts.md](missing-parts.md) | A row that lacks its text gets back the intercepts' excess and a factor that the laps or a contest measure, and a rare text is learnt from its own rows. |
 | [fitted-encoders.md](fitted-encoders.md) | No default can be safe for a vector whose encoder has learnt the training rows, so the user names rows that it has not seen. |
 | [vector-columns.md](vector-columns.md) | How a vector gets from a file to an example block, and which length is the right one. |

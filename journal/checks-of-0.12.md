@@ -14,7 +14,7 @@ Several first trials were of builds from just before a part was merged. The scri
 | Names for labels that no row had, such as ids, made 560 classes that were answered with a probability of 0.9 | Mended. Such a file is refused |
 | `rotamax run` always failed with `--label-names`, and on an Iceberg table | Mended |
 | With three texts and 48,000 rows, the first fitted factors stated 7% for rows without their title, of which 53% were right | Mended before the merge, by fitting them only on small data |
-| If a model's texts are joined, a row that lacks one is up to 14 points too sure. On 6,000 rows it was right in 35% and stated 46%. Its top-1 and log-loss are still no worse than in 0.11.0 | **Open** |
+| If a model's texts are joined, a row that lacks one is up to 14 points too sure. On 6,000 rows it was right in 35% and stated 46%. Its top-1 and log-loss are still no worse than in 0.11.0 | [Partly mended](missing-parts.md#joined-texts) |
 | Beside a category that names the label's branch, a row without its text is right in 17% and states 36%, as in 0.11.0 | **Open** |
 | A ridge regression as the encoder took top-1 from 59% to 49%, and the job gave no warning. With `--calibration-group` it has 59% | **Open** |
 | With one cell missing, two of 70 tables lost up to 4 points and 11% of log-loss. With half missing, one lost 3 points | **Open.** Over all 70, the log-loss with half missing fell from 1.49 to 1.41, and that of whole rows stayed |

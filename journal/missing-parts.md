@@ -131,5 +131,7 @@ and the intercepts' excess, so no scorer changed. Whole rows keep their scores.
 | Debian's sections, with `--join-text` | The name | 54, 66, 1.72 | 54, 66, 1.72 |
 | `whole`, with `--join-text` | The title | 66, 41, 1.63 | 68, 37, 1.69 |
 
+An independent check cut 61,760 rows of WordNet into two texts, in five jobs. Rows that lacked one stated from 2 points too little to 10 too much, where they had run from 7 to 20.
+
 **Still open: `rest-of-a-row-has-no-fitted-factor`.** A contest has 32 classes of few rows, and no other column. So it missed the sixth line, and cannot raise a vector that should make up for the text, as in the last.
 One factor also cannot suit a column that only narrows the classes down, and a table with more features than an eighth of its sample's rows has none.
