@@ -36,6 +36,11 @@ The machine's load was 100 to 190 on 32 cores, and the new programs were debug b
 We expected the stretches to save 2.7 s, which is that file's time on a link. Their round takes only 0.7 s, but a second share ended as late as the largest file's.
 It was probably `features.safetensors`, whose writer fetches the catalogue twice.
 
+**Many small files gain nothing.** In `run-rough-bucket`, with 130 epochs and a store that fails 2% of requests, the last leader needed 53 and 78 s, against 51 s
+alone, on a very busy machine. In `run-bucket` both took 13 s. Each epoch's normalizers are located through a transaction of the leader, which is the likely bound, and a node of 96 MiB writes one file at a time.
+
+Four nodes of 320 MiB, whose largest share was about 40 MiB, had at most 70 MiB resident while they wrote.
+
 **What remains:** one node makes and sends each file. With billions of rows, an epoch's normalizers are the largest.
 
 ## What went wrong
