@@ -63,6 +63,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [thousand-nodes.md](thousand-nodes.md) | Three things held back 1,000 small nodes: too many stages for the leader, slow TLS handshakes, and broken links. It also has the full job on 500 machines. |
 | [whole.md](whole.md) | Two billion whole listings train in 257 to 320 s, at first to a poor model. It also has `listings` on 64 machines. |
 | [where-the-time-goes.md](where-the-time-goes.md) | What each machine does in each phase of the full job, against the limit, and why the last ones are last. |
+| [final-timings.md](final-timings.md) | The final code against the first version and release 0.9.0, and each feature by the command, in Python and on a cluster. |
 | [runs-at-full-size.md](runs-at-full-size.md) | `whole` and `matching` on separate machines, `run` from a store and back, and the loss of machines and of power. |
 | [large-weights.md](large-weights.md) | A million classes and 43 GB of weights train on nodes of 4 GiB, but a scoring job is slow with them. |
 | [leader-load.md](leader-load.md) | How many stages a leader can order on real machines, and how the planner's constants were fitted |

@@ -203,3 +203,27 @@ The calm job is no slower. `train` takes 0.68 to 0.86 of the time at the median,
 The nodes now [share the writing of the model](shared-publishing.md), and the cut uses replacements. Both were measured only with processes of one machine, whose links are not real.
 On 24 machines, with the store on others: how long do `run` and its writing of the model take, against the build before and against local disks? What does losing a third cost now?
 Are the bits those of `train` and of a cluster of another size?
+
+The job is `whole:20e6`, which is 8.2 GB of Parquet and a model of about 2.2 GB. The machines have 4 cores, and nodes of 6 GiB. The store is MinIO without parity, in the memory of eight machines of 2 cores.
+The new build is 34e0cf1f, which has the final code of `run`, and the old one d2c1b55b. They took turns, the new one first. Times are seconds.
+
+| Run | Whole run | Last commit at | From there to the last exit | Fingerprint |
+|---|---|---|---|---|
+| `run`, old | 174.4, 156.4, 150.6 | 83, 80, 85 | 92, 77, 66 | c6119018e0c6 |
+| `run`, new | **125.1, 112.5, 118.1** | 96, 84, 85 | **30, 29, 33** | f661ed7707f9 |
+| A standing cluster and local disks, new, three jobs in a row | 50.6, 45.5, 47.6 | | None | The same |
+| `run`, new, with 8 machines replaced after 68 s, the leader among them | 215.1 | 189 | 26 | The same |
+
+Each fingerprint is that of `train` on one machine, with 4c05da29 and with the final code. The new model's top-1 is 83.81 and its log-loss 1.191, scored on the standing cluster. No cluster of another size ran.
+**The folder in the store was not scored:** `evaluate` on one of the machines had not ended after about 50 s, twice, and we did not look why.
+
+- **Writing the model takes 0.39 of the time, and the run 0.75.** Of the new 26 s in the leader's log, 5 pass before the files are dealt out, 19 in writing and 2 in reading back.
+  Fifteen nodes wrote a file each. In the first run the largest, of 419 MiB, took 11 s, and others of 86 MiB up to 17. So this store bounds it, at about 120 MB/s, and not the largest file.
+- **`run` takes 2.5 times as long as local disks, which misses 1.25.** Training begins after 50 to 63 s with the new build, and 47 to 53 with the old, against 16 to 19 from local disks.
+- **The new build lost its leader during parsing in all three calm runs, and the old one in none.** The store, busy with the data, gave the lease's renewal no answer for 5 s, and there was no leader for 5 to 9 s.
+  Two old runs had such time-outs too, and kept their leader. A follower now makes two requests at each look, in place of one. **We have not shown the cause.**
+- **Losing a third costs 1.8 times, in one run, which misses 1.5.** A new leader came within 4 s, and another 38 s later. Some example blocks had lost both copies, so the files were read again, and the next cut came 84 s after the loss.
+  It used only 15 nodes, and one that came 19 s later all 24. The last two epochs took 10 and 8 s, where calm ones take 7 to 9.
+- In that run, the first cut kept its slices where they were stored, although two nodes were out. That is the only trial of the mended cut on machines. The limit on laps needs larger data, and **has met no machines.**
+
+[where-the-time-goes.md](where-the-time-goes.md#the-final-code-on-24-machines) has the phases from local disks.

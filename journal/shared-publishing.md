@@ -41,6 +41,8 @@ alone, on a very busy machine. In `run-bucket` both took 13 s. Each epoch's norm
 
 Four nodes of 320 MiB, whose largest share was about 40 MiB, had at most 70 MiB resident while they wrote.
 
+[On 24 machines](runs-at-full-size.md#from-a-store-and-back-with-the-writing-shared), the time fell from 77 s to 30.
+
 **What remains:** one node makes and sends each file. With billions of rows, an epoch's normalizers are the largest.
 
 ## What went wrong

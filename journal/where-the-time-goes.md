@@ -137,3 +137,28 @@ For comparison, these are 0.10.0's phases on the same machines:
 One fault has gone: 0.10.0 logged a full disk 192 times in this run, and 0.11.0 never.
 
 [runs-at-full-size.md](runs-at-full-size.md) has these tables for release 0.12.0, with three turns.
+
+## The final code on 24 machines
+
+This is the median of [three runs](runs-at-full-size.md#from-a-store-and-back-with-the-writing-shared) of `whole:20e6` with 34e0cf1f, from local disks on machines of 4 cores. The full size was not run again.
+
+|  | Seconds | Computing | All processor time | Links | GB sent by a machine |
+| --- | --- | --- | --- | --- | --- |
+| Ingest | 15.6 | 4.4 | 7.2 | 5.7 | 0.61 |
+| Epochs | 31.8 | 16.6 | 23.7 | 19.1 | 2.07 |
+| Whole job | 47.5 | 20.9 | 30.9 | 24.8 | 2.69 |
+
+| Phase | Machines | Began | 50% | 90% | Last | Ended | Tail | A step: 50%, 99% | Computing | In Linux | Network | Disk | Stolen | Idle, with work | Idle, with none | Link, MB/s | Disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Parse | 24 | 0.0 | 3.7 | 4.7 | 6.0 | 6.0 | 1.4 | 0.85, 2.66 | 40 | 16 | 8 | 0 | 2 | 23 | 11 | 29 | 4 |
+| Count | 24 | 6.0 | 6.6 | 6.7 | 7.0 | 7.0 | 0.3 | 0.46, 0.71 | 20 | 5 | 3 | 0 | 1 | 31 | 41 | 4 | 0 |
+| Number | 1 | 7.0 | 8.0 | 8.0 | 8.0 | 7.9 | 0.0 | 0.98, 0.98 | 7 | 2 | 5 | 0 | 1 | 17 | 69 | 5 | 0 |
+| Scatter | 24 | 7.9 | 9.5 | 9.8 | 9.9 | 9.8 | 0.1 | 0.42, 1.17 | 31 | 7 | 19 | 0 | 3 | 28 | 11 | 75 | 1 |
+| Assemble | 24 | 9.8 | 13.5 | 13.7 | 13.7 | 13.6 | 0.0 | 0.37, 1.05 | 37 | 7 | 18 | 1 | 4 | 26 | 7 | 82 | 13 |
+| Load | 23 | 13.6 | 15.9 | 16.0 | 16.0 | 16.0 | 0.0 | 0.23, 0.35 | 11 | 1 | 3 | 0 | 1 | 12 | 72 | 5 | 1 |
+| Epoch 1 | 23 | 15.6 | 23.8 | 25.1 | 25.2 | 25.4 | 0.1 | 0.18, 3.10 | 49 | 5 | 11 | 0 | 4 | 9 | 21 | 45 | 4 |
+| Epoch 2 | 24 | 25.4 | 31.7 | 32.0 | 32.1 | 32.5 | 0.0 | 0.30, 1.66 | 57 | 8 | 17 | 0 | 6 | 8 | 4 | 83 | 5 |
+| Epoch 3 | 24 | 32.5 | 40.0 | 40.2 | 40.3 | 40.6 | 0.1 | 0.39, 2.00 | 56 | 9 | 15 | 0 | 3 | 13 | 4 | 67 | 5 |
+
+That is **1.5 times the limit of 31 s.** No phase has a tail of over 1.4 s. The later epochs compute for 56% of the cores' time, and Linux and the tunnels take another quarter.
+Ingest takes 16 s for 7 s of processor time, because its phases still wait for each other.
