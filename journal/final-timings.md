@@ -76,3 +76,8 @@ These are of 4c05da29, in the first comparison's turns. No older build ran besid
 `kernel` took [682 processor seconds](benchmarks.md) with release 0.6.0, and its top-1 has since risen from 46.14 to 48.57.
 Scoring from a compact file gave 14,200 rows a second, where the manual had [21,900 to 34,700](estimated-scoring.md). That was another model, on ten times the rows. **We did not find whether scoring has slowed,** though `commands.py` shows no clear change since 0.9.0.
 The manual's figures for shared clusters, vectors and 30 epochs under reclaims were not measured again, and were removed.
+
+## Has compact scoring slowed?
+
+No, on listings. On a busy machine, one thread scored 60,000 of them in three turns, with models of a million rows in 80,000 classes. Release 0.9.0 took 3.6, 3.3 and 3.7 processor seconds
+with its own file. The final code took 2.9, 2.8 and 2.9 with that file, and 3.6, 3.1 and 3.2 with its own.
