@@ -129,3 +129,19 @@ A reader who had made none of these changes but the last read them, and did not 
 
 A second reader, who had not made them, read the changes since 0.9.0 to the simulator's `files.rs`, `lib.rs`, `users.rs`, `promises/settled.rs`, `scenario/workload.rs`, `world/archive.rs` and
 `world/etcd.rs`, and to `regressions/last_copies.rs`. All are as strict, but for the drained copy above. A job that adds rows to a parent no longer shares its data with another job there.
+
+## The last changes of release 0.12.0
+
+The checker read these, and did not run the Rust. It made only the last, which another reader checked. New tests and new fields are left out.
+
+| Test | What changed | Is it as strict? |
+|---|---|---|
+| `expired-trial-ends-a-sweep` | A trial is now held from its submission, so the pause lasts until a later job has expired. The reply is delivered once and lost once | Stricter for a short pause. It **covers less** for one of over 15 minutes: the hold then lapses, and the trial is no longer submitted again |
+| `archive-writer-passes-the-nodes-memory`, and the test of a small node's mapped code | The first must now pass, and no expected failure may pass by chance. The second also wants the code given back | Stricter |
+| `test_gaps.py` | The case of 60,000 rows must pass, with a bound on both sides. Two tests have a larger size too | Stricter. The known issue has a new and narrower case |
+| The queries of `lakes`, and a run's reader of `--out` | They give `--test-split none`, which is now demanded | Yes. The rows and the answers are the same |
+| The simulator's tables | A third have `--label-names`, never from a shared folder. A child that the reference refuses as `add` becomes `replace` | Yes for the promises. But it steps round any such refusal, so **a false one would go unnoticed** there |
+| Two tests of a forgotten merge in `test_label_map.py` | The worse model's wrong row is now in the merged class | The assertions are the same. The former model is now stopped by the top-1 of the old classes, so it no longer reached them |
+| The simulator's estimate of a job's needs | It reads with the options of the last reading, as the leader does | Yes. Tight disks are about 1% larger for some tables, because the estimate was too low. Both checks of admission are unchanged |
+| The simulator's log | The checker sees the same lines whether or not they are printed | Yes. Without printing it saw just those |
+| A run's reader of `--out` | It asks about 150 rows, and not one | Yes. The check is the same, and no longer fails if the former model lacks one label |
