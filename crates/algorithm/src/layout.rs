@@ -134,6 +134,7 @@ impl Layout {
             FEATURES_OF_ONE_BLOCK.max(FEATURES_OF_ALL_BLOCKS / sharing_blocks.max(1) as u64);
         let rows_in_a_part = rows_in_a_part(config, shape);
         let screened = !config.exact && !is_dense(sparse);
+        let loss_bytes = most_loss_bytes(shape);
         let block = |contents: &BlockContents| {
             let (mut parts, mut max_features) = (1, features);
             let mut weight_bytes = features * row_bytes;
@@ -162,7 +163,7 @@ impl Layout {
                 max_stored_bytes: HEADER_BYTES as u64
                     + vector_bytes(parts == 1)
                     + column_bytes
-                    + if parts > 1 { most_loss_bytes(shape) } else { 0 }
+                    + if parts > 1 { loss_bytes } else { 0 }
                     + weight_bytes,
             }
         };
@@ -370,21 +371,30 @@ impl Layout {
 
     /// The most bytes that a class block has at any point of its lap. It is usually far smaller.
     pub fn max_transfer_bytes(&self, class_block: u32) -> u64 {
-        let block = self.block(class_block);
-        let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
+        self.transfer_bytes()(self.block(class_block))
+    }
+
+    /// The largest [`Self::max_transfer_bytes`] of any class block.
+    pub fn largest_transfer_bytes(&self) -> u64 {
+        self.blocks.iter().map(self.transfer_bytes()).max().unwrap_or(0)
+    }
+
+    /// What all blocks have in common is worked out once, because a leader sizes every block of every queued job.
+    fn transfer_bytes(&self) -> impl Fn(&BlockLayout) -> u64 {
         let vectors = vector_bytes(self.most_dense_features(), self.shape)(false);
-        block
-            .max_stored_bytes
-            .max(HEADER_BYTES as u64 + vectors + rows + most_loss_bytes(self.shape))
+        let common = HEADER_BYTES as u64 + vectors + most_loss_bytes(self.shape);
+        move |block| {
+            let rows = max_snapshot_bytes(block.max_features.into(), self.block_width as usize);
+            block.max_stored_bytes.max(common + rows)
+        }
     }
 
     /// The most memory that a [`crate::LapRunner`] takes, without the blocks that it reads and
     /// makes.
     pub fn runner_bytes(&self) -> u64 {
-        let encoded = (0..self.class_blocks()).map(|block| self.max_transfer_bytes(block)).max();
         WeightTable::memory_bytes(self.max_features())
             + Scratch::MEMORY_BYTES
-            + encoded.unwrap_or(0)
+            + self.largest_transfer_bytes()
             + self.vector_state_bytes()
     }
 

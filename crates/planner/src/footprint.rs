@@ -189,7 +189,7 @@ impl Footprint {
 
     fn new(layout: Arc<Layout>, before: Vec<u64>) -> Self {
         let blocks = || 0..layout.class_blocks();
-        let largest = blocks().map(|block| layout.max_transfer_bytes(block)).max().unwrap_or(0);
+        let largest = layout.largest_transfer_bytes();
         let split = blocks().filter(|&block| layout.block(block).parts > 1);
         let combining = split.map(|block| layout.combine_bytes(block)).max().unwrap_or(0);
         let usual_block_bytes = layout.max_model_bytes() / u64::from(layout.class_blocks());
