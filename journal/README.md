@@ -185,6 +185,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [checks-of-0.11.md](checks-of-0.11.md) | An independent check of the new ingest, buckets, slow nodes and the learner, and how the history checker drives `run`. |
 | [checks-of-0.12.md](checks-of-0.12.md) | An independent check of the new table formats, filters and terms, three drawn years of weeks, and all the earlier bugs. |
 | [final-check.md](final-check.md) | The last check of every promise, with every failure and miss. |
+| [final-trials.md](final-trials.md) | A user's trials of the final code: programs for 0.9.0, tables from Spark and others, the last fixes, and the older reproductions. |
 | [tests-without-their-fixes.md](tests-without-their-fixes.md) | Each recent fix was taken out, part by part, to see which test fails. Tests were added where none did. |
 | [test-time.md](test-time.md) | Where the time of `make test` goes. |
 | [newcomer.md](newcomer.md) | What tripped a reader who followed the manual from a clone, and what was cut from it. |
