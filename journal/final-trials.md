@@ -1,7 +1,7 @@
 # The last trials of release 0.12.0
 
 The tester wrote none of the product's code, and used only built programs. All ran on one machine at a load of 90 to 380, so this page gives no speeds.
-The final code is f065ef2a. The scripts were not kept.
+The final code is f065ef2a, apart from the fix of [one finding](#a-long-queue-deposes-the-leader-again). The scripts were not kept.
 
 ## What was found
 
@@ -10,7 +10,7 @@ No trial lost data, crashed, or gave a wrong model.
 | Finding | State |
 |---|---|
 | An `--exact` job of two epochs on 61,760 short texts stated a distance of 0 from its optimum, and gave no warning. Its objective was 0.944, and that of 80 epochs 0.685. On made-up sparse rows it stated 0 for 46%. The estimate leaves out the features that are rare in its sample | **Open,** as `sparse-exact-job-seems-near-its-optimum` |
-| About 200 queued jobs of 80,000 classes depose the leader | **Open,** and [a regression](#a-long-queue-deposes-the-leader-again) |
+| About 200 queued jobs of 80,000 classes depose the leader | [A regression](#a-long-queue-deposes-the-leader-again). Its cause was removed after these trials |
 | A row that lacks one of two texts is still up to 10 points too sure | **Open,** as part of `rest-of-a-row-has-no-fitted-factor` |
 | If `--id-column` names a Delta table's partition column, the ids are spelt as in the log, such as `0.0` or `1971-07-22T03:06:40.000000Z`. A Parquet export gives `0` and `1971-07-22 03:06:40` | Left. The values are equal |
 | A label map with semicolons, tabs, a third column or its columns swapped is refused | Left. The error gives the form that it needs |
@@ -91,4 +91,4 @@ The script queues 300 jobs of 80,000 classes, with no fault. Most of these runs 
 | 35d09378 and f065ef2a | 5 of 5 | 178 to 258 | 6.3 to 11.6 |
 
 In a profile of f065ef2a's leader, `LapLosses::count` and `lattice_steps` took 64%. `Layout::max_transfer_bytes` calls them for each class block, although they depend only on the data's shape.
-The losses of a text's gaps made that count dearer. On d2c1b55b, `max_transfer_bytes` and `lattice_steps` already took 61%. The likely fix is to count once for each layout.
+The losses of a text's gaps made that count dearer. On d2c1b55b, `max_transfer_bytes` and `lattice_steps` already took 61%. That was changed after f065ef2a, and the tester did not try the change.
