@@ -1,9 +1,9 @@
 # The final check
 
-The checker wrote none of the product's code. The final program is that of f065ef2a, and no later commit changes the Rust. It shared one machine of 32 cores with the test suite and the
+The checker wrote none of the product's code. The program is that of f065ef2a. [One later commit](#after-the-last-fix) changes the Rust. It shared one machine of 32 cores with the test suite and the
 reproductions of earlier bugs, at a load of 100 to 350, so this page gives no times.
 
-**No run gave a wrong answer, or lost anything that could not be made again.** But three of the history checker's 32 profiles failed, and **the simulator ran only 115,000 of the 200,000 seeds that were wanted.**
+**No run gave a wrong answer, or lost anything that could not be made again.** But three of the history checker's 32 profiles failed, and the simulator ran only 115,000 seeds on that program. The other 85,000 ran after the last fix.
 
 ## The list of promises
 
@@ -70,3 +70,15 @@ An older checker complained of AR6 in its profile `expiry`. It wants the caller'
 That was found by reading, since one new run of it had no complaint.
 
 `names_mean_the_last_finished_model` has the manual's order, and demands the exact job, so it was not changed. On seed 9301, 26 of 258 answers were of just that case, and all were right. Another reader agreed that it is as strict.
+
+## After the last fix
+
+24176833 mends [the long queue](final-trials.md#a-long-queue-deposes-the-leader-again), and changes no bits. The history checker's full set of profiles was not repeated on it.
+
+| Check | Result |
+|---|---|
+| The long queue, side by side | The leader kept its term with 295 jobs in both runs. That of f065ef2a stopped answering at 178. `make test` has no test of this |
+| `make test`, in a new clone | It passes, in 32.6 minutes with its builds, which misses the 30 that were wanted |
+| 85,000 seeds from 718000000 on, with 22 sets of options | 718026912 and 718066127 draw the same invalid child as above, with `--data table --tight-disks`. No other fails |
+| The three older reproductions that had not been shown | All are right, on a quieter machine |
+| `make demo` | **It failed.** Numbering its features needs 96.4 MiB, and its nodes of 128 MiB have 96. It passes with 144, where the data and the weights still fit on no node. We did not find which change raised that need. `make test` does not run it |
