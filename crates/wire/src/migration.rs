@@ -25,6 +25,7 @@ const STEPS: [Step; (RECORDS.number() - RECORDS.oldest()) as usize] = [
     from_version_8,
     from_version_9,
     from_version_10,
+    from_version_11,
 ];
 
 /// Returns the record in the version after `version`, or `None` if it stays as it is. A record that
@@ -87,6 +88,9 @@ fn from_version_9(_key: &[&str], _record: &mut Value) {}
 
 /// Converts a record of release 0.11.0. Version 11 has only added fields that may be absent.
 fn from_version_10(_key: &[&str], _record: &mut Value) {}
+
+/// Converts a record of release 0.12.0. Version 12 has only added fields that may be absent.
+fn from_version_11(_key: &[&str], _record: &mut Value) {}
 
 /// A piece has gained a key in version 9. Two others became shorter, so that a submission holds as many pieces.
 fn shorten_keys_of_pieces(value: &mut Value) {

@@ -4,12 +4,12 @@
 use rotamax_base::FormatVersion;
 
 /// Every message between two nodes, or between a client and a node. Any other version is refused.
-pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 11);
+pub const PROTOCOL: FormatVersion = FormatVersion::new("the network protocol", 12);
 
 /// The keys and values in etcd. [`crate::migration`] converts the earlier versions.
-pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 11).reading_from(3);
+pub const RECORDS: FormatVersion = FormatVersion::new("the etcd records", 12).reading_from(3);
 
 /// A node's folder: the names of its files, their checksums, and the objects in them.
 /// `worker/src/store/format.rs` converts the earlier versions.
 pub const NODE_FOLDER: FormatVersion =
-    FormatVersion::new("the node folder format", 11).reading_from(3);
+    FormatVersion::new("the node folder format", 12).reading_from(3);

@@ -39,7 +39,7 @@ pub fn check_folder_format(names: &[impl AsRef<str>]) -> Result<Option<u32>> {
 
 /// Brings a folder with these marks to the present version. It can be interrupted at any point, and run again.
 ///
-/// The files of versions 3 to 10 are all still valid, so only the marks change. The new mark is
+/// The files of versions 3 to 11 are all still valid, so only the marks change. The new mark is
 /// synced before any old one is removed.
 pub(super) fn migrate_folder(disk: &dyn Disk, marks: &[String]) -> Result<()> {
     let present = format_file();
