@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Shape;
 
 /// The version of the arithmetic. Any change to the bits of any model needs a new one.
-pub const RECIPE: u32 = 13;
+pub const RECIPE: u32 = 14;
 
 /// The recipe of release 0.3.0. Its schedules and orders of classes have the present form, so its
 /// jobs' models and data can still be read from a cluster's disks.
@@ -38,6 +38,7 @@ pub fn program_with_recipe(recipe: u32) -> &'static str {
         10 => "release 0.8.0 or 0.9.0 of rotamax",
         11 => "release 0.10.0 of rotamax",
         12 => "release 0.11.0 of rotamax",
+        13 => "release 0.12.0 of rotamax",
         _ => "a version of rotamax that has it",
     }
 }

@@ -19,7 +19,7 @@ use crate::Provenance;
 pub(super) const MAGIC: [u8; 8] = *b"ROTAMAXC";
 /// The version that this build writes. It also reads the earlier ones. Versions 2 to 6 differ only in
 /// the version of their catalogue, and before 6 in having no wide lists.
-pub(super) const VERSION: u32 = 10;
+pub(super) const VERSION: u32 = 11;
 
 /// An entry of a sparse list is a `u16`. Its low bits are a signed weight, and the others are the
 /// step from the previous position. If the weight is zero, the step is in units of [`LONG_STEP`].

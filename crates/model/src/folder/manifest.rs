@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::{TableSize, scoring::MAX_WIDTH};
 
 /// The version of the folder that this build writes.
-const FORMAT: u32 = 11;
+const FORMAT: u32 = 12;
 
 /// The oldest version that it still reads, which has a file of `f32` weights for each class block.
 const DENSE_FORMAT: u32 = 1;
@@ -28,6 +28,7 @@ pub(super) fn format_of_recipe(recipe: u32) -> u32 {
         10 => 8,
         11 => 9,
         12 => 10,
+        13 => 11,
         _ => FORMAT,
     }
 }
