@@ -170,6 +170,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [checked-answers.md](checked-answers.md) | A second machine checks each part of the answers, and a folder on each machine needs an option. |
 | [answer-folders.md](answer-folders.md) | Which nodes may write a scoring job's answers, and what their failures mean. |
 | [label-map.md](label-map.md) | A map of renamed labels applies to rows and models alike. |
+| [cell-values.md](cell-values.md) | One function says what a split's value, a group, a segment or a branch means. |
 | [delta.md](delta.md) | A Delta table's log is replayed without a library, and a model records the version. |
 | [iceberg.md](iceberg.md) | An Iceberg table is named by its metadata file, and its position deletes are left out. |
 

@@ -271,3 +271,19 @@ def test_run_reads_the_table_of_a_metadata_file(tmp_path: Path) -> None:
     finally:
         for machine in fleet.running():
             machine.lose()
+
+
+def test_no_output_lands_in_a_table_that_is_read(tmp_path: Path, store: Any) -> None:
+    table, model = new_table(tmp_path, partitioned=True), tmp_path / "model"
+    command("train", path_of(table), *JOB, "--out", model)
+    root = path_of(table).parents[1]
+    store.copy_in(root, "guarded")
+    file = next(root.rglob("*.parquet")).relative_to(root)
+    before = (root / file).read_bytes()
+    for top in str(root), "s3://shop/guarded":
+        data = f"{top}/metadata/{path_of(table).name}"
+        for out in f"{top}/{file}", f"{top}/_answers.csv":
+            with pytest.raises(subprocess.CalledProcessError) as refused:
+                command("predict", model, data, "--out", out, stderr=subprocess.PIPE)
+            assert "is inside the table" in str(refused.value.stderr)
+    assert (root / file).read_bytes() == store.get(f"guarded/{file}") == before

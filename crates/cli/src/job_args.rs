@@ -92,7 +92,11 @@ impl JobArgs {
             step: self.step.or(file.step),
             class_weight: self.class_weight.unwrap_or(file.class_weight),
             weight_power: self.weight_power.or(file.weight_power),
-            calibration_group: self.calibration_group.clone().or(file.calibration_group.take()),
+            calibration_group: (self
+                .calibration_group
+                .as_ref()
+                .or(file.calibration_group.as_ref()))
+            .map(|name| standard_label(name)),
             new_rows: self.new_rows.or(file.new_rows),
             block_width: self.block_width.or(file.block_width),
             part_rows: self.part_rows.or(file.part_rows),

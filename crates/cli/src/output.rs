@@ -14,7 +14,7 @@ use std::{
 
 use rotamax_base::{Error, Result, address::in_bucket, guard, text_table};
 use rotamax_features::UnseenValues;
-use rotamax_model::{Scorer, files_of};
+use rotamax_model::{Scorer, check_outside_data};
 use rotamax_sources::bucket::Key;
 use rotamax_transport::ConnectionFile;
 use serde::Serialize;
@@ -44,8 +44,9 @@ impl Global {
         data: &[PathBuf],
         models: &[&dyn Scorer],
     ) -> Result<()> {
-        let mut inputs = files_of(data);
-        inputs.extend(models.iter().filter_map(|model| model.path().map(Path::to_owned)));
+        check_outside_data(output, data)?;
+        let mut inputs =
+            Vec::from_iter(models.iter().filter_map(|it| it.path().map(Path::to_owned)));
         inputs.extend(self.cluster.iter().map(|path| match path.is_dir() {
             true => path.join(ConnectionFile::NAME),
             false => path.clone(),

@@ -64,8 +64,16 @@ fn files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn no_output_replaces_an_input() {
     let folder = Folder::new();
     symlink("model.rmx", folder.path("link.csv")).unwrap();
+    fs::create_dir(folder.path("links")).unwrap();
+    symlink("../data/test.csv", folder.path("links/test.csv")).unwrap();
+    symlink("../data/train", folder.path("links/train")).unwrap();
     for line in [
         "predict model data/train --out data/train/part-00000.csv",
+        "predict model data/train --out data/train/answers.parquet",
+        "predict model links --out data/test.csv",
+        "predict model links --out data/train/answers.csv",
+        &format!("{TRAIN} --out data/train/model"),
+        &format!("{TRAIN} --out other --keep-epochs data/train/epochs"),
         "predict model - --out data/test.csv",
         "predict model.rmx data/test.csv --out link.csv",
         "predict model data/test.csv --out model/answers.csv",

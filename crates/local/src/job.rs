@@ -10,16 +10,16 @@ use std::{
 use rotamax_algorithm::{
     ClassBlock, Config, DistanceCheck, Findings, Kernel, NewRows, Schedule, reference,
 };
-use rotamax_base::{Result, guard};
+use rotamax_base::Result;
 use rotamax_features::Catalogue;
 use rotamax_ingest::{Bounds, Dataset, IngestOptions, ingest, ingest_rows};
-use rotamax_model::{Folder, StoredBlock, files_of};
+use rotamax_model::{Folder, StoredBlock, check_outside_data};
 use rotamax_sources::{CsrRows, ReadOptions};
 
 use crate::{
     EpochReport, Event, Options, Progress, Report, at,
     budget::{Budget, ParentMemory},
-    checkpoint::{Checkpoint, EpochState},
+    checkpoint::{Checkpoint, EpochState, kept_path},
     engine::Engine,
     outputs::Outputs,
     parent::{ClosedParent, Parent, initial_block, make_schedule},
@@ -81,11 +81,12 @@ pub fn train(
 ) -> Result<Report> {
     config.validate()?;
     let options = &options.checked()?;
-    if let Some(out) = &options.out {
+    let first_kept = options.keep_epochs.as_ref().map(|all| kept_path(all, 1));
+    for out in options.out.iter().chain(&first_kept) {
         // The parent is not among them, because --warm-start may name the model to replace.
         let rows = if let Source::Files(paths) = source { paths } else { &[] };
         let names = Vec::from_iter(options.read.label_names.iter().map(PathBuf::from));
-        guard::check_not_input(out, &files_of(&[rows, &options.validation, &names].concat()))?;
+        check_outside_data(out, &[rows, &options.validation, &names].concat())?;
     }
     options.home().as_deref().map_or(Ok(()), Checkpoint::check_place)?;
     let budget = Budget::new(options.machine.memory_bytes)?;

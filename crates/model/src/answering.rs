@@ -225,8 +225,7 @@ impl Answering {
         let numbers = (rows_before..).zip(batch.bad_rows_before).map(|(good, bad)| good + bad);
         let complete =
             |(((answer, label), ids), query): (((Answer, String), Vec<RowId>), Query)| {
-                let segments =
-                    ids.iter().map(|id| String::from_utf8_lossy(&id.to_bytes()).trim().to_owned());
+                let segments = ids.iter().map(RowId::segment);
                 Answer { label, segments: segments.collect(), nonzeros: query.nonzeros, ..answer }
             };
         numbers.zip(

@@ -65,7 +65,7 @@ pub use history::{
 };
 pub use inherit::{EncoderCheck, Inheritance};
 pub use local::{LocalModel, default_memory};
-pub use output_guard::{ARCHIVE_CLUSTERS, ARCHIVE_MARK, check_output_place};
+pub use output_guard::{ARCHIVE_CLUSTERS, ARCHIVE_MARK, check_output_place, check_outside_data};
 pub use part::{
     LoadedModel, PartScoring, PartSummary, PredictionReport, ScoredRows, ScoringWork, Tally, Wanted,
 };
@@ -74,7 +74,7 @@ pub use promotion::{Judge, Judgement, LiveModel, PromoteOptions, StoreOutcome};
 use renaming::check_label_map;
 pub use restriction::{Exclusions, Restriction};
 pub use scorer::{
-    Batch, BatchRow, Batches, Compaction, Scorer, files_of, is_pipe, row_bytes, score_all_classes,
+    Batch, BatchRow, Batches, Compaction, Scorer, is_pipe, row_bytes, score_all_classes,
 };
 pub use scoring::{
     BlockSummary, ClassSet, MAX_TABLE_BLOCKS, Partial, Query, ReadAt, Row, ScoreTable, Scored,

@@ -1,9 +1,10 @@
 //! Decides where an output may go: never into a model, a store of models, an archive, a job's answers or a node's folder.
 //!
 //! Each of those is known by its own files. So a command, Python and a node all give one verdict,
-//! whoever made the folder. [`rotamax_base::guard`] protects a command's own inputs.
+//! whoever made the folder. Nor does an output go into the data that its command reads.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::Read,
     path::{Component, Path, PathBuf},
@@ -12,7 +13,7 @@ use std::{
 use rotamax_base::{Error, Result, address::in_bucket, guard};
 use rotamax_sources::{
     bucket::{Key, has_key_starting},
-    transfers,
+    is_bookkeeping, list_parts, table_around, transfers,
 };
 
 /// A model's folder lists its files in this one.
@@ -41,6 +42,43 @@ const MARKS: [(&str, &str, &str); 6] = [
 ];
 /// Those texts are within this many bytes of their files' starts.
 const MARK_BYTES: u64 = 1024;
+
+/// Fails if writing `output` would change what `data` means, now or when it is next read: if it would replace one of
+/// its files, be in one of its folders, or be anywhere in a table of which it is a part. A folder on a disk may have
+/// an output with a hidden name, such as `_answers.csv`, which is never read as rows.
+pub fn check_outside_data(output: &Path, data: &[PathBuf]) -> Result<()> {
+    let mut inputs = BTreeSet::from_iter(data.iter().cloned());
+    let target = match in_bucket(output) {
+        Some(_) => output.to_owned(),
+        None => {
+            // Links lead out of a folder. One that cannot be listed fails when it is read.
+            for folder in data.iter().filter(|it| it.is_dir()) {
+                for part in list_parts(&[folder]).unwrap_or_default() {
+                    let within = Path::new(&part.name).ancestors().take_while(|it| it != folder);
+                    inputs.extend(within.map(Path::to_owned));
+                }
+            }
+            real_path(&guard::follow_links(output)?)?
+        }
+    };
+    let hides_it = |input: &Path| {
+        let rest = input.canonicalize().ok().and_then(|real| target.strip_prefix(real).ok());
+        rest.is_some_and(|rest| rest.iter().any(|name| is_bookkeeping(&name.to_string_lossy())))
+    };
+    guard::check_not_input(output, &Vec::from_iter(inputs.iter().filter(|it| !hides_it(it))))?;
+    let is_in_same_bucket = |input: &PathBuf| input.iter().nth(1) == target.iter().nth(1);
+    if in_bucket(output).is_some() && !inputs.iter().any(is_in_same_bucket) {
+        return Ok(());
+    }
+    match table_around(&target)? {
+        Some(table) if guard::check_not_input(table.as_ref(), &Vec::from_iter(inputs)).is_err() => {
+            let problem =
+                format!("it is inside the table {table}, which is being read; name another output");
+            Err(Error::bad_input(problem).at(output.display()))
+        }
+        _ => Ok(()),
+    }
+}
 
 /// Fails if `output`, which need not exist, is inside a folder that rotamax keeps for something else.
 pub fn check_output_place(output: &Path) -> Result<()> {

@@ -8,7 +8,7 @@ use std::{
 
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
-use rotamax_sources::{composed, excerpt, standard_label};
+use rotamax_sources::{composed, excerpt, standard_label, standard_value};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, ClassSet, Query, Taxonomy};
@@ -139,10 +139,14 @@ impl Restriction {
         })
     }
 
-    /// Restricts the query of a row that names this `branch`. A blank one is the whole taxonomy, and one that the
+    /// Restricts the query of a row that names this `branch`. A missing one is the whole taxonomy, and one that the
     /// model lacks has no class.
     pub fn apply(&self, query: &mut Query, branch: &str, model: &Catalogue) {
-        let Some(branches) = self.branches.as_ref().filter(|_| !branch.trim().is_empty()) else {
+        let is_named = |branches: &&Branches| {
+            let is_branch = |mark: &str| !branches.classes_under(mark, model).is_empty();
+            !standard_value(branch, is_branch).trim().is_empty()
+        };
+        let Some(branches) = self.branches.as_ref().filter(is_named) else {
             return query.allowed.clone_from(&self.unexcluded);
         };
         let known = self.kept.lock().unwrap().get(branch.trim()).cloned();

@@ -1,7 +1,7 @@
 //! The [`Scorer`] trait, which hides where a model's weights are, and the batches of rows that it
 //! scores.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::{Catalogue, Findings, PagedEncoder, QueryOptions, RowReader};
@@ -67,19 +67,6 @@ pub(crate) fn check_whole(partials: &[Partial], catalogue: &Catalogue) -> Result
 pub fn is_pipe(path: impl AsRef<Path>) -> bool {
     let path = path.as_ref();
     path == "-" || (path.exists() && !path.is_file() && !path.is_dir())
-}
-
-/// Returns the paths with each local folder replaced by its data files. A folder that cannot be
-/// listed is left out, since reading it will fail.
-pub fn files_of(data: &[PathBuf]) -> Vec<PathBuf> {
-    let files = |path: &PathBuf| match path.is_dir() {
-        true => {
-            let parts = rotamax_sources::list_parts(&[path]).unwrap_or_default();
-            Vec::from_iter(parts.into_iter().map(|part| part.name.into()))
-        }
-        false => vec![path.clone()],
-    };
-    data.iter().flat_map(files).collect()
 }
 
 /// Consecutive rows of the data, which are scored together.

@@ -3,7 +3,7 @@
 
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
-use rotamax_sources::standard_label;
+use rotamax_sources::standard_value;
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Prediction, Predictions, Query};
@@ -41,8 +41,10 @@ impl Steadiness {
     /// Has a query also score the row's `previous` label, in place of its own. Returns that label as the model
     /// would spell it, after its label map.
     pub fn ask(query: &mut Query, previous: &str, model: &Catalogue) -> String {
-        let standard = standard_label(previous);
-        let label = model.options().label_map.apply(&standard);
+        let map = &model.options().label_map;
+        let standard =
+            standard_value(previous, |it| model.class_of(it).is_some() || map.mentions(it));
+        let label = map.apply(&standard);
         query.class = model.class_of(label);
         query.class.map_or(label, |it| &model.labels()[it as usize]).to_owned()
     }

@@ -7,7 +7,7 @@ use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_ingest::Bounds;
 use rotamax_local::{Event, Machine, Options};
-use rotamax_sources::{LabelMap, ReadOptions};
+use rotamax_sources::{LabelMap, ReadOptions, standard_label};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -49,13 +49,17 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
         .partition(|(key, _)| ReadOptions::KEYS.iter().chain(&SET_BY_PACKAGE).any(|it| it == key));
     let (bounds, config): (Map<_, _>, Map<_, _>) =
         config.into_iter().partition(|(key, _)| BOUNDS.contains(&key.as_str()));
-    let config = from_json(&to_json(&config)).map_err(|error| match &error.message {
-        unknown if unknown.starts_with("unknown field") => Error::bad_input(format!(
-            "{unknown}, `{}`",
-            [&ReadOptions::KEYS[..], &BOUNDS, &[EARLIER_MAPS, FEATURES_FROM]].concat().join("`, `")
-        )),
-        _ => error,
-    })?;
+    let mut config: Config =
+        from_json(&to_json(&config)).map_err(|error| match &error.message {
+            unknown if unknown.starts_with("unknown field") => Error::bad_input(format!(
+                "{unknown}, `{}`",
+                [&ReadOptions::KEYS[..], &BOUNDS, &[EARLIER_MAPS, FEATURES_FROM]]
+                    .concat()
+                    .join("`, `")
+            )),
+            _ => error,
+        })?;
+    config.calibration_group = config.calibration_group.as_deref().map(standard_label);
     let mut read: ReadOptions = from_json(&to_json(&read))?;
     read.inherit_label_map(
         &maps.iter().flatten().fold(LabelMap::default(), |all, it| it.after(&all)),

@@ -43,6 +43,7 @@ pub use read::{
     line_sizes::LineSizes,
     location::Location,
     mounts::{is_unmounted, note_if_unmounted},
+    named_files::table_around,
     part::{
         Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with,
         list_training_parts, share_format,
@@ -72,11 +73,12 @@ pub use row::{
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},
     record::{self, Record},
     term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES, NONZERO_BYTES},
+    value::standard_value,
     value_counts::{ColumnCounts, ValueCounts},
     vectors::{LONGEST_VECTOR, Vectors, other_vector_length, parse_vector},
 };
 pub use support::{
-    file_name::compare_names,
+    file_name::{compare_names, is_bookkeeping},
     message::{NOT_UTF8, excerpt, name_list},
     names::Names,
 };

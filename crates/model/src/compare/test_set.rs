@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, UnseenValues};
-use rotamax_sources::{LabelMap, ValueCounts, standard_label};
+use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
 use super::{
@@ -275,7 +275,7 @@ impl Counts {
             moved
         };
         let freed_rows = |column: &str, value: &str| {
-            let label = self.by_label.get(models.label_map.apply(&standard_label(value)));
+            let label = self.by_label.get(models.label_map.apply(value));
             let label = label.filter(|_| column == new.options().label_name());
             label.map_or(0, |it| it.fate(&self.freed_rows.0).freed_rows)
         };

@@ -154,6 +154,9 @@ pub struct ReadOptions {
     /// as it was spelt and read Parquet's dates as integers. Its queries are still read in that
     /// way.
     pub untyped_cells: bool,
+    /// Whether the model has learnt the rows that have a mark such as `NaN` in the column of its [`Self::test_split`].
+    /// Up to 0.12.0 a mark was hashed like any value, and such a model's test rows are still chosen in that way.
+    pub has_learnt_marks: bool,
     /// Whether `nan`, `NA` and the like are missing labels, as they are if all the others are numbers.
     pub nan_is_missing: bool,
     /// The number of columns, if Python was given a matrix without names, and otherwise 0. It decides
@@ -418,6 +421,7 @@ impl ReadOptions {
             table_versions: BTreeMap::new(),
             remembered: true,
             features_were_chosen: false,
+            has_learnt_marks: true,
             numbered_table: None,
             mark_classes: Vec::new(),
             own_label_map: None,

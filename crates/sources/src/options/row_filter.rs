@@ -79,6 +79,8 @@ pub struct TestRows {
     pub skip_labels: Vec<String>,
     /// If it is set, only its rows are read.
     pub split: Option<TestSplit>,
+    /// Whether one of the models that are judged [has learnt](ReadOptions::has_learnt_marks) the rows with marks.
+    pub leaves_out_marks: bool,
     /// Whether the user has said that no model has seen the rows, so that they need no split. Only the client uses it.
     #[serde(skip)]
     pub are_unseen: bool,
@@ -90,7 +92,7 @@ impl FromStr for TestRows {
 
     fn from_str(text: &str) -> Result<Self> {
         let split = (text != "none").then(|| text.parse()).transpose()?;
-        Ok(Self { skip_labels: Vec::new(), are_unseen: split.is_none(), split })
+        Ok(Self { are_unseen: split.is_none(), split, ..Self::default() })
     }
 }
 

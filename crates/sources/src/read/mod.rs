@@ -32,7 +32,7 @@ pub(crate) mod line_sizes;
 mod lines;
 pub(crate) mod location;
 pub(crate) mod mounts;
-mod named_files;
+pub(crate) mod named_files;
 mod number;
 mod open;
 pub(crate) mod parquet;

@@ -11,7 +11,7 @@ use std::{
 use rotamax_base::{Error, ErrorKind, Result, address::BucketAddress, address::is_in_bucket};
 
 use super::{
-    access::FileAccess,
+    access::{FileAccess, any_file},
     cloud,
     lakehouse::{Lakehouse, uuid_in},
     parquet,
@@ -35,9 +35,7 @@ pub(super) fn check<'a>(
     let mut tables = BTreeMap::<String, Option<Arc<Snapshot>>>::new();
     for entry in entries {
         for place in places_of(&entry.name, access) {
-            let root_bytes = BucketAddress::parse(&place).map_or(0, |it| it.top.len());
-            let ends = place.rmatch_indices('/').map(|(slash, _)| slash + 1);
-            let splits = ends.filter(|&it| it > root_bytes).map(|it| place.split_at(it));
+            let splits = splits_of(&place);
             if is_in_bucket(&place) {
                 let folders = splits.clone().map(|it| it.0);
                 let new = Vec::from_iter(folders.filter(|it| !tables.contains_key(*it)));
@@ -59,6 +57,30 @@ pub(super) fn check<'a>(
         }
     }
     Ok(())
+}
+
+/// Cuts a path or an address after each folder that it is in, from the nearest.
+fn splits_of(place: &str) -> impl Iterator<Item = (&str, &str)> + Clone {
+    let root_bytes = BucketAddress::parse(place).map_or(0, |it| it.top.len());
+    let ends = place.rmatch_indices('/').map(|(slash, _)| slash + 1);
+    ends.filter(move |&it| it > root_bytes).map(|it| place.split_at(it))
+}
+
+/// Returns the folder of the outermost table that has this real path or address inside it. That need not exist.
+pub fn table_around(place: &Path) -> Result<Option<String>> {
+    let place = place.to_string_lossy();
+    let mut folders = Vec::from_iter(splits_of(&place).map(|it| it.0));
+    if is_in_bucket(&place) {
+        folders = cloud::possible_tables(&folders)?;
+    }
+    for folder in folders.into_iter().rev() {
+        for kind in Lakehouse::ALL {
+            if store::has_log_of(folder, kind, &any_file)? {
+                return Ok(Some(folder.to_owned()));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Fails if one of these files shows by itself that it is an Iceberg or a Hudi table's. The table's log may

@@ -8,6 +8,8 @@ pub(super) struct RowFilter {
     skipped_labels: Vec<String>,
     /// The split, and the place of its column among a row's ids.
     split: Option<(TestSplit, usize)>,
+    /// Whether a mark such as `NaN` is a value like any other in the split's column.
+    splits_marks: bool,
     is_training: bool,
     uncomposed_text: bool,
 }
@@ -21,6 +23,9 @@ impl RowFilter {
         Self {
             skipped_labels: labels.flat_map(|it| [it.clone(), standard_label(it)]).collect(),
             split: options.split_for(is_training).map(|it| (it.clone(), options.id_columns.len())),
+            splits_marks: !is_training
+                && !options.has_learnt_marks
+                && !test_rows.is_some_and(|it| it.leaves_out_marks),
             is_training,
             uncomposed_text: options.uncomposed_text,
         }
@@ -37,8 +42,7 @@ impl RowFilter {
         let Some((split, place)) = self.split.as_ref().filter(|it| it.1 < row.ids.len()) else {
             return false;
         };
-        let value = standard_label(&String::from_utf8_lossy(&row.ids.remove(*place).to_bytes()));
-        split.has(&value) == self.is_training
+        split.has(&row.ids.remove(*place).value(|_| self.splits_marks)) == self.is_training
     }
 
     /// Whether a row that could not be read to its end was not wanted anyway. Its label shows that its
@@ -46,5 +50,24 @@ impl RowFilter {
     pub fn excuses(&self, row: &mut RawRow) -> bool {
         respell_label(&mut row.label, self.uncomposed_text);
         !row.label.is_empty() && (self.skips(&row.label) || self.splits_off(row))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{RowId, TestRows};
+
+    #[test]
+    fn only_models_that_never_learnt_the_rows_with_marks_are_judged_on_them() {
+        let is_test_row = |model: &ReadOptions, leaves_out_marks| {
+            let test_rows = Some(TestRows { leaves_out_marks, .."seller:50".parse().unwrap() });
+            let mut row = RawRow { ids: vec![RowId::Text("NaN".into())], ..RawRow::default() };
+            !RowFilter::new(&ReadOptions { test_rows, ..model.clone() }, false).splits_off(&mut row)
+        };
+        let of_earlier_release = serde_json::from_str(r#"{"test_split": "seller:50"}"#).unwrap();
+        assert!(is_test_row(&of_earlier_release, false));
+        assert!(!is_test_row(&of_earlier_release, true));
+        assert!(!is_test_row(&of_earlier_release.for_model(true), false));
     }
 }

@@ -295,10 +295,15 @@ fn has_log(folder: &Path, kind: Lakehouse, access: FileAccess) -> bool {
 
 /// The kind of table that `folder` is, if any. Fails if that kind is not read.
 pub(super) fn table_kind(folder: &str, access: FileAccess) -> Result<Option<Lakehouse>> {
-    Lakehouse::of(folder, |kind| match is_in_bucket(folder) {
+    Lakehouse::of(folder, |kind| has_log_of(folder, kind, access))
+}
+
+/// Whether a folder on a disk or in a bucket is seen to have the log of this kind of table.
+pub(super) fn has_log_of(folder: &str, kind: Lakehouse, access: FileAccess) -> Result<bool> {
+    match is_in_bucket(folder) {
         true => Ok(cloud::has_log(folder, kind)? == Some(true)),
         false => Ok(has_log(Path::new(folder), kind, access)),
-    })
+    }
 }
 
 /// Reads the log of the table in the folder `table`, which ends in a slash.

@@ -5,6 +5,7 @@ pub(crate) mod cell;
 pub(crate) mod memory_limit;
 pub mod record;
 pub(crate) mod term_memory;
+pub(crate) mod value;
 pub(crate) mod value_counts;
 pub(crate) mod vectors;
 
@@ -265,10 +266,9 @@ impl RawRow {
         one_in.is_some_and(is_chosen) && !self.label.is_empty()
     }
 
-    /// Turns the last of the ids into the row's group. An empty cell is in none.
+    /// Turns the last of the ids into the row's group. A missing value is in none.
     pub(crate) fn take_group(&mut self) {
-        let cell = self.ids.pop().unwrap_or_default();
-        let name = cell.to_bytes();
+        let name = self.ids.pop().unwrap_or_default().group_name();
         if !name.is_empty() {
             self.group = Row::group_named(&name);
         }

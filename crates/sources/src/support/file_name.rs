@@ -22,7 +22,7 @@ pub(crate) fn shard_pattern(path: &str) -> Option<String> {
 /// Whether the file is one that Spark, Hadoop or an editor leaves beside the data, such as
 /// `_SUCCESS`, `.part-0.crc`, `.DS_Store` or the unfinished `part-0._COPYING_`. A partition's folder,
 /// such as `_day=3`, is not.
-pub(crate) fn is_bookkeeping(file_name: &str) -> bool {
+pub fn is_bookkeeping(file_name: &str) -> bool {
     file_name.starts_with('.')
         || file_name.ends_with("._COPYING_")
         || (file_name.starts_with('_') && !file_name.contains('='))
