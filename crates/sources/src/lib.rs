@@ -16,7 +16,7 @@ mod support;
 pub use options::{
     CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, LabelMap, MissingLabels,
     ModelColumns, NumberedTable, ParentOptions, ReadOptions, TermRule, TestRows, TestSplit,
-    TextFeatures, is_missing_mark,
+    TextFeatures,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
@@ -73,7 +73,7 @@ pub use row::{
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},
     record::{self, Record},
     term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES, NONZERO_BYTES},
-    value::standard_value,
+    value::{is_missing_mark, standard_value},
     value_counts::{ColumnCounts, ValueCounts},
     vectors::{LONGEST_VECTOR, Vectors, other_vector_length, parse_vector},
 };

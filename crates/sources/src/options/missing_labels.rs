@@ -1,17 +1,7 @@
 //! The labels that stand for a missing one.
 
 use super::ReadOptions;
-use crate::standard_label;
-
-/// What R, pandas, Python, SQL databases and spreadsheets write for a missing value.
-const MARKS: [&str; 10] =
-    ["NA", "N/A", "n/a", "#N/A", "<NA>", "NaT", "None", "NULL", "null", "\\N"];
-
-/// Whether a program may have written this label for a missing one. It may also be a class: `NA` is
-/// Namibia's code, and `nan` is that of Min Nan.
-pub fn is_missing_mark(label: &str) -> bool {
-    MARKS.contains(&label) || label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
-}
+use crate::{is_missing_mark, standard_label};
 
 impl ReadOptions {
     /// Whether this label is a [mark](is_missing_mark) that no model has shown to be a class.

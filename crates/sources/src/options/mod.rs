@@ -22,7 +22,7 @@ pub use self::text_features::{CharNgrams, TermRule, TextFeatures};
 pub use self::{
     format::Format,
     label_map::LabelMap,
-    missing_labels::{MissingLabels, is_missing_mark},
+    missing_labels::MissingLabels,
     row_filter::{TestRows, TestSplit},
 };
 

@@ -2,7 +2,16 @@
 //! previous answer. Only ids stay as they were written.
 
 use super::{RowId, cell::standard_label};
-use crate::is_missing_mark;
+
+/// What R, pandas, Python, SQL databases and spreadsheets write for a missing value.
+const MARKS: [&str; 10] =
+    ["NA", "N/A", "n/a", "#N/A", "<NA>", "NaT", "None", "NULL", "null", "\\N"];
+
+/// Whether a program may have written this label for a missing one. It may also be a class: `NA` is
+/// Namibia's code, and `nan` is that of Min Nan.
+pub fn is_missing_mark(label: &str) -> bool {
+    MARKS.contains(&label) || label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
+}
 
 /// Returns the standard spelling of a cell, such as `101` for `101.0`, or nothing if it is missing. A mark such as
 /// `NaN` or `NA` is missing too, because one file has it where another has a null, unless `is_value` knows better.
