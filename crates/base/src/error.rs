@@ -40,6 +40,23 @@ pub enum ErrorKind {
     Denied,
     /// The user's disk quota does not allow it, though the cluster may have room.
     OverQuota,
+    /// A file, a folder or a bucket is missing on this machine, or is closed to it. Another machine may reach it.
+    Inaccessible,
+    /// Access to a place has lapsed, and may return by itself: its volume is not mounted, or the credentials have
+    /// expired.
+    Lapsed,
+}
+
+impl ErrorKind {
+    /// Whether the fault lies with what the user has named, as far as the machine that met it can tell.
+    pub fn blames_input(self) -> bool {
+        self == Self::BadInput || self.is_about_access()
+    }
+
+    /// Whether it says only that a place could not be reached from one machine, and nothing of what is there.
+    pub fn is_about_access(self) -> bool {
+        matches!(self, Self::Inaccessible | Self::Lapsed)
+    }
 }
 
 /// A failure, with a kind for programs and a message for people.
@@ -70,7 +87,7 @@ impl Error {
     constructors!(
         bad_input => BadInput, no_capacity => NoCapacity, damaged => Damaged, not_found => NotFound,
         unavailable => Unavailable, fenced => Fenced, cancelled => Cancelled, internal => Internal,
-        denied => Denied, over_quota => OverQuota
+        denied => Denied, over_quota => OverQuota, inaccessible => Inaccessible
     );
 
     /// Prefixes the message with the place where the error happened, such as a file, a line or a
@@ -80,10 +97,16 @@ impl Error {
         Self::new(self.kind, format!("{place}: {}", self.message))
     }
 
+    /// Returns it as users see it, to whom a place that they have named in vain is bad input like any other.
+    #[must_use]
+    pub fn for_user(self) -> Self {
+        if self.kind.blames_input() { Self { kind: ErrorKind::BadInput, ..self } } else { self }
+    }
+
     /// The status with which the command-line program exits after this error.
     pub fn exit_status(&self) -> u8 {
         match self.kind {
-            ErrorKind::BadInput => 2,
+            kind if kind.blames_input() => 2,
             ErrorKind::NoCapacity | ErrorKind::OverQuota => 3,
             ErrorKind::AuditFailed => 4,
             _ => 1,

@@ -298,7 +298,7 @@ fn write_note(path: &Path) -> Result<()> {
 /// An archive that cannot be read is never the fault of a command's input.
 pub fn unreadable(error: Error) -> Error {
     match error.kind {
-        ErrorKind::BadInput | ErrorKind::NotFound => Error::unavailable(error),
+        kind if kind.blames_input() || kind == ErrorKind::NotFound => Error::unavailable(error),
         _ => error,
     }
 }

@@ -277,7 +277,7 @@ impl<'a> Upload<'a> {
         let (mut backoff, mut failing_since) = (Backoff::new(), runtime.now());
         loop {
             let limit = match error.kind {
-                ErrorKind::BadInput => return Err(error),
+                kind if kind.blames_input() => return Err(error),
                 ErrorKind::NoCapacity | ErrorKind::OverQuota => NO_CAPACITY_LIMIT,
                 _ => PIECE_LIMIT,
             };
@@ -320,7 +320,7 @@ impl<'a> Upload<'a> {
                 match self.write(&peer, input, object, place).await {
                     // Every node would give the same answer.
                     Err(error) if error.kind == ErrorKind::OverQuota => return Err(error),
-                    Err(error) if error.kind != ErrorKind::BadInput => failure = error,
+                    Err(error) if !error.kind.blames_input() => failure = error,
                     result => return result,
                 }
                 self.client.suspect(&peer.address);

@@ -146,7 +146,7 @@ fn objects_give_the_same_data_as_files() {
              to N such rows)",
         ),
     ] {
-        let error = hash(address.as_ref()).unwrap_err();
+        let error = hash(address.as_ref()).unwrap_err().for_user();
         assert_eq!((error.kind, &*error.message), (ErrorKind::BadInput, complaint));
     }
 

@@ -47,7 +47,7 @@ impl RetryLimit {
         let is_its_own = match failure.memory_bytes {
             Some(bytes) => self.fits_no_node(cluster, bytes),
             None => {
-                matches!(failure.error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
+                (failure.error.kind.blames_input() || failure.error.kind == ErrorKind::Damaged)
                     && failure.peer.is_none()
                     && failure.input.is_none()
             }

@@ -121,6 +121,7 @@ fn find_column(names: Vec<String>, name: &str, wanted: Vec<String>) -> PyResult<
 
 /// Converts an error to the exception class for its kind, from `rotamax.errors`.
 fn exception(error: Error) -> PyErr {
+    let error = error.for_user();
     Python::attach(|py| {
         let kind = serde_json::to_value(error.kind).expect("a kind is a string");
         let made = py

@@ -42,7 +42,7 @@ impl Refusal {
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let status = match error.kind {
-            ErrorKind::BadInput => StatusCode::BAD_REQUEST,
+            kind if kind.blames_input() => StatusCode::BAD_REQUEST,
             ErrorKind::Unavailable | ErrorKind::NoCapacity => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };

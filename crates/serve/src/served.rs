@@ -264,7 +264,7 @@ impl LastRead {
         let shows_repairs =
             !matches!(stamp, Stamp::InBucket { objects: None, .. } | Stamp::Live(_));
         let doubled = |longest: Duration| last_pause.map_or(first, |pause| longest.min(2 * pause));
-        let pause = error.map(|error| match error.kind {
+        let pause = error.map(|error| match error.clone().for_user().kind {
             // A store's refusal is of this kind too, and may end with no change to the objects.
             ErrorKind::BadInput if matches!(stamp, Stamp::InBucket { objects: Some(_), .. }) => {
                 doubled(DAMAGED_PAUSE)

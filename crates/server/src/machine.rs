@@ -169,8 +169,8 @@ impl DataRoots {
             Ok((held, FileType::RegularFile | FileType::Directory)) => return Ok(Box::new(held)),
             // A pipe or a device could hold a thread for ever.
             Ok(_) => Error::bad_input("nodes read only files and folders"),
-            Err(Errno::NOENT | Errno::NOTDIR) => Error::bad_input("no such file or folder"),
-            Err(Errno::ACCESS) => Error::bad_input("permission denied"),
+            Err(Errno::NOENT | Errno::NOTDIR) => Error::inaccessible("no such file or folder"),
+            Err(Errno::ACCESS) => Error::inaccessible("permission denied"),
             Err(other) => std::io::Error::from(other).into(),
         };
         Err(problem.at(name))

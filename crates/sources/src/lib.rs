@@ -27,10 +27,7 @@ pub use read::{
     },
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
-    cloud::{
-        BucketRequests, Object as BucketObject, Upload, bucket, has_expired_credentials,
-        strict::Creation,
-    },
+    cloud::{BucketRequests, Object as BucketObject, Upload, bucket, strict::Creation},
     column_names::find_column,
     csr::CsrRows,
     data_source::{DataSource, IN_MEMORY_FOLDER},
@@ -42,7 +39,7 @@ pub use read::{
     libsvm::read_line as read_libsvm_line,
     line_sizes::LineSizes,
     location::Location,
-    mounts::{is_unmounted, note_if_unmounted},
+    mounts::note_if_unmounted,
     named_files::table_around,
     part::{
         Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with,
@@ -55,7 +52,6 @@ pub use read::{
     reading_thread::ReadingThread,
     search::{ListingRules, Search},
     sniff::detect_plain,
-    store::is_out_of_sight,
     store::{OpenFile, is_pipe, version_of_objects},
     survey::Survey,
     text::split_line,

@@ -58,7 +58,7 @@ impl Folder {
 
     /// The message of a refusal for bad input, without this folder's path.
     fn refusal<T>(&self, result: Result<T>) -> String {
-        let error = result.err().expect("it was accepted");
+        let error = result.err().expect("it was accepted").for_user();
         assert_eq!(error.kind, ErrorKind::BadInput, "{error}");
         error.message.replace(&format!("{}/", self.path().display()), "")
     }

@@ -181,8 +181,8 @@ impl Agreement {
     /// No node has found any files. Unless the input is bad, the listing tries again as any step does.
     fn judge_failures(&self) -> Result<Verdict> {
         let failures = self.surveys.answers().filter_map(|(node, it)| Some((node, it?.err()?)));
-        let (refusals, others): (Vec<_>, Vec<_>) = failures
-            .partition(|(_, it)| matches!(it.kind, ErrorKind::BadInput | ErrorKind::NotFound));
+        let (refusals, others): (Vec<_>, Vec<_>) =
+            failures.partition(|(_, it)| it.kind.blames_input() || it.kind == ErrorKind::NotFound);
         match self.refusal().or(refusals.into_iter().next()).filter(|_| others.is_empty()) {
             Some((_, refusal)) => Err(Error::bad_input(refusal)),
             None => Ok(Verdict::ListOn(others.into_iter().map(|(node, _)| node.clone()).collect())),

@@ -11,7 +11,7 @@ use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::is_in_buck
 use rotamax_planner::slice_budget_bytes;
 use rotamax_sources::{
     DataSource, FileVersion, ListingRules, Part, Piece, Survey, compare_names, cut_pieces,
-    is_unmounted, share_format,
+    share_format,
 };
 use rotamax_wire::{Cutting, FileNames, FixedInput, ListParts, NodeName, Source, StepName};
 
@@ -259,7 +259,7 @@ impl Listing {
                     parts.0.into_iter().map(|part| (part, Origin::Anywhere)).collect(),
                 ));
             }
-            Err(error) if error.kind != ErrorKind::BadInput || fixed.is_none() => {
+            Err(error) if !error.kind.blames_input() || fixed.is_none() => {
                 return Err(error);
             }
             Ok(Some(_)) | Err(_) => Verdict::Changed,
@@ -296,7 +296,7 @@ impl Listing {
         for node in cx.cluster.members.hash_ring().to_vec() {
             let slot = self.local.entry(node.clone()).or_default();
             match cx.steps.collect(cx.cluster, slot) {
-                Err(error) if error.kind == ErrorKind::BadInput => {
+                Err(error) if error.kind.blames_input() => {
                     self.refusals.insert(node.clone(), error);
                 }
                 collected => drop(collected?),
@@ -398,7 +398,8 @@ impl Listing {
         // A machine that never had any parts may have an empty folder too, so this wait must end.
         let may_mount =
             is_admitted && cx.steps.awaits_files && now < lacking_since + timeouts.forget;
-        let unmounted = self.refusals.iter().find(|(_, error)| may_mount && is_unmounted(error));
+        let unmounted =
+            self.refusals.iter().find(|(_, error)| may_mount && error.kind == ErrorKind::Lapsed);
         let unmounted =
             unmounted.map(|(node, _)| format!("{node}, whose volume may have the missing parts"));
         if let Some(unheard) = down.or(absent).or(unmounted).filter(|_| parts.len() <= expected) {

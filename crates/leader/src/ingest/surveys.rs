@@ -6,7 +6,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, ErrorKind, Result};
-use rotamax_sources::{ListingRules, Survey, is_unmounted};
+use rotamax_sources::{ListingRules, Survey};
 use rotamax_wire::{ListParts, NodeName, SurveyFiles};
 
 use super::{Context, steps::Slot};
@@ -128,11 +128,7 @@ impl Surveys {
     pub fn show_an_outage(&self, cx: &Context) -> bool {
         let mut errors = self.nodes.values().filter_map(|it| it.answer.as_ref()?.0.as_ref().err());
         let is_volume_away = errors.any(|it| {
-            is_unmounted(it)
-                || !matches!(
-                    it.kind,
-                    ErrorKind::BadInput | ErrorKind::NotFound | ErrorKind::NoCapacity
-                )
+            !matches!(it.kind, ErrorKind::BadInput | ErrorKind::NotFound | ErrorKind::NoCapacity)
         });
         cx.steps.awaits_files
             && self.found().next().is_none()

@@ -295,6 +295,7 @@ impl Job {
 
     /// Keeps the reason for its status. Only the first of a run of failures is logged.
     pub fn note_archive_error(&mut self, error: &Error) {
+        let error = &error.clone().for_user();
         let error = Error::new(error.kind, printable(&error.message));
         if self.archiving.last_error.is_none() {
             tracing::warn!(

@@ -98,7 +98,7 @@ impl Job {
             (&self.submission, self.parent.as_ref()),
             &Progress::default(),
         ) {
-            Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NotFound) => {
+            Err(error) if error.kind.blames_input() || error.kind == ErrorKind::NotFound => {
                 return different(&format!(
                     "the nodes cannot read its files as they are now: {error}"
                 ));

@@ -78,7 +78,7 @@ impl Job {
             return self.give_up_computing(cluster, &error);
         }
         // The message may quote the job's data, and every user will see it.
-        let error = Error::new(error.kind, printable(&error.message));
+        let error = Error::new(error.kind, printable(&error.message)).for_user();
         cluster.log.announce(format!("job {} failed: {error}", self.id));
         let is_refusal = error.kind == ErrorKind::NoCapacity && !self.is_admitted();
         self.progress.refused_shape = shape.filter(|_| is_refusal);

@@ -102,7 +102,7 @@ impl AnswerFolder {
     pub fn open(name: &str, tag: u64, access: WriteAccess) -> Result<Self> {
         let is_local = in_bucket(name.as_ref()).is_none();
         let held = access(name).map_err(|error| match error.kind {
-            ErrorKind::BadInput => Error::not_found(format!("{error}; {SAME_FOLDER}")),
+            kind if kind.blames_input() => Error::not_found(format!("{error}; {SAME_FOLDER}")),
             _ => error,
         })?;
         Ok(Self {
@@ -348,7 +348,7 @@ impl AnswerFolder {
         self.sync()?;
         // The answers are whole, so credentials that may not delete only leave hidden files beside them.
         match self.remove_staging().or_else(|_| self.remove_staging()) {
-            Err(refusal) if refusal.kind == ErrorKind::BadInput => Ok(()),
+            Err(refusal) if refusal.kind.blames_input() => Ok(()),
             removed => removed,
         }
     }

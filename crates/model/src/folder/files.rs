@@ -10,7 +10,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use rotamax_base::{Buffer, Digest, Error, ErrorKind, Result, address::in_bucket};
+use rotamax_base::{Buffer, Digest, Error, Result, address::in_bucket};
 use rotamax_sources::{bucket::Key, transfers};
 
 use super::{
@@ -53,7 +53,7 @@ impl Files {
     /// so it stays the same model whatever is promoted later.
     pub fn open(path: &Path) -> Result<Self> {
         let store = |error: &Error| {
-            (error.kind == ErrorKind::BadInput).then(|| ModelStore::found_at(path).ok()?)?
+            error.kind.blames_input().then(|| ModelStore::found_at(path).ok()?)?
         };
         Self::open_folder(path).or_else(|error| {
             let store = store(&error).ok_or(error)?;

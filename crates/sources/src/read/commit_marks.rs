@@ -55,7 +55,7 @@ impl CommitMarks {
         // A packed or unpacked copy stands for the committed file, unless that is still there.
         let original = OpenFile::open(&format!("{folder}/{committed}"), search.access);
         match original.and_then(|file| file.describe()) {
-            Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NotFound) => {
+            Err(error) if error.kind.blames_input() || error.kind == ErrorKind::NotFound => {
                 Ok(false)
             }
             found => found.map(|_| true),

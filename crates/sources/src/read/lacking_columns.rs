@@ -49,7 +49,7 @@ pub(super) fn of(
         }
         Err(error) if error.kind == ErrorKind::NoCapacity => Ok(table.stored_columns.clone()),
         // If that file is needed, its parser will report this.
-        Err(error) if error.kind == ErrorKind::BadInput => Ok(Vec::new()),
+        Err(error) if error.kind.blames_input() => Ok(Vec::new()),
         Err(error) => Err(error.at(name)),
     }
 }

@@ -4,14 +4,13 @@
 
 use std::{fs, path::Path};
 
-use rotamax_base::Error;
+use rotamax_base::{Error, ErrorKind};
 
 use super::access::FileAccess;
 
-pub(super) const UNMOUNTED: &str =
-    "; the nearest folder is empty, so its volume may not be mounted";
+const UNMOUNTED: &str = "; the nearest folder is empty, so its volume may not be mounted";
 
-/// Adds to the `error` about one of these missing `paths` that it may be [unmounted](is_unmounted), if so it is.
+/// Gives the `error` about one of these missing `paths` the kind `Lapsed`, if its volume may not be mounted.
 pub fn note_if_unmounted(mut error: Error, paths: &[impl AsRef<str>], access: FileAccess) -> Error {
     let entries_of = |folder: &Path| fs::read_dir(&*access(folder.to_str()?).ok()?).ok();
     let is_under_empty_folder = |path: &str| {
@@ -20,13 +19,9 @@ pub fn note_if_unmounted(mut error: Error, paths: &[impl AsRef<str>], access: Fi
     };
     if paths.iter().any(|it| is_under_empty_folder(it.as_ref())) {
         error.message += UNMOUNTED;
+        error.kind = ErrorKind::Lapsed;
     }
     error
-}
-
-/// Whether the error is about files that may come back with their volume.
-pub fn is_unmounted(error: &Error) -> bool {
-    error.message.ends_with(UNMOUNTED)
 }
 
 #[cfg(test)]
@@ -38,8 +33,10 @@ mod tests {
     fn only_an_empty_folder_may_be_a_mount_point() {
         let folder = tempfile::tempdir().unwrap();
         let paths = [format!("{}/week/train", folder.path().display())];
-        let check =
-            || is_unmounted(&note_if_unmounted(Error::bad_input("gone"), &paths, &any_file));
+        let check = || {
+            note_if_unmounted(Error::inaccessible("gone"), &paths, &any_file).kind
+                == ErrorKind::Lapsed
+        };
         assert!(check());
         fs::write(folder.path().join("other"), "").unwrap();
         assert!(!check());

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use rotamax_base::{Error, ErrorKind, Result, address::BucketAddress, address::is_in_bucket};
+use rotamax_base::{Error, Result, address::BucketAddress, address::is_in_bucket};
 
 use super::{
     access::{FileAccess, any_file},
@@ -101,7 +101,7 @@ pub(super) fn check_writers<'a>(
             match OpenFile::open(path, access).and_then(|file| parquet::has_column_ids(&file)) {
                 Ok(has_ids) => writer = has_ids.then_some(Lakehouse::Iceberg),
                 // The file's parser will report this.
-                Err(error) if error.kind == ErrorKind::BadInput => {}
+                Err(error) if error.kind.blames_input() => {}
                 Err(error) => return Err(error.at(path)),
             }
         }

@@ -181,7 +181,7 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
         && (!search.rules.may_lack_paths || lists.iter().all(Vec::is_empty))
     {
         (search.access)(&store::name_of(path)?)?;
-        return Err(Error::bad_input(store::NO_DATA_FILES).at(path.display()));
+        return Err(Error::inaccessible("the folder has no data files").at(path.display()));
     }
     // The listing of a folder has looked for tables around all that it found, except for links' targets.
     let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {
@@ -334,7 +334,7 @@ pub fn cut_pieces(parts: &[Part], target_bytes: u64) -> Vec<Piece> {
 
 fn list_one(path: &Path, marks: &mut CommitMarks, search: &Search) -> Result<Vec<Entry>> {
     let name = store::name_of(path)?;
-    let is_absent = |error: Error| matches!(error.kind, ErrorKind::BadInput | ErrorKind::NotFound);
+    let is_absent = |error: Error| error.kind.blames_input() || error.kind == ErrorKind::NotFound;
     if search.rules.may_lack_paths && (search.access)(&name).is_err_and(is_absent) {
         return Ok(Vec::new());
     }
@@ -458,8 +458,7 @@ fn look_into_compressed(parts: &mut [Part], access: FileAccess) -> Result<()> {
             match sniff::detect(&part.name, stream, Some(limit)).map_err(read_error) {
                 Ok((_, it)) => (part.format, part.is_format_sure) = (it.format, it.is_sure),
                 // The parser will meet the damage or the window again, and report it in its turn.
-                Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NoCapacity) => {
-                }
+                Err(error) if error.kind.blames_input() || error.kind == ErrorKind::NoCapacity => {}
                 Err(error) => return Err(error.at(&part.name)),
             }
             unpacked += 1;

@@ -19,7 +19,6 @@ use crate::{
         deletions::DeletionRecord,
         delta, iceberg,
         lakehouse::Lakehouse,
-        mounts::UNMOUNTED,
         partition_values::PartitionValues,
         read_log::{LoggedFile, ReadLog},
         reading_thread::ReadingThread,
@@ -34,10 +33,6 @@ use crate::{
 };
 
 pub type Stream<'a> = Box<dyn Read + Send + 'a>;
-
-const NO_SUCH_FILE: &str = "no such file or folder";
-const DENIED: &str = "permission denied";
-pub(super) const NO_DATA_FILES: &str = "the folder has no data files";
 
 const STDIN: &str = "-";
 /// Folders nested deeper than this are taken for a loop of symbolic links.
@@ -561,16 +556,11 @@ impl Read for FromOffset {
 
 fn unreadable(name: impl std::fmt::Display, error: io::Error) -> Error {
     match error.kind() {
-        io::ErrorKind::NotFound => Error::bad_input(NO_SUCH_FILE),
-        io::ErrorKind::PermissionDenied => Error::bad_input(DENIED),
+        io::ErrorKind::NotFound => Error::inaccessible("no such file or folder"),
+        io::ErrorKind::PermissionDenied => Error::inaccessible("permission denied"),
         _ => error.into(),
     }
     .at(name)
-}
-
-/// Whether a listing has failed because this machine does not see the files, and not for what they are.
-pub fn is_out_of_sight(error: &Error) -> bool {
-    [NO_SUCH_FILE, DENIED, NO_DATA_FILES, UNMOUNTED].iter().any(|it| error.message.ends_with(it))
 }
 
 /// The error for a file that ends before a piece of it does.

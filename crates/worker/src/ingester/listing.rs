@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_runtime::encoded_bytes;
-use rotamax_sources::{Search, Survey, is_out_of_sight, list_parts_with, note_if_unmounted};
+use rotamax_sources::{Search, Survey, list_parts_with, note_if_unmounted};
 use rotamax_wire::{Failure, ListParts, PartList, SurveyFiles};
 
 use super::StepContext;
@@ -17,7 +17,7 @@ const HOPELESS_LIST_BYTES: u64 = 2 * MOST_LIST_BYTES;
 
 /// Lists the files under the job's paths.
 pub(super) async fn list(cx: &StepContext<'_>, step: &ListParts) -> Result<PartList, Failure> {
-    with_parts(cx, step, ErrorKind::BadInput, |parts| match encoded_bytes(&parts)? as u64 {
+    with_parts(cx, step, ErrorKind::Inaccessible, |parts| match encoded_bytes(&parts)? as u64 {
         ..=MOST_LIST_BYTES => Ok(parts),
         bytes => Err(Error::bad_input(format!(
             "the list of the {} files is too long to send ({bytes} bytes; the limit is \
@@ -49,7 +49,7 @@ async fn with_parts<T: Send + 'static>(
         // The listing does without some files, so only the error that ends it shows that the data is out of sight.
         let access = |name: &str| {
             machine.readable(name).map_err(|error| match error.kind {
-                ErrorKind::BadInput => Error::not_found(error),
+                kind if kind.blames_input() => Error::not_found(error),
                 _ => error,
             })
         };
@@ -64,9 +64,7 @@ async fn with_parts<T: Send + 'static>(
         let listed =
             listed.and_then(|parts| seen.note(job, &listing, &parts).map(|()| PartList(parts)));
         finish(listed.map_err(|mut error| {
-            if error.kind == ErrorKind::NotFound
-                || (error.kind == ErrorKind::BadInput && is_out_of_sight(&error))
-            {
+            if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Inaccessible) {
                 error.kind = unseen;
                 return note_if_unmounted(error, paths, &access);
             }
@@ -74,7 +72,7 @@ async fn with_parts<T: Send + 'static>(
         })?)
     };
     cx.read(step.users_path(), work).await?.map_err(|error| {
-        let shortage = cx.permit.take_shortage().filter(|_| error.kind != ErrorKind::BadInput);
+        let shortage = cx.permit.take_shortage().filter(|_| !error.kind.blames_input());
         shortage.unwrap_or_else(|| error.into())
     })
 }

@@ -12,8 +12,8 @@ use rotamax_ingest::{
     SHORT_NAME_BYTES, Summary,
 };
 use rotamax_sources::{
-    Holding, OpenFile, OwnCopies, Piece, ReadingThread, StoredBytes, is_out_of_sight,
-    note_if_unmounted, queue_pieces,
+    Holding, OpenFile, OwnCopies, Piece, ReadingThread, StoredBytes, note_if_unmounted,
+    queue_pieces,
 };
 use rotamax_wire::{
     Durability, Failure, Keep, Object, Parse, Parsed, PieceForecast, PieceLimits, ShipPiece,
@@ -74,7 +74,7 @@ pub(super) fn open_users_file(
 ) -> Result<OpenFile> {
     let machine = machine.clone();
     let access = move |name: &str| {
-        machine.readable(name).map_err(|error| match is_out_of_sight(&error) {
+        machine.readable(name).map_err(|error| match error.kind == ErrorKind::Inaccessible {
             true => note_if_unmounted(error, &[name], &|folder| machine.readable(folder)),
             false => error,
         })
@@ -339,7 +339,7 @@ impl Parsing {
 
     /// Finds the real cause of a parser's error, which may be a lack of memory or a damaged copy.
     fn explain(&self, error: Error) -> Failure {
-        if error.kind != ErrorKind::BadInput
+        if !error.kind.blames_input()
             && let Some(shortage) = self.permit.take_shortage()
         {
             return Failure { error: shortage.error.at(&self.piece().name), ..shortage };

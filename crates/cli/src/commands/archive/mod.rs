@@ -297,7 +297,7 @@ fn open_or_write(
         let is_too_old = |error: &Error| {
             !task.knows_parents_origin
                 && former.is_none()
-                && matches!(error.kind, ErrorKind::BadInput | ErrorKind::Damaged)
+                && (error.kind.blames_input() || error.kind == ErrorKind::Damaged)
         };
         match provide(&top.join(PARENTS).join(parent.to_string()), parent, true) {
             Err(error) if is_too_old(&error) => Ok(true),

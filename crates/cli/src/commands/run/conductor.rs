@@ -13,7 +13,6 @@ use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, NewJob, outcome};
 use rotamax_model::Folder;
 use rotamax_server::RunningNode;
-use rotamax_sources::has_expired_credentials;
 use rotamax_wire::{JobId, JobState, JobView, Source};
 
 use super::{
@@ -69,8 +68,7 @@ impl<'a> Conductor<'a> {
         let result = match self.conduct(&mut is_trained) {
             Ok(result) => result,
             Err(error) => {
-                let is_bad_input =
-                    error.kind == ErrorKind::BadInput && !has_expired_credentials(&error);
+                let is_bad_input = error.kind.blames_input() && error.kind != ErrorKind::Lapsed;
                 let patience =
                     if is_bad_input && !is_trained { PATIENCE_WITH_BAD_INPUT } else { PATIENCE };
                 let may_pass = error.kind == ErrorKind::Unavailable || !self.node.is_leading();

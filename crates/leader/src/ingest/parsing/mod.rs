@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_ingest::{CountPlan, PieceSize, RowsHash, TableLimits, bucket_count};
 use rotamax_planner::CHUNK_MEMORY_FACTOR;
 use rotamax_sources::{Piece, ReadOptions};
@@ -356,7 +356,7 @@ impl Parsing {
                 slot.cancel();
             }
             let is_new = match cx.steps.collect(cx.cluster, slot) {
-                Err(error) if error.kind == ErrorKind::BadInput => {
+                Err(error) if error.kind.blames_input() => {
                     self.first_bad_piece = Some((index, error));
                     false
                 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rotamax_base::{ErrorKind, Result};
+use rotamax_base::Result;
 use rotamax_wire::CheckOutside;
 
 use crate::{
@@ -39,7 +39,7 @@ impl OtherInputs {
         let Some(paths) = &mut self.paths else { return Ok(false) };
         match steps.collect_aside(cluster, &mut self.slot) {
             Some(Ok(())) => paths.truncate(paths.len().saturating_sub(PATHS_AT_ONCE)),
-            Some(Err(it)) if it.error.kind == ErrorKind::BadInput => return Err(it.error),
+            Some(Err(it)) if it.error.kind.blames_input() => return Err(it.error),
             None if self.slot.is_idle() || cluster.now < self.deadline => {}
             _ => {
                 self.slot.cancel();

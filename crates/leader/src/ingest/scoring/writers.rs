@@ -360,7 +360,7 @@ impl SiteWriters {
                 self.makers.insert(node, None);
             }
             Err(failure) => {
-                if failure.error.kind == ErrorKind::BadInput {
+                if failure.error.kind.blames_input() {
                     self.makers.insert(node.clone(), Some(failure.error.clone()));
                 }
                 trouble.note(cluster, &node, failure.error);

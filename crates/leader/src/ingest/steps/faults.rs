@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_sources::has_expired_credentials;
 
 use crate::{cluster::Cluster, fault_streak::FaultStreak, retries::RetryLimit, tasks::Fault};
 
@@ -155,10 +154,7 @@ impl Faults {
     /// must fail.
     pub fn record(&mut self, cluster: &mut Cluster, fault: &Fault, faults: u32) -> Result<()> {
         let error = &fault.failure.error;
-        if (self.is_admitted || self.is_scoring)
-            && error.kind == ErrorKind::BadInput
-            && has_expired_credentials(error)
-        {
+        if (self.is_admitted || self.is_scoring) && error.kind == ErrorKind::Lapsed {
             let fault =
                 Fault { node: fault.node.clone(), failure: Error::unavailable(error).into() };
             return self.record(cluster, &fault, faults);
@@ -168,7 +164,7 @@ impl Faults {
         if let Some(peer) = fault.failure.peer.clone().filter(|peer| *peer != fault.node) {
             cluster.note_slow_peer(&fault.node, peer);
         }
-        if error.kind == ErrorKind::BadInput {
+        if error.kind.blames_input() {
             return Err(error.clone());
         }
         self.retries.record_failure(cluster, fault)?;

@@ -9,7 +9,6 @@ mod slot;
 use std::{cell::RefCell, ops::Range};
 
 use rotamax_base::{ErrorKind, JobScope, Result, Variant};
-use rotamax_sources::is_unmounted;
 use rotamax_wire::{
     Destination, Durability, Ingest, IngestStep, NodeName, Object, Receipt, StepName,
 };
@@ -462,7 +461,8 @@ impl StepScheduler {
             Err(mut fault) => {
                 // Only a step that reads listed files knows that they were there.
                 let reads_files = slot.refused_by.is_some();
-                if reads_files && self.awaits_files && is_unmounted(&fault.failure.error) {
+                if reads_files && self.awaits_files && fault.failure.error.kind == ErrorKind::Lapsed
+                {
                     fault.failure.error.kind = ErrorKind::Unavailable;
                 }
                 return self.faults.record(cluster, &fault, slot.faults).map(|()| false);

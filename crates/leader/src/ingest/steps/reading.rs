@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::{ErrorKind, Variant};
+use rotamax_base::Variant;
 use rotamax_wire::{Failure, Ingest, IngestStep, NodeName};
 
 use super::{Picked, Slot, StepScheduler, is_spared};
@@ -27,7 +27,8 @@ impl ReaderSet {
         fault: &Fault,
         refused_by: &mut Vec<NodeName>,
     ) -> bool {
-        let (Some(nodes), ErrorKind::BadInput) = (&mut self.nodes, fault.failure.error.kind) else {
+        let Some(nodes) = self.nodes.as_mut().filter(|_| fault.failure.error.kind.blames_input())
+        else {
             return false;
         };
         if fault.failure.has_forgotten_files {

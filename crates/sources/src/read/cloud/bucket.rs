@@ -22,7 +22,7 @@ use super::{
     Object,
     answers::SendOnce,
     client::{Client, ask, path_of, resolve, wait_for},
-    failure::{Cause, Failure, source_of, status_of},
+    failure::{Cause, Failure, is_no_such_key, source_of, status_of},
     flaw::Flaw,
     listing::every_key,
     object::{describe, doubting_absence, is_any_listed},
@@ -133,16 +133,21 @@ impl Key {
     }
 
     fn get_small(&self) -> Result<Option<SmallObject>, Failure> {
-        let answer = ask(|| {
+        let get = || {
             let (bucket, path) = (self.bucket.store(), self.path.clone());
             async move {
-                let answer = bucket.get(&path).await?;
+                let answer = match bucket.get(&path).await {
+                    Err(error) if is_no_such_key(&error) => return Ok(None),
+                    answer => answer?,
+                };
                 let (about, fits) = (answer.meta.clone(), answer.meta.size <= MOST_SMALL_BYTES);
-                Ok((about, if fits { Some(answer.bytes().await?) } else { None }))
+                Ok(Some((about, if fits { Some(answer.bytes().await?) } else { None })))
             }
-        });
-        match answer {
-            Ok((about, Some(bytes))) => {
+        };
+        // A 404 without the store's own code may be a gateway's.
+        match doubting_absence(&self.bucket, self.path.as_ref(), || ask(get)) {
+            Ok(None) => Ok(None),
+            Ok(Some((about, Some(bytes)))) => {
                 let stamp =
                     format!("{} {}", about.e_tag.as_deref().unwrap_or(""), about.last_modified);
                 Ok(Some(SmallObject { bytes, stamp, version: version_in(about) }))

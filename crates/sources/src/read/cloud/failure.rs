@@ -1,7 +1,7 @@
 //! Sorts the failures of requests into those that may pass and those that last, by the clouds' lists of error codes.
 //!
-//! A lasting failure is bad input, because only other settings or rights can mend it, and so it ends a
-//! cluster's job. Every other is [`ErrorKind::Unavailable`](rotamax_base::ErrorKind::Unavailable).
+//! A lasting failure [blames the input](ErrorKind::blames_input), because only other settings or rights can mend it,
+//! and so it ends a cluster's job. Every other is [`ErrorKind::Unavailable`].
 
 use std::iter;
 
@@ -9,14 +9,15 @@ use object_store::{
     RetryError,
     client::{HttpError, HttpErrorKind},
 };
-use rotamax_base::Error;
+use rotamax_base::{Error, ErrorKind};
 
 use super::{answers::text_in, flaw::Flaw};
 
 /// The codes with which a store asks for the request again, under whatever status.
-const PASSING_CODES: [&str; 13] = [
+const PASSING_CODES: [&str; 14] = [
     "BadDigest",
     "ConditionalRequestConflict",
+    "IDPCommunicationError",
     "IncompleteBody",
     "InternalError",
     "KMS.ThrottlingException",
@@ -38,7 +39,8 @@ const FAULTY_ANSWERS: [&str; 5] = [
     "non-partial response",
     "Content-Range header",
 ];
-const RENEW: &str = "; renew the credentials";
+/// The codes with which a store, or the service that gives out its keys, refuses credentials that may be renewed.
+const EXPIRED_CODES: [&str; 3] = ["ExpiredToken", "ExpiredTokenException", "TokenRefreshRequired"];
 
 /// Why a request has failed.
 pub(super) struct Failure {
@@ -96,7 +98,7 @@ fn sort_answer(status: u16, error: &object_store::Error) -> (Error, Cause) {
         (_, "NoSuchBucket" | "ContainerNotFound") => {
             (Error::bad_input("no such bucket"), Cause::Other)
         }
-        (_, "ExpiredToken" | "TokenRefreshRequired") => (refusal, Cause::Expired),
+        (_, code) if EXPIRED_CODES.contains(&code) => (refusal, Cause::Expired),
         (404, _) | (_, "NoSuchKey" | "NoSuchUpload") => {
             (Error::bad_input("no such object"), Cause::Missing)
         }
@@ -134,11 +136,16 @@ pub(super) fn has_code(error: &object_store::Error, code: &str) -> bool {
     text_in(body.as_bytes(), "Code") == Some(code.as_bytes())
 }
 
+/// Whether the store itself has said that the object is missing.
+pub(super) fn is_no_such_key(error: &object_store::Error) -> bool {
+    has_code(error, "NoSuchKey") || has_code(error, "BlobNotFound")
+}
+
 /// Gives the store's own reason, if it has given one.
 fn refusal(status: u16, code: &str, message: &str) -> Error {
     let advice = match code {
         "InvalidObjectState" => "; restore the object from its archive first",
-        "ExpiredToken" | "TokenRefreshRequired" => RENEW,
+        code if EXPIRED_CODES.contains(&code) => "; renew the credentials",
         "" | "AccessDenied" => "; check the credentials, and what their policy allows",
         "InvalidAccessKeyId" | "SignatureDoesNotMatch" => {
             "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
@@ -146,16 +153,22 @@ fn refusal(status: u16, code: &str, message: &str) -> Error {
         "AuthenticationFailed" | "AuthorizationFailure" => "; check the AZURE_* variables",
         _ => "",
     };
-    Error::bad_input(match (status, code) {
-        (400 | 401 | 403, "") => format!("access denied{advice}"),
-        (_, "") => format!("the store refuses, with status {status}"),
-        _ => format!("the store refuses, with {code} ({}){advice}", message.trim_end_matches('.')),
-    })
-}
-
-/// Whether a store has refused credentials that have expired, and which may yet be renewed.
-pub fn has_expired_credentials(error: &Error) -> bool {
-    error.message.ends_with(RENEW)
+    let kind = match status {
+        _ if EXPIRED_CODES.contains(&code) => ErrorKind::Lapsed,
+        401 | 403 => ErrorKind::Inaccessible,
+        _ => ErrorKind::BadInput,
+    };
+    Error::new(
+        kind,
+        match (status, code) {
+            (400 | 401 | 403, "") => format!("access denied{advice}"),
+            (_, "") => format!("the store refuses, with status {status}"),
+            _ => format!(
+                "the store refuses, with {code} ({}){advice}",
+                message.trim_end_matches('.')
+            ),
+        },
+    )
 }
 
 pub(super) fn changed() -> Error {

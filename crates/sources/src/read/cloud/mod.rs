@@ -19,7 +19,6 @@ mod tests;
 mod upload;
 
 pub use self::{
-    failure::has_expired_credentials,
     fetch::Fetch,
     listing::{Listing, has_log, keys_starting, list, possible_tables},
     object::{FULL_REQUEST_BYTES, Object},

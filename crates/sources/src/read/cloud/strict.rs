@@ -9,13 +9,13 @@ use object_store::{
     Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
     list::PaginatedListOptions,
 };
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_base::{Error, Result};
 
 use super::{
     answers::{SendOnce, listed_key},
     bucket::{Key, REQUESTS_AT_ONCE, has_no_conditions},
     client::{ask, resolve, wait_for},
-    failure::{Cause, Failure, has_code, status_of},
+    failure::{Cause, Failure, has_code, is_no_such_key, status_of},
 };
 
 /// What became of an attempt to create a file that must not exist yet.
@@ -46,10 +46,6 @@ pub fn read_all(keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
         contents.extend(answers.map_err(|failure| keys[0].explain(doubted(failure)))?);
     }
     Ok(contents)
-}
-
-fn is_no_such_key(error: &StoreError) -> bool {
-    has_code(error, "NoSuchKey") || has_code(error, "BlobNotFound")
 }
 
 /// A 404 without S3's code for a missing key may be a gateway's, whose store is down.
@@ -112,7 +108,7 @@ pub fn create(key: &Key, bytes: &[u8]) -> Result<Creation> {
         }
         Ok(Err(error)) if has_no_conditions(&error) => Err(key.explain(lacks_conditions())),
         Ok(Err(error)) => match doubted(error.into()) {
-            refusal if refusal.kind == ErrorKind::BadInput => Err(key.explain(refusal)),
+            refusal if refusal.kind.blames_input() => Err(key.explain(refusal)),
             trouble => Ok(Creation::Unknown(key.explain(trouble))),
         },
         Err(failure) => Ok(Creation::Unknown(key.explain(failure))),
