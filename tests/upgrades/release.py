@@ -22,7 +22,7 @@ from known_issues.clusters import (
 )
 
 RECIPES = {"0.3.0": 5, "0.4.0": 6, "0.5.0": 7, "0.6.0": 8, "0.7.0": 9, "0.9.0": 10, "0.10.0": 11}
-RECIPES |= {"0.11.0": 12}
+RECIPES |= {"0.11.0": 12, "0.12.0": 13}
 # A link in the test's working folder to the folder of its release.
 RELEASE = Path("release")
 ROUNDING = 5e-6
