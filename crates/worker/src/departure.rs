@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_runtime::Runtime;
 use rotamax_wire::{Leaving, Notice, Report, Timeouts};
 use tokio::sync::Notify;
@@ -38,17 +38,10 @@ struct State {
     latest_notice: u64,
     /// The mark that is to be written, until the disk has taken or refused it.
     due_mark: Option<NoticeMark>,
-    session: Session,
+    /// The reports of the session that is open, if one is.
+    session: Option<Reports>,
     /// What the leader has said of the drain since the notice.
     outcome: Option<Result<()>>,
-}
-
-#[derive(Default)]
-enum Session {
-    #[default]
-    NeverBegun,
-    Open(Reports),
-    EndedAt(Duration),
 }
 
 impl Departure {
@@ -127,9 +120,7 @@ impl Departure {
                 let mut state = self.state();
                 let was_due = state.due_mark.take_if(|due| *due == mark).is_some();
                 match (written, &state.session) {
-                    (Ok(()), Session::Open(reports)) if was_due => {
-                        reports.send(Report::NoticeMarked)
-                    }
+                    (Ok(()), Some(reports)) if was_due => reports.send(Report::NoticeMarked),
                     (Ok(()), _) => {}
                     (Err(error), _) => {
                         tracing::warn!("cannot note the node's notice in its folder: {error}")
@@ -173,21 +164,21 @@ impl Departure {
         if state.has_notice {
             reports.send(Report::Leaving);
         }
-        state.session = Session::Open(reports.clone());
+        state.session = Some(reports.clone());
     }
 
     pub fn end_session(&self) {
-        self.state().session = Session::EndedAt(self.runtime.now());
+        self.state().session = None;
     }
 
-    /// Gives this node notice, and waits until it is drained. It fails once waiting is of no use: if
-    /// the leader says so, or if there has been no leader for longer than an election takes.
-    pub async fn drain(&self) -> Result<()> {
+    /// Gives this node notice, and waits until it is drained. It fails only if a leader says that waiting
+    /// is of no use. Without a leader it waits for one, unless the node's `store` has nothing to hand on.
+    pub async fn drain(&self, store: &ObjectStore) -> Result<()> {
         {
             let mut state = self.state();
             state.has_notice = true;
             self.leave_for_certain(&mut state);
-            if let Session::Open(reports) = &state.session {
+            if let Some(reports) = &state.session {
                 reports.send(Report::Leaving);
             }
         }
@@ -195,22 +186,16 @@ impl Departure {
         let deadline = self.runtime.now() + self.timeouts.failure_timeout;
         loop {
             let may_end = self.state().due_mark.is_none() || self.runtime.now() >= deadline;
-            if let Some(outcome) = self.outcome().filter(|_| may_end) {
+            if let Some(outcome) = self.outcome(store).filter(|_| may_end) {
                 return outcome;
             }
             self.runtime.sleep(self.timeouts.heartbeat() / 16).await;
         }
     }
 
-    fn outcome(&self) -> Option<Result<()>> {
-        let (state, election) =
-            (self.state(), self.timeouts.etcd_lease + self.timeouts.failure_timeout);
-        let is_leaderless = match state.session {
-            Session::NeverBegun => true,
-            Session::Open(_) => false,
-            Session::EndedAt(time) => self.runtime.now() >= time + election,
-        };
-        let no_leader = || is_leaderless.then(|| Err(Error::unavailable("it has no leader")));
-        state.outcome.clone().or_else(no_leader)
+    fn outcome(&self, store: &ObjectStore) -> Option<Result<()>> {
+        let has_no_copies = store.copy_count() == 0;
+        let state = self.state();
+        state.outcome.clone().or((state.session.is_none() && has_no_copies).then_some(Ok(())))
     }
 }

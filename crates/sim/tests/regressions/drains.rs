@@ -266,12 +266,26 @@ fn a_whole_cluster_that_is_given_notice_stops_at_once() {
 }
 
 #[test]
-fn a_node_that_has_no_leader_stops_soon() {
+fn a_node_that_has_no_leader_and_no_copies_stops_soon() {
     on_many_seeds(|| async {
         let cluster = start_led_by(0, NodePlan::large(3)).await;
         let _cut = network::cut(&[2], &[0, 1]);
-        let ends = give_notice(&cluster, &[2], seconds(10)).await;
-        assert_eq!(ends[0].as_ref().unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(give_notice(&cluster, &[2], seconds(10)).await, [Ok(())]);
+    });
+}
+
+#[test]
+fn nodes_that_are_given_notice_in_an_outage_hand_on_their_copies_after_it() {
+    on_many_seeds(|| async {
+        let (cluster, job) = finished_job(5).await;
+        let going = holders_of_a_block(job);
+        let notice = async {
+            sleep(seconds(15)).await;
+            give_notice(&cluster, &going, seconds(60)).await
+        };
+        let (ends, ()) = futures::join!(notice, etcd::outage(seconds(25)));
+        assert!(ends.iter().all(Result::is_ok), "{ends:?}");
+        assert!(fewest_copies_outside(job, &going) >= 2);
     });
 }
 
