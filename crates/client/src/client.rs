@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     collections::VecDeque,
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -69,6 +69,8 @@ pub struct Client {
     has_unsaved_change: Arc<AtomicBool>,
     /// Whether any node has ever answered, which shows that the cluster has this release.
     has_been_answered: Arc<AtomicBool>,
+    /// The cluster that has answered first. An address may later lead to another, whose jobs are not ours.
+    cluster: Arc<OnceLock<u64>>,
     /// When each storage node's address last failed or was slow.
     suspects: Arc<Mutex<BTreeMap<Arc<str>, Duration>>>,
     /// When the quick command began that this handle is for, if it is for one.
@@ -90,6 +92,7 @@ impl Client {
             open_readers: Arc::default(),
             has_unsaved_change: Arc::default(),
             has_been_answered: Arc::default(),
+            cluster: Arc::default(),
             suspects: Arc::default(),
             timeouts: Arc::default(),
             runtime,
@@ -165,7 +168,7 @@ impl Client {
             Some(change) => Guarded { nonce: self.runtime.random(), revision: None, change }.into(),
             None => client_request,
         };
-        let mut request = Ask { client_request, passed_on_for: None };
+        let mut request = Ask::new(client_request);
         let (mut last_failure, last_tried) = (None, AtomicUsize::new(0));
         // Is held while a long reply arrives. The call's own timeout then bounds each step of it.
         let arrival = tokio::sync::Mutex::new(());
@@ -311,13 +314,19 @@ impl Client {
     ) -> Result<ClientResponse> {
         let address = self.addresses().in_turn(turn).clone();
         let address = &*address;
+        let request = Ask { cluster: self.cluster.get().copied(), ..request };
         let call = self.dialer.call_with_progress(address, request, move || has_begun.notify_one());
-        let AskReply { response, timeouts, contacts } =
+        let AskReply { response, cluster, timeouts, contacts } =
             releases.call((turn, address), call).await?;
         self.has_been_answered.store(true, Ordering::Relaxed);
         *self.timeouts.lock().unwrap() = timeouts;
         self.dialer.set_timeout(timeouts.stretch(CALL_TIMEOUT));
         let response = self.unwrap_unsaved(response?);
+        if cluster.is_some_and(|it| *self.cluster.get_or_init(|| it) != it) {
+            return Err(
+                Error::unavailable("it is in another cluster than the other nodes").at(address)
+            );
+        }
         self.addresses().note_answer(address, &contacts);
         Ok(response)
     }

@@ -51,6 +51,21 @@ pub struct Ask {
     pub client_request: ClientRequest,
     /// Who sent the request, if a node is passing it on. Only a node may set this.
     pub passed_on_for: Option<Caller>,
+    /// The cluster that has answered this client before. The leader of any other does nothing for it.
+    pub cluster: Option<u64>,
+}
+
+impl Ask {
+    /// A request of the caller's own, to whichever cluster the node is in.
+    pub fn new(request: impl Into<ClientRequest>) -> Self {
+        Self { client_request: request.into(), passed_on_for: None, cluster: None }
+    }
+
+    /// The same request, as a node sends it to the leader for `caller`.
+    #[must_use]
+    pub fn passed_on_for(self, caller: Caller) -> Self {
+        Self { passed_on_for: Some(caller), ..self }
+    }
 }
 
 /// The reply to [`Ask`].
@@ -58,6 +73,8 @@ pub struct Ask {
 pub struct AskReply {
     /// The leader's response, or the reason why there is none.
     pub response: Result<ClientResponse>,
+    /// The cluster whose leader has given the response. An error comes with none.
+    pub cluster: Option<u64>,
     /// The replying node's timeouts, from which a client learns how long to wait for nodes. They
     /// come with an error too, since they matter most while there is no leader.
     pub timeouts: Timeouts,

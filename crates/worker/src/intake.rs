@@ -410,7 +410,7 @@ mod tests {
     use crate::testing::World;
 
     async fn turn_of(intake: &Intake, user: &str) -> Turn {
-        let mut ask = Ask { client_request: ListEvents { after: 0 }.into(), passed_on_for: None };
+        let mut ask = Ask::new(ListEvents { after: 0 });
         intake.await_turn(user, &mut ask).await
     }
 
@@ -442,8 +442,7 @@ mod tests {
             let intake = Intake::new(&world.node("a").shared);
             let held = |most_epochs| {
                 let turns = ["a", "b", "c", "d"].repeat(50).into_iter().filter_map(|user| {
-                    let client_request = GetHistory { job: 1, most_epochs }.into();
-                    let mut ask = Ask { client_request, passed_on_for: None };
+                    let mut ask = Ask::new(GetHistory { job: 1, most_epochs });
                     intake.await_turn(user, &mut ask).now_or_never()
                 });
                 Vec::from_iter(turns).len()

@@ -236,7 +236,7 @@ impl Node {
     /// Hands on this node's copies, its slices and its lead, and returns when the process should end.
     /// It fails if the cluster may still need this node's disk, and waiting longer would not help.
     pub async fn drain(&self) -> Result<()> {
-        let outcome = self.departure.drain().await;
+        let outcome = self.departure.drain(&self.store).await;
         // If the whole cluster is being stopped, the other nodes are waiting for this leader's word.
         if self.leader.is_leading() {
             self.runtime.sleep(2 * self.timeouts.heartbeat()).await;
@@ -262,7 +262,7 @@ impl Node {
 
     /// Passes a request to the leader on behalf of this node itself, which may ask anything.
     pub async fn ask<R: Variant<Of = ClientRequest>>(&self, request: R) -> Result<R::Reply> {
-        let mut ask = Ask { client_request: request.into(), passed_on_for: None };
+        let mut ask = Ask::new(request);
         let mut turn = self.intake.await_turn(Caller::Node.name(), &mut ask).await;
         let response = self.follower.ask_leader(Caller::Node, ask.client_request).await;
         self.intake.note_response(&mut turn, &response);
@@ -328,21 +328,21 @@ impl Node {
                 let is_polling = self.intake.is_polling(user, &it.client_request);
                 let (is_coming, is_for_client) = (Notify::new(), it.passed_on_for.is_none());
                 let reply = async {
-                    let response = match it.passed_on_for {
-                        Some(caller) => follower.ask_own_leader(caller, it.client_request).await,
+                    let answer = match it.passed_on_for.take() {
+                        Some(caller) => follower.ask_own_leader(caller, it).await,
                         None => {
                             let on_coming = || is_coming.notify_one();
-                            follower
-                                .ask_leader_with_progress(caller, it.client_request, on_coming)
-                                .await
+                            follower.ask_leader_with_progress(caller, it, on_coming).await
                         }
                     };
+                    let cluster = answer.as_ref().ok().and_then(|(_, cluster)| *cluster);
+                    let response = answer.map(|(response, _)| response);
                     let contacts = if is_for_client && response.is_ok() {
                         follower.contacts()
                     } else {
                         Arc::default()
                     };
-                    AskReply { response, timeouts: self.timeouts, contacts }
+                    AskReply { response, cluster, timeouts: self.timeouts, contacts }
                 };
                 let reply = connection.keep_waiting_and_announce(reply, is_coming.notified());
                 let reply = Box::pin(reply).await?;

@@ -99,13 +99,13 @@ fn a_worker_refuses_a_revoked_user_even_on_an_open_connection() {
         eventually(|| read(node).map_err(|error| error.message));
         // A user cannot claim to be passing on someone else's request.
         let forged = Ask {
+            cluster: None,
             client_request: DeleteJob { job, force: false }.into(),
             passed_on_for: Some(Caller::Node),
         };
         let error = threads.run(dialer.call(node, forged)).unwrap_err();
         assert!(error.message.contains("only a node"), "{error}");
-        let direct =
-            Ask { client_request: DeleteJob { job, force: false }.into(), passed_on_for: None };
+        let direct = Ask::new(DeleteJob { job, force: false });
         let error = threads.run(dialer.call(node, direct)).unwrap().response.unwrap_err();
         assert_eq!(error.kind, ErrorKind::Denied);
         read(node).unwrap();

@@ -16,7 +16,7 @@ fn a_caller_with_another_version_is_told_both() {
     on_many_seeds(|| async {
         let cluster = Cluster::start(NodePlan::large(2)).await;
         let mut connection = cluster.dial(0, FormatVersion::new("", 77)).await.unwrap();
-        let request = Request::Ask(Ask { client_request: ListJobs.into(), passed_on_for: None });
+        let request = Request::Ask(Ask::new(ListJobs));
         connection.sender.send(&request).await.unwrap();
         let refusal = connection.await_reply::<()>().await.unwrap().unwrap_err().message;
         assert!(refusal.contains("found version 77 of the network protocol"), "{refusal}");

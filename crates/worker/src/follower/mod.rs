@@ -210,7 +210,7 @@ impl Follower {
     /// Finds out whom calls to this node's address reach, and returns whether anyone has answered.
     async fn call_own_address(&self) -> bool {
         let before = self.state().requests_for_own_leader;
-        let request = Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
+        let request = Ask::new(ListUsers).passed_on_for(Caller::Node);
         let call = self.peers.dialer().call(&*self.spec.peer.address, request);
         let is_answered = self.runtime.within(self.timeouts.failure_timeout, call).await.is_ok();
         let mut state = self.state();
@@ -320,7 +320,7 @@ impl Follower {
             return self.peers.dialer().is_refused(&leader.address).await;
         }
         // This reaches the node itself, unless a cloned machine advertises the same address.
-        let request = Ask { client_request: ListUsers.into(), passed_on_for: Some(Caller::Node) };
+        let request = Ask::new(ListUsers).passed_on_for(Caller::Node);
         let answer = async { self.peers.dialer().call(leader, request).await?.response };
         self.runtime.within(self.timeouts.heartbeat(), answer).await.is_err()
     }

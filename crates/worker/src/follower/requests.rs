@@ -70,23 +70,25 @@ impl Follower {
         caller: Caller,
         request: ClientRequest,
     ) -> Result<ClientResponse> {
-        self.ask_leader_with_progress(caller, request, || ()).await
+        Ok(self.ask_leader_with_progress(caller, Ask::new(request), || ()).await?.0)
     }
 
     /// Like [`Self::ask_leader`], and runs `on_coming` if a long response is on its way from another node.
+    /// The response comes with the cluster that has given it.
     pub async fn ask_leader_with_progress(
         &self,
         caller: Caller,
-        request: ClientRequest,
+        ask: Ask,
         on_coming: impl Fn() + Sync,
-    ) -> Result<ClientResponse> {
+    ) -> Result<(ClientResponse, Option<u64>)> {
         let leader = self.state().leader.clone();
         match leader.filter(|_| !self.driver.is_leading()) {
             Some(leader) => {
-                let request = Ask { client_request: request, passed_on_for: Some(caller) };
-                self.peers.dialer().call_with_progress(&leader, request, on_coming).await?.response
+                let ask = ask.passed_on_for(caller);
+                let reply = self.peers.dialer().call_with_progress(&leader, ask, on_coming).await?;
+                Ok((reply.response?, reply.cluster))
             }
-            None => self.ask_own_leader(caller, request).await,
+            None => self.ask_own_leader(caller, ask).await,
         }
     }
 
@@ -95,13 +97,18 @@ impl Follower {
     pub async fn ask_own_leader(
         &self,
         caller: Caller,
-        request: ClientRequest,
-    ) -> Result<ClientResponse> {
+        ask: Ask,
+    ) -> Result<(ClientResponse, Option<u64>)> {
         self.state().requests_for_own_leader += 1;
-        match self.driver.handle() {
-            Some(handle) => handle.ask(caller, request).await,
-            None => Err(self.why_no_leader().await),
+        let Some(handle) = self.driver.handle() else { return Err(self.why_no_leader().await) };
+        // The client goes on to its other nodes, one of which may be in its own cluster.
+        if ask.cluster.is_some_and(|meant| meant != handle.cluster()) {
+            return Err(Error::unavailable(
+                "a node that this client knows is now in another cluster, whose jobs have other \
+                 numbers. If that is the cluster that you mean, connect again",
+            ));
         }
+        Ok((handle.ask(caller, ask.client_request).await?, Some(handle.cluster())))
     }
 
     /// Fails if the leader says that `bytes` more would exceed the caller's quota. If no leader

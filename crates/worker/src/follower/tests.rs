@@ -59,6 +59,7 @@ fn start_leader(world: &World) {
                     let response = Ok(ListJobs::wrap(Vec::new()));
                     let reply = AskReply {
                         response,
+                        cluster: Some(7),
                         timeouts: Timeouts::default(),
                         contacts: Arc::default(),
                     };
@@ -88,7 +89,7 @@ fn a_request_is_passed_on_to_the_leader_only_once() {
         start_leader(world);
         let (follower, ada) = (follow(world, "leader").await, Caller::User(certificate("ada")));
         follower.ask_leader(ada.clone(), ListJobs.into()).await.unwrap();
-        let passed_on = follower.ask_own_leader(ada, ListJobs.into()).await;
+        let passed_on = follower.ask_own_leader(ada, Ask::new(ListJobs)).await;
         assert_eq!(passed_on.unwrap_err().kind, ErrorKind::Unavailable);
     });
 }
@@ -139,7 +140,12 @@ fn answer_calls_to_a(world: &World, note: impl Fn() + Send + Sync + 'static) {
         let Request::Ask(it) = request else { panic!("{request:?} was not expected") };
         note();
         let response = Err(Error::unavailable("it has no leader"));
-        let reply = AskReply { response, timeouts: Timeouts::default(), contacts: Arc::default() };
+        let reply = AskReply {
+            response,
+            cluster: Some(7),
+            timeouts: Timeouts::default(),
+            contacts: Arc::default(),
+        };
         async move { Ok(Responder::new(connection, &it).reply(Ok(reply)).await?) }.boxed()
     });
 }

@@ -36,12 +36,22 @@ pub(crate) struct LeaderHandle {
     next_id: Arc<AtomicU64>,
     long_reports: Arc<Semaphore>,
     safe_position: SafePosition,
+    cluster: u64,
 }
 
 impl LeaderHandle {
-    pub(super) fn new(messages: mpsc::Sender<Message>, safe_position: SafePosition) -> Self {
+    pub(super) fn new(
+        messages: mpsc::Sender<Message>,
+        safe_position: SafePosition,
+        cluster: u64,
+    ) -> Self {
         let long_reports = Arc::new(Semaphore::new(MAX_LONG_REPORTS));
-        Self { messages, next_id: Arc::default(), long_reports, safe_position }
+        Self { messages, next_id: Arc::default(), long_reports, safe_position, cluster }
+    }
+
+    /// The identity of the cluster that it leads.
+    pub fn cluster(&self) -> u64 {
+        self.cluster
     }
 
     fn new_id(&self) -> u64 {

@@ -83,7 +83,7 @@ impl LeaderDriver {
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
         let dispatcher = Dispatcher::new(replicator);
         *self.handle.lock().unwrap() =
-            Some(LeaderHandle::new(messages, dispatcher.safe_position()));
+            Some(LeaderHandle::new(messages, dispatcher.safe_position(), cluster));
         let this = self.clone();
         self.runtime.spawn_boxed(Box::pin(async move {
             let membership_summary = Mutex::new(leader.membership_summary());

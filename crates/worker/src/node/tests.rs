@@ -93,7 +93,7 @@ impl Alone {
 }
 
 fn ask(request: impl Into<ClientRequest>) -> Ask {
-    Ask { client_request: request.into(), passed_on_for: None }
+    Ask::new(request)
 }
 
 fn submit(paths: Vec<String>) -> Ask {
@@ -114,6 +114,23 @@ fn upload(key: u64) -> WriteObject {
         pin: Pin::Upload(key),
         sender: Origin::Unstated,
     }
+}
+
+#[test]
+fn a_leader_does_nothing_for_the_client_of_another_cluster() {
+    World::run(async |world| {
+        let mut connection = Alone::start(world).await.dial("ann");
+        let own = connection.ask(ask(ListJobs)).await.unwrap().unwrap().cluster.unwrap();
+        for (meant, is_served) in [(own + 1, false), (own, true)] {
+            let request = Ask { cluster: Some(meant), ..ask(ListJobs) };
+            let reply = connection.ask(request).await.unwrap().unwrap();
+            assert_eq!(reply.cluster, is_served.then_some(own));
+            assert_eq!(
+                reply.response.err().map(|it| it.kind),
+                (!is_served).then_some(ErrorKind::Unavailable)
+            );
+        }
+    });
 }
 
 #[test]
