@@ -32,6 +32,9 @@ impl RecordReplica {
         records: Records,
         lineage: RecordLineage,
     ) -> Result<()> {
+        if lineage.migration().1.is_empty() {
+            check_stand_ins(&records)?;
+        }
         self.check_members(fence, &records, &lineage).await?;
         let version = lineage.migration().0 + 1;
         tracing::info!("migrating etcd's records to version {version}");
@@ -74,6 +77,31 @@ impl RecordReplica {
         }
         Ok(())
     }
+}
+
+/// Fails if a job still trains on [stand-ins](rotamax_wire::record::StandIns). They are the only form of some of
+/// its rows, and no other release can read them.
+fn check_stand_ins(records: &Records) -> Result<()> {
+    for (key, _) in records.below("") {
+        let Some(job) = key.strip_prefix("jobs/").and_then(|it| it.strip_suffix("/progress"))
+        else {
+            continue;
+        };
+        let progress = whole_value(records, key).and_then(|it| serde_json::from_slice(&it).ok());
+        let progress: serde_json::Value = progress.unwrap_or_default();
+        let has_ended = !progress["ended_at"].is_null()
+            || !progress["failure"].is_null()
+            || progress["cancelled"] == true;
+        if let Some(release) = progress["stand_ins"]["release"].as_str().filter(|_| !has_ended) {
+            return Err(Error::bad_input(format!(
+                "rotamax {RELEASE} does not migrate the cluster, because job {job} trains on rows that \
+                 were saved from a node's memory, which only release {release} can read. Nothing has \
+                 been changed. Start the nodes with that release, wait for the job or cancel it, and \
+                 upgrade then"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the transactions that raise `records` by one version, or finish an interrupted migration.
@@ -183,6 +211,23 @@ mod tests {
             assert_eq!(lineage.migration(), (4, ""));
             assert!(lineage.lists(replica));
         }
+    }
+
+    #[test]
+    fn no_migration_begins_while_a_job_trains_on_rows_from_a_memory() {
+        let check = |progress: &str| {
+            let mut records = Records::default();
+            let key = format!("{STATE_PREFIX}jobs/4/progress");
+            records.apply((key, Some(progress.as_bytes().into())));
+            check_stand_ins(&records)
+        };
+        let stand_ins = r#""stand_ins":{"release":"0.11.0","blocks":{}}"#;
+        let refusal = check(&format!(r#"{{"cancelled":false,"ended_at":null,{stand_ins}}}"#));
+        assert!(refusal.unwrap_err().message.contains("job 4 trains on rows"));
+        for end in [r#""ended_at":5"#, r#""cancelled":true"#, r#""failure":{}"#] {
+            assert_eq!(check(&format!("{{{end},{stand_ins}}}")), Ok(()));
+        }
+        assert_eq!(check(r#"{"cancelled":false}"#), Ok(()));
     }
 
     #[test]
