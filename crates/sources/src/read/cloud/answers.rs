@@ -20,6 +20,7 @@ use object_store::{
     path::Path,
 };
 use percent_encoding::{AsciiSet, percent_decode_str, percent_encode};
+use rotamax_base::address::Cloud;
 
 use super::{flaw::Flaw, link::Link, region::Region, requests::BucketRequests};
 
@@ -33,6 +34,7 @@ pub struct CheckingConnector {
     /// The certificate authorities that are trusted beside the system's.
     pub authorities: Vec<Certificate>,
     pub region: Region,
+    pub cloud: Cloud,
 }
 
 impl HttpConnector for CheckingConnector {
@@ -50,7 +52,12 @@ impl HttpConnector for CheckingConnector {
                 (link.map_err(|_| error)?, !self.authorities.is_empty())
             }
         };
-        Ok(HttpClient::new(CheckingClient { link, has_authorities, region: self.region.clone() }))
+        Ok(HttpClient::new(CheckingClient {
+            link,
+            has_authorities,
+            region: self.region.clone(),
+            cloud: self.cloud,
+        }))
     }
 }
 
@@ -59,11 +66,12 @@ struct CheckingClient {
     link: Link,
     has_authorities: bool,
     region: Region,
+    cloud: Cloud,
 }
 
 #[async_trait]
 impl HttpService for CheckingClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let once = request.extensions().get::<SendOnce>();
         if once.is_some_and(|is_sent| is_sent.0.swap(true, Ordering::Relaxed)) {
             return Err(Flaw::NotRepeated.into());
@@ -77,6 +85,15 @@ impl HttpService for CheckingClient {
         let is_azures_listing = asks_for("comp=list");
         let is_listing = is_azures_listing || asks_for("list-type=2");
         let is_read = request.method() == "GET" && !is_listing;
+        // Google otherwise unpacks an object that is stored with `Content-Encoding: gzip`, and ignores ranges.
+        // Its listings and tokens must not be asked for in that way, because nothing here unpacks them.
+        let is_of_object =
+            (is_read || is_head) && !request.headers().contains_key("metadata-flavor");
+        if self.cloud == Cloud::Google && is_of_object {
+            request
+                .headers_mut()
+                .insert("accept-encoding", "gzip".try_into().expect("it is valid"));
+        }
         let has = |header: &str| request.headers().contains_key(header);
         // Unsigned requests may go to a plain web server, which has no listings and no error codes.
         let expects_no_404 = has("authorization")

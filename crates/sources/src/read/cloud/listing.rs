@@ -134,10 +134,13 @@ impl Bucket {
             let mut names = key.strip_prefix(folder).unwrap_or(&key).split('/');
             let is_hidden = names.any(|name| is_bookkeeping(name) && !matches!(name, "." | ".."));
             let address = [&*self.address, &key].concat();
+            // Web consoles and Hadoop create an object for each folder, and Google's is not always empty.
+            if key.ends_with('/') {
+                continue;
+            }
             if listing.tables.keys().any(|table| address.starts_with(table)) {
                 listing.in_tables.insert(address, object);
             } else if object.bytes > 0 && !is_hidden {
-                // Web consoles and Hadoop create an empty object for each folder.
                 path_of(&key)?;
                 listing.objects.push((address, object));
             }

@@ -40,7 +40,8 @@ const INDIRECT_CREDENTIALS: [&str; 4] =
 #[derive(PartialEq)]
 pub(super) struct Stamp {
     variables: BTreeMap<OsString, OsString>,
-    profiles_written_at: Option<[Option<SystemTime>; 2]>,
+    /// When each file of keys was written.
+    files_written_at: Vec<Option<SystemTime>>,
 }
 
 impl Stamp {
@@ -51,9 +52,10 @@ impl Stamp {
                 .any(|start| it.0.as_encoded_bytes().starts_with(start.as_bytes()))
         };
         let written_at = |path: PathBuf| path.metadata().and_then(|it| it.modified()).ok();
+        let profiles = variable("AWS_PROFILE").into_iter().flat_map(|_| profile_files());
         Self {
             variables: std::env::vars_os().filter(is_setting).collect(),
-            profiles_written_at: variable("AWS_PROFILE").map(|_| profile_files().map(written_at)),
+            files_written_at: profiles.chain(googles_key_files()).map(written_at).collect(),
         }
     }
 }
@@ -62,11 +64,11 @@ impl Stamp {
 pub(super) fn connect(address: &str, region: &Region) -> Result<Arc<dyn Store>> {
     let BucketAddress { cloud, top, bucket, .. } =
         BucketAddress::parse(address).expect("it has been parsed before");
-    let connector = CheckingConnector { authorities: Vec::new(), region: region.clone() };
+    let connector = CheckingConnector { authorities: Vec::new(), region: region.clone(), cloud };
     match cloud {
         Cloud::S3 => connect_to_s3(bucket, region),
         Cloud::Google => {
-            let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
+            let builder = google_from_variables().with_bucket_name(bucket);
             let plain = is_plain(builder.get_config_value(&GoogleConfigKey::BaseUrl));
             let builder = builder
                 .with_config(GoogleConfigKey::Client(ClientConfigKey::AllowHttp), plain.to_string())
@@ -107,7 +109,7 @@ fn connect_to_s3(bucket: &str, region: &Region) -> Result<Arc<dyn Store>> {
     let endpoints = [Key::Endpoint, Key::S3Endpoint].map(|key| builder.get_config_value(&key));
     let plain = endpoints.into_iter().any(is_plain);
     let builder = region.get().into_iter().fold(builder, AmazonS3Builder::with_region);
-    let connector = CheckingConnector { authorities, region: region.clone() };
+    let connector = CheckingConnector { authorities, region: region.clone(), cloud: Cloud::S3 };
     let builder = builder.with_allow_http(plain).with_http_connector(connector);
     // Objects are removed one by one anyway, and a request for several would hide its errors in a 200.
     Ok(Arc::new(builder.with_disable_bulk_delete(true).build().map_err(Error::bad_input)?))
@@ -128,6 +130,26 @@ fn read_authorities(path: &str) -> Result<Vec<Certificate>> {
     } else {
         Ok(found)
     }
+}
+
+/// The files from which Google's keys may be read.
+fn googles_key_files() -> impl Iterator<Item = PathBuf> {
+    let named =
+        ["GOOGLE_APPLICATION_CREDENTIALS", "GOOGLE_SERVICE_ACCOUNT", "GOOGLE_SERVICE_ACCOUNT_PATH"];
+    let usual =
+        variable("HOME").map(|it| it + "/.config/gcloud/application_default_credentials.json");
+    named.into_iter().filter_map(variable).chain(usual).map(PathBuf::from)
+}
+
+/// The library would also take `SERVICE_ACCOUNT` for a file of keys, but scripts use that for an account's name.
+fn google_from_variables() -> GoogleCloudStorageBuilder {
+    let settings = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|it| it.starts_with("GOOGLE_"))?;
+        Some((name.to_ascii_lowercase().parse().ok()?, value.into_string().ok()?))
+    });
+    settings.fold(GoogleCloudStorageBuilder::new(), |builder, (key, value)| {
+        builder.with_config(key, value)
+    })
 }
 
 /// AWS's files `config` and `credentials`.

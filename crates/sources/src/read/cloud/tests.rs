@@ -69,6 +69,7 @@ fn bucket_at(endpoint: String) -> Arc<Client> {
         .with_http_connector(CheckingConnector {
             authorities: Vec::new(),
             region: Default::default(),
+            cloud: rotamax_base::address::Cloud::S3,
         })
         .with_skip_signature(true)
         .with_proxy_url("http://127.0.0.1:1")
@@ -137,6 +138,14 @@ fn page_with(key: &str, more: &str) -> (&'static str, String) {
     let about = "<Size>9</Size><LastModified>2020-01-01T00:00:00Z</LastModified>";
     let object = format!("<Contents><Key>{key}</Key>{about}</Contents>");
     ("", format!("<ListBucketResult>{object}{more}</ListBucketResult>"))
+}
+
+#[test]
+fn a_folders_marker_is_no_data_even_if_it_has_bytes() {
+    let marker = page_with("rows/", "").1.replace("<ListBucketResult>", "");
+    let page = page_with("rows/a", &marker.replace("</ListBucketResult>", ""));
+    let listed = list(&format!("{}/rows/", bucket_with("folders", vec![page]))).unwrap();
+    assert_eq!(Vec::from_iter(listed.objects.iter().map(|it| &it.0)), ["s3://folders/rows/a"]);
 }
 
 #[test]
