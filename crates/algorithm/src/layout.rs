@@ -443,6 +443,13 @@ impl Layout {
             + self.blend_rows(rows) * size_of::<BlendRow>() as u64
     }
 
+    /// The same for an example block of the mean size. That can be many times its stored size, because the stored
+    /// form has no bytes for a missing vector.
+    pub fn mean_examples_bytes(&self) -> u64 {
+        let blocks = u64::from(self.shape.example_blocks.max(1));
+        self.examples_bytes(self.shape.rows.div_ceil(blocks), self.shape.nonzeros.div_ceil(blocks))
+    }
+
     /// Hints use at most this many features, the commonest. So an example block's index has a size
     /// in proportion to the block's, however many features the data has.
     pub(crate) fn most_hinted_features(&self) -> u32 {

@@ -145,6 +145,15 @@ fn wide_table() -> Case {
     case
 }
 
+/// Scattering reserves its memory by a chunk's unpacked size, and stores a non-zero in at least five bytes.
+#[test]
+fn a_number_counts_as_the_non_zeros_that_it_becomes() {
+    let mut parser = wide_table().open(&Limit::of(u64::MAX)).unwrap();
+    let chunk = parser.next_chunk(1 << 20, 8).unwrap().unwrap();
+    let nonzeros = 3 * 200 * chunk.rows;
+    assert!(chunk.unpacked_bytes >= 5 * nonzeros, "{} for {nonzeros}", chunk.unpacked_bytes);
+}
+
 #[test]
 fn the_summary_of_a_wide_table_or_of_many_labels_is_asked_for_as_it_grows() {
     wide_table().check();

@@ -28,6 +28,8 @@ const TERM_BYTES: usize = 64 + ABOUT_BYTES;
 const UNPACKED_ROW_BYTES: usize = 40;
 const UNPACKED_OCCURRENCE_BYTES: usize = 5;
 const UNPACKED_TERM_BYTES: usize = 8;
+/// A table's number becomes this many non-zeros, each of which is scattered as an occurrence is.
+const NONZEROS_OF_A_NUMBER: usize = 3;
 
 /// Makes one chunk after another. Call [`add`](Self::add) until it [`is_full`](Self::is_full), and
 /// then [`finish`](Self::finish).
@@ -37,6 +39,8 @@ pub(crate) struct ChunkBuilder {
     label_keys: Vec<u64>,
     records: Vec<u8>,
     occurrences: Vec<u32>,
+    /// How many numbers of a table the records have.
+    numbers: usize,
     dictionary: Dictionary,
     witnesses: Witnesses,
 }
@@ -100,6 +104,7 @@ impl ChunkBuilder {
         match &row.text {
             Some(terms) => {
                 write_text_record(&mut self.records, row, terms);
+                self.numbers += terms.numbers.len();
                 // A number column has only one term, so its occurrences say nothing.
                 let end = first + count - terms.numbers.len();
                 self.dictionary.count(&self.occurrences[end..]);
@@ -151,7 +156,8 @@ impl ChunkBuilder {
     fn unpacked_bytes(&self) -> usize {
         self.records.len()
             + UNPACKED_ROW_BYTES * self.rows.len()
-            + UNPACKED_OCCURRENCE_BYTES * self.occurrences.len()
+            + UNPACKED_OCCURRENCE_BYTES
+                * (self.occurrences.len() + NONZEROS_OF_A_NUMBER * self.numbers)
             + UNPACKED_TERM_BYTES * self.dictionary.terms
             + self.dictionary.name_bytes
             + UNPACKED_TERM_BYTES * self.witnesses.len()
@@ -229,6 +235,7 @@ impl ChunkBuilder {
         last_parts.into_iter().for_each(|part| bytes.extend_from_slice(part));
         self.records.clear();
         self.occurrences.clear();
+        self.numbers = 0;
         self.label_keys.clear();
         self.dictionary.clear();
         Some(Chunk {

@@ -13,8 +13,10 @@ use crate::memory::CachedBlockKey;
 pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), Failure> {
     let (memory, schedule) =
         (&cx.ingester.memory, &Arc::new(cx.fetch_schedule(&step.schedule).await?));
+    // Every thread may begin a block before any has taken its permit.
+    let indexing_bytes = schedule.layout().mean_examples_bytes() * u64::from(step.threads);
     let load = |(number, object): (u32, Object)| async move {
-        if !memory.make_room_for_blocks(2 * object.bytes) {
+        if !memory.make_room_for_blocks((2 * object.bytes).max(indexing_bytes)) {
             return Ok(());
         }
         let block = match memory.take_built(object.digest) {

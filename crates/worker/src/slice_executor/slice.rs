@@ -235,7 +235,8 @@ impl SliceExecutor {
             });
         // While they are being indexed, the fetched blocks use the working memory, which is idle.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
-        let at_once = (hold.working_bytes / (3 * largest)) as usize;
+        let load_bytes = (3 * largest).max(2 * schedule.layout().mean_examples_bytes());
+        let at_once = (hold.working_bytes / load_bytes) as usize;
         let at_once = at_once.clamp(1, LOADS_PER_THREAD * self.threads as usize + 1);
         let permit = self.memory.permit(hold.working_bytes).await?;
         // The blocks that are on other nodes' disks lie together. Mixed with the rest, they arrive while those are indexed.
