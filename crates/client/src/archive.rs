@@ -109,12 +109,9 @@ impl Archive {
     ) -> Result<Listing> {
         let mut all = Self::list(chosen, name)?;
         for former in former {
-            let mut more = match Self::list(former, name) {
-                Err(_) if former.has_mark_of(chosen) => continue,
-                listed => listed.map_err(|error| {
-                    error.at("the former archive that `rotamax policy` lists is not yet copied")
-                })?,
-            };
+            let mut more = Self::list(former, name).map_err(|error| {
+                error.at("the former archive that `rotamax policy` lists is not yet copied")
+            })?;
             more.models.retain(|(model, _)| all.models.iter().all(|it| it.0 != *model));
             all.models.extend(more.models);
             all.notes.extend(more.notes);

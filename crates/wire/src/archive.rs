@@ -28,11 +28,6 @@ pub struct ChosenArchive {
 }
 
 impl ChosenArchive {
-    /// Whether the two have one mark, and so are one archive that has been moved or copied by hand.
-    pub fn has_mark_of(&self, other: &Self) -> bool {
-        self.mark.as_ref().is_some_and(|it| !it.is_empty()) && self.mark == other.mark
-    }
-
     /// Whether a model at `address` is in this archive, and not in another one further down.
     pub fn has_place(&self, address: &str) -> bool {
         let rest = address.strip_prefix(self.address.trim_end_matches('/'));

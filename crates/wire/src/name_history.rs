@@ -178,7 +178,9 @@ pub enum Left {
     NoModel,
     /// It was done, and its model was in no archive.
     LostModel,
-    /// Its model was archived, or the event is from before release 0.8.0 and does not say.
+    /// It was done, and its model was archived.
+    Archived,
+    /// The event is from before release 0.13.0, and does not say. Since 0.8.0 that has meant an archived model.
     PerhapsArchived,
 }
 

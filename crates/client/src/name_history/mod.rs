@@ -112,7 +112,11 @@ impl NameHistory {
         });
         // Any other expiry only keeps the name its owner's.
         let expired = expired.chain(view.expiries.iter().map(|it| {
-            let fate = if it.left == Left::LostModel { Fate::Done } else { Fate::Unfinished };
+            let fate = if matches!(it.left, Left::LostModel | Left::Archived) {
+                Fate::Done
+            } else {
+                Fate::Unfinished
+            };
             here(&it.user, it.job, fate, Remains::Nothing)
         }));
         // Of the entries for one job, the last is chosen.
@@ -226,11 +230,30 @@ impl fmt::Display for Entry {
     }
 }
 
+/// Returns an archive's notes, with the clusters counted as its list counts them now. A cluster that moves to
+/// an empty archive writes notes there as its first, until it has taken the former archive's list.
+fn counted_by_list(archive: &Listing) -> Vec<Note> {
+    let place = |note: &Note| archive.clusters.iter().position(|&it| it == note.cluster);
+    let is_early =
+        |note: &Note| place(note).is_some_and(|it| it as u64 > note.arrival && note.clusters == 1);
+    let copied = archive.notes.iter().filter(|it| !is_early(it));
+    let copied = BTreeMap::from_iter(copied.map(|it| ((&it.model, it.cluster), it.clusters)));
+    let recount = |note: &Note| match place(note).filter(|_| is_early(note)) {
+        None => note.clone(),
+        Some(place) => {
+            let (arrival, known) = (place as u64, copied.get(&(&note.model, note.cluster)));
+            Note { arrival, clusters: known.copied().unwrap_or(arrival + 1), ..note.clone() }
+        }
+    };
+    archive.notes.iter().map(recount).collect()
+}
+
 /// Returns an entry for each archived model. Two clusters that write one folder get one each.
 fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
     // For each model and cluster, its first note and whether its job was deleted.
     let mut noted = BTreeMap::<_, BTreeMap<u64, (&Note, bool)>>::new();
-    for note in &archive.notes {
+    let notes = counted_by_list(archive);
+    for note in &notes {
         let by_cluster = noted.entry(&note.model).or_default();
         let (first, is_deleted) = by_cluster.entry(note.cluster).or_insert((note, false));
         // What a restored copy of this cluster finishes or deletes is not finished or deleted here.

@@ -89,6 +89,23 @@ impl World {
 }
 
 #[test]
+fn notes_that_came_before_the_former_archives_list_are_counted_by_that_list() {
+    for is_in_former_archive in [true, false] {
+        let mut world = World::default();
+        for _ in 0..3 {
+            let cluster = world.new_cluster();
+            world.finish(cluster, 1, "ann");
+        }
+        let notes = &mut world.archive.notes;
+        let early = Note { arrival: 0, clusters: 1, ..notes[2].clone() };
+        notes.truncate(2 + usize::from(is_in_former_archive));
+        notes.push(early);
+        let next = world.new_cluster();
+        assert_eq!(world.meaning(next, "ann"), "2/1");
+    }
+}
+
+#[test]
 fn no_order_of_expiry_changes_a_meaning() {
     for order in [[1, 2, 5], [1, 5, 2], [2, 1, 5], [2, 5, 1], [5, 1, 2], [5, 2, 1]] {
         let mut world = World::default();
@@ -190,6 +207,22 @@ fn a_model_that_expired_before_there_were_notes_outranks_an_older_job_and_a_dele
     world.finish(own, 3, "ann");
     [1, 3].into_iter().for_each(|job| world.delete(own, job, true));
     assert_eq!(world.meaning(own, "ann"), "0/2");
+}
+
+#[test]
+fn the_name_of_an_archived_model_passes_to_no_other_when_the_archive_has_lost_it() {
+    let mut world = World::default();
+    let own = world.new_cluster();
+    for job in 1..=2 {
+        world.finish_and_expire(own, job);
+        world.views[own].expiries.push(Expiry { job, user: "ann".into(), left: Left::Archived });
+    }
+    world.begin(own, 3, "ann");
+    for meaning in ["0/2", "gone", "gone"] {
+        assert_eq!(world.meaning(own, "ann"), meaning);
+        world.archive.notes.pop();
+        world.archive.models.pop();
+    }
 }
 
 #[test]

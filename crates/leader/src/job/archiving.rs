@@ -13,6 +13,7 @@ use rotamax_wire::{
 use super::{
     Job,
     inquiries::{FAILURES_OF_THE_ARCHIVE, Finding, Inquiries, Purpose},
+    loss::ModelReach,
 };
 use crate::cluster::Cluster;
 
@@ -240,8 +241,10 @@ impl Job {
         let (model, note) = (self.archived_model()?, self.name_note(&record.names));
         let address = format!("{}/{name}/{model}", archive.address.trim_end_matches('/'));
         let is_dropped = self.progress.dropped.is_some();
+        // The nodes may also lack it because its holders are down, or have just been forgotten.
+        let is_on_nodes = !is_dropped && self.model_reach == ModelReach::Whole;
         let former_address =
-            self.progress.archive_address.clone().filter(|it| is_dropped && *it != address);
+            self.progress.archive_address.clone().filter(|it| !is_on_nodes && *it != address);
         let former_parent = self.submission.config.parent.filter(|_| former_address.is_some());
         Some(Archive {
             job: self.id,

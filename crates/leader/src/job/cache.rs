@@ -85,7 +85,22 @@ impl Job {
             if self.has_broken_cache(cluster) {
                 self.begin_dropping();
             }
+        } else if self.has_lost_rows_of_files(cluster) {
+            (self.progress.dropped, self.data) = (Some(Dropped::ModelAndData), None);
+            self.save_progress(cluster);
+            cluster.log.delete(self.key(JobKey::Data));
+            let id = self.id;
+            cluster.log.announce(format!("job {id} gives up its rows: some of them were lost"));
         }
+    }
+
+    /// Whether it has rows that the nodes read from files, and no node can have some part of them. The rest is
+    /// then of no use, since a job that needs them reads all the files.
+    fn has_lost_rows_of_files(&self, cluster: &Cluster) -> bool {
+        let is_gone = |data: &DataRecord| data.objects().any(|it| cluster.is_gone_for_good(it));
+        cluster.replicas.shortages().len() > 0
+            && self.source_of_rows().is_some()
+            && self.data().is_some_and(is_gone)
     }
 
     /// Whether part of its cache is lost. What a node that is away may have is not.
@@ -128,9 +143,8 @@ impl Job {
             _ => return,
         };
         self.stop(cluster);
-        let is_gone = |data: &DataRecord| data.objects().any(|it| cluster.is_gone_for_good(it));
-        let drops_data = self.check_files(cluster) == Finding::Proven
-            || (self.files_of_rows().is_some() && self.data().is_some_and(is_gone));
+        let drops_data =
+            self.check_files(cluster) == Finding::Proven || self.has_lost_rows_of_files(cluster);
         // This goes first, and a new leader then takes the other records to be stale.
         self.progress.dropped =
             Some(if drops_data { Dropped::ModelAndData } else { Dropped::Model });

@@ -137,3 +137,37 @@ impl Job {
             && !self.is_lent
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rotamax_wire::record::{ParentRecord, Progress};
+
+    use super::*;
+    use crate::{
+        job::JobRecords,
+        testing::{cluster_of, spec, submission},
+    };
+
+    #[test]
+    fn the_last_holders_of_a_parent_stay_while_its_child_stores_its_data() {
+        let cluster = &cluster_of([spec(0)]);
+        let object = Object { digest: Default::default(), bytes: 1 };
+        let parent = Some(ParentRecord {
+            catalogue: vec![object],
+            catalogue_digest: None,
+            schedule: object,
+            blocks: vec![object],
+            origin: None,
+            shape: rotamax_algorithm::Shape::new(1, 1, 1, 1),
+            most_block_rows: 0,
+            ignores_limits: false,
+            packed_files: Default::default(),
+        });
+        let progress = Progress { started: true, ..Progress::default() };
+        let records = JobRecords { parent, ..JobRecords::new(submission(), progress) };
+        let holders = Departure { is_out_of_reach: &|_| true, may_have: &|_| true };
+        let verdict = Job::restored(1, records, cluster)
+            .may_lose_copies(cluster, Removal::Departure(holders));
+        assert!(matches!(verdict, Verdict::Stays(_)), "{verdict:?}");
+    }
+}

@@ -408,11 +408,15 @@ impl Job {
 
     /// The files from which the nodes read its rows, and which a new job could read again.
     fn files_of_rows(&self) -> Option<&Source> {
+        // Its rows outlast its cache only if its files were no longer as they had been.
+        self.source_of_rows().filter(|_| self.progress.dropped != Some(Dropped::Model))
+    }
+
+    /// The files from which the nodes read its rows, whatever has become of them since.
+    pub fn source_of_rows(&self) -> Option<&Source> {
         let own = &self.submission.source;
         let is_read_by_nodes = matches!(own, Source::Shared(_) | Source::Local { .. });
-        let files = self.files.as_ref().or(is_read_by_nodes.then_some(own));
-        // Its rows outlast its cache only if its files were no longer as they had been.
-        files.filter(|_| self.progress.dropped != Some(Dropped::Model))
+        self.files.as_ref().or(is_read_by_nodes.then_some(own))
     }
 
     /// Whether it is reading files that each lie on one machine, and so may wait for any node.

@@ -14,6 +14,9 @@ use rotamax_wire::{
 use super::Job;
 use crate::{cluster::Cluster, write_log::put};
 
+/// The terms in an earlier job's record are the migration's, and not its user's.
+const FIRST_RECIPE_WITH_A_CHOICE_OF_TERMS: u32 = 11;
+
 impl Job {
     /// Whether its model is of another recipe than this build's.
     pub(super) fn has_other_recipe(&self) -> bool {
@@ -102,9 +105,11 @@ impl Job {
 
     /// Drops all that the other release has worked out, except for a data set that it has stored.
     fn start_afresh(&mut self, cluster: &mut Cluster) {
-        self.submission.config.recipe = RECIPE;
-        // It gets the default terms, unless its parent or another job's data decides them.
-        if self.submission.config.parent.is_none()
+        let recipe = std::mem::replace(&mut self.submission.config.recipe, RECIPE);
+        // Its user could not choose terms, so it gets the default ones, unless its parent or another job's
+        // data decides them.
+        if recipe < FIRST_RECIPE_WITH_A_CHOICE_OF_TERMS
+            && self.submission.config.parent.is_none()
             && !matches!(self.submission.source, Source::SameAs(_))
         {
             self.submission.options.terms = None;
@@ -157,6 +162,20 @@ mod tests {
                 Job::restored(1, JobRecords::new(submission, Progress::default()), cluster);
             job.leave_other_recipe(cluster);
             assert_eq!((job.submission.config.recipe, job.is_active()), (recipe, given.is_none()));
+        }
+    }
+
+    #[test]
+    fn a_waiting_job_keeps_the_terms_that_its_user_has_chosen() {
+        for (recipe, is_kept) in [(10, false), (11, true), (RECIPE - 1, true)] {
+            let (cluster, mut submission) = (&mut cluster_of([spec(0)]), submission());
+            submission.config.recipe = recipe;
+            submission.source = Source::Shared(Vec::new());
+            submission.options.terms = serde_json::from_str(r#""plain""#).unwrap();
+            let mut job =
+                Job::restored(1, JobRecords::new(submission, Progress::default()), cluster);
+            job.leave_other_recipe(cluster);
+            assert_eq!(job.submission.options.terms.is_some(), is_kept, "recipe {recipe}");
         }
     }
 }

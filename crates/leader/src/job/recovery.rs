@@ -228,8 +228,9 @@ impl Job {
         if !can_replay && shards.any(|shard| would_go(&shard.object)) {
             return Some("some normalizers".to_owned());
         }
-        // A job that is still queued has no parts, but may have taken data or a parent.
-        let mut taken = self.inputs().filter(|_| !self.progress.started);
+        // A job that is queued, is storing its data or scores rows has no parts, but may have taken data or models.
+        let has_no_parts = !self.progress.started || (self.data.is_none() && self.is_active());
+        let mut taken = self.inputs().filter(|_| has_no_parts);
         taken.any(would_go).then(|| "part of the data or of the parent model".to_owned())
     }
 

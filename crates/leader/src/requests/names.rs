@@ -11,8 +11,8 @@ use crate::job::Job;
 
 /// The list is bounded, because the cluster's record is written with every submission.
 const MOST_UNNOTED_DELETIONS: usize = 256;
-/// The event of an expiry ends with one of these, unless the job's model is in the archive. Events are
-/// stored, so these words must stay.
+/// The event of a named job's expiry ends with one of these. Events are stored, so these words must stay.
+const ARCHIVED: &str = "; its model is in the archive";
 const UNFINISHED: &str = "; it had not finished";
 const UNARCHIVED: &str = "; its model is in no archive";
 
@@ -51,6 +51,7 @@ impl RequestHandler<'_> {
             let endings = [
                 (UNFINISHED, Left::NoModel),
                 (UNARCHIVED, Left::LostModel),
+                (ARCHIVED, Left::Archived),
                 ("", Left::PerhapsArchived),
             ];
             let (user, left) =
@@ -66,7 +67,7 @@ impl RequestHandler<'_> {
             self.accounts.policy().archive.is_some() && job.progress().archive_address.is_some();
         let ending = match job.state() {
             _ if action != AuditAction::Expire || job.submission().name.is_none() => "",
-            JobState::Done if is_archived => "",
+            JobState::Done if is_archived => ARCHIVED,
             JobState::Done => UNARCHIVED,
             _ => UNFINISHED,
         };

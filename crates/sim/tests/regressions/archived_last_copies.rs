@@ -17,7 +17,7 @@ fn address(job: JobId) -> String {
 }
 
 /// Stops the nodes that have this object, and returns them.
-fn stop_holders(cluster: &Cluster, digest: Digest) -> BTreeSet<usize> {
+pub fn stop_holders(cluster: &Cluster, digest: Digest) -> BTreeSet<usize> {
     let holders = BTreeSet::from_iter(disk::saved_copies(digest).iter().map(|copy| copy.node));
     holders.iter().for_each(|&node| cluster.crash(node));
     holders
@@ -283,6 +283,22 @@ fn rows_whose_files_have_gone_outlast_the_cache() {
         destroy_a_class_block(job);
         cluster.settle().await;
         assert_eq!(dropped(job), Some(Dropped::Model));
+    });
+}
+
+#[test]
+fn rows_that_have_outlasted_the_cache_are_given_up_once_part_of_them_is_lost() {
+    on_many_seeds(|| async {
+        let (cluster, job) = job_without_its_files().await;
+        destroy_a_class_block(job);
+        cluster.settle().await;
+        let block = records(job).unwrap().data.unwrap().example_blocks[0];
+        for node in stop_holders(&cluster, block.digest) {
+            crate::drains::take_away(&cluster, node);
+            cluster.boot(node);
+        }
+        eventually("they are given up", async || dropped(job) == Some(Dropped::ModelAndData)).await;
+        cluster.settle().await;
     });
 }
 

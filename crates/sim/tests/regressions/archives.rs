@@ -5,6 +5,7 @@ use rotamax_sim::archive::{self, ArchiveFault};
 use rotamax_wire::{AdminChange, JobState, KeepJob, Source, record::Dropped};
 
 use crate::{
+    archived_last_copies::stop_holders,
     capacity::{least_nodes, with_disks},
     *,
 };
@@ -183,6 +184,22 @@ fn a_broken_cache_is_rebuilt_while_the_only_witness_hangs_in_another_jobs_task()
         cluster.settle().await;
         assert!(!is_archived(other));
         assert_eq!((dropped(job), query(&cluster, job).await), (None, Ok(3)));
+    });
+}
+
+#[test]
+fn a_model_whose_holders_are_down_is_moved_from_the_former_archive() {
+    on_many_seeds(|| async {
+        let cluster = start_with_archive(NodePlan::large(7)).await;
+        let job = archived_job(&cluster, JobPlan::default(), false).await;
+        let address = records(job).unwrap().progress.archive_address.unwrap();
+        let model = archive::model_at(&address);
+        let block = records(job).unwrap().data.unwrap().catalogue[0];
+        let _away = stop_holders(&cluster, block.digest);
+        sleep(seconds(10)).await;
+        cluster.set_archive_at("/next").await.unwrap();
+        let moved = address.replacen("/archive", "/next", 1);
+        eventually("it is moved", async || archive::model_at(&moved) == model).await;
     });
 }
 

@@ -155,18 +155,28 @@ fn in_time<T: Send + 'static>(
 
 /// Runs `work`, but gives up on a mount that begins to hang, so that another node is soon asked. A mount that
 /// is only very busy must get the model in the end, so the patience doubles with the earlier `failures`.
+/// `former` is the address of an archive that the work reads from.
 fn unless_it_hangs<T: Send + 'static>(
     archive: &ChosenArchive,
+    former: Option<String>,
     failures: u32,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    if address::is_address(&archive.address) {
-        return work();
-    }
+    let former = former.filter(|it| !address::is_address(it));
+    let former = former.map(|address| ChosenArchive { address, mark: None });
+    let probe_former = |limit| {
+        let look = |it: &ChosenArchive| drop(read_mark(it.address.as_ref()));
+        former.iter().try_for_each(|it| in_time(it, limit, look))
+    };
+    // Many jobs may look there for ever, and must not keep the nodes from archiving new models.
+    probe_former(TIME_FOR_THE_MARK)?;
     // A mount may go on reading from its cache, so this writes too. Its errors are for `work` to find.
     let probe = |it: &ChosenArchive| {
         check_mark(it.address.as_ref(), it).is_ok() && tempfile::tempfile_in(&it.address).is_ok()
     };
+    if former.is_none() && address::is_address(&archive.address) {
+        return work();
+    }
     let result = start(work)?;
     loop {
         match result.recv_timeout(TIME_BETWEEN_PROBES) {
@@ -175,9 +185,13 @@ fn unless_it_hangs<T: Send + 'static>(
                 return Err(Error::internal("the writer has panicked"));
             }
             Err(RecvTimeoutError::Timeout) => {
-                in_time(archive, TIME_FOR_THE_MARK * (1 << failures.min(10)), probe)?
+                let limit = TIME_FOR_THE_MARK * (1 << failures.min(10));
+                probe_former(limit)?;
+                if !address::is_address(&archive.address) {
+                    in_time(archive, limit, probe)?;
+                }
             }
-        };
+        }
     }
 }
 
@@ -185,7 +199,9 @@ fn unless_it_hangs<T: Send + 'static>(
 pub fn write_for_node() -> Result<()> {
     serve_node(|order: ArchiveOrder| {
         let (archive, failures) = (order.task.archive.clone(), order.task.failures);
-        unless_it_hangs(&archive, failures, move || {
+        // A model is two folders below its archive.
+        let former = order.task.former_address.as_ref().and_then(|it| it.rsplitn(3, '/').nth(2));
+        unless_it_hangs(&archive, former.map(str::to_owned), failures, move || {
             in_archive(&order.task.archive, |top, check_marks| {
                 let task = &order.task;
                 let place = Path::new(&task.address).strip_prefix(&task.archive.address);
@@ -203,7 +219,7 @@ pub fn write_for_node() -> Result<()> {
 /// See [`rotamax_server::NOTES_COMMAND`].
 pub fn note_for_node() -> Result<()> {
     serve_node(|task: WriteNotes| {
-        unless_it_hangs(&task.archive.clone(), 0, move || {
+        unless_it_hangs(&task.archive.clone(), None, 0, move || {
             in_archive(&task.archive, |top, _| {
                 Archive::at(top).write_notes(task.cluster, &task.notes)
             })

@@ -48,10 +48,7 @@ fn in_former<T>(former: &ChosenArchive, work: impl FnOnce(&Path) -> Result<T>) -
 }
 
 fn list(task: &MoveArchive, top: &Path, after: &str) -> Result<Vec<String>> {
-    let MoveArchive { former, archive, cluster, .. } = task;
-    if former.has_mark_of(archive) && !is_mounted(former)? {
-        return Ok(Vec::new());
-    }
+    let MoveArchive { former, cluster, .. } = task;
     in_former(former, |former| {
         let (former, present) = (Archive::at(former), Archive::at(top));
         let contents = former.contents()?;
