@@ -7,8 +7,7 @@ use std::{
 
 use indicatif::{ProgressBar, ProgressStyle};
 use rotamax_base::{ByteSize, Digest, Error, Result};
-use rotamax_client::{Blocking, Until};
-use rotamax_sources::BadRows;
+use rotamax_client::{Blocking, Until, headline};
 use rotamax_wire::{
     EpochView, JobId, JobState, JobView, OptionValue, Priority, SliceView, Validation,
 };
@@ -18,12 +17,6 @@ use crate::{Global, output::utc_time};
 /// Only this many slices and replicas are listed, because a thousand nodes have too many to read.
 const SLICES_SHOWN: usize = 8;
 const REPLICAS_SHOWN: usize = 6;
-
-/// Returns the lines that warn a user about a job's data.
-pub fn warnings(job: &JobView) -> impl Iterator<Item = String> {
-    let bad_rows = BadRows { count: job.bad_rows, first: job.first_bad_rows.clone() };
-    Vec::from_iter(bad_rows.lines()).into_iter().chain(job.warnings.iter().cloned())
-}
 
 impl Global {
     /// Connects to the cluster that `--cluster` or `ROTAMAX_CLUSTER` names.
@@ -66,24 +59,6 @@ pub fn follow(cluster: &Blocking, job: JobId, until: Until) -> Result<JobView> {
         said = news;
     };
     cluster.run(cluster.wait(job, until, watch))
-}
-
-/// Returns a job's state and progress, in a few words.
-pub fn headline(job: &JobView) -> String {
-    let mut text = job.state.name();
-    if let Some(last) = job.epochs.last() {
-        text += &format!(
-            ", epoch {} of {}, running loss {:.4}",
-            last.epoch, job.planned_epochs, last.loss
-        );
-    }
-    if let Some(scoring) = job.scoring.as_ref().filter(|it| it.parts > 0) {
-        text += &format!(", {} of {} parts", scoring.parts_done, scoring.parts);
-    }
-    if let Some(reason) = &job.waiting_for {
-        text += &format!(", waiting for {reason}");
-    }
-    text
 }
 
 /// Returns the time from a job's submission to its end, if it has ended.

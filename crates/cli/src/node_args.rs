@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{ByteSize, Error, Result};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
 use rotamax_server::{Address, RecordsHome, Security, Settings, State, process};
 use rotamax_transport::BitRate;
 use rotamax_wire::Timeouts;
@@ -75,10 +75,32 @@ fn positive_time(text: &str) -> Result<Duration> {
     }
 }
 
-/// Does what [`State::open`] does, unless the place is inside a model or anything else that rotamax keeps.
+/// Does what [`State::open`] does, but makes no folder inside a model or anything else that rotamax keeps.
 pub fn open_state(path: &Path, apart: &[(&str, &Path)]) -> Result<State> {
-    rotamax_model::check_output_place(&path.join("records"))?;
+    if !is_address(path) {
+        rotamax_model::check_output_place(&path.join("records"))?;
+    }
     State::open(path, apart)
+}
+
+/// Fails if the state is inside something else that rotamax keeps, or if its store ignores conditions. In a bucket
+/// that takes dozens of requests, so in a run only the first machine does it.
+pub fn check_state(state: &State) -> Result<()> {
+    rotamax_model::check_output_place(state.location().join("records").path())?;
+    state.location().check_conditions()
+}
+
+/// Like [`check_state`], but waits for as long as the store is out of service, as a node would for etcd.
+pub fn await_state(state: &State) -> Result<()> {
+    loop {
+        match check_state(state) {
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                tracing::warn!("cannot reach the state: {error}");
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            checked => return checked,
+        }
+    }
 }
 
 /// Fails if no node can run in this much memory.
@@ -128,6 +150,7 @@ impl NodeOptions {
             records,
             security,
             data_roots: self.data_root,
+            awaited_data_roots: Vec::new(),
             output_roots: Vec::new(),
             only_admins_read_files: false,
             threads,

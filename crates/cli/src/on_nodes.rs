@@ -84,7 +84,7 @@ impl OnNodes {
     /// Shows a job's progress until it has ended, and then its warnings.
     pub fn follow(&self, job: JobId) -> Result<JobView> {
         job_view::follow(&self.cluster, job, Until::Ended)
-            .inspect(|view| output::warn(job_view::warnings(view)))
+            .inspect(|view| output::warn(rotamax_client::warnings(view)))
     }
 }
 

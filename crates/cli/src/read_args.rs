@@ -4,14 +4,14 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::CopyKind;
 use rotamax_base::{Error, Result};
-use rotamax_model::{label_maps_at, take_terms_from};
+use rotamax_model::{ModelStore, label_maps_at, take_terms_from};
 use rotamax_sources::{
     CharNgrams, Format, LabelMap, ReadOptions, TermRule, TestSplit, TextFeatures, read_label_map,
 };
 
 use crate::on_nodes::for_nodes;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 #[command(next_help_heading = "Reading data (--config can hold these too)")]
 pub struct ReadArgs {
     /// The data's format: auto, libsvm, csv, multiline-csv, spark-csv, decimal-comma-csv, tsv,
@@ -184,6 +184,29 @@ impl ReadArgs {
         options.fix_label_names()?;
         self.features_from.iter().try_for_each(|model| take_terms_from(model, &mut options))?;
         options.validate().map(|()| options)
+    }
+
+    /// Like [`Self::over`], but takes nothing from stores of models, which move on. It returns their addresses instead,
+    /// each with its option.
+    pub fn without_stores(
+        &self,
+        file: ReadOptions,
+    ) -> Result<(ReadOptions, Vec<(&'static str, String)>)> {
+        let (mut rest, mut stores) = (self.clone(), Vec::new());
+        let mut is_kept = |option, path: &PathBuf| -> Result<bool> {
+            let is_store = ModelStore::found_at(path)?.is_some();
+            stores.extend(is_store.then(|| for_nodes(path)).transpose()?.map(|it| (option, it)));
+            Ok(!is_store)
+        };
+        rest.earlier_label_map.clear();
+        for path in &self.earlier_label_map {
+            rest.earlier_label_map
+                .extend(is_kept("--earlier-label-map", path)?.then(|| path.clone()));
+        }
+        if let Some(path) = &self.features_from {
+            rest.features_from = is_kept("--features-from", path)?.then(|| path.clone());
+        }
+        Ok((rest.over(file)?, stores))
     }
 }
 

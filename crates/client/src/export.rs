@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_algorithm::RECIPE;
 use rotamax_base::Result;
 use rotamax_features::CatalogueHeader;
-use rotamax_model::{BlockSpool, CatalogueWriter, LastCheck, Manifest, ModelWriter, Parts};
+use rotamax_model::{BlockSpool, CatalogueWriter, Manifest, ModelWriter, Parts};
 
 use crate::{StoredModel, normalizers::read_normalizers};
 
@@ -38,20 +38,8 @@ impl StoredModel {
         parts: Parts,
         written: &(dyn Fn() + Sync),
     ) -> Result<Manifest> {
-        self.export_if(Box::new(|| Ok(())), memory_bytes, out, parts, written).await
-    }
-
-    /// Like [`Self::export_within`], but the model is put in place only if `last_check` then passes.
-    pub async fn export_if(
-        &self,
-        last_check: LastCheck,
-        memory_bytes: u64,
-        out: &Path,
-        parts: Parts,
-        written: &(dyn Fn() + Sync),
-    ) -> Result<Manifest> {
         let view = self.read_pin.view();
-        let writer = Arc::new(self.export_catalogue(out).await?.with_last_check(last_check));
+        let writer = Arc::new(self.export_catalogue(out).await?);
         let blocks = (0..view.blocks.len()).map(|index| self.export_block(&writer, index));
         let blocks = stream::iter(Vec::from_iter(blocks))
             .buffer_unordered(self.blocks_in_flight(memory_bytes));

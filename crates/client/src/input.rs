@@ -10,7 +10,7 @@ use std::{
 };
 
 use rotamax_base::{Error, ErrorKind, Hasher, Result};
-use rotamax_model::{Folder, StoredBlock};
+use rotamax_model::{CataloguePart, ParentFolder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_sources::{
     DataSource, Part, Piece, ReadOptions, cut_pieces, list_parts_in_turn, list_training_parts,
@@ -43,7 +43,9 @@ enum Content {
     /// of it however the process ends.
     Spooled(Arc<File>),
     /// One class block of a model.
-    ClassBlock(Arc<Folder>, u32),
+    ClassBlock(ParentFolder, u32),
+    /// The piece's length of an open file, from this place on.
+    Stretch(Arc<File>, u64),
 }
 
 /// Reads a shared file from its start, whatever other readers do.
@@ -136,26 +138,32 @@ impl Input {
 
     /// The pieces of a model, as a cluster stores it: the parts of its catalogue, its schedule, and
     /// then each of its class blocks.
-    pub(crate) fn of_model(folder: &Arc<Folder>) -> Result<Vec<Self>> {
+    pub(crate) fn of_model(folder: &ParentFolder) -> Result<Vec<Self>> {
         let (name, blocks) = (folder.path().display().to_string(), &folder.manifest().class_blocks);
-        let mut tables = folder.catalogue().to_parts();
-        tables.push(folder.schedule_for_child()?);
+        let mut tables = folder.catalogue_parts();
+        tables.push(CataloguePart::Bytes(folder.schedule_for_child()?));
+        let table = |part| match part {
+            CataloguePart::Bytes(bytes) => Self::from_bytes(&name, bytes),
+            CataloguePart::Stored(file, range) => Self {
+                sources: Vec::new(),
+                piece: Piece::whole(&name, range.end - range.start),
+                content: Content::Stretch(file, range.start),
+            },
+        };
         let blocks = (0..).zip(blocks).map(|(index, entry)| Self {
             sources: Vec::new(),
             piece: Piece::whole(&name, entry.bytes),
             content: Content::ClassBlock(folder.clone(), index),
         });
-        Ok(tables.into_iter().map(|bytes| Self::from_bytes(&name, bytes)).chain(blocks).collect())
+        Ok(tables.into_iter().map(table).chain(blocks).collect())
     }
 
     /// The same for a warm start's parent, which the cluster must be able to write to its archive. If those
     /// pieces do not give its folder, its packed files follow them.
-    pub(crate) fn of_parent(folder: &Arc<Folder>) -> Result<Vec<Self>> {
+    pub(crate) fn of_parent(folder: &ParentFolder) -> Result<Vec<Self>> {
         let (name, mut pieces) = (folder.path().display().to_string(), Self::of_model(folder)?);
         if rotamax_algorithm::Schedule::from_bytes(&folder.schedule_for_child()?).is_err() {
-            pieces.extend(
-                rotamax_model::pack(folder)?.into_iter().map(|it| Self::from_bytes(&name, it)),
-            );
+            pieces.extend(folder.pack()?.into_iter().map(|it| Self::from_bytes(&name, it)));
         }
         Ok(pieces)
     }
@@ -229,6 +237,9 @@ impl Input {
                 StoredBlock::Sparse(block) => Box::new(Cursor::new(block.as_bytes().to_vec())),
                 _ => return Err(Error::bad_input("the model is in an older format")),
             },
+            Content::Stretch(file, position) => Box::new(
+                SpoolReader { file: file.clone(), position: *position }.take(self.piece.bytes),
+            ),
             Content::Spooled(spool) => Box::new(SpoolReader { file: spool.clone(), position: 0 }),
         })
     }

@@ -1,13 +1,11 @@
 //! Describes a job that is yet to be submitted.
 
-use std::sync::Arc;
-
 use rotamax_algorithm::Config;
 use rotamax_base::{Digest, Error, Result};
 use rotamax_ingest::Bounds;
-use rotamax_model::Folder;
+use rotamax_model::ParentFolder;
 use rotamax_sources::{Format, ReadOptions};
-use rotamax_wire::{Priority, Source, Submission};
+use rotamax_wire::{PinnedFiles, Priority, Source, Submission};
 
 use crate::{Input, ModelName};
 
@@ -83,7 +81,11 @@ pub struct NewJob {
     /// The model to start from. `config.parent`, if it is set, must be its fingerprint.
     pub parent: Option<ModelName>,
     /// In place of `parent`, a model on this machine to start from. It is uploaded with the job.
-    pub parent_folder: Option<Arc<Folder>>,
+    pub parent_folder: Option<ParentFolder>,
+    /// A limit on the memory for the pieces that are being uploaded. One is sent however large it is.
+    pub most_sending_bytes: Option<u64>,
+    /// See [`Submission::pinned_files`].
+    pub pinned_files: Option<Box<PinnedFiles>>,
     /// Held-out rows, on which the cluster scores the finished model. They are always uploaded.
     pub validation: Vec<Input>,
     /// The format of those rows, if it is not the one in `options`.
@@ -110,6 +112,8 @@ impl NewJob {
             max_model_bytes: None,
             parent: None,
             parent_folder: None,
+            most_sending_bytes: None,
+            pinned_files: None,
             validation: Vec::new(),
             validation_format: None,
         }
@@ -153,6 +157,8 @@ impl NewJob {
             parent,
             key: _,
             parent_folder: _,
+            most_sending_bytes: _,
+            pinned_files,
             validation: _,
             validation_format: _,
             mut given_options,
@@ -177,6 +183,7 @@ impl NewJob {
             max_model_bytes,
             parent: parent.map(|parent| parent.job),
             uploaded_parent: None,
+            pinned_files,
             validation: Vec::new(),
             validation_needs: Default::default(),
             validation_format: self.held_out_format(),

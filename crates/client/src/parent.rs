@@ -1,12 +1,12 @@
-//! Opens the model that a job started from, so that it can be archived or audited.
+//! Opens the model that a job started from, so that it can be archived or audited, and restores it.
 
 use std::path::Path;
 
 use rotamax_base::{Digest, Result};
 use rotamax_model::{Parts, Unpacker};
-use rotamax_wire::JobId;
+use rotamax_wire::{GetParent, JobId};
 
-use crate::{Client, export::IN_FLIGHT_BYTES, read_pin::ReadPin};
+use crate::{Client, Input, NewJob, export::IN_FLIGHT_BYTES, read_pin::ReadPin, upload::Upload};
 
 /// A job's own copy of its parent. It has no normalizers.
 pub struct StoredParent(ReadPin);
@@ -15,6 +15,24 @@ impl Client {
     /// Finds the model that this job started from.
     pub async fn stored_parent(&self, job: JobId) -> Result<StoredParent> {
         ReadPin::on_parent(self, job).await.map(StoredParent)
+    }
+
+    /// Returns whether some part of this job's parent is on no node that is up.
+    pub async fn lacks_parent(&self, job: JobId) -> Result<bool> {
+        let view = self.ask(GetParent { job }).await?;
+        let mut parts = [&view.catalogue, &view.blocks]
+            .into_iter()
+            .flat_map(|it| it.iter())
+            .chain([&view.schedule]);
+        Ok(parts.any(|it| it.storage_nodes.is_empty()))
+    }
+
+    /// Uploads the `parent_folder` again, for the job that was submitted with it. That job finds the parts by their hashes.
+    pub async fn restore_parent(&self, job: &NewJob) -> Result<()> {
+        let Some(folder) = job.parent_folder.clone() else { return Ok(()) };
+        let inputs = self.runtime.blocking(move || Input::of_parent(&folder)).await?;
+        let upload = Upload::new(self, job, 0, self.runtime.random());
+        upload.pinned(upload.store_again(&inputs)).await.map(drop)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{ops::Range, path::Path, sync::Mutex, thread};
 use futures::{StreamExt, TryStreamExt, stream};
 use rotamax_base::{Error, Result};
 use rotamax_features::{CatalogueHeader, CataloguePages, catalogue_digest};
-use rotamax_model::{Courier, Delivery, LargeFile, SharedWriter};
+use rotamax_model::{Courier, Delivery, DraftOwner, LargeFile, SharedWriter};
 use rotamax_wire::Located;
 
 use crate::{
@@ -43,11 +43,16 @@ impl StoredModel {
     }
 
     /// Begins a folder for the model, to which others will [deliver](Blocking::deliver) the large files.
-    pub fn begin_shared_export(&self, out: &Path) -> Result<SharedWriter<'_>> {
+    pub fn begin_shared_export(&self, out: &Path, owner: DraftOwner) -> Result<SharedWriter<'_>> {
         let view = self.read_pin.view();
         let pages = view.catalogue[1..].iter().map(|page| page.object.digest);
         let digest = catalogue_digest(self.header.prediction_digest(), pages);
-        SharedWriter::create(out, self.provenance(), &self.schedule, (&self.header, digest))
+        SharedWriter::create(
+            (out, owner),
+            self.provenance(),
+            &self.schedule,
+            (&self.header, digest),
+        )
     }
 
     /// Returns each epoch's running loss.

@@ -47,9 +47,8 @@ impl Client {
                 Err(error) => return Err(error),
             };
         } else if let Some(folder) = &job.parent_folder {
-            job.options = job
-                .options
-                .for_child_of(&folder.catalogue().header().options_for_training(), new_rows)?;
+            job.options =
+                job.options.for_child_of(&folder.header().options_for_training(), new_rows)?;
         }
         job.options.label_map.check_one_meaning()
     }

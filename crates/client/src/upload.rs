@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_features::ReadingNeeds;
-use rotamax_model::Folder;
+use rotamax_model::{Folder, ParentFolder};
 use rotamax_runtime::Sender;
 use rotamax_sources::{Piece, ReadOptions, number_lines};
 use rotamax_wire::{
@@ -105,6 +105,7 @@ impl<'a> Upload<'a> {
     ) -> Result<Option<JobView>> {
         let (mut inputs, mut objects) = (Vec::new(), Vec::new());
         for folder in folders {
+            let folder = ParentFolder::from(folder);
             let listed = folder.clone();
             let own = self.client.runtime.blocking(move || Input::of_model(&listed)).await?;
             objects.extend(self.store_first(&own, &|_| ()).await?.into_iter().map(|it| it.0));
@@ -113,6 +114,14 @@ impl<'a> Upload<'a> {
         }
         request.job.next_job = self.client.ask(GetNextJob).await?;
         self.ask_until_stored(&inputs, &objects, || self.client.ask(request.clone())).await
+    }
+
+    /// Stores pieces that a job's record names already, and so keeps.
+    pub async fn store_again(&self, inputs: &[Input]) -> Result<Option<JobView>> {
+        self.store_first(inputs, &|_| ()).await?;
+        // The upload's pin must outlast the nodes' reports of the last pieces.
+        self.client.runtime.sleep(PIN_RENEWAL).await;
+        Ok(None)
     }
 
     /// Reserves the disk for these pieces, and does what [`Self::store_all`] does.
@@ -251,6 +260,11 @@ impl<'a> Upload<'a> {
     ) -> Result<Vec<(Object, u64)>> {
         let total_bytes: u64 = inputs.iter().map(|input| input.piece.bytes).sum();
         let places = self.places(inputs.len(), total_bytes / inputs.len().max(1) as u64).await?;
+        // A piece is held as it was read, and as it is sent.
+        let largest = inputs.iter().map(|input| 2 * input.piece.bytes).fold(1, u64::max);
+        let at_once = self.job.most_sending_bytes.map_or(PARALLEL_PIECES, |bytes| {
+            (bytes / largest).clamp(1, PARALLEL_PIECES as u64) as usize
+        });
         let mut stores = Vec::new();
         for (index, (input, place)) in
             inputs.into_iter().zip(places.into_iter().cycle()).enumerate()
@@ -265,7 +279,7 @@ impl<'a> Upload<'a> {
             });
         }
         let mut stored: Vec<_> =
-            stream::iter(stores).buffer_unordered(PARALLEL_PIECES).try_collect().await?;
+            stream::iter(stores).buffer_unordered(at_once).try_collect().await?;
         stored.sort_unstable();
         Ok(stored.into_iter().map(|(_, measured)| measured).collect())
     }
@@ -373,9 +387,9 @@ impl<'a> Upload<'a> {
 }
 
 /// Describes a model whose [pieces](Input::of_model) have become these objects.
-fn record_of(folder: &Folder, objects: &[Object]) -> ParentRecord {
+fn record_of(folder: &ParentFolder, objects: &[Object]) -> ParentRecord {
     let entries = &folder.manifest().class_blocks;
-    let (catalogue, rest) = objects.split_at(folder.catalogue().part_count());
+    let (catalogue, rest) = objects.split_at(folder.part_count());
     let (&schedule, rest) = rest.split_first().expect("a model has a schedule");
     let (blocks, packed_files) = rest.split_at(entries.len());
     let rotamax_model::Provenance { config, data_hash, .. } = &folder.manifest().provenance;
@@ -389,7 +403,7 @@ fn record_of(folder: &Folder, objects: &[Object]) -> ParentRecord {
         packed_files: packed_files.into(),
         schedule,
         blocks: blocks.into(),
-        shape: folder.catalogue().shape(),
+        shape: folder.header().stats().shape,
         most_block_rows: entries.iter().map(|block| block.stored_rows).max().unwrap_or(0),
     }
 }

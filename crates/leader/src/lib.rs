@@ -670,6 +670,8 @@ impl Leader {
                     cluster.log.put(Key::Node(node.clone()), &cluster.members[&node].spec);
                 }
             }
+            // The node's driver keeps these.
+            Report::Answer(_) => {}
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
             Report::NoticeMarked => self.drains.note_mark(cluster, &mut self.record, &node),
             Report::Withdrawn(noted) => self.accounts.revoke_again(cluster, self.record.id, &noted),

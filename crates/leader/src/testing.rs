@@ -66,6 +66,7 @@ pub fn submission() -> Submission {
         validation: Vec::new(),
         validation_needs: Default::default(),
         validation_format: Default::default(),
+        pinned_files: None,
         given_options: Vec::new(),
     }
 }

@@ -53,6 +53,7 @@ fn submission(epochs: u32) -> Submission {
         validation: Vec::new(),
         validation_needs: Default::default(),
         validation_format: Default::default(),
+        pinned_files: None,
         given_options: Vec::new(),
     }
 }

@@ -55,10 +55,10 @@ pub use evaluate::{
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
-    BlockEntry, CatalogueWriter, Courier, Delivery, DenseBlock, Durability, Folder, LargeFile,
-    LastCheck, Manifest, ModelDraft, ModelWriter, NormalizerReader, NormalizerWriter, Parts,
-    Provenance, SavedBlocks, SharedWriter, StoredBlock, Stretch, UnloadedFolder, Unpacker, pack,
-    set_remains_aside, version_in_bucket,
+    BlockEntry, CataloguePart, CatalogueWriter, Courier, Delivery, DenseBlock, DraftOwner,
+    Durability, Folder, LargeFile, LastCheck, Manifest, ModelDraft, ModelWriter, NormalizerReader,
+    NormalizerWriter, ParentFolder, Parts, Provenance, SavedBlocks, SharedWriter, StoredBlock,
+    Stretch, UnloadedFolder, Unpacker, bytes_moved, set_remains_aside, version_in_bucket,
 };
 pub use history::{
     Entry, History, KeptModel, ModelStore, StoreEvent, kept_in_store, label_maps_at,

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, Input, ModelName, NewJob, Until, outcome};
 use rotamax_local::Source;
-use rotamax_model::Folder;
+use rotamax_model::ParentFolder;
 use rotamax_sources::{CsrRows, Format, RawRow, ReadOptions};
 use rotamax_wire::{JobId, JobState, JobView};
 use serde::{Deserialize, Serialize};
@@ -78,12 +78,7 @@ impl Submission {
             priority: self.priority.parse()?,
             name: self.name.clone(),
             parent: self.parent.map(|(job, epoch)| ModelName { job, epoch }),
-            parent_folder: self
-                .parent_folder
-                .as_deref()
-                .map(Folder::open)
-                .transpose()?
-                .map(Into::into),
+            parent_folder: self.parent_folder.as_deref().map(ParentFolder::open).transpose()?,
             replicas_per_slice: self.replicas_per_slice,
             replicas: self.replicas,
             keep_epochs: self.keep_epochs,

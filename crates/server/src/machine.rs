@@ -126,6 +126,13 @@ impl DataRoots {
         Self::of_option(roots, "--data-root", advice)
     }
 
+    /// Adds folders that need not exist, by paths without links.
+    #[must_use]
+    pub fn and_awaited(mut self, folders: &[PathBuf]) -> Self {
+        self.folders.extend_from_slice(folders);
+        self
+    }
+
     pub fn for_output(roots: &[String]) -> Result<Self> {
         Self::of_option(
             roots,

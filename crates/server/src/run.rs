@@ -69,6 +69,21 @@ impl RunningNode {
         self.node.is_leading()
     }
 
+    /// See [`Node::bulletins`].
+    pub fn bulletins(&self) -> &rotamax_worker::Bulletins {
+        self.node.bulletins()
+    }
+
+    /// Keeps the node out of the elections for a while.
+    pub fn abstain(&self) {
+        self.node.abstain(None);
+    }
+
+    /// Does that, and ends its term if it leads.
+    pub fn give_way(&self, why: &rotamax_base::Error) {
+        self.node.abstain(Some(why));
+    }
+
     /// Returns where the node is reached.
     pub fn address(&self) -> &str {
         &self.spec.peer.address
@@ -114,6 +129,8 @@ pub struct Settings {
     pub security: Security,
     /// The folders and `s3://` prefixes that clients may ask it to read.
     pub data_roots: Vec<String>,
+    /// More such folders, which may be missing now and come later. Their paths have no links.
+    pub awaited_data_roots: Vec<PathBuf>,
     /// Those under which they may have it write the answers of scoring jobs.
     pub output_roots: Vec<String>,
     /// Whether the data roots are closed to users who are not admins.
@@ -291,7 +308,7 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
         etcd,
         machine: Arc::new(ThisMachine {
             output_roots: DataRoots::for_output(&settings.output_roots)?,
-            roots: DataRoots::new(&settings.data_roots)?,
+            roots: DataRoots::new(&settings.data_roots)?.and_awaited(&settings.awaited_data_roots),
             link,
             credentials,
             backups,

@@ -37,8 +37,8 @@ pub struct State {
 }
 
 impl State {
-    /// Makes the state's folders if they are missing. It fails if anyone may write there, if it overlaps one
-    /// of the paths in `apart`, each of which comes with its option, or if the store ignores conditions.
+    /// Makes the state's folders if they are missing. It fails if anyone may write there, or if it overlaps one
+    /// of the paths in `apart`, each of which comes with its option. It makes no request to a bucket.
     pub fn open(path: &Path, apart: &[(&str, &Path)]) -> Result<Self> {
         let at = |error: Error| error.at(format!("--state {}", path.display()));
         let real = real_path(path).map_err(at)?;
@@ -65,7 +65,6 @@ impl State {
                 check_closed(inner, folder).map_err(at)?;
             }
         }
-        root.check_conditions()?;
         Ok(Self { root, requests: Arc::new(Semaphore::new(MOST_REQUESTS)) })
     }
 

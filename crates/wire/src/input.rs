@@ -61,6 +61,12 @@ impl FixedInput {
     /// The versions of more tables than this would make too large a record.
     pub const MOST_TABLES: usize = 256;
 
+    /// With local parts, each machine may have a table of its own at one address. The oldest version is kept.
+    pub fn table_versions_of<'a>(parts: impl Iterator<Item = &'a Part>) -> BTreeMap<String, u64> {
+        let tables = BTreeSet::from_iter(parts.filter_map(|it| it.table.as_ref()));
+        tables.into_iter().take(Self::MOST_TABLES).rev().cloned().collect()
+    }
+
     /// The size of its stored form.
     pub fn record_bytes(&self) -> u64 {
         320 + self.table_versions.keys().map(|table| table.len() as u64 + 24).sum::<u64>()

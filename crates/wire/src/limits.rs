@@ -397,6 +397,7 @@ mod tests {
             validation: Vec::new(),
             validation_needs: Default::default(),
             validation_format: Default::default(),
+            pinned_files: None,
             given_options: Vec::new(),
         }
     }

@@ -68,6 +68,8 @@ pub enum Command {
     Start(FencingToken, Option<JobId>, Box<Task>),
     /// Stop the task if it is running, and free what it holds.
     Release(FencingToken),
+    /// A message for the program beside the node, from the one beside the leader.
+    Bulletin(Arc<[u8]>),
     /// These peers' heartbeats have stopped. Give up every transfer with them until they are back.
     PeersAreSuspected(Arc<[NodeName]>),
     /// The addresses of a few members, for [`crate::AskReply::contacts`].
@@ -122,6 +124,8 @@ pub enum Report {
     Heartbeat(NodeMetrics),
     /// These copies are on the node's disk.
     Stored(Vec<StoredCopy>),
+    /// What the program beside the node has to say to a [`Command::Bulletin`].
+    Answer(Arc<[u8]>),
     /// Every copy that was on the disk when the session began has now been reported.
     InventoryDone,
     /// This scratch copy could not be read, and has been deleted.

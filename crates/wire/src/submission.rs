@@ -128,6 +128,9 @@ pub struct Submission {
     pub config: Config,
     /// Where the data is.
     pub source: Source,
+    /// The files that the job must read, if its client has listed those of [`Source::Shared`] itself.
+    #[serde(default)]
+    pub pinned_files: Option<Box<crate::PinnedFiles>>,
     /// Where the client read the pieces of [`Source::Uploaded`].
     #[serde(default)]
     pub uploaded_from: Vec<rotamax_sources::DataSource>,

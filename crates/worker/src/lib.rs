@@ -20,6 +20,7 @@
 #![warn(missing_docs)]
 
 mod backups;
+mod bulletins;
 mod call;
 mod cores;
 mod departure;
@@ -45,6 +46,7 @@ mod task_runner;
 mod testing;
 
 pub use backups::BACKUP_FOLDER;
+pub use bulletins::Bulletins;
 pub use etcd::{ALARM_KEY, KEY_PREFIX, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;

@@ -249,6 +249,16 @@ impl Node {
         self.leader.is_leading()
     }
 
+    /// Returns the means by which a program beside this node talks to those beside the others.
+    pub fn bulletins(&self) -> &crate::Bulletins {
+        &self.leader.bulletins
+    }
+
+    /// Keeps this node out of the elections for a while. If it leads and has a reason to give way, it also ends its term.
+    pub fn abstain(&self, reason_to_give_way: Option<&Error>) {
+        reason_to_give_way.map_or_else(|| self.leader.abstain(), |why| self.leader.give_way(why));
+    }
+
     /// Takes memory from the node's budget for as long as the result is kept, if it is free now.
     pub fn reserve_memory(&self, bytes: u64) -> Option<impl Send + Sync + use<>> {
         self.memory.try_permit(bytes)

@@ -22,7 +22,7 @@ use std::{
 
 pub use self::{
     file::{copy_access, create_folders, is_planted, replace_file, sync_folders_above},
-    work_folder::WorkFolder,
+    work_folder::{Occupant, WorkFolder},
 };
 use crate::{
     Error, Result,

@@ -33,21 +33,49 @@ pub struct WorkFolder {
     _outer: File,
 }
 
+/// A run that is using a work folder.
+pub struct Occupant {
+    /// Whether it has the owner that was asked about.
+    pub has_same_owner: bool,
+    /// The size of its files so far.
+    pub bytes: u64,
+}
+
 impl WorkFolder {
     /// Opens the work folder `.NAME.SUFFIX` beside the output `NAME`, with whatever an earlier run
     /// left in it. Earlier releases worked in the outer folder itself, and `is_ours` picks out the
     /// names that they wrote. Nothing else there is touched.
     pub fn beside(output: &Path, suffix: &str, is_ours: fn(&str) -> bool) -> Result<Self> {
+        Self::beside_for(output, suffix, is_ours, None)
+    }
+
+    /// Like [`Self::beside`], and the folder's name shows its `owner`.
+    pub fn beside_for(
+        output: &Path,
+        suffix: &str,
+        is_ours: fn(&str) -> bool,
+        owner: Option<Digest>,
+    ) -> Result<Self> {
         let name = outer_name(output, suffix);
         let (outer, _) = lock(&name)?;
-        Self::enter(&name, outer, is_ours).map_err(|error| Error::from(error).at(name.display()))
+        Self::enter(&name, outer, is_ours, owner)
+            .map_err(|error| Error::from(error).at(name.display()))
+    }
+
+    /// Describes the run that has the work folder beside `output` locked, if one does.
+    pub fn occupant_beside(output: &Path, suffix: &str, owner: Digest) -> Option<Occupant> {
+        let name = Some(outer_name(output, suffix)).filter(|it| is_locked(it))?;
+        let mut entries = fs::read_dir(&name).into_iter().flatten().flatten();
+        let start = format!("{RUN}{}", mark_of(Some(owner)));
+        let has_same_owner = entries.any(|it| it.file_name().to_string_lossy().starts_with(&start));
+        Some(Occupant { has_same_owner, bytes: bytes_under(&name) })
     }
 
     /// Frees the work folder beside `output` from a run that has it locked, and may be paused for ever. That
     /// run fails at its next step, and what it has left goes to the next one.
     pub fn unseat_beside(output: &Path, suffix: &str) -> Result<()> {
         let name = outer_name(output, suffix);
-        if !name.exists() || !lock(&name).is_err_and(|it| it.kind == ErrorKind::Unavailable) {
+        if !is_locked(&name) {
             return Ok(());
         }
         // The lock stays with the outer folder, so that is replaced.
@@ -95,10 +123,15 @@ impl WorkFolder {
 
     /// Opens an empty work folder in `$TMPDIR`.
     pub fn temporary() -> Result<Self> {
+        Self::temporary_in(&std::env::temp_dir())
+    }
+
+    /// Opens an empty work folder in this one.
+    pub fn temporary_in(folder: &Path) -> Result<Self> {
         // Machines may share the folder, and not see each other's locks.
         let machine = Digest::of(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
         let stem = format!("rotamax-{}-{}", own_user(), machine.short());
-        let name = |number| std::env::temp_dir().join(format!("{stem}-{number}"));
+        let name = |number| folder.join(format!("{stem}-{number}"));
         let locked = (0..TEMPORARY_NAMES).map(name).find_map(|name| match lock(&name) {
             Ok((outer, true)) => Some((outer, name)),
             _ => None,
@@ -107,14 +140,19 @@ impl WorkFolder {
             (Some(locked), _) => locked,
             (None, name) => (lock(&name)?.0, name),
         };
-        let work = Self::enter(&name, outer, |_| false)?;
+        let work = Self::enter(&name, outer, |_| false, None)?;
         work.remove_all_but(|_| false)?;
         Ok(work)
     }
 
-    fn enter(name: &Path, outer: File, is_ours: fn(&str) -> bool) -> io::Result<Self> {
+    fn enter(
+        name: &Path,
+        outer: File,
+        is_ours: fn(&str) -> bool,
+        owner: Option<Digest>,
+    ) -> io::Result<Self> {
         let root = root_of(name, &outer);
-        let path = root.join(format!("{RUN}{:016x}", random()));
+        let path = root.join(format!("{RUN}{}{:08x}", mark_of(owner), random() as u32));
         let entries = fs::read_dir(&root)?.collect::<io::Result<Vec<_>>>()?;
         let is_a_run = |entry: &&fs::DirEntry| {
             let name = entry.file_name();
@@ -185,6 +223,23 @@ fn outer_name(output: &Path, suffix: &str) -> PathBuf {
     let numbered = output.with_file_name(format!(".{name}.{suffix}-{}", own_user()));
     let is_taken = plain.symlink_metadata().is_ok_and(|it| it.is_dir() && !is_own(&plain, &it));
     if is_taken || numbered.exists() { numbered } else { plain }
+}
+
+/// Returns the first half of the digits in a work folder's name.
+fn mark_of(owner: Option<Digest>) -> String {
+    owner.map_or_else(|| format!("{:08x}", random() as u32), |it| it.to_string()[..8].to_owned())
+}
+
+fn is_locked(outer: &Path) -> bool {
+    outer.exists() && lock(outer).is_err_and(|it| it.kind == ErrorKind::Unavailable)
+}
+
+fn bytes_under(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(about) if about.is_dir() => bytes_under(&entry.path()),
+        about => about.map_or(0, |it| it.len()),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
 }
 
 fn is_own(folder: &Path, about: &fs::Metadata) -> bool {
@@ -268,6 +323,22 @@ mod tests {
         assert_eq!(fs::read(second.path().join("file")).unwrap(), b"first");
         drop(second);
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_work_folder_shows_whose_it_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let (model, [ours, theirs]) =
+            (folder.path().join("model"), [b"a", b"b"].map(|it| Digest::of(it)));
+        let seen_by = |owner| {
+            WorkFolder::occupant_beside(&model, "partial", owner)
+                .map(|it| (it.has_same_owner, it.bytes))
+        };
+        let work = WorkFolder::beside_for(&model, "partial", |_| false, Some(ours)).unwrap();
+        fs::write(work.path().join("file"), "first").unwrap();
+        assert_eq!([seen_by(ours), seen_by(theirs)], [Some((true, 5)), Some((false, 5))]);
+        drop(work);
+        assert_eq!(seen_by(ours), None);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use rotamax_transport::{Credentials, Identity, Role};
 
 use crate::{
     Global,
-    node_args::{NodeOptions, check_memory, open_state},
+    node_args::{NodeOptions, await_state, check_memory, open_state},
     security_args::SecurityArgs,
 };
 
@@ -84,6 +84,7 @@ impl Args {
             Some(state) => {
                 let outputs = self.output_root.iter().map(|it| ("--output-root", Path::new(it)));
                 let state = open_state(state, &Vec::from_iter(outputs))?;
+                await_state(&state)?;
                 RecordsHome::Store { state, nodes: ASSUMED_NODES, keeps_backups: false }
             }
             None => RecordsHome::Etcd {

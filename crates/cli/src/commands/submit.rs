@@ -1,16 +1,13 @@
 //! `rotamax submit`.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
 use rotamax_base::{ErrorKind, Result};
 use rotamax_client::{
     Blocking, Data, FoundModel, Input, ModelName, NewJob, StoredModel, Until, outcome,
 };
-use rotamax_model::Folder;
+use rotamax_model::ParentFolder;
 use rotamax_wire::{JobId, JobState, KeyedJob, Priority, Source};
 
 use crate::{
@@ -163,7 +160,7 @@ fn open_if_done(cluster: &Blocking, model: ModelName) -> Result<Option<StoredMod
 
 fn report(cluster: &Blocking, job: JobId, until: Until, global: &Global) -> Result<()> {
     let view = follow(cluster, job, until)?;
-    crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
+    rotamax_client::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
     let printed =
         if global.json || outcome(&view).is_ok() { global.report_job(&view) } else { Ok(()) };
     outcome(&view).and(printed)
@@ -188,14 +185,15 @@ pub fn find_parent(
     holder: Option<&KeyedJob>,
     cluster: &Blocking,
     global: &Global,
-) -> Result<(Option<ModelName>, Option<Arc<Folder>>)> {
+) -> Result<(Option<ModelName>, Option<ParentFolder>)> {
     Ok(match name {
         Some(name) if global.names_job(Path::new(name)) => {
             match cluster.find_parent(name, holder)? {
                 FoundModel::Job(job) => (Some(job), None),
                 FoundModel::Folder { path, .. } => {
-                    let folder = Folder::open(&path).map_err(rotamax_client::unreadable_archive)?;
-                    (None, Some(Arc::new(folder)))
+                    let folder =
+                        ParentFolder::open(&path).map_err(rotamax_client::unreadable_archive)?;
+                    (None, Some(folder))
                 }
             }
         }
@@ -203,7 +201,7 @@ pub fn find_parent(
             let first_parent = holder.and_then(|it| it.submission.config.parent);
             let kept = first_parent.map(|it| rotamax_model::kept_in_store(name.as_ref(), it));
             let kept = kept.transpose()?.flatten();
-            (None, Some(Arc::new(Folder::open(kept.as_deref().unwrap_or(name.as_ref()))?)))
+            (None, Some(ParentFolder::open(kept.as_deref().unwrap_or(name.as_ref()))?))
         }
         None => (None, None),
     })

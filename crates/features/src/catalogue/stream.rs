@@ -39,22 +39,32 @@ impl CatalogueHeader {
     /// Passes all that follows this header through `visit`, and returns the digest of each page.
     pub fn stream_pages(
         &self,
-        mut stored: impl BufRead,
+        stored: impl BufRead,
         visit: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<Vec<Digest>> {
+        Ok(self.stream_sized_pages(stored, visit)?.into_iter().map(|it| it.0).collect())
+    }
+
+    /// Like [`Self::stream_pages`], and also returns the length of each page.
+    pub fn stream_sized_pages(
+        &self,
+        mut stored: impl BufRead,
+        visit: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<Vec<(Digest, u64)>> {
         let (pages, mut piece) = (Pages::new(self.stats().shape.features), Vec::new());
         let mut digests = Vec::new();
         for page in 0..pages.count() {
-            let (mut hasher, features) = (Hasher::default(), pages.features_on(page));
+            let (mut hasher, mut bytes, features) = (Hasher::default(), 0, pages.features_on(page));
             for feature in features.clone() {
                 copy_name(&mut stored, &mut piece)?;
                 if piece.len() >= PIECE_BYTES || feature + 1 == features.end {
                     hasher.update(&piece);
+                    bytes += piece.len() as u64;
                     visit(&piece)?;
                     piece.clear();
                 }
             }
-            digests.push(hasher.finish());
+            digests.push((hasher.finish(), bytes));
         }
         if stored.fill_buf()?.is_empty() { Ok(digests) } else { Err(damaged()) }
     }

@@ -75,6 +75,10 @@ impl Agreement {
         self.surveys.found().map(|(_, it)| it.files).max().unwrap_or(0)
     }
 
+    pub fn has_found_files(&self) -> bool {
+        self.surveys.found().next().is_some()
+    }
+
     pub fn into_surveys(self) -> Surveys {
         self.surveys
     }
@@ -184,7 +188,10 @@ impl Agreement {
         let (refusals, others): (Vec<_>, Vec<_>) =
             failures.partition(|(_, it)| it.kind.blames_input() || it.kind == ErrorKind::NotFound);
         match self.refusal().or(refusals.into_iter().next()).filter(|_| others.is_empty()) {
-            Some((_, refusal)) => Err(Error::bad_input(refusal)),
+            Some((_, unseen)) if unseen.kind != ErrorKind::BadInput => {
+                Err(Error::inaccessible(unseen))
+            }
+            Some((_, refusal)) => Err(refusal),
             None => Ok(Verdict::ListOn(others.into_iter().map(|(node, _)| node.clone()).collect())),
         }
     }

@@ -13,7 +13,9 @@ use rotamax_sources::{
     DataSource, FileVersion, ListingRules, Part, Piece, Survey, compare_names, cut_pieces,
     share_format,
 };
-use rotamax_wire::{Cutting, FileNames, FixedInput, ListParts, NodeName, Source, StepName};
+use rotamax_wire::{
+    Cutting, FileNames, FixedInput, ListParts, NodeName, PinnedFiles, Source, StepName,
+};
 
 use super::{
     Context,
@@ -111,12 +113,6 @@ impl FoundFiles {
     }
 }
 
-/// With local parts, each machine may have a table of its own at one address. The oldest version is kept.
-fn table_versions<'a>(parts: impl Iterator<Item = &'a Part>) -> BTreeMap<String, u64> {
-    let tables = BTreeSet::from_iter(parts.filter_map(|it| it.table.as_ref()));
-    tables.into_iter().take(FixedInput::MOST_TABLES).rev().cloned().collect()
-}
-
 impl Listing {
     /// A listing that later leaders can repeat even if machines have left with their files.
     pub fn with_receipts() -> Self {
@@ -197,7 +193,7 @@ impl Listing {
             (std::mem::take(&mut self.agreement).into_surveys(), Survey::of(parts.clone()));
         let survey = Survey { contents: surveys.contents_of(&survey), ..survey };
         self.lister.iter().for_each(|node| surveys.note_listing(node, survey, cx.cluster.now));
-        let table_versions = table_versions(parts.clone());
+        let table_versions = FixedInput::table_versions_of(parts.clone());
         self.input = Some(FixedInput { survey, table_versions });
         self.only = Some(FileNames::of(parts.map(|part| &*part.name)));
         if is_shared && !is_all_in_buckets(source) {
@@ -247,10 +243,17 @@ impl Listing {
         let (step, fixed) = (self.step(cx, is_admitted), self.input.as_ref().map(|it| it.survey));
         let listed =
             cx.steps.collect(cx.cluster, &mut self.shared).map(|_| self.shared.take_output());
+        // No rows have yet been read with which those of other files could be compared.
+        let pinned = cx.submission.pinned_files.as_deref().filter(|_| !is_admitted);
+        if let Some(pinned) = pinned
+            && let Some(parts) = listed.as_ref().map_err(Error::clone)?
+        {
+            pinned.check_same(&PinnedFiles::of(parts))?;
+        }
         let verdict = match listed {
             Ok(Some(parts)) if self.agreement.is_provisional => {
                 self.only = Some(FileNames::of(parts.iter().map(|part| &*part.name)));
-                self.provisional_versions = table_versions(parts.iter());
+                self.provisional_versions = FixedInput::table_versions_of(parts.iter());
                 self.agreement = Agreement::on_listed_files();
                 return self.list_shared(cx, is_admitted);
             }
@@ -278,6 +281,12 @@ impl Listing {
                     self.lister = Some(on.node.clone());
                     cx.steps.start(cx.cluster, &mut self.shared, on, step);
                 }
+            }
+            Verdict::Changed if pinned.is_some() => {
+                return Err(match self.agreement.has_found_files() {
+                    true => PinnedFiles::changed("no machine has its files as they were"),
+                    false => Error::inaccessible("no machine sees the files of the run"),
+                });
             }
             // Other files may have the same rows, as after a compaction. The caller compares those.
             Verdict::Changed => {

@@ -375,6 +375,11 @@ impl Ingest {
             (&mut self.state, is_admitted || progress.was_admitted_earlier)
         {
             listing.look_for(progress.input.as_ref(), progress.file_names.as_ref());
+        } else if let (State::Listing(listing), Some(pinned)) =
+            (&mut self.state, &submission.pinned_files)
+        {
+            let (input, names) = pinned.wanted();
+            listing.look_for(Some(input), names);
         }
         if let State::Listing(listing) = &mut self.state
             && let cutting = plan::cutting(cx.cluster)

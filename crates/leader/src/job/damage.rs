@@ -187,6 +187,7 @@ fn stand_in(id: JobId, json: &[u8], events: &[AuditEvent]) -> Submission {
         validation: Vec::new(),
         validation_needs: Default::default(),
         validation_format: Default::default(),
+        pinned_files: None,
         given_options: Vec::new(),
     }
 }

@@ -78,7 +78,9 @@ impl Job {
             return self.give_up_computing(cluster, &error);
         }
         // The message may quote the job's data, and every user will see it.
-        let error = Error::new(error.kind, printable(&error.message)).for_user();
+        let error = Error::new(error.kind, printable(&error.message));
+        // A run submits another job if this one has only failed to reach a place.
+        let error = if self.submission.pinned_files.is_some() { error } else { error.for_user() };
         cluster.log.announce(format!("job {} failed: {error}", self.id));
         let is_refusal = error.kind == ErrorKind::NoCapacity && !self.is_admitted();
         self.progress.refused_shape = shape.filter(|_| is_refusal);

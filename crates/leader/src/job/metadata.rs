@@ -38,6 +38,8 @@ impl Job {
             plan.map_or((&progress.file_names, &progress.input), |it| (&it.names, &it.input));
         let text_bytes = text_bytes + names.as_ref().map_or(0, |it| it.record_bytes());
         let text_bytes = text_bytes + input.as_ref().map_or(0, |it| it.record_bytes());
+        let text_bytes =
+            text_bytes + self.submission.pinned_files.as_ref().map_or(0, |it| it.record_bytes());
         let text_bytes = text_bytes + plan.map_or(0, |it| 8 * it.breaks.len() as u64);
         let parent = self.parent.iter().map(|it| it.objects().count());
         let header = usize::from(progress.model_header.is_some());

@@ -13,9 +13,9 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Digest, Error};
+use rotamax_base::{Digest, Error, ErrorKind};
 use rotamax_wire::{
-    JobId, JobState, LONGEST_WAIT, Object, Submission, Until, WaitForJob,
+    JobId, JobState, LONGEST_WAIT, Object, PinnedFiles, Submission, Until, WaitForJob,
     limits::printable,
     record::{DataRecord, ParentRecord},
 };
@@ -481,7 +481,14 @@ impl Job {
         let awaited = lost.iter().find(|it| it.is_needed);
         match (worst, awaited) {
             (Some((lost, why)), _) if lost.is_needed => {
-                let error = Error::not_found(printable(&describe(cluster, lost, &why)));
+                let mut error = Error::not_found(printable(&describe(cluster, lost, &why)));
+                // A run must know whether its files have changed, or are only out of reach.
+                let is_of_a_run = lost.part.is_data() && self.submission.pinned_files.is_some();
+                match reading_error.as_ref().map(|it| it.kind).filter(|_| is_of_a_run) {
+                    Some(ErrorKind::BadInput) => error = PinnedFiles::changed(error),
+                    Some(kind) if kind.is_about_access() => error.kind = kind,
+                    _ => {}
+                }
                 match (lost.part.is_computed(), is_gone(lost)) {
                     (true, _) => Loss::NotRebuilt(error),
                     (false, true) => Loss::Gone(error),

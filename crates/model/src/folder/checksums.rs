@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, fs::File, io::Read, path::Path};
 
 use rotamax_base::{Digest, Hasher, Result};
 
-use super::at;
+use super::{at, progress::note_moved};
 
 #[derive(Debug, Default)]
 pub(super) struct Checksums(pub BTreeMap<String, Digest>);
@@ -36,6 +36,7 @@ pub(super) fn hash(
     let (mut hasher, mut chunk) = (Hasher::default(), vec![0; 64 << 10]);
     while let read @ 1.. = file.read(&mut chunk).map_err(at(path))? {
         hasher.update(&chunk[..read]);
+        note_moved(read);
         each(&chunk[..read])?;
     }
     Ok(hasher.finish())

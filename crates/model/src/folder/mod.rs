@@ -4,12 +4,14 @@ mod block;
 mod checksums;
 mod copies;
 mod files;
+mod for_upload;
 mod held_file;
 mod in_bucket;
 mod manifest;
 mod normalizers;
 mod own_files;
 mod packed;
+mod progress;
 mod reader;
 mod remains;
 mod shared;
@@ -22,13 +24,15 @@ mod writer;
 pub use self::{
     block::{DenseBlock, StoredBlock},
     files::version_in_bucket,
+    for_upload::{CataloguePart, ParentFolder},
     manifest::{BlockEntry, Manifest, Provenance},
     normalizers::{NormalizerReader, NormalizerWriter},
-    packed::{Unpacker, pack},
+    packed::Unpacker,
+    progress::bytes_moved,
     reader::{Folder, SavedBlocks, UnloadedFolder},
     remains::set_remains_aside,
     shared::{Courier, Delivery, LargeFile, ModelDraft, SharedWriter},
-    staging::{Durability, LastCheck},
+    staging::{DraftOwner, Durability, LastCheck},
     stretches::Stretch,
     writer::{CatalogueWriter, ModelWriter},
 };

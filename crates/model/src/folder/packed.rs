@@ -8,7 +8,9 @@ use std::path::Path;
 use rotamax_base::{Error, Result};
 
 use super::{
-    Folder, MANIFEST, Manifest, NORMALIZERS, WEIGHTS, is_model_file,
+    Folder, MANIFEST, Manifest, NORMALIZERS, WEIGHTS,
+    files::Files,
+    is_model_file,
     staging::{Durability, NewFile, Staging},
     weights_name,
 };
@@ -16,8 +18,8 @@ use super::{
 const PIECE_BYTES: usize = 1 << 20;
 
 /// Returns the packed pieces of a folder.
-pub fn pack(folder: &Folder) -> Result<Vec<Vec<u8>>> {
-    let (files, mut pieces) = (folder.files(), Vec::new());
+pub(super) fn pack(files: &Files) -> Result<Vec<Vec<u8>>> {
+    let mut pieces = Vec::new();
     let is_packed = |name: &&String| !name.starts_with(WEIGHTS) && !name.starts_with(NORMALIZERS);
     for name in files.checksums.0.keys().filter(is_packed) {
         let piece = |bytes| postcard::to_stdvec(&(name, bytes)).expect("it is plain data");

@@ -3,7 +3,9 @@
 use std::{
     fs::File,
     io::{BufReader, Seek, SeekFrom},
+    ops::Range,
     path::Path,
+    sync::Arc,
 };
 
 use rayon::prelude::*;
@@ -12,8 +14,8 @@ use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 
 use super::{
-    CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
-    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
+    CATALOGUE, CHECKSUMS, DenseBlock, Durability, LABELS, MANIFEST, Manifest, NORMALIZERS,
+    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, VECTORS, at,
     copies::CatalogueCopy,
     dense_block_name,
     files::{Files, damaged, replaced},
@@ -107,8 +109,8 @@ impl Folder {
         &self.saved.files.path
     }
 
-    pub(super) fn files(&self) -> &Files {
-        &self.saved.files
+    pub(super) fn saved(&self) -> &SavedBlocks {
+        &self.saved
     }
 
     /// Returns the contents of `manifest.json`.
@@ -141,57 +143,13 @@ impl Folder {
     /// Reads the schedule that the model was trained with. For a model of another recipe, the error
     /// says which version of rotamax can train it again.
     pub fn schedule(&self) -> Result<Schedule> {
-        let config = &self.saved.manifest.provenance.config;
-        if config.recipe != RECIPE {
-            let (recipe, program) = (config.recipe, program_with_recipe(config.recipe));
-            let which = if recipe < RECIPE { "an earlier" } else { "a later" };
-            let on_a_copy = match self.manifest().format_to_turn_back_to() {
-                Some(_) => {
-                    " on a copy in its format, which `rotamax.Model.load(MODEL).save(COPY)` makes in Python"
-                }
-                None => "",
-            };
-            let problem = format!(
-                "the model was trained with {which} recipe, number {recipe}, and this build has \
-                 recipe {RECIPE}, so it cannot train the model again to check it; to audit it, use \
-                 {program}{on_a_copy}"
-            );
-            return Err(Error::bad_input(problem).at(self.path().display()));
-        }
-        config.validate().map_err(at(self.path()))?;
-        self.saved.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
+        self.saved.schedule()
     }
 
     /// Returns the bytes that a cluster keeps as this model's schedule, if a job starts from it.
     pub fn schedule_for_child(&self) -> Result<Vec<u8>> {
-        let manifest = self.manifest();
-        if manifest.is_dense() {
-            let problem = "it has format 1, so a cluster cannot start from it; \
-                           `train --warm-start` can";
-            return Err(Error::bad_input(problem).at(self.path().display()));
-        }
-        if manifest.provenance.config.recipe == RECIPE {
-            return Ok(self.schedule()?.to_bytes());
-        } else if let Some(stored) = self.earlier_schedule()? {
-            return Ok(stored);
-        }
-        let classes = |index| Ok(self.block(index)?.classes().to_vec());
-        let blocks = 0..manifest.class_blocks.len() as u32;
-        Ok(Schedule::stand_in_bytes(&blocks.map(classes).collect::<Result<Vec<_>>>()?))
-    }
-
-    /// Returns the stored schedule of an earlier recipe, if a cluster could write this model again from its
-    /// uploaded parts.
-    fn earlier_schedule(&self) -> Result<Option<Vec<u8>>> {
-        let (parts, manifest) = (self.catalogue.to_parts(), self.manifest());
-        let has_limits = manifest.provenance.config.has_limits();
-        let header = CatalogueHeader::from_bytes(&parts[0])?.keeping_limits(has_limits);
-        let pages = parts[1..].iter().map(|page| Digest::of(page));
-        if manifest.catalogue_digest != Some(catalogue_digest(header.prediction_digest(), pages)) {
-            return Ok(None);
-        }
-        let stored = self.saved.files.parse(SCHEDULE, |bytes| Ok(bytes.to_vec()))?;
-        Ok(Schedule::from_bytes(&stored).is_ok().then_some(stored))
+        let pages = || self.catalogue.to_parts()[1..].iter().map(|page| Digest::of(page)).collect();
+        self.saved.schedule_for_child(self.catalogue.header(), pages)
     }
 
     /// Describes this model's blocks for a warm start's [`Schedule::new`]. The current rayon pool reads
@@ -266,7 +224,9 @@ pub struct UnloadedFolder {
     saved: SavedBlocks,
     header: CatalogueHeader,
     /// The catalogue's file, and where its header ends.
-    catalogue: (File, u64),
+    catalogue: (Arc<File>, u64),
+    /// The hash and the length of each of its pages.
+    pages: Vec<(Digest, u64)>,
 }
 
 impl UnloadedFolder {
@@ -278,9 +238,21 @@ impl UnloadedFolder {
         let read =
             file.rewind().map_err(Error::from).and_then(|()| CatalogueHeader::read_from(&file));
         let Some((header, end)) = read.map_err(at(&path.join(CATALOGUE)))? else { return Ok(None) };
-        let folder = Self { saved, header, catalogue: (file, end) };
-        folder.visit_names(&mut |_| Ok(())).map_err(at(&path.join(CATALOGUE)))?;
+        let mut folder = Self { saved, header, catalogue: (file.into(), end), pages: Vec::new() };
+        folder.pages = folder.read_pages(&mut |_| Ok(())).map_err(at(&path.join(CATALOGUE)))?;
         Ok(Some(folder))
+    }
+
+    pub(super) fn saved(&self) -> &SavedBlocks {
+        &self.saved
+    }
+
+    /// Returns the hash of each of the catalogue's pages, and where it is.
+    pub(super) fn pages(&self) -> impl Iterator<Item = (Digest, &Arc<File>, Range<u64>)> {
+        self.pages.iter().scan(self.catalogue.1, |end, &(digest, bytes)| {
+            *end += bytes;
+            Some((digest, &self.catalogue.0, *end - bytes..*end))
+        })
     }
 
     /// Returns the path that it was opened at.
@@ -306,14 +278,18 @@ impl UnloadedFolder {
     /// Passes the catalogue's pages through `visit`, in pieces. They may be used only if it succeeds,
     /// because they are checked at the end.
     pub fn visit_names(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let (mut file, start) = (&self.catalogue.0, self.catalogue.1);
+        self.read_pages(visit).map(drop)
+    }
+
+    fn read_pages(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<Vec<(Digest, u64)>> {
+        let (mut file, start) = (&*self.catalogue.0, self.catalogue.1);
         file.seek(SeekFrom::Start(start))?;
-        let pages = self.header.stream_pages(BufReader::with_capacity(256 << 10, file), visit)?;
-        let digest = || catalogue_digest(self.header.prediction_digest(), pages);
-        self.manifest()
-            .belongs_with(&self.header, digest)
-            .then_some(())
-            .ok_or_else(another_catalogue)
+        let pages =
+            self.header.stream_sized_pages(BufReader::with_capacity(256 << 10, file), visit)?;
+        let digest =
+            || catalogue_digest(self.header.prediction_digest(), pages.iter().map(|it| it.0));
+        let belongs = self.manifest().belongs_with(&self.header, digest);
+        belongs.then_some(pages).ok_or_else(another_catalogue)
     }
 }
 
@@ -351,6 +327,87 @@ impl SavedBlocks {
     /// Returns the model's folder. For a store of models, it is that of the model which was live.
     pub fn path(&self) -> &Path {
         &self.files.path
+    }
+
+    fn schedule(&self) -> Result<Schedule> {
+        let config = &self.manifest.provenance.config;
+        if config.recipe != RECIPE {
+            let (recipe, program) = (config.recipe, program_with_recipe(config.recipe));
+            let which = if recipe < RECIPE { "an earlier" } else { "a later" };
+            let on_a_copy = match self.manifest().format_to_turn_back_to() {
+                Some(_) => {
+                    " on a copy in its format, which `rotamax.Model.load(MODEL).save(COPY)` makes in Python"
+                }
+                None => "",
+            };
+            let problem = format!(
+                "the model was trained with {which} recipe, number {recipe}, and this build has \
+                 recipe {RECIPE}, so it cannot train the model again to check it; to audit it, use \
+                 {program}{on_a_copy}"
+            );
+            return Err(Error::bad_input(problem).at(self.path().display()));
+        }
+        config.validate().map_err(at(self.path()))?;
+        self.files.parse(SCHEDULE, |bytes| Schedule::from_bytes(&bytes))
+    }
+
+    /// See [`Folder::schedule_for_child`]. `pages` gives the hashes of the catalogue's pages.
+    pub(super) fn schedule_for_child(
+        &self,
+        header: &CatalogueHeader,
+        pages: impl FnOnce() -> Vec<Digest>,
+    ) -> Result<Vec<u8>> {
+        let manifest = self.manifest();
+        if manifest.is_dense() {
+            let problem = "it has format 1, so a cluster cannot start from it; \
+                           `train --warm-start` can";
+            return Err(Error::bad_input(problem).at(self.path().display()));
+        }
+        if manifest.provenance.config.recipe == RECIPE {
+            return Ok(self.schedule()?.to_bytes());
+        } else if let Some(stored) = self.earlier_schedule(header, pages())? {
+            return Ok(stored);
+        }
+        let classes = |index| Ok(self.block(index)?.classes().to_vec());
+        let blocks = 0..manifest.class_blocks.len() as u32;
+        Ok(Schedule::stand_in_bytes(&blocks.map(classes).collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Returns the stored schedule of an earlier recipe, if a cluster could write this model again from its
+    /// uploaded parts.
+    fn earlier_schedule(
+        &self,
+        header: &CatalogueHeader,
+        pages: Vec<Digest>,
+    ) -> Result<Option<Vec<u8>>> {
+        let manifest = self.manifest();
+        let has_limits = manifest.provenance.config.has_limits();
+        let header = CatalogueHeader::from_bytes(&header.to_bytes())?.keeping_limits(has_limits);
+        if manifest.catalogue_digest != Some(catalogue_digest(header.prediction_digest(), pages)) {
+            return Ok(None);
+        }
+        let stored = self.files.parse(SCHEDULE, |bytes| Ok(bytes.to_vec()))?;
+        Ok(Schedule::from_bytes(&stored).is_ok().then_some(stored))
+    }
+
+    pub(super) fn files(&self) -> &Files {
+        &self.files
+    }
+
+    pub(super) fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Fails unless this is the model with this fingerprint, and all its files that are no [`LargeFile`](super::LargeFile)
+    /// are undamaged.
+    pub fn check_small_files(&self, fingerprint: Digest) -> Result<()> {
+        if self.provenance().fingerprint != fingerprint {
+            let problem = format!("it is model {}", self.provenance().fingerprint.short());
+            return Err(Error::not_found(problem).at(self.path().display()));
+        }
+        let mut listed =
+            [SCHEDULE, LABELS, VECTORS].into_iter().filter(|&it| self.check_listed(it).is_ok());
+        listed.try_for_each(|name| self.files.stream(name, |_| Ok(())).map(drop))
     }
 
     /// Returns what the model was made from.

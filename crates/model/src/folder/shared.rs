@@ -28,7 +28,9 @@ use super::{
     in_bucket::{InBucket, not_as_sent},
     normalizers_name,
     reader::another_catalogue,
-    staging::{Durability, LastCheck, NewFile, PARTIAL, Sink, Staging, delivery_path, resolve},
+    staging::{
+        DraftOwner, Durability, LastCheck, NewFile, PARTIAL, Sink, Staging, delivery_path, resolve,
+    },
     stretches::{Cutter, Hashing, Stretch},
     weights_name,
     writer::{entry_of, runs_of_blocks},
@@ -111,13 +113,13 @@ impl<'a> SharedWriter<'a> {
     /// Begins the model with this `provenance`. `destination` is as for [`ModelWriter::create`], and `digest` is
     /// the catalogue's part of the fingerprint.
     pub fn create(
-        destination: &Path,
+        (destination, owner): (&Path, DraftOwner),
         provenance: &Provenance,
         schedule: &Schedule,
         (header, digest): (&'a CatalogueHeader, Digest),
     ) -> Result<Self> {
         let Provenance { fingerprint, epoch, data_hash, ref config, ref sources } = *provenance;
-        let mut staging = Staging::begin(destination, Durability::Synced)?;
+        let mut staging = Staging::begin_for(destination, Durability::Synced, Some(owner))?;
         let draft = ModelDraft(staging.share()?);
         let writer = ModelWriter::new(staging, config, schedule, Some(digest), data_hash);
         let missing = LargeFile::all(header, schedule.layout().class_blocks(), epoch);

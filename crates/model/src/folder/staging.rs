@@ -13,7 +13,7 @@ use std::{
 
 use rotamax_base::{
     Digest, Error, Hasher, Result, address,
-    guard::{self, WorkFolder},
+    guard::{self, Occupant, WorkFolder},
 };
 use rotamax_sources::Upload;
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
@@ -23,6 +23,7 @@ use super::{
     checksums::Checksums,
     in_bucket::{InBucket, NewGeneration},
     own_files::own_files,
+    progress::note_moved,
     stretches::Cutter,
 };
 
@@ -42,6 +43,15 @@ pub enum Durability {
 /// Is asked last of all whether a model may still be put in place, and stops that with an error. A model that
 /// another writer puts there after the answer is not replaced without asking again.
 pub type LastCheck = Box<dyn Fn() -> Result<()> + Send + Sync>;
+
+/// Whose draft of a model it is.
+#[derive(Clone, Copy)]
+pub struct DraftOwner<'a> {
+    /// Marks its work folder, so that [another process](super::ModelWriter::other_writer) of that owner can tell.
+    pub id: Digest,
+    /// Takes the place of `$TMPDIR`.
+    pub scratch: &'a Path,
+}
 
 /// Where a [`Staging`] puts its folder.
 enum Place {
@@ -69,26 +79,47 @@ pub(super) struct Staging {
 
 impl Staging {
     pub fn begin(destination: &Path, durability: Durability) -> Result<Self> {
+        Self::begin_for(destination, durability, None)
+    }
+
+    pub fn begin_for(
+        destination: &Path,
+        durability: Durability,
+        owner: Option<DraftOwner>,
+    ) -> Result<Self> {
         if let Some(bucket) = InBucket::at(destination) {
             bucket.check_destination()?;
-            let (shown, work) = (local_stand_in(destination), WorkFolder::temporary()?);
+            let (shown, work) = match owner {
+                Some(owner) => (owner.scratch.to_owned(), WorkFolder::temporary_in(owner.scratch)?),
+                None => (local_stand_in(destination), WorkFolder::temporary()?),
+            };
             return Self::in_folder(work, shown, Durability::Unsynced, Place::Bucket(bucket));
         }
         let destination = resolve(destination)?;
         fs::create_dir_all(destination.parent().unwrap_or(&destination))
             .map_err(at(&destination))?;
         check_replaceable(&destination)?;
-        Self::new(destination, durability, Place::Users)
+        Self::new(destination, durability, Place::Users, owner.map(|it| it.id))
     }
 
     /// Like [`Self::begin`], for a destination in one of rotamax's own work folders. It takes the
     /// path as it is, and replaces whatever is there, however a power cut has left it.
     pub fn begin_in_work_folder(destination: PathBuf, durability: Durability) -> Result<Self> {
-        Self::new(destination, durability, Place::WorkFolder)
+        Self::new(destination, durability, Place::WorkFolder, None)
     }
 
-    fn new(destination: PathBuf, durability: Durability, place: Place) -> Result<Self> {
-        let work = WorkFolder::beside(&destination, PARTIAL, |name| [NEW, OLD].contains(&name))?;
+    fn new(
+        destination: PathBuf,
+        durability: Durability,
+        place: Place,
+        owner: Option<Digest>,
+    ) -> Result<Self> {
+        let work = WorkFolder::beside_for(
+            &destination,
+            PARTIAL,
+            |name| [NEW, OLD].contains(&name),
+            owner,
+        )?;
         Self::in_folder(work, destination, durability, place)
     }
 
@@ -389,7 +420,15 @@ pub(super) fn check_destination(destination: &Path) -> Result<()> {
     check_replaceable(destination)
 }
 
-/// See [`super::ModelWriter::unseat_other_writer`]. Writers to a bucket do not wait for each other.
+/// See [`super::ModelWriter::other_writer`]. Writers to a bucket do not wait for each other.
+pub(super) fn other_writer(destination: &Path, owner: Digest) -> Result<Option<Occupant>> {
+    match InBucket::at(destination) {
+        Some(_) => Ok(None),
+        None => Ok(WorkFolder::occupant_beside(&resolve(destination)?, PARTIAL, owner)),
+    }
+}
+
+/// See [`super::ModelWriter::unseat_other_writer`].
 pub(super) fn unseat_other_writer(destination: &Path) -> Result<()> {
     match InBucket::at(destination) {
         Some(_) => Ok(()),
@@ -478,6 +517,7 @@ impl Write for Hashed {
             }
         };
         self.hasher.update(&bytes[..written]);
+        note_moved(written);
         Ok(written)
     }
 

@@ -7,7 +7,7 @@ use rotamax_base::{Digest, Error, Hasher, Result};
 use rotamax_sources::bucket::Key;
 use serde::{Deserialize, Serialize};
 
-use super::in_bucket::not_as_sent;
+use super::{in_bucket::not_as_sent, progress::note_moved};
 
 /// A file is cut into about this many stretches, of at least this size.
 const STRETCHES: u64 = 64;
@@ -92,6 +92,7 @@ impl<R: io::Read> io::Read for Hashing<R> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         let count = self.0.read(out)?;
         self.1.update(&out[..count]);
+        note_moved(count);
         Ok(count)
     }
 }

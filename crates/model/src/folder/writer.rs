@@ -20,8 +20,8 @@ use super::{
     normalizers_name,
     reader::read_back,
     staging::{
-        Durability, LastCheck, NewFile, Staging, check_destination, local_stand_in, resolve,
-        unseat_other_writer,
+        Durability, LastCheck, NewFile, Staging, check_destination, local_stand_in, other_writer,
+        resolve, unseat_other_writer,
     },
     weights_file::WeightsFile,
 };
@@ -57,6 +57,14 @@ impl ModelWriter {
     /// Fails if a model may not be put at `destination`. It is worth asking before a long job.
     pub fn check_destination(destination: &Path) -> Result<()> {
         crate::check_output_place(destination).and_then(|()| check_destination(destination))
+    }
+
+    /// Describes an unfinished writer to `destination`, if it would keep a new one of this `owner` out.
+    pub fn other_writer(
+        destination: &Path,
+        owner: Digest,
+    ) -> Result<Option<rotamax_base::guard::Occupant>> {
+        other_writer(destination, owner)
     }
 
     /// Makes any unfinished writer to `destination` fail, if it would keep a new one out.
@@ -118,7 +126,7 @@ impl ModelWriter {
 
     /// Has the commit put nothing in place unless `check` passes.
     #[must_use]
-    pub fn with_last_check(mut self, check: LastCheck) -> Self {
+    pub(super) fn with_last_check(mut self, check: LastCheck) -> Self {
         self.staging.last_check = check;
         self
     }

@@ -58,6 +58,7 @@ impl Follower {
         self.departure.begin_session(&reports);
         self.tasks.ingest_notes().begin_session(&reports);
         self.store.report_to(reports.clone());
+        self.driver.bulletins.set_session(Some(&reports));
         self.state().leader = Some(leader.clone());
         let ended = tokio::select! {
             biased;
@@ -66,6 +67,7 @@ impl Follower {
             ended = self.send_heartbeats(&reports) => ended,
             ended = self.watch_own_address() => ended,
         };
+        self.driver.bulletins.set_session(None);
         self.departure.end_session();
         self.state().leader = None;
         ended
@@ -99,6 +101,7 @@ impl Follower {
                 }
                 Command::Ingest(job, note) => self.tasks.ingest_notes().note(job, note),
                 Command::Orders(token, orders) => self.tasks.give_orders(token, *orders),
+                Command::Bulletin(bulletin) => self.driver.bulletins.note_news(bulletin),
                 Command::Release(token) => self.tasks.release(token),
                 Command::PeersAreSuspected(peers) => {
                     peers.iter().for_each(|peer| self.peers.note_suspected(peer.clone()))

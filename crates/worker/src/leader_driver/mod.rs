@@ -24,8 +24,8 @@ use rotamax_wire::{NodeName, Peer, Timeouts, record::LeaderMemory};
 
 use self::{election::ElectionResult, session::LeaderHandle};
 use crate::{
-    departure::Departure, etcd::Revision, host::Shared, memory::Memory, metrics::Counters,
-    records::RecordReplica,
+    bulletins::Bulletins, departure::Departure, etcd::Revision, host::Shared, memory::Memory,
+    metrics::Counters, records::RecordReplica,
 };
 
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
@@ -64,6 +64,9 @@ pub(crate) struct LeaderDriver {
     /// It is present while this node leads.
     handle: Mutex<Option<LeaderHandle>>,
     abstain_until: Mutex<Duration>,
+    /// Why the program beside this node wants another to lead.
+    reason_to_give_way: Mutex<Option<Error>>,
+    pub bulletins: Bulletins,
     /// Whether another node has ever asked this process for a session, even in vain.
     has_been_called: Mutex<bool>,
     /// Its wait for nodes that are better suited to lead.
@@ -94,6 +97,8 @@ impl LeaderDriver {
             records: records.clone(),
             handle: Mutex::default(),
             abstain_until: Mutex::default(),
+            reason_to_give_way: Mutex::default(),
+            bulletins: Bulletins::default(),
             has_been_called: Mutex::default(),
             deferring: Mutex::default(),
             deferring_to_leave: Mutex::default(),
@@ -245,6 +250,12 @@ impl LeaderDriver {
             self.abstain();
         }
         result
+    }
+
+    /// Ends this node's term, if it leads, and keeps it out of the elections for a while.
+    pub fn give_way(&self, why: &Error) {
+        self.abstain();
+        *self.reason_to_give_way.lock().unwrap() = self.is_leading().then(|| why.clone());
     }
 
     /// Keeps this node out of the elections for a while.

@@ -19,6 +19,7 @@ use super::{
     dispatcher::{Message, SafePosition, SessionEnd},
 };
 use crate::{
+    bulletins::Listener,
     call::{CallError, Served},
     reports::MESSAGES_AT_ONCE,
 };
@@ -81,17 +82,20 @@ impl LeaderDriver {
         let handle = self.handle().ok_or_else(|| CallError::Refused(stepped_down(())))?;
         let (welcome, welcomed) = oneshot::channel();
         let (commands, unsent) = mpsc::unbounded_channel();
+        let (process, for_bulletins) = (hello.spec.incarnation, commands.downgrade());
         let (session, end) = (handle.new_id(), SessionEnd { welcome: Some(welcome), commands });
         handle.send(Message::Join(session, hello, end)).await?;
         let run = async {
             let welcome = connection.keep_waiting(welcomed).await?.map_err(stepped_down).flatten();
             connection.reply(welcome.clone()).await?;
             welcome?;
+            let listener = self.bulletins.listener(process);
             let Connection { sender, receiver } = &mut *connection;
             tokio::select! {
                 biased;
+                never = listener.keep_informed(for_bulletins) => match never {},
                 ended = self.send_commands(sender, unsent, &handle) => ended,
-                ended = take_reports(receiver, &handle, session) => ended,
+                ended = take_reports(receiver, &handle, session, &listener) => ended,
             }
         };
         let Err(why) = run.await;
@@ -135,9 +139,10 @@ async fn take_reports(
     receiver: &mut Receiver,
     handle: &LeaderHandle,
     session: SessionId,
+    listener: &Listener<'_>,
 ) -> Result<Infallible> {
     loop {
-        let report = receiver.receive().await?;
+        let Some(report) = listener.sift(receiver.receive().await?) else { continue };
         let copies = match &report {
             Report::Stored(copies) => copies.len(),
             Report::Deferred(_, copies) => copies.len(),

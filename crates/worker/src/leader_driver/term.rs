@@ -78,6 +78,7 @@ impl LeaderDriver {
         leader.set_memory(self.memory_bytes);
         leader.wait_for_newer_nodes(wait);
         leader.expect_away(std::mem::take(&mut self.away.lock().unwrap()));
+        self.bulletins.begin_term();
         tracing::info!("leading in term {term}");
         let (messages, inbox) = mpsc::channel(MAX_EVENTS);
         let replicator = Replicator::new(records, lineage, term, fence.owner(), self.timeouts);
@@ -122,6 +123,9 @@ impl LeaderDriver {
             dispatcher.set_awaits_newer_nodes(leader.awaits_newer_nodes());
             if let Some(resignation) = leader.resignation() {
                 return Err(self.resign(resignation));
+            }
+            if let Some(why) = self.reason_to_give_way.lock().unwrap().take() {
+                return Err(why.at("the leader gives way to another machine"));
             }
             for action in actions {
                 match action {

@@ -4,12 +4,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     num::NonZero,
-    sync::Arc,
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, Hold, Input, ModelName, NewJob, Until, outcome};
-use rotamax_model::{Folder, Parts, Scorer, default_memory};
+use rotamax_model::{ParentFolder, Parts, Scorer, default_memory};
 use rotamax_sources::ReadOptions;
 use rotamax_wire::{JobId, Source, limits::check_job_name};
 
@@ -116,7 +115,7 @@ struct Jobs<'a> {
     sweep: &'a Sweep,
     args: &'a ClusterArgs,
     parent: Option<ModelName>,
-    parent_folder: Option<Arc<Folder>>,
+    parent_folder: Option<ParentFolder>,
     /// The jobs that this sweep has submitted, and that should not outlast it.
     disposable: BTreeSet<JobId>,
     /// Keeps the data and the models that the sweep may still need on the nodes.
@@ -257,7 +256,7 @@ impl Jobs<'_> {
     fn submit_files(&mut self, job: NewJob, read: &ReadOptions) -> Result<JobId> {
         let id = self.send_files(job, read)?;
         let view = follow(&self.cluster, id, Until::Admitted)?;
-        crate::job_view::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
+        rotamax_client::warnings(&view).for_each(|warning| tracing::warn!("{warning}"));
         outcome(&view).map(|()| id)
     }
 

@@ -1,47 +1,25 @@
-//! `rotamax run`.
-//!
-//! Every process is a node, and waits for the result to appear in the state (`pins`). The one that leads is
-//! also the cluster's only client (`conductor`). All share the writing of the model (`publisher`).
-
-mod conductor;
-mod pins;
-mod publisher;
-mod share_writer;
-mod shares;
+//! `rotamax run`. The crate `rotamax_run` has its workings.
 
 use std::{
-    fs,
     hash::{BuildHasher, RandomState},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    time::{Duration, Instant},
 };
 
-use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address, guard};
+use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
 use rotamax_client::NewJob;
 use rotamax_model::{ModelWriter, default_memory};
-use rotamax_server::{Address, FolderLock, RecordsHome, RunningNode, Security, process};
+use rotamax_run::{Ending, Order, OwnFolders, PinnedRun, Trained};
+use rotamax_server::{Address, RecordsHome, Security, Settings, process};
 use serde::Serialize;
 
-use self::{
-    conductor::Conductor,
-    pins::{Order, PinnedRun, Trained},
-};
 use crate::{
     Global,
     bounds_args::BoundsArgs,
     job_args::JobArgs,
-    node_args::{NodeOptions, check_memory, open_state},
+    node_args::{NodeOptions, check_memory, check_state, open_state},
     on_nodes::for_nodes,
     read_args::ReadArgs,
 };
-
-/// How often a node sees whether it leads.
-const TICK: Duration = Duration::from_millis(100);
-/// A node's looks for the result, and for a share of the model, are this far apart for each node, so all together make 200 a second.
-const PAUSE_PER_NODE: Duration = Duration::from_millis(5);
-/// With one look in this many, it also sees whether the state is still there.
-const LOOKS_PER_CHECK: u64 = 8;
 
 /// Train a model on machines that exist only for this job
 ///
@@ -117,29 +95,48 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let mut apart = vec![("--out", args.out.as_path())];
     apart.extend(args.data.iter().map(|path| ("the data in", path.as_path())));
     apart.extend(args.warm_start.as_deref().map(|path| ("--warm-start", path)));
-    let run = PinnedRun::open(open_state(&args.state, &apart)?, order, || args.check_paths())?;
-    let result = match run.result()? {
-        Some(result) => run.check_still_holds(&result).map(|()| result)?,
-        None => {
-            args.check_paths()?;
-            let (folder, lock) = own_folder(args.dir.unwrap_or_else(std::env::temp_dir), &run)?;
-            let records = RecordsHome::Store {
-                state: run.state().clone(),
-                nodes: args.nodes,
-                keeps_backups: true,
-            };
-            let security = Security::OwnKey(run.state().enrol(run.id())?);
-            let node = with_defaults(args.node, run.order())?;
-            let settings = node.settings(folder.clone(), memory, records, security)?;
-            let work = |node| await_result(&run, &node, args.nodes);
-            let result = rotamax_server::run_beside(threads, settings, lock, work)?;
-            // Nothing in it is of any use once the result is in the state.
-            let _ = fs::remove_dir_all(&folder);
-            let _ = folder.parent().map(fs::remove_dir);
-            result
-        }
+    let state = open_state(&args.state, &apart)?;
+    let begin = || check_state(&state).and_then(|()| args.read.over(args.job.config()?.1));
+    let run = PinnedRun::open(state.clone(), order, args.nodes, begin)?;
+    let folders = OwnFolders::of(&run, &args.dir.unwrap_or_else(std::env::temp_dir));
+    if let Some(result) = run.result_at_start()? {
+        folders.clear();
+        run.check_still_holds(&result)?;
+        return report(&run, result, global);
+    }
+    let take_part = || {
+        let (folder, lock) = folders.take_one()?;
+        let security = Security::OwnKey(run.enrol()?);
+        let records =
+            RecordsHome::Store { state: state.clone(), nodes: args.nodes, keeps_backups: true };
+        let node = with_defaults(args.node)?;
+        let mut settings = node.settings(folder.clone(), memory, records, security)?;
+        open_inputs(&mut settings, run.order())?;
+        let work = |node| rotamax_run::take_part(&run, &node, args.nodes, &folder);
+        rotamax_server::run_beside(threads, settings, lock, work)
     };
-    report(&run, result, global)
+    let ending = take_part().map_err(of_this_machine)?;
+    // The copies are of use to a run that can be resumed.
+    if !matches!(ending, Ending::GivenUp(_)) {
+        folders.clear();
+    }
+    match ending {
+        Ending::Result(result) => report(&run, result, global),
+        Ending::Refused(error) => Err(error),
+        Ending::Deleted => Err(Error::not_found(format!(
+            "the run's state at {} has been deleted",
+            run.state().location()
+        ))),
+        Ending::GivenUp(error) => Err(Error::unavailable(format!(
+            "{}. No machine has got past that; mend it, and the same command goes on with the run",
+            error.message.trim_end_matches('.')
+        ))),
+    }
+}
+
+/// Gives an error the status 1. Schedulers stop every machine for one that blames the job.
+fn of_this_machine(error: Error) -> Error {
+    Error::new(ErrorKind::Io, error)
 }
 
 impl Args {
@@ -152,38 +149,35 @@ impl Args {
         }
         let (config, read) = self.job.config()?;
         let name = |path: &PathBuf| for_nodes(path).map(|it| it.trim_end_matches('/').to_owned());
-        let job = NewJob {
-            options: self.read.over(read)?,
-            bounds: self.bounds.into(),
-            ..NewJob::new("run", config)
-        };
+        let (options, stores) = self.read.without_stores(read)?;
+        let job = NewJob { options, bounds: self.bounds.into(), ..NewJob::new("run", config) };
         Ok(Order {
             data: self.data.iter().map(name).collect::<Result<_>>()?,
             out: name(&self.out)?,
             warm_start: self.warm_start.as_ref().map(name).transpose()?,
             job,
+            stores,
         })
-    }
-
-    /// Keeps a machine that lacks a mount or a right out of the run, which it would fail if it led.
-    fn check_paths(&self) -> Result<()> {
-        let names = self.read.over(self.job.config()?.1)?.label_names.map(PathBuf::from);
-        let inputs = [&self.data[..], names.as_slice()].concat();
-        for path in inputs.iter().chain(&self.warm_start).filter(|path| !is_address(path)) {
-            fs::metadata(path).map_err(|error| Error::bad_input(error).at(path.display()))?;
-        }
-        guard::check_not_input(&self.out, &inputs)?;
-        ModelWriter::check_destination(&self.out)
     }
 }
 
+/// Lets the node read the order's files. It joins even if it lacks them, since the others may have read them already.
+fn open_inputs(settings: &mut Settings, order: &Order) -> Result<()> {
+    let data = order.data.iter().map(|it| rotamax_sources::root_of_data(it));
+    for root in data.chain(order.job.options.label_names.as_deref()) {
+        match is_address(Path::new(root)) {
+            true => settings.data_roots.push(root.to_owned()),
+            false => settings.awaited_data_roots.push(ModelWriter::resolve(Path::new(root))?),
+        }
+    }
+    Ok(())
+}
+
 /// Fills in what `node` would need to be told.
-fn with_defaults(mut node: NodeOptions, order: &Order) -> Result<NodeOptions> {
-    node.data_root.extend(order.job.options.label_names.clone());
+fn with_defaults(mut node: NodeOptions) -> Result<NodeOptions> {
     let (host, number) = (process::host_name()?, RandomState::new().hash_one(0) as u32);
     let name = node.name.get_or_insert_with(|| format!("{host}-{number:08x}"));
     node.host.get_or_insert_with(|| name.clone());
-    node.data_root.extend(order.data.iter().map(|it| rotamax_sources::root_of_data(it).to_owned()));
     if node.advertise.is_none() && node.listen.resolve()?.ip().is_unspecified() {
         // Other pods cannot look a pod's name up. Some machines take their own name for loopback.
         let named = Address { host, port: node.listen.port };
@@ -194,63 +188,11 @@ fn with_defaults(mut node: NodeOptions, order: &Order) -> Result<NodeOptions> {
     Ok(node)
 }
 
-/// Takes the first of the run's folders in `parent` that no process uses. A node that is started again so
-/// finds its copies, and several can be given the same `--dir`.
-fn own_folder(parent: PathBuf, run: &PinnedRun) -> Result<(PathBuf, FolderLock)> {
-    // The run's id is kept from those who cannot read the state.
-    let name = rotamax_base::Digest::of(&run.id().0).short();
-    let folders = parent.join(format!("rotamax-run-{name}"));
-    let at = |error: std::io::Error| Error::bad_input(error).at(folders.display());
-    guard::create_folders(&parent).map_err(at)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folders).map_err(at)?;
-    // SAFETY: `geteuid` takes no pointer.
-    if folders.symlink_metadata().map_err(at)?.uid() != unsafe { libc::geteuid() } {
-        return Err(Error::bad_input("it is another user's; give --dir").at(folders.display()));
-    }
-    let try_one = |number: u32| {
-        let folder = folders.join(number.to_string());
-        match FolderLock::acquire_within(&folder, Duration::ZERO) {
-            Err(error) if error.kind == ErrorKind::BadInput => None,
-            lock => Some(lock.map(|lock| (folder, lock))),
-        }
-    };
-    (0..).find_map(try_one).expect("some number is free")
-}
-
-/// Returns the run's result once it is in the state, and works towards it whenever this node leads.
-fn await_result(run: &PinnedRun, node: &RunningNode, nodes: u32) -> Result<Result<Trained>> {
-    let (mut conductor, mut next_look) = (Conductor::new(run, node, nodes), Instant::now());
-    let (mut looks, warn) = (0_u64, |error| tracing::warn!("cannot read the state: {error}"));
-    loop {
-        let leads = node.is_leading();
-        if leads || Instant::now() >= next_look {
-            // Whoever deletes the state must not leave machines waiting for ever.
-            looks += 1;
-            let exists = if leads || looks.is_multiple_of(LOOKS_PER_CHECK) {
-                run.check_exists()
-            } else {
-                Ok(())
-            };
-            match exists.and_then(|()| run.result()) {
-                Ok(Some(result)) => return Ok(result),
-                Ok(None) if leads => conductor.take_turn(),
-                Ok(None) => conductor.own_share().look().unwrap_or_else(warn),
-                Err(error) if error.kind == ErrorKind::NotFound => return Err(error),
-                Err(error) => warn(error),
-            }
-            // Once the model is being written, the result is near.
-            let least = if conductor.own_share().rounds() > 0 { Duration::ZERO } else { 5 * TICK };
-            next_look = Instant::now() + (PAUSE_PER_NODE * nodes).max(least);
-        }
-        std::thread::sleep(TICK);
-    }
-}
-
 fn report(run: &PinnedRun, result: Result<Trained>, global: &Global) -> Result<()> {
     let model = &run.order().out;
     match &result {
         Ok(trained) => {
-            crate::output::warn(trained.warnings.iter().cloned());
+            crate::output::warn(trained.warnings().iter().cloned());
             let text = format!("model        {model}\n{trained}");
             global.report(&Printed::Done { model, trained }, |_| text)
         }

@@ -1,0 +1,20 @@
+//! A run's decisions. Events and the time go in, and actions come out. Nothing here does I/O or reads a clock.
+//!
+//! A time is the duration since any fixed moment.
+
+mod job;
+mod shares;
+mod state;
+mod trouble;
+
+pub use self::{
+    job::{Call, Course, Following, JobFacts, RollCall, Step},
+    shares::{Helper, Helpers, Share, Silence, deal, deal_stretches, longest_silence},
+    state::{Absence, Fate, Looks, Presence, Standing, wait_to_begin},
+    trouble::{Fault, Opinion, Remedy, Trouble, weigh_opinions},
+};
+
+#[cfg(test)]
+fn seconds(count: u64) -> std::time::Duration {
+    std::time::Duration::from_secs(count)
+}

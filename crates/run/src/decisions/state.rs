@@ -1,0 +1,162 @@
+//! When a process looks at the state, and what it makes of a state that is not there.
+
+use std::time::Duration;
+
+/// The leader looks this often. It writes the result itself, so this is to see whether the state is still there.
+const LEADERS_PAUSE: Duration = Duration::from_secs(2);
+/// Without a leader, a process pauses this long for each node. A look takes two requests, so all make at most 16 a second.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(125);
+const LEAST_PAUSE: Duration = Duration::from_millis(500);
+/// The pause doubles with each look, until it is this long or has doubled once.
+const LONG_PAUSE: Duration = Duration::from_secs(4);
+/// A state counts as deleted once it has been missing for this long. It may only have been moved aside for a moment.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(12);
+/// A machine leaves the run once it has lacked the state's volume for this long.
+const LONGEST_WAIT_FOR_A_VOLUME: Duration = Duration::from_secs(10 * 60);
+
+/// Returns how long a machine that has found a new state waits before it checks and pins that itself. The checks take
+/// dozens of requests. Each further 0.3 s has e times as many machines, so only a few begin before the first has finished.
+pub fn wait_to_begin(nodes: u32, random: u64) -> Duration {
+    Duration::from_millis(300).mul_f64(((1 + random % u64::from(nodes.max(1))) as f64).ln())
+}
+
+/// How a process stands to the leader.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    /// It is the leader.
+    Leads,
+    /// It is in session with one, and will be told all that it needs.
+    Follows,
+    /// It has none. The run may have ended without it.
+    Alone,
+}
+
+/// The times of one process's looks at the state.
+pub struct Looks {
+    first_pause: Duration,
+    pause: Duration,
+    standing: Standing,
+    due_at: Duration,
+}
+
+impl Looks {
+    /// For one of this many nodes.
+    pub fn new(nodes: u32) -> Self {
+        let pause = LEAST_PAUSE.max(PAUSE_PER_NODE * nodes);
+        Self { first_pause: pause, pause, standing: Standing::Follows, due_at: Duration::ZERO }
+    }
+
+    /// Returns whether to look now.
+    pub fn is_due(&mut self, now: Duration, standing: Standing, random: impl Fn() -> u64) -> bool {
+        let is_new = std::mem::replace(&mut self.standing, standing) != standing;
+        if standing == Standing::Follows || !(is_new || now >= self.due_at) {
+            return false;
+        }
+        let part = (random() % 1000) as f64 / 1000.0;
+        self.due_at = now
+            + match standing {
+                Standing::Alone if is_new => {
+                    self.pause = self.first_pause;
+                    self.pause.mul_f64(part)
+                }
+                Standing::Alone => {
+                    self.pause = (2 * self.pause).min(LONG_PAUSE.max(2 * self.first_pause));
+                    self.pause.mul_f64(0.5 + part)
+                }
+                _ => LEADERS_PAUSE,
+            };
+        !is_new
+    }
+}
+
+/// What a look has found in the state's place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Presence {
+    /// This run's job.
+    There,
+    /// Nothing, although the bucket or the volume is there.
+    Missing,
+    /// Nothing, and the volume has gone from this machine.
+    Unmounted,
+    /// Another run's job.
+    AnotherRun,
+}
+
+/// What follows from the looks so far.
+#[derive(Debug, PartialEq)]
+pub enum Fate {
+    /// Nothing does yet.
+    GoesOn,
+    /// The run is over for everyone.
+    Deleted,
+    /// This machine cannot take part.
+    OutOfReach,
+}
+
+/// How long the looks have found the same.
+#[derive(Default)]
+pub struct Absence(Option<(Presence, Duration)>);
+
+impl Absence {
+    /// Takes in one look.
+    pub fn judge(&mut self, now: Duration, found: Presence) -> Fate {
+        self.0.take_if(|it| it.0 != found);
+        let lasted = now - self.0.get_or_insert((found, now)).1;
+        match found {
+            Presence::AnotherRun => Fate::Deleted,
+            Presence::Missing if lasted >= LONGEST_ABSENCE => Fate::Deleted,
+            Presence::Unmounted if lasted >= LONGEST_WAIT_FOR_A_VOLUME => Fate::OutOfReach,
+            _ => Fate::GoesOn,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::seconds, *};
+
+    /// Returns how many requests so many nodes make in each ten seconds of five minutes.
+    fn requests(nodes: u32, standing: Standing) -> Vec<u32> {
+        let mut counts = vec![0; 30];
+        for node in 0..u64::from(nodes) {
+            let mut looks = Looks::new(nodes);
+            for tick in 0..3000 {
+                let random = || (node * 7919 + tick * 104_729) % 100_003;
+                let is_due = looks.is_due(Duration::from_millis(100 * tick), standing, random);
+                counts[tick as usize / 100] += 2 * u32::from(is_due);
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn the_requests_do_not_grow_with_the_nodes() {
+        assert_eq!(requests(1024, Standing::Follows), [0; 30]);
+        assert!(requests(1, Standing::Leads).iter().all(|it| (8..=10).contains(it)));
+        for nodes in [2, 32, 1024] {
+            let counts = requests(nodes, Standing::Alone);
+            assert!(counts.iter().all(|it| (1..=200).contains(it)), "{nodes}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn few_machines_begin_at_once() {
+        let early = (0..1024).filter(|&it| wait_to_begin(1024, it) < Duration::from_millis(600));
+        assert_eq!(early.count(), 7);
+        assert!((0..1024).all(|it| wait_to_begin(1024, it) < seconds(3)));
+    }
+
+    #[test]
+    fn only_a_lasting_absence_from_a_volume_that_is_there_ends_the_run() {
+        let fates = |looks: &[(u64, Presence)]| {
+            let mut absence = Absence::default();
+            looks.iter().map(|it| absence.judge(seconds(it.0), it.1)).last().unwrap()
+        };
+        use Presence::*;
+        assert_eq!(fates(&[(0, Missing), (6, Missing), (7, There), (20, Missing)]), Fate::GoesOn);
+        assert_eq!(fates(&[(0, Missing), (13, Missing)]), Fate::Deleted);
+        assert_eq!(fates(&[(0, Unmounted), (300, Unmounted), (301, Missing)]), Fate::GoesOn);
+        assert_eq!(fates(&[(0, Unmounted), (600, Unmounted)]), Fate::OutOfReach);
+        assert_eq!(fates(&[(0, AnotherRun)]), Fate::Deleted);
+    }
+}
