@@ -3,29 +3,23 @@
 //! It keeps nothing that the next leader's would need. Each step is decided from the cluster's jobs and the
 //! state, and does no harm if two processes take it at once.
 
-use std::{
-    path::PathBuf,
-    sync::{Mutex, MutexGuard},
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::{ops::Deref, sync::Arc, thread::sleep, time::Duration};
 
 use rotamax_base::{Error, Result};
 use rotamax_client::{Blocking, Data, NewJob, headline, outcome};
 use rotamax_model::ParentFolder;
-use rotamax_wire::{JobId, JobView, NodeSpec, Source};
+use rotamax_wire::{JobId, JobView, Source};
 
 use crate::{
-    Ending, PinnedRun, Trained,
-    bulletin::{Answer, Bulletin, Errand, Post, random},
+    Ending, Trained,
+    bulletin::{Answer, Bulletin, Errand, random},
+    context::Context,
     decisions::{
-        Call, Course, Fault, Following, JobFacts, Opinion, Remedy, RollCall, Step, Trouble,
-        weigh_opinions,
+        Call, Course, Fault, Following, JobFacts, Opinion, Remedy, RollCall, Step, weigh_opinions,
     },
     errands::connect,
     inputs::{Inputs, Parent},
     publisher::Publisher,
-    watchdog::Watchdog,
 };
 
 const POLL: Duration = Duration::from_millis(200);
@@ -35,27 +29,17 @@ const LONGEST_SURVEY: Duration = Duration::from_secs(5 * 60);
 /// So many other machines are asked whether they reach paths that the leader does not.
 const OPINIONS: usize = 8;
 
-pub(crate) struct Conductor {
-    pub run: PinnedRun,
-    pub post: Post,
-    pub nodes: usize,
-    pub scratch: PathBuf,
-    pub started: Instant,
-    pub watchdog: Watchdog,
-    pub trouble: Mutex<Trouble>,
-    /// No earlier round of writing the model is free.
-    pub next_round: Mutex<u32>,
+pub(crate) struct Conductor(pub Arc<Context>);
+
+impl Deref for Conductor {
+    type Target = Context;
+
+    fn deref(&self) -> &Context {
+        &self.0
+    }
 }
 
 impl Conductor {
-    pub fn now(&self) -> Duration {
-        self.started.elapsed()
-    }
-
-    pub fn trouble(&self) -> MutexGuard<'_, Trouble> {
-        self.trouble.lock().unwrap()
-    }
-
     /// Works until the run has ended, or this node no longer leads.
     pub fn lead(&self) -> Option<Ending> {
         let node = &self.post.0;
@@ -156,13 +140,6 @@ impl Conductor {
                 Opinion::Unproven => return Ok(Err(Error::unavailable(error))),
             }
         }
-    }
-
-    /// Returns the nodes that are up and stay, but for those on this machine.
-    pub fn other_machines(&self, cluster: &Blocking) -> Result<Vec<NodeSpec>> {
-        let nodes = cluster.run(cluster.cluster())?.nodes.into_iter();
-        let staying = nodes.filter(|it| it.up && it.drain.is_none()).map(|it| it.spec);
-        Ok(staying.filter(|it| it.host != self.post.0.spec().host).collect())
     }
 
     /// Returns the job once it is done. The inner error is its verdict.

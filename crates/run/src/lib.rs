@@ -17,6 +17,7 @@
 
 mod bulletin;
 mod conductor;
+mod context;
 pub mod decisions;
 mod errands;
 mod inputs;

@@ -16,6 +16,7 @@ use crate::{
     Ending, PinnedRun, Trained,
     bulletin::{Bulletin, Post, random},
     conductor::Conductor,
+    context::Context,
     decisions::{Absence, Fate, Looks, Presence, Standing, Trouble},
     errands::Errands,
     watchdog::Watchdog,
@@ -34,7 +35,7 @@ enum Sight {
 struct Member {
     run: PinnedRun,
     post: Post,
-    conductor: Arc<Conductor>,
+    context: Arc<Context>,
     errands: Errands,
     looks: Looks,
     absence: Absence,
@@ -51,7 +52,7 @@ pub fn take_part(
     scratch: &Path,
 ) -> Result<Ending> {
     let post = Post(node.clone());
-    let conductor = Conductor {
+    let context = Context {
         run: run.clone(),
         post: post.clone(),
         nodes: nodes as usize,
@@ -64,7 +65,7 @@ pub fn take_part(
     let mut member = Member {
         run: run.clone(),
         post: post.clone(),
-        conductor: conductor.into(),
+        context: context.into(),
         errands: Errands::new(run.clone(), post.clone()),
         looks: Looks::new(nodes),
         absence: Absence::default(),
@@ -82,21 +83,19 @@ pub fn take_part(
 
 impl Member {
     fn advance(&mut self) -> Result<Option<Ending>> {
-        let (node, now) = (self.post.0.clone(), self.conductor.now());
+        let (node, now) = (self.post.0.clone(), self.context.now());
         match self.post.take_news() {
             Some(Bulletin::End(ending)) => return Ok(Some(ending)),
             Some(Bulletin::Errand(id, errand)) => self.errands.want(Some((id, errand))),
             Some(Bulletin::Idle(failing_for)) => {
                 self.errands.want(None);
                 if !node.is_leading() {
-                    failing_for
-                        .into_iter()
-                        .for_each(|it| self.conductor.trouble().hear_of(now, it));
+                    failing_for.into_iter().for_each(|it| self.context.trouble().hear_of(now, it));
                 }
             }
             None => {}
         }
-        let hang = self.conductor.watchdog.is_hung().then(|| {
+        let hang = self.context.watchdog.is_hung().then(|| {
             Error::unavailable("a file system with the data or with --out hangs on this machine")
         });
         if let Some(hang) = &hang {
@@ -107,7 +106,7 @@ impl Member {
             return Ok(Some(ending));
         }
         if node.is_leading() && self.conducting.is_none() {
-            let conductor = self.conductor.clone();
+            let conductor = Conductor(self.context.clone());
             let thread = thread::Builder::new().name("conductor".into());
             self.conducting = Some(thread.spawn(move || conductor.lead())?);
         }

@@ -14,7 +14,7 @@ use rotamax_wire::JobId;
 
 use crate::{
     bulletin::{Answer, Errand, Post, random},
-    conductor::Conductor,
+    context::Context,
     decisions::{Fault, Helper, Helpers, Share, Silence, deal, deal_stretches, longest_silence},
 };
 
@@ -29,7 +29,7 @@ const RIVALS_SILENCE: Duration = Duration::from_secs(120);
 const MOST_WITNESSES: usize = 3;
 
 pub(crate) struct Publisher<'a> {
-    conductor: &'a Conductor,
+    context: &'a Context,
     cluster: &'a Blocking,
     helpers: Helpers,
     model_bytes: u64,
@@ -57,18 +57,18 @@ impl From<Error> for Setback {
 }
 
 impl<'a> Publisher<'a> {
-    pub fn new(conductor: &'a Conductor, cluster: &'a Blocking) -> Self {
-        Self { conductor, cluster, helpers: Helpers::default(), model_bytes: 0 }
+    pub fn new(context: &'a Context, cluster: &'a Blocking) -> Self {
+        Self { context, cluster, helpers: Helpers::default(), model_bytes: 0 }
     }
 
     fn post(&self) -> &'a Post {
-        &self.conductor.post
+        &self.context.post
     }
 
     /// Writes the model of a job that is done, and returns its fingerprint.
     pub fn publish(mut self, job: JobId) -> Result<Digest, Fault> {
         let cluster = self.cluster;
-        tracing::info!("writing the model to {}", self.conductor.run.order().out);
+        tracing::info!("writing the model to {}", self.context.run.order().out);
         let model = cluster.run(cluster.stored_model(ModelName { job, epoch: None }))?;
         let files = cluster.run(model.large_files())?;
         self.model_bytes = files.iter().map(|it| it.1).sum();
@@ -101,12 +101,11 @@ impl<'a> Publisher<'a> {
     fn await_helpers(&self) -> Result<Vec<Helper>, Fault> {
         let mut has_said = false;
         loop {
-            let others =
-                self.conductor.other_machines(self.cluster)?.into_iter().map(|it| Helper {
-                    name: it.peer.name.to_string(),
-                    process: it.incarnation,
-                    memory_bytes: it.memory_bytes,
-                });
+            let others = self.context.other_machines(self.cluster)?.into_iter().map(|it| Helper {
+                name: it.peer.name.to_string(),
+                process: it.incarnation,
+                memory_bytes: it.memory_bytes,
+            });
             let helpers = self.helpers.choose(others.collect()).map_err(Fault::Proven)?;
             if !helpers.is_empty() {
                 return Ok(helpers);
@@ -119,35 +118,35 @@ impl<'a> Publisher<'a> {
     }
 
     fn longest_silence(&self) -> Duration {
-        longest_silence(self.model_bytes, *self.conductor.next_round.lock().unwrap())
+        longest_silence(self.model_bytes, *self.context.next_round.lock().unwrap())
     }
 
     /// Does the leader's own part at `--out`. A request to a bucket has its own limit.
     fn at_out<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T, Fault> {
-        let is_bucket = is_address(self.conductor.run.order().out());
+        let is_bucket = is_address(self.context.run.order().out());
         let limit = if is_bucket { Duration::MAX } else { self.longest_silence() };
-        self.conductor.watchdog.watch(limit, work).map_err(Fault::Own)
+        self.context.watchdog.watch(limit, work).map_err(Fault::Own)
     }
 
     /// Takes the next round, which ends all earlier ones.
     fn begin_round(&self) -> Result<u32> {
-        let (conductor, first) = (self.conductor, *self.conductor.next_round.lock().unwrap());
-        let round = conductor.run.begin_round(first, self.post().0.spec().incarnation)?;
-        *conductor.next_round.lock().unwrap() = round + 1;
+        let (context, first) = (self.context, *self.context.next_round.lock().unwrap());
+        let round = context.run.begin_round(first, self.post().0.spec().incarnation)?;
+        *context.next_round.lock().unwrap() = round + 1;
         Ok(round)
     }
 
     /// A former leader may be paused while it writes. It must neither hold this one up, nor wake to replace a later
     /// run's model. Any other writer is waited for.
     fn begin_draft<'m>(&self, model: &'m StoredModel) -> Result<SharedWriter<'m>, Fault> {
-        let Conductor { run, scratch, .. } = self.conductor;
+        let Context { run, scratch, .. } = self.context;
         let (out, owner) = (run.order().out(), DraftOwner { id: run.public_id(), scratch });
-        let mut silence = Silence::new(self.conductor.now(), RIVALS_SILENCE);
+        let mut silence = Silence::new(self.context.now(), RIVALS_SILENCE);
         loop {
             match self.at_out(|| ModelWriter::other_writer(out, owner.id))? {
                 Some(rival)
                     if !rival.has_same_owner
-                        && !silence.is_too_long(self.conductor.now(), rival.bytes) =>
+                        && !silence.is_too_long(self.context.now(), rival.bytes) =>
                 {
                     sleep(PAUSE);
                     self.check_leads()?;
@@ -210,7 +209,7 @@ impl<'a> Publisher<'a> {
             self.await_answers(hand_out(&shares)?, &Vec::from_iter(shares.iter().map(|it| it.0)))?;
             shares.iter().for_each(|it| writer.confirm(&it.1.stretches));
         }
-        let run = self.conductor.run.clone();
+        let run = self.context.run.clone();
         let last_check = Box::new(move || run.check_is_going_on());
         let fingerprint =
             self.at_out(|| writer.commit(&model.losses(), last_check))?.provenance.fingerprint;
@@ -231,7 +230,7 @@ impl<'a> Publisher<'a> {
 
     /// Returns all that the helpers have delivered, and fails as soon as one of them does.
     fn await_answers(&self, id: u64, helpers: &[&Helper]) -> Result<Vec<Delivery>, Setback> {
-        let silence = Silence::new(self.conductor.now(), self.longest_silence());
+        let silence = Silence::new(self.context.now(), self.longest_silence());
         let mut awaited = Vec::from_iter(helpers.iter().map(|it| (it, silence)));
         let mut deliveries = Vec::new();
         while !awaited.is_empty() {
@@ -252,7 +251,7 @@ impl<'a> Publisher<'a> {
                     Some(Some(Answer::Working(progress))) => progress,
                     Some(None) => 0,
                 };
-                if silence.is_too_long(self.conductor.now(), progress) {
+                if silence.is_too_long(self.context.now(), progress) {
                     return Err(failed(Error::unavailable("its share does not move")));
                 }
                 awaited.push((helper, silence));

@@ -1,0 +1,42 @@
+//! What a process keeps from one of its turns as the leader to the next.
+
+use std::{
+    path::PathBuf,
+    sync::{Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use rotamax_base::Result;
+use rotamax_client::Blocking;
+use rotamax_wire::NodeSpec;
+
+use crate::{PinnedRun, bulletin::Post, decisions::Trouble, watchdog::Watchdog};
+
+pub(crate) struct Context {
+    pub run: PinnedRun,
+    pub post: Post,
+    pub nodes: usize,
+    pub scratch: PathBuf,
+    pub started: Instant,
+    pub watchdog: Watchdog,
+    pub trouble: Mutex<Trouble>,
+    /// No earlier round of writing the model is free.
+    pub next_round: Mutex<u32>,
+}
+
+impl Context {
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn trouble(&self) -> MutexGuard<'_, Trouble> {
+        self.trouble.lock().unwrap()
+    }
+
+    /// Returns the nodes that are up and stay, but for those on this machine.
+    pub fn other_machines(&self, cluster: &Blocking) -> Result<Vec<NodeSpec>> {
+        let nodes = cluster.run(cluster.cluster())?.nodes.into_iter();
+        let staying = nodes.filter(|it| it.up && it.drain.is_none()).map(|it| it.spec);
+        Ok(staying.filter(|it| it.host != self.post.0.spec().host).collect())
+    }
+}
