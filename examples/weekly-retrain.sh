@@ -5,13 +5,13 @@
 # starts a cluster and a server, in the folder that you name. It needs rotamax, jq and curl.
 set -euo pipefail
 
-# retrain WEEK [LABEL_MAP]: WEEK is an s3:// address, or a folder that the nodes share. It reads the table
-# WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers-JOB. All that it keeps between
+# retrain WEEK [LABEL_MAP]: WEEK is a bucket's address, or a folder that the nodes share. It reads the table
+# WEEK/train, WEEK/test.csv and WEEK/unlabelled.csv, and writes WEEK/answers-TIME-JOB. All that it keeps between
 # weeks is in the store of models $STORE, which FIRST=1 makes.
 # Every step ends with `|| return`, because bash ignores `set -e` in a call such as `retrain WEEK || alert`.
 retrain() {
     local week=$1 map=(${2:+--label-map "$2"}) earlier=(--earlier-label-map "$STORE" --features-from "$STORE") job report model threshold
-    [[ $week == s3://* ]] || week=$(realpath "$week") || return
+    [[ $week == *://* ]] || week=$(realpath "$week") || return
     if [[ ${FIRST:-} ]]; then earlier=(); elif [[ ${2:-} ]]; then rotamax rename "$STORE" "$2" --week "$week" || return; fi
     report=$(rotamax submit "$week/train" --shared --name listings --wait --json "${earlier[@]}" "${map[@]}" \
         --label-column category --text-column title --category-column brand --number-column price) || return
@@ -20,7 +20,7 @@ retrain() {
         "${map[@]}" ${FIRST:+--first}) || return
     model=$(jq --exit-status --raw-output .live.folder <<<"$report") || return
     threshold=$(jq --exit-status '.live.coverage[] | select(.precision == 0.9).threshold' <<<"$report") || return
-    rotamax predict "$model" "$week/unlabelled.csv" --shared --id-column sku --out "$week/answers-$job" \
+    rotamax predict "$model" "$week/unlabelled.csv" --shared --id-column sku --out "$week/answers-$(date -u +%Y%m%dT%H%M%SZ)-$job" \
         --min-probability "$threshold" --label-separator ' > '
 }
 

@@ -155,6 +155,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [steady-answers.md](steady-answers.md) | Keeping last week's label, and its default odds. |
 | [row-filters.md](row-filters.md) | Skipped labels, test splits, and answers within a branch. |
 | [model-store.md](model-store.md) | The store that knows the live model, and its log. |
+| [repeats-and-label-maps.md](repeats-and-label-maps.md) | How a store knows a repeated week, and what a renamed label means to the options that name it. |
 | [buckets.md](buckets.md) | Objects are fetched ahead into spare memory, and listings, models and answers move in parallel. |
 | [backups.md](backups.md) | A run copies its committed epochs to its state, and new machines go on from there. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |

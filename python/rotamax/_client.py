@@ -300,7 +300,9 @@ class Client:
     def _model_on_nodes(self, job: int, epoch: int | None) -> Model:
         native = self._native.model(job, epoch)
         opened = json.loads(native.provenance())["epoch"]
-        return Model(native, f"{job}@{opened}", reopen=lambda: self._native.model(job, opened))
+        model = Model(native, f"{job}@{opened}", reopen=lambda: self._native.model(job, opened))
+        model._is_unfinished = epoch is None and opened < model._last_epoch
+        return model
 
     def export(
         self,

@@ -149,11 +149,9 @@ def label_pairs(label_map: LabelMap | None) -> dict[str, str] | None:
     return parts | {old: new for old, new in lines if counts[old] == 1}
 
 
-def _label_maps(given: LabelMap) -> list[dict[str, str] | None]:
-    """The one map of a dictionary or a file, or all those of a store of models."""
-    if isinstance(given, str | os.PathLike):
-        return list(json.loads(_native.label_maps_at(os.fspath(given))))
-    return [label_pairs(given)]
+def _earlier_map(given: LabelMap) -> str | dict[str, str] | None:
+    """The pairs of a dictionary, or the path of a file or of a store of models."""
+    return os.fspath(given) if isinstance(given, str | os.PathLike) else label_pairs(given)
 
 
 def column_names(names: str | Iterable[str]) -> list[str]:
@@ -226,7 +224,7 @@ def options_json(options: Mapping[str, Any]) -> str:
         options["label_map"] = label_pairs(options["label_map"])
     if (earlier := options.get("earlier_label_map")) is not None:
         maps = earlier if isinstance(earlier, list | tuple) else [earlier]
-        options["earlier_label_map"] = [pairs for it in maps for pairs in _label_maps(it)]
+        options["earlier_label_map"] = [_earlier_map(it) for it in maps]
     if isinstance(weights := options.get("label_weights"), Mapping):
         options["label_weights"] = {label_of(label): w for label, w in weights.items()}
     # The labels' weights are further factors on those of the classes.

@@ -91,6 +91,8 @@ class Model:
         self.config: dict[str, Any] = provenance["config"]
         details = json.loads(native.details())
         self._shape: dict[str, int] = details["shape"]
+        self._last_epoch: int = details["last_epoch"]
+        self._is_unfinished = False  # Whether it was asked for as a job that has epochs to train.
         self.compaction: dict[str, Any] | None = details["compaction"]
         """For a compact file, its `checksum`, `bytes`, `prune` and numbers of weights."""
         self.epochs: list[dict[str, Any]] = [
@@ -424,6 +426,13 @@ class Model:
         """
         self._native.save(model_place(folder), normalizers)
 
+    def _excluded(self, exclude: StrPath | Iterable[Any] | None) -> list[str] | None:
+        """The labels to exclude. For a store's model, they follow the store's label maps."""
+        labels = _data.excluded_labels(exclude)
+        if labels and self._folder is not None and set(labels).difference(self.labels):
+            return _native.names_to_exclude(os.fspath(self._folder), labels)
+        return labels
+
     def _best(
         self,
         X: Any,
@@ -445,7 +454,7 @@ class Model:
         top, rows = min(top, len(self.labels)), _inputs.queries(X, self._reading)
         limits = (
             None if within is None else _cells("within", within),
-            _data.excluded_labels(exclude),
+            self._excluded(exclude),
         )
         best, (unseen, warning, bad_rows), own_labels = self._native.predict(
             rows, top, threads or 0, min_probability, label_separator, max_bad_rows, own, limits
@@ -476,7 +485,7 @@ class Model:
         shape = self._shape
         facts = {
             "Fingerprint": self.fingerprint,
-            "Epoch": f"{self.epoch} of {self.config['epochs']}",
+            "Epoch": f"{self.epoch} of {self._last_epoch}",
             "Classes": f"{shape['classes']:,}: {_display.first_few(self.labels)}",
             "Features": f"{shape['features']:,}",
             "Training rows": f"{shape['rows']:,}",

@@ -69,8 +69,10 @@ class Store:
         """
         new = model if isinstance(model, Model) else Model.load(model)
         if new._folder is None:
-            if new.epoch < new.config["epochs"]:
-                raise BadInputError(f"{new.name} is not its job's last epoch; wait, or export it")
+            if new._is_unfinished:
+                raise BadInputError(
+                    f"{new.name} is not its job's last epoch; wait for that, or name this one"
+                )
             new = Model._temporary(new.save)
         live = None if first else self.live
         rows = _data.Scoring(format, table_version, label_map, by, skip_label, test_split)

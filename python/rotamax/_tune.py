@@ -109,7 +109,9 @@ def _job_flags(options: Mapping[str, Any], scratch: Path) -> dict[str, Any]:
         return scratch / name
 
     earlier = enumerate(keys.pop("earlier_label_map", []))
-    flags["earlier-label-map"] = [file_of(f"{nth}.csv", pairs) for nth, pairs in earlier]
+    flags["earlier-label-map"] = [
+        it if isinstance(it, str) else file_of(f"{nth}.csv", it) for nth, it in earlier
+    ]
     if pairs := keys.pop("label_map", None):
         flags["label-map"] = file_of("map.csv", pairs)
     keys = {key: value for key, value in keys.items() if key not in _OF_A_MATRIX}

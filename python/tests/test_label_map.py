@@ -221,7 +221,7 @@ def test_a_map_is_read_as_a_spreadsheet_saves_it(files: None, encoding: str) -> 
         ("a,b\nb,c\n", "`b` has two meanings"),
         ("a,\n", "empty label"),
         ("a,b\nc;d\n", "map.csv:2: .* a comma"),
-        ("new,old\nb,a\n", "old,new"),
+        ('old,new\na,"b\nc,d\n', "map.csv:2: a quote"),
     ],
 )
 def test_an_unclear_map_is_refused(files: None, old: rotamax.Model, text: str, cause: str) -> None:

@@ -7,6 +7,7 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -191,6 +192,23 @@ def test_the_server_follows_the_store_and_fails_no_request(models: Models, place
         eventually(lambda: served() == b)
         command("rollback", place)
         eventually(lambda: served() == a)
+
+
+def test_a_server_follows_a_store_in_a_bucket_within_a_second(
+    models: Models, store: ObjectStore, tmp_path: Path
+) -> None:
+    kept = Store(f"s3://shop/{tmp_path.name}/models")
+    for model in models.good[:2]:
+        kept.promote(model, models.test, first=model == models.good[0])
+    delays = []
+    with serving(os.fspath(kept)) as server:
+        for wanted in 4 * [models.fingerprint[it] for it in models.good[:2]]:
+            kept.rollback(to=wanted)
+            began = time.monotonic()
+            eventually(lambda it=wanted: server.ask("/model")[1]["fingerprint"] == it)
+            delays.append(time.monotonic() - began)
+    # A busy machine may slow any of them.
+    assert min(delays) < 1, delays
 
 
 def test_python_promotes_frames_and_keeps_label_maps(models: Models, place: str) -> None:

@@ -108,11 +108,18 @@ def test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket(sto
         assert run("ROTAMAX_CLUSTER=own retrain s3://shop/good map.csv") == 0
     finally:
         command("cluster", "down", "--dir", "own")
-    written = store.client.list_objects_v2(Bucket="shop", Prefix="good/answers-1/")["Contents"]
+    written = store.client.list_objects_v2(Bucket="shop", Prefix="good/answers-")["Contents"]
     assert {Path(it["Key"]).suffix or Path(it["Key"]).name for it in written} == {
         "_SUCCESS",
         ".parquet",
     }
+
+
+@pytest.mark.parametrize("scheme", ["gs", "s3a", "abfss"])
+def test_a_week_may_be_at_any_address(scheme: str) -> None:
+    line = f'{RETRAIN}\nrotamax() {{ echo "$2" >&2; false; }}\nFIRST=1 retrain {scheme}://shop/week'
+    done = subprocess.run(["bash", "-c", line], capture_output=True, text=True)
+    assert done.stderr == f"{scheme}://shop/week/train\n"
 
 
 DIGITS_AS_LETTERS = str.maketrans("0123456789", "abcdefghij")

@@ -72,3 +72,13 @@ def test_the_next_week_starts_from_the_store_and_keeps_the_way_back(entries: lis
     assert before.items() <= files_under(Path("store")).items()
     run("rollback", "store")
     check_is("store", "first")
+
+
+def test_a_repeat_of_the_rolled_back_week_stays_out_under_this_release(entries: list[Any]) -> None:
+    Path("map.csv").write_text("kind-20,twenty\n")
+    job = [*TABLE, "--epochs", 3, "--label-map", "map.csv", "--out", "new"]
+    run("train", "data/later.csv", *job)
+    repeat = attempt("promote", "new", *GATE, "--week", "week-2")
+    assert repeat.status == 5 and run("history", "store")["entries"][-1]["event"] == "rolled_back"
+    run("train", "data/train.csv", "data/later.csv", *job)
+    assert run("promote", "new", *GATE, "--week", "week-2")["changed"]

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::CopyKind;
 use rotamax_base::{Error, Result};
-use rotamax_model::{ModelStore, label_maps_at, take_terms_from};
+use rotamax_model::{EarlierMap, EarlierMaps, ModelStore, take_terms_from};
 use rotamax_sources::{
-    CharNgrams, Format, LabelMap, ReadOptions, TermRule, TestSplit, TextFeatures, read_label_map,
+    CharNgrams, Format, ReadOptions, TermRule, TestSplit, TextFeatures, read_label_map,
 };
 
 use crate::on_nodes::for_nodes;
@@ -179,8 +179,7 @@ impl ReadArgs {
             same_indices: self.same_indices || file.same_indices,
             ..ReadOptions::default()
         };
-        options.inherit_label_map(&read_label_maps(&self.earlier_label_map)?.unwrap_or_default());
-        options.label_map.check_one_meaning()?;
+        read_earlier_maps(&self.earlier_label_map)?.apply_to(&mut options)?;
         options.fix_label_names()?;
         self.features_from.iter().try_for_each(|model| take_terms_from(model, &mut options))?;
         options.validate().map(|()| options)
@@ -210,12 +209,7 @@ impl ReadArgs {
     }
 }
 
-/// Reads label maps, oldest first, and adds each to those before it.
-pub fn read_label_maps(paths: &[PathBuf]) -> Result<Option<LabelMap>> {
-    paths.iter().try_fold(None, |earlier, path| {
-        let add = |earlier: Option<LabelMap>, map: LabelMap| {
-            Some(map.after(&earlier.unwrap_or_default()))
-        };
-        Ok(label_maps_at(path)?.into_iter().fold(earlier, add))
-    })
+/// Reads the files and the stores of `--earlier-label-map`.
+pub fn read_earlier_maps(paths: &[PathBuf]) -> Result<EarlierMaps> {
+    EarlierMaps::read(paths.iter().cloned().map(EarlierMap::At))
 }

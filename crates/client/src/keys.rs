@@ -212,6 +212,13 @@ fn other_setting(job: &NewJob, then: &Submission) -> Option<String> {
     if (job.config.epochs, then.config.epochs) == (None, Some(10)) {
         ignored.push("epochs");
     }
+    // A store of models may have renamed a label that has a weight.
+    let mut weights = then.config.label_weights.clone();
+    if job.options.label_map.rename_weights(&mut weights).is_ok()
+        && weights == job.config.label_weights
+    {
+        ignored.push("label_weights");
+    }
     flag.or_else(|| other_key(&job.config, &then.config, &ignored))
         .or_else(|| other_key(&job.bounds, &then.bounds, &[]))
 }
@@ -224,7 +231,13 @@ fn other_reading(now: &ReadOptions, then: &ReadOptions, recipe: u32) -> Option<S
         now.label_map = now.own_label_map.take().unwrap_or(now.label_map);
     }
     // Before recipe 11 there was no choice of terms, and the same command now gets other ones.
-    other_key(&now, then, if recipe < 11 { &["terms"] } else { &[] })
+    let mut ignored = Vec::from_iter((recipe < 11).then_some("terms"));
+    ignored.extend(["own_label_map", "given_labels_hash", "label_names_hash"]);
+    // The job has what a store of models said of the labels then.
+    if now.given_labels_hash.is_some_and(|it| Some(it) == then.given_labels_hash) {
+        ignored.extend(["label_map", "skip_label", "mark_classes"]);
+    }
+    other_key(&now, then, &ignored)
 }
 
 /// The first key, apart from those `ignored`, that has different values in the JSON of the two.

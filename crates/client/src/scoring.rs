@@ -224,8 +224,9 @@ impl Blocking {
         options.check(&catalogue, map, &job.reading.test_rows)?;
         let penalty = self.run(model.penalty())?;
         let work = ScoringWork::Evaluate { counts_confusions: options.needs_confusions() };
-        let job = &NewScoring { by: options.by.to_vec(), ..job.clone() };
-        let (id, scored) = self.score(job, &[&model], (work, None), follow)?;
+        let mut job = NewScoring { by: options.by.to_vec(), ..job.clone() };
+        job.reading.test_rows.follow(map, &catalogue.options().skip_labels, &[catalogue.labels()]);
+        let (id, scored) = self.score(&job, &[&model], (work, None), follow)?;
         let Tally::Evaluation(measures) = self.run(self.tally(id))? else {
             return Err(another_job());
         };

@@ -35,21 +35,21 @@ impl Client {
         let new_rows = job.config.new_rows;
         if let Some(parent) = job.parent {
             job.options = match self.stored_model(parent).await {
-                Ok(model) => {
-                    job.options.for_child_of(&model.header().options_for_training(), new_rows)?
-                }
+                Ok(model) => model.header().options_for_child(&job.options, new_rows)?,
                 // A repeat does not need the parent, whose options the key's job has inherited.
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     let holder = self.holder_of_key(&job.user, job.key).await?.ok_or(error)?;
                     check_none_is_left_out(job, &holder)?;
-                    job.options.inheriting(&holder.submission.options)
+                    let mut options = job.options.inheriting(&holder.submission.options);
+                    options.follow_skipped_labels(&[]);
+                    options
                 }
                 Err(error) => return Err(error),
             };
         } else if let Some(folder) = &job.parent_folder {
-            job.options =
-                job.options.for_child_of(&folder.header().options_for_training(), new_rows)?;
+            job.options = folder.header().options_for_child(&job.options, new_rows)?;
         }
+        job.options.label_map.rename_weights(&mut job.config.label_weights)?;
         job.options.label_map.check_one_meaning()
     }
 
@@ -83,6 +83,15 @@ impl Client {
         data: &Data,
         sent: &(dyn Fn(u64) + Sync),
     ) -> Result<JobView> {
+        let mut job = job.clone();
+        if let Some(names) = job.options.label_names.clone() {
+            // The file may be where only the nodes can read it.
+            job.options.label_names_hash = self
+                .runtime
+                .blocking(move || rotamax_sources::hash_of_label_names(&names).ok())
+                .await;
+        }
+        let job = &job;
         let with_names = data.with_label_names(&job.options);
         let data = with_names.as_ref().unwrap_or(data);
         // The nodes check it too, but only after the data has been sent.

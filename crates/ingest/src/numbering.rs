@@ -636,10 +636,11 @@ impl NumberedFeatures {
         let Self { counts, groups, mut chosen, search, .. } = self;
         let Counts { summary, options, parent, .. } = &counts;
         let map = options.own_label_map.as_ref().unwrap_or(&options.label_map);
-        match summary.evidence.has(Clue::RenamedLabel) || map.is_empty() {
-            true => map.check_matches(summary.labels.keys())?,
-            false => map.check_renames(Vec::from_iter(summary.labels.keys()).into_iter())?,
+        if !summary.evidence.has(Clue::RenamedLabel) && !map.is_empty() {
+            let skipped = options.skip_labels.iter().map(String::as_str);
+            map.check_renames(Vec::from_iter(summary.labels.keys().chain(skipped)).into_iter())?;
         }
+        options.check_skipped_labels(|name| summary.labels.keys().any(|it| it == name))?;
         let mut labels = Vec::from_iter(summary.labels.iter());
         labels.sort_by_cached_key(|(label, _)| label_order(label));
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
@@ -801,6 +802,7 @@ impl NumberedFeatures {
             row_sample,
             row_set,
             has_earlier_blocks: false,
+            hash_of_rows: Some(counts.summary.hash_of_rows),
         };
         let (rule, features) = (header.options.term_rule(), stats.shape.features);
         let term_table = groups.clone().map_or_else(Vec::new, |groups| {

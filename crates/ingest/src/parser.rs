@@ -337,6 +337,7 @@ impl<'a> Parser<'a> {
         }
         let (bad_rows, evidence) =
             (std::mem::take(&mut self.bad_rows), self.reader.take_evidence());
+        self.summary.add_hash_of_rows(self.reader.take_hash_of_rows());
         self.summary.end_piece(self.reader.end_of_piece(), bad_rows, evidence);
         Ok(false)
     }

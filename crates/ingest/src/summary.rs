@@ -50,6 +50,8 @@ pub enum FeatureChoice {
 pub struct Summary {
     pub(crate) numeric_rows: u64,
     pub(crate) text_rows: u64,
+    /// See [`rotamax_sources::PieceReader::take_hash_of_rows`].
+    pub(crate) hash_of_rows: u64,
     /// Whether some of the rows come from a file that names its columns.
     pub(crate) has_tables: bool,
     /// The columns that all the Parquet files of numbered features have.
@@ -133,6 +135,7 @@ impl Summary {
         self.numeric_rows = self.numeric_rows.saturating_add(other.numeric_rows);
         self.text_rows = self.text_rows.saturating_add(other.text_rows);
         self.squared_lengths = self.squared_lengths.saturating_add(other.squared_lengths);
+        self.hash_of_rows = self.hash_of_rows.wrapping_add(other.hash_of_rows);
         self.has_tables |= other.has_tables;
         self.lists = Lists::common(self.lists, other.lists);
         self.labels.merge(&other.labels);

@@ -218,6 +218,11 @@ impl SummaryBuilder {
         self.summary.squared_lengths = self.summary.squared_lengths.saturating_add(length * length);
     }
 
+    /// Adds what [`PieceReader::take_hash_of_rows`] has given.
+    pub fn add_hash_of_rows(&mut self, sum: u64) {
+        self.summary.hash_of_rows = self.summary.hash_of_rows.wrapping_add(sum);
+    }
+
     /// Records a piece that has been read to its end. `end` is the place after its last row.
     pub fn end_piece(&mut self, end: Option<Place>, bad_rows: BadRowLog, evidence: Evidence) {
         self.summary.evidence.merge(evidence);

@@ -151,7 +151,10 @@ fn check(
 ) -> Result<AuditReport> {
     let budget = Budget::new(options.machine.memory_bytes)?;
     // Ingest may take all the memory, so the model is closed meanwhile.
-    let closed = ClosedModel::check(open(model, &budget, None)?, &source, options)?;
+    let folder = open(model, &budget, None)?;
+    // A store's live model may change meanwhile, and the folder of its copy does not.
+    let model = &folder.path().to_owned();
+    let closed = ClosedModel::check(folder, &source, options)?;
     let has_earlier_data = closed.has_earlier_data;
     check_against_data((model, closed), source, (options, budget), progress).map_err(|error| {
         match error.kind {

@@ -93,17 +93,18 @@ pub fn train(
     budget.check_bounds(&options.bounds, config)?;
     let parent = ClosedParent::check(options.warm_start.as_deref(), config.parent, &budget)?;
     let parent_fingerprint = parent.as_ref().map(ClosedParent::fingerprint);
-    let config = Config { parent: parent_fingerprint, ..config.clone() };
+    let mut config = Config { parent: parent_fingerprint, ..config.clone() };
     let scratch = scratch_folder(options)?;
     options.read.check_warm_start(parent.is_some())?;
     config.check_new_rows(!options.bounds.is_empty())?;
     let parents = [parent.as_ref(), parent.as_ref().filter(|_| config.adds_rows())];
     let inherited = parent
         .as_ref()
-        .map(|it| options.read.for_child_of(it.options(), config.new_rows))
+        .map(|it| it.options_for_child(&options.read, config.new_rows, &budget))
         .transpose()?;
     let read = inherited.as_ref().unwrap_or(&options.read);
     read.label_map.check_one_meaning()?;
+    read.label_map.rename_weights(&mut config.label_weights)?;
 
     options.machine.thread_pool()?.install(|| {
         let started = Instant::now();
@@ -167,7 +168,7 @@ pub fn read_data(
     let (budget, scratch) = (Budget::new(options.machine.memory_bytes)?, scratch_folder(options)?);
     let parent = ClosedParent::check(options.warm_start.as_deref(), None, &budget)?;
     let read = match &parent {
-        Some(parent) => options.read.for_child_of(parent.options(), new_rows)?,
+        Some(parent) => parent.options_for_child(&options.read, new_rows, &budget)?,
         None => options.read.clone(),
     };
     read.label_map.check_one_meaning()?;

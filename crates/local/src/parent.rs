@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use rotamax_algorithm::NewRows;
 use rotamax_algorithm::{
     ClassBlock, Config, DataStats, DataTraits, ExampleBlock, Findings, InheritedColumns, Novelty,
     ParentBlock, Schedule, TrialPlan, Trials,
@@ -65,9 +66,18 @@ impl ClosedParent {
         self.fingerprint
     }
 
-    /// The options that a warm start inherits.
-    pub fn options(&self) -> &ReadOptions {
-        &self.options
+    /// See [`rotamax_features::CatalogueHeader::options_for_child`]. It opens the model only if its labels matter.
+    pub fn options_for_child(
+        &self,
+        given: &ReadOptions,
+        new_rows: Option<NewRows>,
+        budget: &Budget,
+    ) -> Result<ReadOptions> {
+        let options = given.for_child_of(&self.options, new_rows)?;
+        if options.doubtful_skips().next().is_none() {
+            return Ok(options);
+        }
+        self.open(budget, None)?.catalogue().header().options_for_child(given, new_rows)
     }
 
     /// Opens it, if it fits beside the data.

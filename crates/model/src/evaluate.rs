@@ -234,7 +234,11 @@ impl Report {
     pub fn measure(model: &dyn Scorer, rows: Batches, options: ReportOptions) -> Result<Self> {
         let (catalogue, map) = (model.catalogue(), rows.label_map().clone());
         options.check(catalogue, &map, rows.test_rows())?;
-        let mut answers = Answers::new(model, rows.by(options.by).labelled(), EVALUATED_TOP);
+        let mut answers = Answers::new(
+            model,
+            rows.by(options.by).following_skipped_labels().labelled(),
+            EVALUATED_TOP,
+        );
         let mut measures = Measures::new(options.needs_confusions());
         while let Some(answer) = answers.next_answer()? {
             measures.add(answer);

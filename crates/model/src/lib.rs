@@ -17,6 +17,7 @@ mod block_weights;
 mod compact;
 pub mod compare;
 mod coverage;
+mod earlier_maps;
 mod earlier_terms;
 mod evaluate;
 mod exact_sum;
@@ -48,6 +49,7 @@ pub use block_weights::{BlockSpool, BlockWeights, Blocks, Weight};
 pub use compact::{CompactModel, CompactSource, DEFAULT_PRUNE, compact};
 pub use coverage::Coverage;
 use coverage::CoverageCurve;
+pub use earlier_maps::{EarlierMap, EarlierMaps, names_to_exclude_at};
 pub use earlier_terms::take_terms_from;
 pub use evaluate::{
     ClassMetrics, Confusion, EVALUATED_TOP, Evaluation, Measures, Metrics, Report, ReportOptions,
@@ -61,7 +63,7 @@ pub use folder::{
     Stretch, UnloadedFolder, Unpacker, bytes_moved, set_remains_aside, version_in_bucket,
 };
 pub use history::{
-    Entry, History, KeptModel, ModelStore, StoreEvent, kept_in_store, label_maps_at,
+    Entry, History, JobRequest, KeptModel, ModelStore, StoreEvent, WeekPlace, kept_in_store,
 };
 pub use inherit::{EncoderCheck, Inheritance};
 pub use local::{LocalModel, default_memory};

@@ -2,39 +2,37 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_features::Catalogue;
 use rotamax_kernel::{exp, ln};
 use rotamax_sources::LabelMap;
 
-/// Fails if a map cannot have been meant for these models. One that any of them was trained with passes.
+/// Fails if a map cannot have been meant for these models. A store's passes, and so does one that any of them was
+/// trained with.
 pub(crate) fn check_label_map(map: &LabelMap, models: &[&Catalogue]) -> Result<()> {
-    let is_class = |label: &String| models.iter().any(|it| it.class_of(label).is_some());
-    if let Some(whole) = map.splits().keys().next().filter(|_| map.is_empty())
-        && !map.splits().iter().any(|(whole, parts)| is_class(whole) || parts.iter().any(is_class))
+    if map.is_checked()
+        || (!map.is_empty() && models.iter().any(|it| it.options().label_map == *map))
     {
-        return Err(Error::bad_input(format!(
-            "the label map matches no label: it gives `{whole}` two new names or more, but no class has \
-             any of those names; correct the map, or leave it out"
-        )));
+        return Ok(());
     }
-    match models.iter().any(|it| it.options().label_map == *map) || map.is_empty() {
-        true => Ok(()),
-        false => map.check_renames(models.iter().flat_map(|it| it.labels()).map(String::as_str)),
-    }
+    let labels = models.iter().flat_map(|it| it.labels().iter().chain(&it.options().skip_labels));
+    map.check_suits(labels.map(String::as_str))
 }
 
-/// Returns the map that also joins the parts of each class which has been split since the `old` model was
-/// trained, and the labels of those classes. The old model could not know the parts, so it is judged at the whole.
+/// Returns the map that also joins the parts of each split class of which only the `new` model has a part, and the
+/// labels of those classes. The `old` model could not know the parts, so it is judged at the whole.
 pub(crate) fn with_splits_joined(
-    old: &Catalogue,
+    [old, new]: [&Catalogue; 2],
     map: &LabelMap,
 ) -> Result<(LabelMap, Vec<String>)> {
-    let renamed = RenamedClasses::new(old, map);
-    let has = |label: &String| old.class_of(label).is_some() || !renamed.of(label).is_empty();
+    let renamed = [old, new].map(|it| (it, RenamedClasses::new(it, map)));
+    let [in_old, in_new] = renamed.each_ref().map(|(model, renamed)| {
+        |label: &String| model.class_of(label).is_some() || !renamed.of(label).is_empty()
+    });
+    let is_new = |part: &String| in_new(part) && !in_old(part);
     let (mut whole_of, mut wholes) = (BTreeMap::<&String, &String>::new(), Vec::new());
     for (whole, parts) in
-        map.splits().iter().filter(|(whole, parts)| has(whole) && !parts.iter().all(has))
+        map.splits().iter().filter(|(whole, parts)| in_old(whole) && parts.iter().any(is_new))
     {
         // Two classes that have given rows to one new class are judged together.
         let name = *whole_of.get(whole).unwrap_or(&whole);

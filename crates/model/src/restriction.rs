@@ -2,13 +2,13 @@
 //! are left share all the probability.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, Mutex, Once},
 };
 
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
-use rotamax_sources::{composed, excerpt, standard_label, standard_value};
+use rotamax_sources::{composed, excerpt, possible_cells, standard_label, standard_value};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, ClassSet, Query, Taxonomy};
@@ -22,8 +22,26 @@ pub struct Exclusions(Vec<u32>);
 
 impl Exclusions {
     /// Finds the classes that have these labels or, with a `separator`, are under them. The model may have lost a
-    /// label since the list was made, so one that it lacks gives only a warning.
+    /// label since the list was made, so one that it lacks gives only a warning. But it must have one of them.
     pub fn of(
+        labels: &[String],
+        separator: Option<&str>,
+        model: &Catalogue,
+    ) -> Result<(Self, Option<String>)> {
+        let (excluded, warning) = Self::of_known_list(labels, separator, model)?;
+        match labels.first().filter(|_| excluded.0.len() < 2) {
+            Some(first) => Err(Error::bad_input(format!(
+                "the list of excluded labels matches no label: it has lines such as {}, and the labels are such \
+                 as {}; give one label on each line, or leave the list out",
+                excerpt(first.as_bytes()),
+                excerpt(model.labels()[0].as_bytes())
+            ))),
+            None => Ok((excluded, warning)),
+        }
+    }
+
+    /// Like [`Self::of`], for a list that has suited an earlier model, and may have outlived all its classes.
+    pub fn of_known_list(
         labels: &[String],
         separator: Option<&str>,
         model: &Catalogue,
@@ -43,6 +61,9 @@ impl Exclusions {
         }
         if !is_excluded.contains(&false) {
             return Err(Error::bad_input("every class of the model is excluded"));
+        }
+        for label in &unknown {
+            check_is_gone(label, separator, model, |class| !is_excluded[class as usize])?;
         }
         let warning = unknown.first().map(|first| {
             let (count, first) = (unknown.len(), excerpt(first.as_bytes()));
@@ -70,6 +91,46 @@ impl Exclusions {
     }
 }
 
+/// Whether `label`, which starts with a `branch` of this many bytes, is at or below it.
+fn is_below(label: &str, branch: usize, separator: &str) -> bool {
+    let rest = &label[branch..];
+    [rest, rest.trim_start()].iter().any(|it| it.is_empty() || it.starts_with(separator))
+}
+
+/// Returns the classes into which the model's label map has turned the labels at or below a former `name`.
+fn classes_once_at(name: &str, separator: Option<&str>, model: &Catalogue) -> Vec<u32> {
+    let name = standard_label(name);
+    let is_at = |old: &str| separator.map_or(old == name, |it| is_below(old, name.len(), it));
+    let renames = model.options().label_map.renames_starting(&name).filter(|it| is_at(it.0));
+    BTreeSet::from_iter(renames.filter_map(|it| model.class_of(it.1))).into_iter().collect()
+}
+
+/// Fails if an excluded label that is no class of the model may yet mean one that `is_allowed`.
+fn check_is_gone(
+    label: &str,
+    separator: Option<&str>,
+    model: &Catalogue,
+    is_allowed: impl Fn(u32) -> bool,
+) -> Result<()> {
+    let name = |class: u32| excerpt(model.labels()[class as usize].as_bytes());
+    let line = excerpt(label.as_bytes());
+    // The map does not say whether it has only renamed a class, or has merged it into another.
+    if let Some(new) =
+        classes_once_at(label, separator, model).into_iter().find(|&it| is_allowed(it)).map(name)
+    {
+        return Err(Error::bad_input(format!(
+            "{line} is excluded, and the model's label map has turned it into {new}; add that label to the list \
+             or, if it may be answered, take {line} out"
+        )));
+    }
+    let mut cells = possible_cells(label).filter_map(|it| model.class_of(standard_label(&it)));
+    cells.find(|&it| is_allowed(it)).map(name).map_or(Ok(()), |class| {
+        Err(Error::bad_input(format!(
+            "the excluded label {line} is no class, but {class} is; give one label on each line, with no other column"
+        )))
+    })
+}
+
 /// Finds the classes of a branch.
 struct Branches {
     separator: String,
@@ -91,12 +152,7 @@ impl Branches {
         let label = |class: &u32| &*model.labels()[*class as usize];
         let under = |branch: &str| {
             let from = &self.sorted[self.sorted.partition_point(|it| label(it) < branch)..];
-            let is_below = |class: &&u32| {
-                let rest = &label(class)[branch.len()..];
-                [rest, rest.trim_start()]
-                    .iter()
-                    .any(|it| it.is_empty() || it.starts_with(&self.separator))
-            };
+            let is_below = |class: &&u32| is_below(label(class), branch.len(), &self.separator);
             let starting = &from[..from.partition_point(|it| label(it).starts_with(branch))];
             Vec::from_iter(starting.iter().filter(is_below).copied())
         };
@@ -152,6 +208,9 @@ impl Restriction {
         let known = self.kept.lock().unwrap().get(branch.trim()).cloned();
         query.allowed = known.or_else(|| {
             let mut classes = branches.classes_under(branch, model);
+            if classes.is_empty() {
+                classes = classes_once_at(branch, Some(&branches.separator), model);
+            }
             if classes.is_empty() {
                 self.warning.call_once(|| {
                     let branch = excerpt(branch.as_bytes());

@@ -185,6 +185,11 @@ impl<'a> Batches<'a> {
         Self { reader: self.reader.with_label_map(map) }
     }
 
+    /// See [`RowReader::following_skipped_labels`].
+    pub(crate) fn following_skipped_labels(self) -> Self {
+        Self { reader: self.reader.following_skipped_labels() }
+    }
+
     /// Reads each row's value in these columns, as its ids.
     #[must_use]
     pub(crate) fn by(self, columns: &[String]) -> Self {

@@ -39,8 +39,8 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(find_column, module)?)?;
     module.add_function(wrap_pyfunction!(read_label_map, module)?)?;
     module.add_function(wrap_pyfunction!(read_label_list, module)?)?;
+    module.add_function(wrap_pyfunction!(names_to_exclude, module)?)?;
     module.add_function(wrap_pyfunction!(train::job_file_text, module)?)?;
-    module.add_function(wrap_pyfunction!(label_maps_at, module)?)?;
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<store::Store>()?;
     module.add_class::<model::Model>()
@@ -104,13 +104,10 @@ fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
     Ok(to_json(&map.lines()))
 }
 
-/// Returns the label map in a file, or those of a store of models, as a JSON list.
+/// Returns the names that excluded labels have in the model at `path`, if that is a store's.
 #[pyfunction]
-fn label_maps_at(py: Python, path: PathBuf) -> PyResult<String> {
-    let maps = task::on_path(py, &path, rotamax_model::label_maps_at)?;
-    Ok(to_json(&Vec::from_iter(
-        maps.iter().map(|it| std::collections::BTreeMap::from_iter(it.pairs())),
-    )))
+fn names_to_exclude(py: Python, path: PathBuf, labels: Vec<String>) -> PyResult<Vec<String>> {
+    task::on_path(py, &path, |path| rotamax_model::names_to_exclude_at(path, labels))
 }
 
 #[pyfunction]

@@ -360,7 +360,9 @@ impl Model {
 
     /// Returns the model's shape, and its [`Compaction`] if it has one, as JSON.
     fn details(&self) -> String {
-        to_json(&json!({ "shape": self.catalogue().shape(), "compaction": self.compaction() }))
+        to_json(
+            &json!({ "shape": self.catalogue().shape(), "compaction": self.compaction(), "last_epoch": self.provenance().config.last_epoch() }),
+        )
     }
 }
 

@@ -80,7 +80,12 @@ impl Store {
             let folder = model.path().ok_or_else(|| Error::bad_input("export the model first"))?;
             let outcome = self.0.promote(
                 folder,
-                &PromoteOptions { first: live.is_none(), week, label_map },
+                &PromoteOptions {
+                    first: live.is_none(),
+                    week,
+                    label_map,
+                    fingerprint: Some(model.provenance().fingerprint),
+                },
                 &judge,
             )?;
             let forms = match &outcome.report {

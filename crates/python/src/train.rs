@@ -7,7 +7,7 @@ use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_ingest::Bounds;
 use rotamax_local::{Event, Machine, Options};
-use rotamax_sources::{LabelMap, ReadOptions, standard_label};
+use rotamax_sources::{ReadOptions, standard_label};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -42,7 +42,8 @@ pub fn job_file_text(json: &str) -> PyResult<String> {
 /// bounds.
 pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
     let mut keys: Map<String, Value> = from_json(json)?;
-    let maps: Option<Vec<LabelMap>> = from_json(&to_json(&keys.remove(EARLIER_MAPS)))?;
+    let maps: Option<Vec<rotamax_model::EarlierMap>> =
+        from_json(&to_json(&keys.remove(EARLIER_MAPS)))?;
     let earlier_model: Option<PathBuf> = from_json(&to_json(&keys.remove(FEATURES_FROM)))?;
     let (read, config): (Map<_, _>, Map<_, _>) = keys
         .into_iter()
@@ -61,10 +62,7 @@ pub fn parse_options(json: &str) -> Result<(Config, ReadOptions, Bounds)> {
         })?;
     config.calibration_group = config.calibration_group.as_deref().map(standard_label);
     let mut read: ReadOptions = from_json(&to_json(&read))?;
-    read.inherit_label_map(
-        &maps.iter().flatten().fold(LabelMap::default(), |all, it| it.after(&all)),
-    );
-    read.label_map.check_one_meaning()?;
+    rotamax_model::EarlierMaps::read(maps.unwrap_or_default())?.apply_to(&mut read)?;
     read.fix_label_names()?;
     earlier_model.map_or(Ok(()), |model| rotamax_model::take_terms_from(&model, &mut read))?;
     Ok((config, read, from_json(&to_json(&bounds))?))

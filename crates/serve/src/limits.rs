@@ -1,10 +1,10 @@
 //! Keeps the answers within each row's branch, and keeps excluded classes out of them.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Mutex};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
-use rotamax_model::{Exclusions, Query, Restriction};
+use rotamax_model::{Exclusions, ModelStore, Query, Restriction};
 use rotamax_sources::{EncodedRow, find_column, read_label_list};
 use serde_json::Value;
 
@@ -19,6 +19,37 @@ pub struct AnswerLimits {
     pub label_separator: Option<String>,
 }
 
+/// The limits of a server, for one model after another.
+pub(crate) struct Limits {
+    given: AnswerLimits,
+    /// The store that the models come from, whose label maps the excluded labels follow.
+    store: Option<ModelStore>,
+    /// The last list that has suited a model. The server does not stay on that model when its classes are retired.
+    known_list: Mutex<Vec<String>>,
+}
+
+impl Limits {
+    pub fn new(given: AnswerLimits, store: Option<ModelStore>) -> Self {
+        Self { given, store, known_list: Mutex::default() }
+    }
+
+    fn exclusions(&self, model: &Catalogue) -> Result<Exclusions> {
+        let Some(list) = self.given.exclude.as_deref().map(read_label_list).transpose()? else {
+            return Ok(Exclusions::default());
+        };
+        let labels = match &self.store {
+            Some(store) => store.names_to_exclude(list.clone(), || Ok(model.header().clone()))?,
+            None => list.clone(),
+        };
+        let is_known = *self.known_list.lock().unwrap() == list;
+        let find = if is_known { Exclusions::of_known_list } else { Exclusions::of };
+        let (excluded, warning) = find(&labels, self.given.label_separator.as_deref(), model)?;
+        warning.inspect(|it| tracing::warn!("{it}"));
+        *self.known_list.lock().unwrap() = list;
+        Ok(excluded)
+    }
+}
+
 /// A row's features, and its branch.
 pub(crate) type RowInBranch = (EncodedRow, String);
 
@@ -29,12 +60,10 @@ pub(crate) struct ModelLimits {
 }
 
 impl ModelLimits {
-    pub fn new(limits: &AnswerLimits, model: &Catalogue) -> Result<Self> {
+    pub fn new(limits: &Limits, model: &Catalogue) -> Result<Self> {
         let (within_column, separator) =
-            (limits.within_column.clone(), limits.label_separator.as_deref());
-        let labels = limits.exclude.as_deref().map(read_label_list).transpose()?;
-        let (excluded, warning) = Exclusions::of(&labels.unwrap_or_default(), separator, model)?;
-        warning.inspect(|it| tracing::warn!("{it}"));
+            (limits.given.within_column.clone(), limits.given.label_separator.as_deref());
+        let excluded = limits.exclusions(model)?;
         let restriction = Restriction::new(&excluded, within_column.is_some(), separator, model)?;
         Ok(Self { within_column, restriction })
     }

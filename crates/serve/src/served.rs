@@ -20,15 +20,15 @@ use rayon::prelude::*;
 use rotamax_base::{ByteSize, Digest, Error, ErrorKind, Result, address::in_bucket};
 use rotamax_features::UnseenValues;
 use rotamax_model::{
-    Abstention, CompactModel, LocalModel, ModelStore, Prediction, Query, Scorer, Taxonomy, predict,
-    score_all_classes, version_in_bucket,
+    Abstention, CompactModel, KeptModel, LocalModel, ModelStore, Prediction, Query, Scorer,
+    Taxonomy, predict, score_all_classes, version_in_bucket,
 };
 use rotamax_sources::{ValueCounts, version_of_objects};
 
 use crate::{
     budget::Reservation,
     identity::Identity,
-    limits::{AnswerLimits, ModelLimits, RowInBranch},
+    limits::{AnswerLimits, Limits, ModelLimits, RowInBranch},
     metrics::Metrics,
     pools::Pool,
     refusal::Refusal,
@@ -100,17 +100,26 @@ pub(crate) struct Predictions<'a> {
 }
 
 impl Model {
-    fn open(source: &Source, limits: &AnswerLimits) -> Result<Self> {
+    /// Opens the model that the source has, and of a store the one that was live when it had this `stamp`.
+    fn open(source: &Source, stamp: &Stamp, limits: &Limits) -> Result<Self> {
         let scorer: SharedScorer = match source {
             Source::Path(path) if CompactModel::is_at(path)? => Box::new(CompactModel::open(path)?),
             Source::Path(path) => Box::new(open_folder(path)?),
-            Source::Store(store) => Box::new(open_folder(store.location().path())?),
+            Source::Store(store) => {
+                let Stamp::Live(LiveOrError(live)) = stamp else {
+                    unreachable!("it is a store's stamp")
+                };
+                let live = live.as_ref().map_err(Error::clone)?;
+                let model = open_folder(&store.folder_of(live))?;
+                live.check_copy(model.provenance().fingerprint)?;
+                Box::new(model)
+            }
             Source::Other { open, .. } => open()?,
         };
         Self::of(scorer, limits)
     }
 
-    fn of(scorer: SharedScorer, limits: &AnswerLimits) -> Result<Self> {
+    fn of(scorer: SharedScorer, limits: &Limits) -> Result<Self> {
         // A model that is damaged, or cannot answer, is never made current.
         scorer.load_weights()?;
         score_all_classes(&*scorer, &[Query::default()], 1)?;
@@ -199,8 +208,8 @@ impl Model {
     }
 }
 
-fn open_on(pool: &Pool, source: Arc<Source>, limits: AnswerLimits) -> Result<Model> {
-    pool.install(move || Model::open(&source, &limits))
+fn open_on(pool: &Pool, source: Arc<Source>, stamp: Stamp, limits: Arc<Limits>) -> Result<Model> {
+    pool.install(move || Model::open(&source, &stamp, &limits))
 }
 
 fn open_folder(path: &Path) -> Result<LocalModel> {
@@ -218,8 +227,8 @@ fn open_folder(path: &Path) -> Result<LocalModel> {
 #[derive(Clone, PartialEq)]
 enum Stamp {
     Local(FileStamps),
-    /// The folder of a store's live model, or `None` if the store could not be read.
-    Live(Option<PathBuf>),
+    /// A store's live model, or why the store could not be read.
+    Live(LiveOrError),
     /// Either is `None` if the store could not give it.
     InBucket {
         /// The model's version. In a folder that is its list of checksums, which other programs may upload first.
@@ -227,6 +236,16 @@ enum Stamp {
         /// The version of all its objects. It is not asked for while `version` is that of the model in use.
         objects: Option<Digest>,
     },
+}
+
+/// Two errors count as equal, as their messages may differ with each request.
+#[derive(Clone)]
+struct LiveOrError(Result<Box<KeptModel>>);
+
+impl PartialEq for LiveOrError {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.as_ref().ok() == other.0.as_ref().ok()
+    }
 }
 
 /// The device, inode, size and change time of the model's path and of every file in it. A folder's
@@ -279,7 +298,7 @@ impl LastRead {
 /// The current model, and its source.
 pub(crate) struct Served {
     source: Arc<Source>,
-    limits: AnswerLimits,
+    limits: Arc<Limits>,
     current: RwLock<Arc<Model>>,
     /// The lock is held while the source is being read.
     last_read: Mutex<LastRead>,
@@ -299,9 +318,7 @@ impl Source {
         let mut files = BTreeSet::new();
         let path = match self {
             Self::Path(path) => path,
-            Self::Store(store) => {
-                return Stamp::Live(store.live().ok().map(|it| store.folder_of(&it)));
-            }
+            Self::Store(store) => return Stamp::Live(LiveOrError(store.live().map(Box::new))),
             Self::Other { .. } => return Stamp::Local(files),
         };
         let Some(address) = in_bucket(path) else {
@@ -325,9 +342,11 @@ impl Served {
         pool: Arc<Pool>,
         metrics: Arc<Metrics>,
     ) -> Result<Arc<Self>> {
-        let last_read = Mutex::new(LastRead { stamp: source.stamp(None), failure: None });
+        let store = if let Source::Store(store) = &source { Some(store.clone()) } else { None };
+        let (stamp, limits) = (source.stamp(None), Arc::new(Limits::new(limits, store)));
         let source = Arc::new(source);
-        let model = open_on(&pool, source.clone(), limits.clone())?;
+        let model = open_on(&pool, source.clone(), stamp.clone(), limits.clone())?;
+        let last_read = Mutex::new(LastRead { stamp, failure: None });
         metrics.set_model(model.identity);
         Ok(Arc::new(Self {
             source,
@@ -359,8 +378,9 @@ impl Served {
                 return Err(Error::unavailable("a model is being read already; try again"));
             };
             let stamp = self.source.stamp(None);
-            let open =
-                AssertUnwindSafe(|| open_on(&self.pool, self.source.clone(), self.limits.clone()));
+            let open = AssertUnwindSafe(|| {
+                open_on(&self.pool, self.source.clone(), stamp.clone(), self.limits.clone())
+            });
             let model = catch_unwind(open)
                 .unwrap_or_else(|_| Err(Error::internal("reading the model panicked")));
             last_read.record(stamp, model.as_ref().err(), Instant::now());
@@ -388,7 +408,8 @@ impl Served {
     /// server runs.
     pub async fn watch(self: Arc<Self>) {
         match *self.source {
-            Source::Path(_) | Source::Store(_) => self.reload_on_change().await,
+            Source::Path(_) => self.reload_on_change().await,
+            Source::Store(ref store) => self.clone().follow(store.clone()).await,
             Source::Other { .. } => self.keep_probing().await,
         }
     }
@@ -436,13 +457,36 @@ impl Served {
         Ok(())
     }
 
+    /// Reloads as soon as a store's live model is another than the one that was last read, and some time after each
+    /// failure. A listing costs more than a read, so most rounds only look for the next entry.
+    async fn follow(self: Arc<Self>, store: ModelStore) {
+        let (mut last_entry, mut listed_at, mut has_failed) = (None, Instant::now(), false);
+        loop {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            let known = last_entry.filter(|_| listed_at.elapsed() < BUCKET_INTERVAL);
+            let store = store.clone();
+            let look = move || {
+                let is_same = known.is_some_and(|it| store.has_entry_after(it) == Ok(false));
+                (!is_same).then(|| store.last_entry())
+            };
+            let Ok(Some(entry)) = tokio::task::spawn_blocking(look).await else { continue };
+            (last_entry, listed_at) = (entry.as_ref().ok().map(|it| it.number), Instant::now());
+            // One failed look says nothing about the model.
+            let is_settled = std::mem::replace(&mut has_failed, entry.is_err()) || entry.is_ok();
+            let now = Stamp::Live(LiveOrError(entry.map(|it| it.live.into())));
+            if is_settled && self.last_read().is_some_and(|it| it.is_due(&now, Instant::now())) {
+                // A failure has been logged and counted.
+                let _ = self.clone().reload().await;
+            }
+        }
+    }
+
     /// Reloads whenever the source has changed and then stayed the same for one interval, and
     /// some time after each failure.
     async fn reload_on_change(self: Arc<Self>) {
         let mut seen = Stamp::Local(FileStamps::new());
         loop {
-            let is_in_bucket = matches!(seen, Stamp::InBucket { .. })
-                || matches!(&*self.source, Source::Store(it) if it.location().local_path().is_none());
+            let is_in_bucket = matches!(seen, Stamp::InBucket { .. });
             tokio::time::sleep(if is_in_bucket { BUCKET_INTERVAL } else { WATCH_INTERVAL }).await;
             let this = self.clone();
             let in_use =

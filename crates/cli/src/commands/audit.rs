@@ -80,10 +80,13 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     let place = global.find_model(&args.model)?;
     let job = if let Place::Cluster(_, name) = &place { Some(name.job) } else { None };
-    let (model, _exported) = as_folder(place, Parts::All, global)?;
+    let (named, _exported) = as_folder(place, Parts::All, global)?;
+    // A store's live model is found once. The audit itself says what is wrong with a model that cannot be opened.
+    let model =
+        rotamax_model::SavedBlocks::open(&named).map_or(named.clone(), |it| it.path().to_owned());
     let parent = match &args.warm_start {
         Some(parent) => Some(global.find_model(parent)?),
-        None => find_parent(&model, global.names_job(&args.model), global)?,
+        None => find_parent((&named, &model), global.names_job(&args.model), global)?,
     };
     let parent = match (parent, job) {
         (Some(place), _) => Some(as_folder(place, Parts::WithoutNormalizers, global)?),
@@ -103,12 +106,16 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
 }
 
 /// Looks for a warm start's parent in the store or the archive that the model is in, and then in its job's cluster.
-fn find_parent(model: &Path, is_of_job: bool, global: &Global) -> Result<Option<Place>> {
+fn find_parent(
+    (named, model): (&Path, &Path),
+    is_of_job: bool,
+    global: &Global,
+) -> Result<Option<Place>> {
     // The audit itself says what is wrong with a model that cannot be opened.
     let Some(parent) = Folder::provenance_at(model).ok().and_then(|it| it.config.parent) else {
         return Ok(None);
     };
-    if let Some(kept) = rotamax_model::kept_in_store(model, parent)? {
+    if let Some(kept) = rotamax_model::kept_in_store(named, parent)? {
         return Ok(Some(Place::Path(kept)));
     }
     let archived = Archive::around(model).map_or(Ok(None), |it| it.find(parent, None));

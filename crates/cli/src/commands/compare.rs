@@ -12,7 +12,7 @@ use crate::{
     models::ScoreArgs,
     on_nodes::NodeArgs,
     output,
-    read_args::read_label_maps,
+    read_args::read_earlier_maps,
 };
 
 /// Say whether two models are the same, why not, and which does better
@@ -66,7 +66,8 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         return Err(Error::bad_input("--max-bad-rows applies to test rows, and none were given"));
     }
     let maps = [&args.earlier_label_map, args.label_map.as_slice()].concat();
-    let options = args.gate.options(args.scoring.reading(), read_label_maps(&maps)?)?;
+    let options =
+        args.gate.options(args.scoring.reading(), read_earlier_maps(&maps)?.into_map())?;
     let check_page = |models: &[&dyn rotamax_model::Scorer]| {
         let inputs = [&args.data[..], &args.gate.old_data, &args.gate.unlabelled, &maps].concat();
         args.html.iter().try_for_each(|path| {

@@ -61,6 +61,7 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         first: args.first,
         week: args.week.clone(),
         label_map: args.label_map.as_deref().map(read_label_map).transpose()?,
+        fingerprint: None,
     };
     let gate = args.gate.options(args.scoring.reading(), None)?;
     if !args.first {

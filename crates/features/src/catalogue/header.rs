@@ -55,6 +55,9 @@ pub struct CatalogueHeader {
     /// Whether an earlier release than the model's own read the data. The same rows may then give other
     /// example blocks, statistics or an order of classes, so an audit may be unable to check the model.
     pub has_earlier_blocks: bool,
+    /// The [hash](rotamax_sources::PieceReader::take_hash_of_rows) of the rows as they were read, before any label map.
+    /// Releases before 0.13.0 did not record it. No fingerprint covers it.
+    pub hash_of_rows: Option<u64>,
 }
 
 /// What a model has taken from the names of its parent's columns.

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
+use rotamax_algorithm::NewRows;
+use rotamax_base::Result;
 use rotamax_sources::{
     Cell, CellTypes, LabelHash, ReadOptions, is_missing_mark, label_hash, standard_label,
 };
@@ -35,7 +37,20 @@ impl CatalogueHeader {
             options.mark_classes =
                 self.labels().iter().filter(|it| is_missing_mark(it)).cloned().collect();
         }
+        let merged = self.options.doubtful_skips().map(|it| it.1.to_owned());
+        options.mark_classes.extend(merged.filter(|it| self.labels().contains(it)));
         options
+    }
+
+    /// The options with which a warm start from this model reads its rows, if it is `given` these.
+    pub fn options_for_child(
+        &self,
+        given: &ReadOptions,
+        new_rows: Option<NewRows>,
+    ) -> Result<ReadOptions> {
+        let mut options = given.for_child_of(&self.options_for_training(), new_rows)?;
+        options.follow_skipped_labels(self.labels());
+        Ok(options)
     }
 
     /// Builds the table that finds a class by the hash of its label. The class of an old model is also

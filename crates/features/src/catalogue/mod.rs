@@ -561,6 +561,7 @@ mod tests {
             row_sample: Default::default(),
             row_set: Default::default(),
             has_earlier_blocks: false,
+            hash_of_rows: None,
         };
         assert_eq!(Catalogue::from_bytes(&header.to_bytes()).unwrap().shape(), shape);
     }

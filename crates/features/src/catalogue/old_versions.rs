@@ -216,6 +216,7 @@ fn convert(
             row_sample: Default::default(),
             row_set: Default::default(),
             has_earlier_blocks: true,
+            hash_of_rows: None,
         },
         pages,
     ))
@@ -249,6 +250,7 @@ pub(super) fn take_version_3(bytes: &[u8]) -> Option<(CatalogueHeader, &[u8])> {
             row_sample: Default::default(),
             row_set: Default::default(),
             has_earlier_blocks: true,
+            hash_of_rows: None,
         },
         rest,
     ))

@@ -17,7 +17,7 @@ use super::{
 /// The stored form starts with this, and then with one byte for its version.
 const MARK: &[u8] = b"rotamax catalogue ";
 const VERSION: FormatVersion =
-    FormatVersion::new("the catalogue of labels and features", 10).reading_from(6);
+    FormatVersion::new("the catalogue of labels and features", 11).reading_from(6);
 
 /// What follows the version. A new field needs a value in [`old_versions`] too.
 #[derive(Serialize, Deserialize)]
@@ -34,7 +34,8 @@ struct Stored<'a> {
 }
 
 /// What follows the [`Stored`] part, except in version 4. From version 6, the classes' sketches and the
-/// sample of the rows follow it, from version 8 the sketch of all rows, and from version 9 the whitened features and the earlier rows.
+/// sample of the rows follow it, from version 8 the sketch of all rows, from version 9 the whitened features and the earlier rows,
+/// and from version 11 the hash of the rows as they were read.
 #[derive(Serialize, Deserialize)]
 struct StoredEnd<'a> {
     bases: Cow<'a, [VectorBasis]>,
@@ -90,6 +91,7 @@ impl CatalogueHeader {
                 sketches,
                 row_set,
                 (self.stats().whitening.features(), &self.stats().earlier_rows),
+                self.hash_of_rows.map(u64::to_le_bytes),
             ),
             start,
         )
@@ -185,7 +187,12 @@ impl CatalogueHeader {
                 ..9 => ((Vec::new(), Vec::new()), rest),
                 _ => postcard::take_from_bytes(rest).ok()?,
             };
+            let (hash_of_rows, rest) = match version {
+                ..11 => (None, rest),
+                _ => postcard::take_from_bytes(rest).ok()?,
+            };
             let mut header = stored.into_header(end, sketches, row_set)?;
+            header.hash_of_rows = hash_of_rows.map(u64::from_le_bytes);
             header.contents.stats.whitening = Whitening::of_features(whitened);
             header.contents.stats.earlier_rows = earlier_rows;
             if version < 9 {
@@ -218,6 +225,7 @@ impl Stored<'_> {
             row_sample,
             row_set,
             has_earlier_blocks: end.has_earlier_blocks,
+            hash_of_rows: None,
         })
     }
 }

@@ -257,7 +257,12 @@ impl Featuriser {
     /// Like [`sink`](Self::sink), for rows whose terms are to be counted. It leaves their repeats, and
     /// gives their words keys that no catalogue knows.
     pub fn training_sink(options: &ReadOptions) -> Box<dyn CellSink> {
-        Box::new(Self { merger: None, weighs_early: false, ..Self::new(options) })
+        Box::new(Self {
+            merger: None,
+            weighs_early: false,
+            hashes_cells: true,
+            ..Self::new(options)
+        })
     }
 
     /// The table's columns that the featuriser reads.
@@ -448,6 +453,7 @@ impl Featuriser {
             terms.cells_hash = terms.cells_hash.wrapping_add(xxh3_64_with_seed(text, input as u64));
         }
         match self.joined.is_empty() {
+            true if !self.measures_texts => return Ok(None),
             true => text = TextSample::start_of(text),
             false => row.term_memory.reserve(2 * text.len() + 1)?,
         }

@@ -374,7 +374,7 @@ impl Job {
             let parent = self.parent.take().map(|_| JobKey::Parent);
             let files = self.files.take().map(|_| JobKey::Files);
             if files.is_some() {
-                self.submission_metadata = metadata::of_texts(&self.submission);
+                self.submission_metadata = metadata::of_submission(&self.submission);
             }
             for key in [data, parent, files].into_iter().flatten() {
                 cluster.log.delete(self.key(key));

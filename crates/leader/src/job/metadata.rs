@@ -20,6 +20,17 @@ pub(super) fn of_texts(records: &impl Serialize) -> Metadata {
     Metadata::of_records(json.len() as u64, json.len() as u64 / 2 + texts * TEXT_BYTES / 2)
 }
 
+/// Like [`of_texts`], but the label maps count with the memory that they take.
+pub(super) fn of_submission(submission: &Submission) -> Metadata {
+    let mut rest = submission.clone();
+    let options = &mut rest.options;
+    let maps = [Some(std::mem::take(&mut options.label_map)), options.own_label_map.take()];
+    maps.iter().flatten().filter(|it| !it.is_empty()).fold(of_texts(&rest), |sum, map| {
+        let json = serde_json::to_vec(map).expect("labels are plain data");
+        sum + Metadata::of_records(json.len() as u64, map.memory_bytes() as u64)
+    })
+}
+
 impl Job {
     /// The metadata that does not follow from the size of its data: its submission, its uploads,
     /// its parent and what it has to say about its rows.

@@ -200,7 +200,8 @@ impl Job {
         Self {
             id,
             submission_bytes: submission.stored_bytes(),
-            submission_metadata: metadata::of_texts(&(&submission, &files))
+            submission_metadata: metadata::of_submission(&submission)
+                + metadata::of_texts(&files)
                 + origin.map(metadata::of_texts).unwrap_or_default(),
             submission,
             progress,

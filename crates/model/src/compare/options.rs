@@ -60,6 +60,8 @@ impl CompareOptions {
         skipped.extend([old, new].iter().flat_map(|it| it.options().skip_labels.clone()));
         skipped.sort_unstable();
         skipped.dedup();
+        let map = self.label_map.as_ref().unwrap_or(&new.options().label_map);
+        reading.test_rows.follow(map, &[], &[old.labels(), new.labels()]);
         reading
     }
 
@@ -71,9 +73,8 @@ impl CompareOptions {
         new: &Catalogue,
     ) -> Result<(LabelMap, Vec<String>)> {
         match &self.label_map {
-            Some(given) => {
-                check_label_map(given, &[old, new]).and_then(|()| with_splits_joined(old, given))
-            }
+            Some(given) => check_label_map(given, &[old, new])
+                .and_then(|()| with_splits_joined([old, new], given)),
             None => {
                 let [earlier, own] = [old, new].map(|it| &it.options().label_map);
                 // A label that the new model answers is in use again, whatever the old map says.

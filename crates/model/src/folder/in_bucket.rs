@@ -6,6 +6,9 @@
 //! is current, no other up to `n` can ever become current, and it is safe to remove them all, whether
 //! they were replaced or their writers were killed.
 //!
+//! In a store that ignores the condition, a late pointer does become current. So the files of other writers stay for
+//! longer there, and a writer that finds its files gone after its pointer sends the model again.
+//!
 //! A folder that another program has copied into the bucket has no pointer, and is read as it is.
 
 use std::{
@@ -27,6 +30,9 @@ use crate::output_guard::POINTER;
 const POINTER_VERSION: u32 = 1;
 /// How often a writer or a reader starts again because another writer has come between.
 pub(super) const MOST_ATTEMPTS: u32 = 8;
+
+/// In a store that ignores conditions, another writer's files stay until the model has been replaced this often.
+const GRACE: u64 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Pointer {
@@ -273,12 +279,21 @@ impl InBucket {
             self.remove(&new_names);
             return Ok(is_overtaken);
         }
-        // Another generation with this number is a dead writer's, or that of one who will be refused.
-        let has_rival = old_names.iter().any(|name| generation_of(name) == Some(number));
         let own_list = self.key(&format!("{generation}/{CHECKSUMS}"))?;
-        let next = number + u64::from(has_rival && own_list.has_conditional_writes());
-        let is_replaced =
-            |name: &String| name != POINTER && generation_of(name).is_none_or(|it| it < next);
+        if own_list.read_small()?.is_none() {
+            // Later writers have removed these files. If the pointer has not moved on, it came after theirs.
+            return Ok(current()?.is_some_and(|it| it != generation));
+        }
+        let former = old.as_ref().map(|it| format!("{}/", it.0.folder));
+        let is_former = |name: &String| former.as_ref().is_some_and(|it| name.starts_with(it));
+        // Any other generation up to this number is a dead writer's, or that of one who is yet to send its pointer.
+        let is_rival =
+            |name: &String| !is_former(name) && generation_of(name).is_some_and(|it| it <= number);
+        let is_refused = old_names.iter().any(is_rival) && own_list.has_conditional_writes();
+        let is_replaced = |name: &String| match generation_of(name) {
+            Some(other) => is_former(name) || other + if is_refused { 0 } else { GRACE } <= number,
+            None => name != POINTER,
+        };
         self.remove(&Vec::from_iter(old_names.into_iter().filter(is_replaced)));
         Ok(true)
     }

@@ -421,6 +421,15 @@ impl SavedBlocks {
         self.files.parse(PROGRESS, Ok)
     }
 
+    /// Fails if one of its files is missing. It reads none.
+    pub fn check_present(&self) -> Result<()> {
+        self.files
+            .checksums
+            .0
+            .par_iter()
+            .try_for_each(|(name, _)| self.files.bytes_of(name).map(drop))
+    }
+
     /// Checks every file against its checksum, and that the manifest's weights are among them.
     pub fn verify(&self) -> Result<()> {
         self.files.verify()?;

@@ -1,8 +1,14 @@
 //! What a store's log holds. `docs/model-format.md` describes the files.
 
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::SystemTime,
+};
+
 use rotamax_base::{Digest, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use super::{request::JobRequest, weeks::WeekPlace};
 use crate::Coverage;
 
 /// What an [`Entry`] records.
@@ -77,8 +83,42 @@ pub struct Entry {
     pub figures: Option<Digest>,
     /// The week that it belongs to, if one was named.
     pub week: Option<String>,
+    /// Where that week comes, if no earlier entry has named it. Releases up to 0.12.0 did not record it.
+    pub week_place: Option<WeekPlace>,
     /// The label map that was given. It replaces an earlier one of the same week.
     pub label_map: Option<LabelPairs>,
+    /// If the map is new, those of its labels that the model from before its week has, in order. They show which of
+    /// its lines rename a class, and which merge one into another.
+    #[serde(default)]
+    pub known_labels: Vec<String>,
+    /// What was asked of the job of a promoted model. Releases up to 0.12.0 did not record it.
+    pub request: Option<JobRequest>,
     /// The model that is live after it, so that a reader needs only the last entry.
     pub live: KeptModel,
+}
+
+pub(crate) fn random_name() -> String {
+    format!("{:016x}", RandomState::new().hash_one(std::process::id()))
+}
+
+impl Entry {
+    /// Returns a store's first entry, with nothing but its event and the live model.
+    pub(crate) fn first(event: StoreEvent, live: &KeptModel) -> Self {
+        Self {
+            number: 1,
+            time: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()),
+            writer: random_name(),
+            event,
+            model: None,
+            against: None,
+            reason: None,
+            figures: None,
+            week: None,
+            week_place: None,
+            label_map: None,
+            known_labels: Vec::new(),
+            request: None,
+            live: live.clone(),
+        }
+    }
 }

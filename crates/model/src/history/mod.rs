@@ -8,17 +8,27 @@
 
 mod entry;
 mod log;
+mod request;
+mod timeline;
+mod weeks;
 
 use std::path::{Path, PathBuf};
 
 use rotamax_base::{Digest, Error, FormatVersion, Result};
-use rotamax_sources::{LabelMap, Location, bucket::Key, compare_names, read_label_map};
+use rotamax_sources::{Location, bucket::Key};
 
-pub use self::entry::{Entry, KeptModel, LabelPairs, StoreEvent};
 use self::log::EntryLog;
+pub(crate) use self::{entry::random_name, timeline::joined};
+pub use self::{
+    entry::{Entry, KeptModel, StoreEvent},
+    request::JobRequest,
+    timeline::History,
+    weeks::WeekPlace,
+};
 use crate::output_guard::STORE_MARK;
 
-const VERSION: u32 = 1;
+/// In version 1, an entry need not have a checksum.
+const VERSION: FormatVersion = FormatVersion::new("the store of models", 2).reading_from(1);
 const LOG: &str = "log";
 const MODELS: &str = "models";
 const REPORTS: &str = "reports";
@@ -67,12 +77,18 @@ impl ModelStore {
         self.root.join(MODELS).join(&model.id).path().to_owned()
     }
 
+    /// Where the store would be, if this were the folder of one of its copies.
+    pub(crate) fn place_around(folder: &Path) -> Option<&Path> {
+        folder.parent().filter(|it| it.ends_with(MODELS))?.parent()
+    }
+
     /// Where the gate's report on a model is, as `json` or `html`.
     pub fn report_on(&self, model: &KeptModel, ending: &str) -> Location {
         self.root.join(REPORTS).join(&format!("{}.{ending}", model.id))
     }
 
-    fn check_exists(&self) -> Result<()> {
+    /// Fails if there is no store.
+    fn version(&self) -> Result<u32> {
         let mark = self.root.join(STORE_MARK);
         let is_folder = self
             .root
@@ -85,9 +101,7 @@ impl ModelStore {
         };
         let Mark { version } =
             serde_json::from_slice(&bytes).map_err(|it| Error::damaged(it).at(mark))?;
-        FormatVersion::new("the store of models", VERSION)
-            .check(version)
-            .map_err(|it| it.at(&self.root))
+        VERSION.check(version).map(|()| version).map_err(|it| it.at(&self.root))
     }
 
     /// Makes a store without entries, unless there is a store already.
@@ -101,7 +115,8 @@ impl ModelStore {
             }
             self.root.check_conditions()?;
             [LOG, MODELS, REPORTS].iter().try_for_each(|it| self.root.join(it).make_folder())?;
-            let mark = serde_json::to_vec(&Mark { version: VERSION }).expect("it is a number");
+            let mark =
+                serde_json::to_vec(&Mark { version: VERSION.number() }).expect("it is a number");
             self.root.join(STORE_MARK).claim(&mark).map(drop)
         };
         // A rival may make the store at any moment.
@@ -113,12 +128,21 @@ impl ModelStore {
         Error::bad_input(problem).at(&self.root)
     }
 
+    /// Reads only the last entry.
+    pub fn last_entry(&self) -> Result<Entry> {
+        let needs_checksums = self.version()? > 1;
+        let last = Some(self.log.last_number()?).filter(|&it| it > 0);
+        self.log.read(last.into_iter(), needs_checksums)?.pop().ok_or_else(|| self.unfinished())
+    }
+
     /// Returns the live model. It reads only the last entry.
     pub fn live(&self) -> Result<KeptModel> {
-        self.check_exists()?;
-        let last = Some(self.log.last_number()?).filter(|&it| it > 0);
-        let entry = self.log.read::<Entry>(last.into_iter())?.pop();
-        entry.map(|it| it.live).ok_or_else(|| self.unfinished())
+        self.last_entry().map(|it| it.live)
+    }
+
+    /// Whether another entry follows the one with this number. In a bucket that takes one request, and no listing.
+    pub fn has_entry_after(&self, number: u64) -> Result<bool> {
+        self.log.has(number + 1)
     }
 
     /// Reads every entry. There is at least one.
@@ -127,9 +151,15 @@ impl ModelStore {
     }
 
     pub(crate) fn history_if_begun(&self) -> Result<Option<History>> {
-        self.check_exists()?;
-        let entries = self.log.read::<Entry>(1..=self.log.last_number()?)?;
-        Ok((!entries.is_empty()).then_some(History { entries }))
+        let needs_checksums = self.version()? > 1;
+        let entries = self.log.read::<Entry>(1..=self.log.last_number()?, needs_checksums)?;
+        if let Some((number, _)) = (1..).zip(&entries).find(|(number, it)| it.number != *number) {
+            return Err(Error::damaged(format!(
+                "entry {number} of the log has another number; restore it"
+            ))
+            .at(&self.root));
+        }
+        Ok(History::new(entries))
     }
 
     /// Returns false if another entry has got its number first.
@@ -146,94 +176,6 @@ impl ModelStore {
 pub fn kept_in_store(path: &Path, fingerprint: Digest) -> Result<Option<PathBuf>> {
     let Some(store) = ModelStore::found_at(path)? else { return Ok(None) };
     let history = store.history()?;
-    let mut models = history.entries.iter().rev().map(|it| &it.live);
+    let mut models = history.entries().iter().rev().map(|it| &it.live);
     Ok(models.find(|it| it.fingerprint == fingerprint).map(|it| store.folder_of(it)))
-}
-
-/// Reads the label map in a file, or those of a store of models, oldest first.
-pub fn label_maps_at(path: &Path) -> Result<Vec<LabelMap>> {
-    match ModelStore::found_at(path)? {
-        Some(store) => store.history()?.label_maps(),
-        None if path.is_dir() => ModelStore::at(path)?.check_exists().map(|()| Vec::new()),
-        None => Ok(vec![read_label_map(path)?]),
-    }
-}
-
-/// All the entries of a store, oldest first. There is at least one.
-#[derive(Clone, Debug)]
-pub struct History {
-    entries: Vec<Entry>,
-}
-
-/// A week and a label map as an entry has them.
-type WeekAndMap<'a> = (Option<&'a str>, Option<&'a LabelPairs>);
-
-impl History {
-    /// The entries, oldest first.
-    pub fn entries(&self) -> &[Entry] {
-        &self.entries
-    }
-
-    /// The model that is live.
-    pub fn live(&self) -> &KeptModel {
-        &self.entries[self.entries.len() - 1].live
-    }
-
-    /// The models that entries of this kind are about, newest first.
-    pub(crate) fn models(&self, event: StoreEvent) -> impl Iterator<Item = (&Entry, &KeptModel)> {
-        let entries = self.entries.iter().rev().filter(move |it| it.event == event);
-        entries.filter_map(|it| Some((it, it.model.as_ref()?)))
-    }
-
-    /// Returns the weeks in their order, each with its last map, and among them the maps that have no week.
-    /// `next` counts as one more entry.
-    ///
-    /// The order is that of the weeks' first entries. But while that is also the order of their names, a new
-    /// name that falls between two of them is of a week that was missed.
-    fn timeline<'a>(&'a self, next: WeekAndMap<'a>) -> Vec<WeekAndMap<'a>> {
-        let mut line = Vec::<(Option<&str>, _)>::new();
-        let entries = self.entries.iter().map(|it| (it.week.as_deref(), it.label_map.as_ref()));
-        for (week, map) in entries.chain([next]) {
-            let Some(name) = week else {
-                line.push((None, map));
-                continue;
-            };
-            if let Some(known) = line.iter_mut().find(|it| it.0 == week) {
-                known.1 = map.or(known.1);
-                continue;
-            }
-            let is_later = |other: &str| compare_names(other, name).is_gt();
-            let mut weeks = line.iter().filter_map(|it| it.0);
-            let was_missed = weeks.clone().is_sorted_by(|a, b| compare_names(a, b).is_lt())
-                && weeks.next().is_some_and(|first| !is_later(first));
-            let later = line.iter().position(|it| was_missed && it.0.is_some_and(is_later));
-            line.insert(later.unwrap_or(line.len()), (week, map));
-        }
-        line
-    }
-
-    /// Returns the live model's week, if that comes after this one.
-    pub(crate) fn live_week_after(&self, week: &str) -> Option<&str> {
-        let (live, line) = (self.live().week.as_deref()?, self.timeline((Some(week), None)));
-        let place = |name| line.iter().position(|it| it.0 == Some(name));
-        (place(live) > place(week)).then_some(live)
-    }
-
-    /// Returns the map that is recorded for a week.
-    pub(crate) fn map_of(&self, week: &str) -> Option<&LabelPairs> {
-        let mut entries = self.entries.iter().rev().filter(|it| it.week.as_deref() == Some(week));
-        entries.find_map(|it| it.label_map.as_ref())
-    }
-
-    /// Returns the label maps that hold, oldest first. Those of models that were rejected or rolled back hold too,
-    /// since the categories have changed whatever became of the model.
-    pub fn label_maps(&self) -> Result<Vec<LabelMap>> {
-        self.label_maps_with((None, None))
-    }
-
-    /// Like [`Self::label_maps`], as if one more map had been recorded.
-    pub(crate) fn label_maps_with(&self, next: WeekAndMap) -> Result<Vec<LabelMap>> {
-        let line = self.timeline(next);
-        line.into_iter().filter_map(|it| it.1).map(|it| LabelMap::new(it.clone())).collect()
-    }
 }

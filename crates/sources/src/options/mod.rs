@@ -12,7 +12,7 @@ mod text_features;
 use std::{collections::BTreeMap, path::Path, slice};
 
 use rotamax_algorithm::{CopyKind, RowVector};
-use rotamax_base::{Error, Result, address::is_address};
+use rotamax_base::{Digest, Error, Result, address::is_address};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::feature_columns::{ColumnKind, FeatureColumn, FeatureColumns};
@@ -167,12 +167,18 @@ pub struct ReadOptions {
     /// Whether Python's `feature_names` replaced names that were numbers, and not the columns'
     /// positions. In a query, a number could then mean either, so it cannot stand for a name.
     pub had_numbered_columns: bool,
-    /// Marks such as `None` that are known to be classes, because a parent or an audited model has
-    /// them. No model keeps it.
+    /// The doubtful labels that a parent, an audited model or a store of models shows to be classes: marks
+    /// such as `None`, and those into which a skipped label has been merged. No model keeps it.
     pub mark_classes: Vec<String>,
     /// If some of the label map is a parent's or an audited model's, the pairs that the user gave. Only
     /// those must match the rows. No model keeps it.
     pub own_label_map: Option<LabelMap>,
+    /// If some of the label map is a store's, a hash of what the user gave: the store's address, the other
+    /// maps and the skipped labels. It stays the same when the store gets more maps. No model keeps it.
+    pub given_labels_hash: Option<Digest>,
+    /// A hash of the rows of [`Self::label_names`] at a job's submission, if its client could read them. No
+    /// model keeps it.
+    pub label_names_hash: Option<Digest>,
     /// Whether the model's data was read by rotamax 0.3.0 or earlier, which kept each text's Unicode
     /// spelling, and ended a word at the marks of some scripts. Its queries are still read in that
     /// way. The catalogue's header stores it.
@@ -375,8 +381,11 @@ impl ReadOptions {
         }
         if self.missing_labels.is_empty() {
             options.missing_labels.clone_from(&parent.missing_labels);
-            options.mark_classes.clone_from(&parent.mark_classes);
         }
+        let is_inherited =
+            |it: &&String| self.missing_labels.is_empty() || !crate::is_missing_mark(it);
+        let known = parent.mark_classes.iter().filter(is_inherited);
+        options.mark_classes.extend(known.filter(|it| !self.mark_classes.contains(it)).cloned());
         if self.skip_labels.is_empty() {
             options.skip_labels.clone_from(&parent.skip_labels);
         }
@@ -425,6 +434,8 @@ impl ReadOptions {
             numbered_table: None,
             mark_classes: Vec::new(),
             own_label_map: None,
+            given_labels_hash: None,
+            label_names_hash: None,
             ..self.clone()
         };
         if is_text && self.column_flag().is_some() && !self.has_feature_columns() {

@@ -1,13 +1,14 @@
 //! The options that leave some of a table's rows out.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use rotamax_algorithm::NewRows;
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::ReadOptions;
+use super::{LabelMap, ReadOptions};
+use crate::standard_label;
 
 /// It keeps a split apart from the other hashes by which rows are held out. Models rely on it, so it never changes.
 const SPLIT_SEED: u64 = u64::from_le_bytes(*b"testrows");
@@ -96,7 +97,35 @@ impl FromStr for TestRows {
     }
 }
 
+/// Returns each skipped label that `map` gives a name which is not skipped too, with that name.
+fn renamed<'a>(
+    skipped: &'a [String],
+    map: &'a LabelMap,
+) -> impl Iterator<Item = (&'a str, &'a str)> {
+    let renames = skipped.iter().filter_map(|it| Some((&**it, map.new_name(&standard_label(it))?)));
+    renames.filter(|(_, new)| !skipped.iter().any(|it| standard_label(it) == *new))
+}
+
+/// Returns the new names of skipped labels: first those of labels that were only renamed, and then those of labels
+/// that were merged into one of the `classes` of some models.
+fn new_names(skipped: &[String], map: &LabelMap, classes: &[&[String]]) -> [Vec<String>; 2] {
+    let is_class = |name: &String| {
+        let mut classes = classes.iter().copied().flatten();
+        classes.any(|it| map.apply(it) == name && !skipped.contains(it))
+    };
+    let names = BTreeSet::from_iter(renamed(skipped, map).map(|it| it.1.to_owned()));
+    let (merged, renamed) = names.into_iter().partition(is_class);
+    [renamed, merged]
+}
+
 impl TestRows {
+    /// Also leaves out the rows that have the new name of a skipped label, unless that was merged into one of the
+    /// `classes` of the models that are judged. Their training has skipped the labels `of_training`.
+    pub fn follow(&mut self, map: &LabelMap, of_training: &[String], classes: &[&[String]]) {
+        let [renamed, _] = new_names(&[&self.skip_labels, of_training].concat(), map, classes);
+        self.skip_labels.extend(renamed);
+    }
+
     /// Fails if a model whose training had this split may have learnt the rows of the one that is asked for.
     pub fn check(&self, of_training: Option<&TestSplit>, model: &str) -> Result<()> {
         match self.split.as_ref().filter(|it| !it.is_unseen_after(of_training)) {
@@ -122,6 +151,34 @@ impl TestRows {
 }
 
 impl ReadOptions {
+    /// Each skipped label to which the label map gives a name that is neither skipped nor known to be a class, with
+    /// that name. The map may only rename the label, or may merge it into a class.
+    pub fn doubtful_skips(&self) -> impl Iterator<Item = (&str, &str)> {
+        let renames = renamed(&self.skip_labels, &self.label_map);
+        renames.filter(|(_, new)| !self.mark_classes.iter().any(|it| it == new))
+    }
+
+    /// Settles the [`Self::doubtful_skips`] by the `classes` of an earlier model.
+    pub fn follow_skipped_labels(&mut self, classes: &[String]) {
+        let [mut renamed, mut merged] = new_names(&self.skip_labels, &self.label_map, &[classes]);
+        for names in [&mut renamed, &mut merged] {
+            names.retain(|it| !self.mark_classes.contains(it));
+        }
+        self.skip_labels.extend(renamed);
+        self.mark_classes.extend(merged);
+    }
+
+    /// Fails if some rows, of which `is_label` knows the labels, have the name of one of the [`Self::doubtful_skips`].
+    pub fn check_skipped_labels(&self, is_label: impl Fn(&str) -> bool) -> Result<()> {
+        self.doubtful_skips().find(|it| is_label(it.1)).map_or(Ok(()), |(old, new)| {
+            Err(Error::bad_input(format!(
+                "`{old}` is skipped, the label map renames it to `{new}`, and some rows have that label. If \
+                 that is only its new name, give --skip-label '{new}' too. If `{new}` is a class, take \
+                 `{old}` out of --skip-label, or out of the map"
+            )))
+        })
+    }
+
     /// Like [`Self::inheriting`], but fails if the `parent` may have learnt the rows that are kept for testing, or if
     /// the child would lose the rows of the parent's [`Self::label_names`].
     pub fn for_child_of(&self, parent: &Self, new_rows: Option<NewRows>) -> Result<Self> {

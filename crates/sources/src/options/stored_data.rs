@@ -122,6 +122,11 @@ impl ReadOptions {
             Some(_) => self.text_flag(),
             None => self.text_flag().filter(|_| !stored.reads_text() && !is_warm_start),
         };
+        let skipped_by = |options: &Self| {
+            BTreeSet::from_iter(
+                options.skip_labels.iter().map(|it| stored.label_map.apply(it).to_owned()),
+            )
+        };
         let differences = [
             ("--format", self.format != Format::Auto && self.format != stored.format),
             (
@@ -159,8 +164,7 @@ impl ReadOptions {
             (
                 "--skip-label",
                 (is_warm_start || !self.skip_labels.is_empty())
-                    && BTreeSet::from_iter(&self.skip_labels)
-                        != BTreeSet::from_iter(&stored.skip_labels),
+                    && skipped_by(self) != skipped_by(stored),
             ),
             (
                 "--test-split",
@@ -172,6 +176,11 @@ impl ReadOptions {
                 (is_warm_start || !self.label_map.is_empty()) && self.label_map != stored.label_map,
             ),
             ("--label-names", self.label_names.is_some() && self.label_names != stored.label_names),
+            (
+                "--label-names, whose file has changed or cannot be compared,",
+                self.label_names.is_some()
+                    && self.label_names_hash.is_none_or(|it| Some(it) != stored.label_names_hash),
+            ),
             ("--copies", self.copies.is_some() && self.copies != stored.copies),
             ("--first-label", self.first_label && !stored.first_label),
             ("--same-indices", self.same_indices && !stored.same_indices && is_text),

@@ -3,9 +3,18 @@
 //! The file is listed, sent and read again like any other file of the data. Only its decoder differs. It is a
 //! table with columns of its own, and each name and each description becomes a row of the job's columns.
 
-use rotamax_base::Result;
+use std::path::Path;
 
-use super::{Decoder, bad_rows::ReadError, place::Position};
+use rotamax_base::{Digest, Error, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{
+    Decoder, Origin, PieceReader, Purpose,
+    bad_rows::ReadError,
+    part::{cut_pieces, list_parts},
+    place::Position,
+    store::is_pipe,
+};
 use crate::{Cell, CellSink, ColumnKind, FeatureColumns, NewSink, Piece, RawRow, ReadOptions};
 
 const NAME: &str = "name";
@@ -16,6 +25,26 @@ pub(super) fn as_table(piece: &Piece) -> (Piece, ReadOptions) {
     let text_columns = vec![NAME.into(), DESCRIPTION.into()];
     let piece = Piece { added_columns: vec![DESCRIPTION.into()], ..piece.clone() };
     (piece, ReadOptions { text_columns, ..ReadOptions::default() })
+}
+
+/// Returns a hash of the labels and the texts of the table at `path`, in any order. It leaves a pipe unread.
+pub fn hash_of_label_names(path: &str) -> Result<Digest> {
+    if is_pipe(path) && !Path::new(path).is_dir() {
+        return Err(Error::bad_input("a pipe can be read only once").at(path));
+    }
+    let (mut sum, mut row) = (0_u64, RawRow::default());
+    for piece in cut_pieces(&list_parts(&[path])?, u64::MAX) {
+        let (piece, options) = as_table(&piece);
+        let (origin, purpose) = (Origin::Path, Purpose::Training);
+        let mut reader =
+            PieceReader::open(&piece, origin, &options, purpose, &|_| false, keep_cells, None)?;
+        while reader.next_row(&mut row).map_err(ReadError::into_error)? {
+            let label = xxh3_64(row.label.as_bytes());
+            let texts = row.text.iter().flat_map(|it| &it.text_cells);
+            sum = texts.fold(sum, |sum, text| sum.wrapping_add(xxh3_64_with_seed(text, label)));
+        }
+    }
+    Ok(Digest::of(&sum.to_le_bytes()))
 }
 
 /// Makes the sink for that table. It leaves the cells in [`crate::Terms::text_cells`].

@@ -24,7 +24,7 @@ mod header_words;
 pub(crate) mod iceberg;
 pub(crate) mod json_lines;
 pub(crate) mod label_map_file;
-mod label_names;
+pub(crate) mod label_names;
 mod lacking_columns;
 mod lakehouse;
 pub(crate) mod libsvm;
@@ -65,6 +65,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use rotamax_base::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     bad_rows::{BadRowLog, ReadError},
@@ -282,6 +283,8 @@ pub struct PieceReader<'a> {
     label_map: LabelMap,
     /// The pairs that are not inherited, if some are.
     own_label_map: Option<LabelMap>,
+    /// See [`Self::take_hash_of_rows`]. Only training needs it.
+    hash_of_rows: Option<u64>,
     memory_limit: Option<Arc<dyn MemoryLimit>>,
     decoder: Box<dyn Decoder + 'a>,
     /// See [`Self::dialect`] and [`Self::take_warning`].
@@ -390,6 +393,7 @@ impl<'a> PieceReader<'a> {
             missing_labels: MissingLabels::of(options),
             label_map: options.label_map.clone(),
             own_label_map: options.own_label_map.clone(),
+            hash_of_rows: (purpose == Purpose::Training).then_some(0),
             memory_limit: None,
             decoder,
             dialect,
@@ -438,10 +442,21 @@ impl<'a> PieceReader<'a> {
             self.last_clues = self.decoder.take_clues();
             self.note_all(self.last_clues);
             match is_row {
-                Ok(true) if self.complete(row) => {
-                    return row.tidy().map(|()| true).map_err(ReadError::BadRow);
+                Ok(true) => {
+                    respell_label(&mut row.label, self.uncomposed_text);
+                    let label = self.hash_of_rows.map_or(0, |_| xxh3_64(row.label.as_bytes()));
+                    let is_kept = self.complete(row);
+                    if is_kept {
+                        row.tidy().map_err(ReadError::BadRow)?;
+                    }
+                    if let Some(sum) = &mut self.hash_of_rows {
+                        let has_cells = !self.decoder.has_label_names();
+                        *sum = sum.wrapping_add(row.hash_as_read(label, has_cells));
+                    }
+                    if is_kept {
+                        return Ok(true);
+                    }
                 }
-                Ok(true) => {}
                 Ok(false) => return change_of(&self.file).map_or(Ok(false), |it| Err(it.into())),
                 Err(ReadError::BadRow(error))
                     if error.kind != ErrorKind::NoCapacity && self.filter.excuses(row) => {}
@@ -456,7 +471,6 @@ impl<'a> PieceReader<'a> {
         if self.reads_group {
             row.take_group();
         }
-        respell_label(&mut row.label, self.uncomposed_text);
         let mut is_skipped = self.filter.skips(&row.label);
         let mut is_skipped_by_name = is_skipped && !row.label.is_empty();
         if self.missing_labels.contains(&row.label) {
@@ -474,6 +488,12 @@ impl<'a> PieceReader<'a> {
             self.note_all(Clues::of(Clue::SkippedLabel));
         }
         !(is_skipped || is_skipped_by_name || self.filter.splits_off(row))
+    }
+
+    /// Returns the sum of a hash of each row since the last call, with the rows that were left out. No label map and no
+    /// choice of terms changes it, so it shows whether two jobs were given the same rows.
+    pub fn take_hash_of_rows(&mut self) -> u64 {
+        self.hash_of_rows.as_mut().map_or(0, std::mem::take)
     }
 
     /// The place of the row that was read last.

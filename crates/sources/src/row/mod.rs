@@ -87,7 +87,7 @@ pub enum FirstLine {
 #[derive(Clone, Default)]
 pub struct Terms {
     /// A hash of the row's cells, which does not depend on how they are cut into terms. It is only
-    /// made with [`crate::ReadOptions::hold_out`].
+    /// made for training, and with [`crate::ReadOptions::hold_out`].
     pub cells_hash: u64,
     /// Every term is a substring of this.
     pub text: Vec<u8>,
@@ -250,6 +250,17 @@ impl RawRow {
 
     fn features_hash(&self, seed: u64) -> u64 {
         xxh3_64_with_seed(cast_slice(&self.values), xxh3_64_with_seed(cast_slice(&self.keys), seed))
+    }
+
+    /// A hash of the row under the label that has this hash. If it `has_cells`, they count in place of its terms.
+    /// Stores of models keep sums of these, so it must not change.
+    #[inline]
+    pub(crate) fn hash_as_read(&self, label: u64, has_cells: bool) -> u64 {
+        let content = match self.text.as_ref().filter(|_| has_cells) {
+            Some(terms) => self.vectors.hash_with(terms.cells_hash),
+            None => self.features_hash(0),
+        };
+        xxh3_64(cast_slice(&[label, content, self.weight.to_bits().into()]))
     }
 
     /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.

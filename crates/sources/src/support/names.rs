@@ -43,7 +43,14 @@ impl Names {
         self.ends.push(self.joined.len());
     }
 
+    /// Frees the room for more names.
+    pub fn shrink_to_fit(&mut self) {
+        self.joined.shrink_to_fit();
+        self.ends.shrink_to_fit();
+    }
+
     /// The name at `index`.
+    #[inline]
     pub fn get(&self, index: usize) -> &str {
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
         &self.joined[start..self.ends[index]]

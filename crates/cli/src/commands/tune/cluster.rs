@@ -208,8 +208,10 @@ impl Jobs<'_> {
         for (index, trial) in trials.iter().enumerate().skip(start) {
             for later in trials.iter().take(index.saturating_add(parallel)).skip(submitted.len()) {
                 let data = Data::InPlace(Source::SameAs(first));
-                let job =
+                let mut job =
                     self.reading_with(self.trial_job(&held_out.adapt(later)), first_trial.read())?;
+                // The stored rows have the labels' names, whatever has become of their file.
+                job.options.label_names = None;
                 submitted.push(self.submit(&job, &data)?);
             }
             let job = submitted[index];

@@ -167,6 +167,14 @@ impl<'a> RowReader<'a> {
         self
     }
 
+    /// Makes its test rows [follow](TestRows::follow) its label map, for a model that is judged alone.
+    #[must_use]
+    pub fn following_skipped_labels(mut self) -> Self {
+        let ReadOptions { label_map, skip_labels, .. } = &self.options;
+        self.test_rows.follow(label_map, skip_labels, &[self.catalogue.labels()]);
+        self
+    }
+
     /// See [`QueryOptions::test_rows`].
     pub fn test_rows(&self) -> &TestRows {
         &self.test_rows

@@ -1,0 +1,29 @@
+# Repeats and label maps in a store
+
+**Problem.** The store's log held under 1,897 rival calls, but testers found over twenty faults in what was inferred from it. Three ways led to a
+rolled-back or twice-learnt week going live, and each changed the fingerprint by which a repeat was known: a later label map, an upgrade, and a parent that was the week's own model.
+
+## A repeat
+
+Ingest sums a hash of each row's cells, weight and label, before any map or filter. The catalogue keeps the sum outside the fingerprint. A promotion's entry records it,
+with hashes of the options and the renames that the store did not have. These were decided by reasoning, except where a test is named:
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Which hash of the rows | One of the cells | The hash of the terms changes with `--features-from` and with the recipe. The data's hash covers mapped labels, and with added rows the parent's features. |
+| Epochs and terms | They count only under the same recipe and parent | A model does not say whether they were given or chosen. |
+| Which maps count | For a rolled-back week only its own, and for the live one all up to it | A late map of an earlier week must not undo a roll-back, but it should reach the live model. |
+| An earlier release's entry | The rows of each class, from the copy | Closing the week would stop corrected labels. In doubt a rolled-back week stays out, and the live one may be replaced. |
+| No `--week` | Only rolled-back models and added rows count | A warm start on the same rows may be meant to improve the model. |
+
+**What failed.** A job adds the new names of its skipped labels to its options, and I first left out only the newest of them. The drawn year then revived week 22, whose skipped label had been renamed twice. The request now has one name for each skipped class.
+
+## What a renamed label means
+
+The plan was to pass every label that a user names through the map. That is wrong for a merge. With `Beakers,Cups`, a list of retired classes would exclude every cup, and
+`--skip-label unsorted` with `unsorted,Other` would drop the class `Other`, where the gate could not see it. A map does not say which of its lines are merges.
+
+So an entry records which of its map's labels were classes, and a parent or a judged model shows the same by its own classes. Where nothing shows it, the command asks. A branch and a weight simply pass
+through the map, since neither can remove a class.
+
+**Not done.** A week of added rows cannot be repeated once a later map merges two of its classes. It ends with status 2 in training, and changes nothing.
