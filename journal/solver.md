@@ -73,7 +73,7 @@ still hold the nodes' memory.
 It was first given up silently, three seconds into an outage. The history checker's profile `rough` found such a job, which was 88% from its optimum and had no warning.
 The step now waits for ten repair delays while nodes that may have an input are down, and a job whose step is given up warns that it may be far from its optimum.
 
-## An open fault: a sample does not see how far sparse data is
+## A sample does not see how far sparse data is
 
 On sparse rows the estimate is near 0 however far the job is. We guessed that this is because it leaves out rare features. So 04ca4979 also judged those together, by the slope
 and the curvature along one factor for all their weights, which a sample measures well. These are single runs, in percent. "At least" is measured against 80 epochs.
@@ -88,3 +88,25 @@ and the curvature along one factor for all their weights, which a sample measure
 
 **It warned of only 3 of the 15 jobs that were far, so it is reverted.** The guess was at best a part of the cause, since data with few rare features is missed too. Probably 4,096 rows cannot show a gradient
 that is spread over tens of thousands of weights. A pass over all the rows could, and so might the fall of the running loss in the last epoch. Neither has been tried. With ten epochs all five sets were within 4%.
+
+## Recipe 14: all the rows, and some of the weights
+
+The sample of rows has gone, with its halves, its standard errors and its rule for rare features. One pass for each class block now gives every row's normalizer. One more for each of up to four blocks
+gives the derivatives by the weights of the 256 commonest features, and of 128 in each further octave. A duality gap, tried in Python, is a true bound, but said 100% for all dense data.
+
+**All the rows were not enough for nearly separable columns.** A job that was 15% away stated 3.6%. We tried these in Python on that model and on three like it, in percent:
+
+| Truth | Each axis alone | Scaling all the weights | Each class's whole Hessian | **Each column with its class's intercept** |
+|---|---|---|---|---|
+| 15.2 | 3.6 | 1.5 | 15.3 | 13.6 |
+| 3.5 | 1.4 | 1.2 | 2.5 | 1.9 |
+| 18.7 | 8.6 | 0.5 | 19.6 | 22.5 |
+| 6.7 | 1.8 | 0.1 | 6.9 | 7.0 |
+
+Our guess, the scale of the weights, was wrong. A class has curvature only from the few rows that it is unsure of, and those lie far from the mean. So each column is centred on them, which takes a third sum.
+
+On 32 models of sparse, dense and real data, the program then warned of all 19 that were 5% or more away, where release 0.12.0 warned of 9. It also warned of two at 4.5%. Its gain was 0.7 to 2.7 times the truth, or over
+the whole objective far from the optimum. So the stated share is `gain / (objective + gain)`.
+
+**A job that is too large is not measured, and says so.** The passes run on one machine, and may read 2³¹ values. The normalizers of the last epoch would save the first passes, but not the reading of all the rows.
+A sample would state a figure that we know to be wrong.

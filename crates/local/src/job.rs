@@ -116,7 +116,9 @@ pub fn train(
             make_schedule(&config, (&data, &budget), parent.as_ref())?;
         // Training reads only the indexed form of a block, so unless other jobs share the data, the
         // stored form can go.
-        let measures_distance = config.exact && !schedule.is_solved();
+        let needs_distance = config.exact && !schedule.is_solved();
+        let measures_distance =
+            needs_distance && DistanceCheck::check_size(schedule.layout().shape).is_ok();
         if !measures_distance {
             Arc::get_mut(&mut data).into_iter().for_each(Dataset::give_each_block_once);
         }
@@ -147,6 +149,12 @@ pub fn train(
             true => job.run_reference(&mut outputs)?,
             false => job.run(&mut outputs, &scratch)?,
         };
+        if needs_distance && distance.is_none() {
+            let cause = if measures_distance { "has too little memory" } else { "is too large" };
+            tracing::warn!(
+                "--exact may have ended far from its optimum, and the job {cause} to measure that; see whether its loss has stopped falling"
+            );
+        }
         let findings = Findings {
             distance_from_optimum: distance.or(findings.distance_from_optimum),
             ..findings
@@ -280,16 +288,11 @@ impl Job<'_> {
     fn distance(&self, block: impl Fn(u32) -> Result<Arc<ClassBlock>>) -> Result<Option<f64>> {
         let Some(config) = self.measured_config else { return Ok(None) };
         let stats = self.data.catalogue().stats();
-        let sample = (0..DistanceCheck::example_blocks(stats.shape)).map(|it| self.data.block(it));
-        let mut check = DistanceCheck::new(
-            (config, stats, self.schedule.penalty()),
-            &sample.collect::<Result<Vec<_>>>()?,
-            (&*block(0)?, self.schedule.layout().class_blocks()),
-        )?;
-        while let Some(index) = check.next_block() {
-            check.add(&*block(index)?)?;
-        }
-        Ok(Some(check.distance()))
+        let examples = |index| self.data.block(index);
+        let first = (0..DistanceCheck::first_example_blocks(stats.shape)).map(examples);
+        let job = (config, stats, &**self.schedule);
+        let check = DistanceCheck::new(job, &first.collect::<Result<Vec<_>>>()?, true)?;
+        check.run(block, (examples, stats.shape.example_blocks)).map(Some)
     }
 
     fn run_reference(&self, outputs: &mut Outputs) -> Result<Option<f64>> {

@@ -378,15 +378,13 @@ impl JobPlan {
 
         let mut distance = trials.findings.distance_from_optimum;
         if config.exact && !schedule.is_solved() {
-            let sample = stored.iter().take(DistanceCheck::example_blocks(stats.shape) as usize);
-            let sample = Vec::from_iter(sample.cloned().map(Arc::new));
-            let model = (&last.blocks[0], layout.class_blocks());
-            let mut check =
-                DistanceCheck::new((&config, &stats, schedule.penalty()), &sample, model)?;
-            while let Some(index) = check.next_block() {
-                check.add(&last.blocks[index as usize])?;
-            }
-            distance = Some(check.distance());
+            let examples = Vec::from_iter(stored.iter().cloned().map(Arc::new));
+            let first = &examples[..DistanceCheck::first_example_blocks(stats.shape) as usize];
+            let check = DistanceCheck::new((&config, &stats, &schedule), first, false)?;
+            distance = Some(check.run(
+                |index| Ok(Arc::new(last.blocks[index as usize].clone())),
+                (|index| Ok(examples[index as usize].clone()), stats.shape.example_blocks),
+            )?);
         }
 
         let stats_bytes = postcard::to_stdvec(&stats).expect("stats are plain data").len() as u64;

@@ -493,8 +493,8 @@ pub struct MeasureDistance {
     pub stats: Located,
     /// Its schedule.
     pub schedule: Located,
-    /// Its data's first example blocks.
-    pub sample: Vec<Located>,
+    /// Its data's example blocks.
+    pub examples: Vec<Located>,
     /// The class blocks of its last epoch, in order.
     pub blocks: Vec<Located>,
 }

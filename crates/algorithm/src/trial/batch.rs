@@ -147,11 +147,6 @@ impl Tally {
         }
     }
 
-    /// The logarithm of the sum of `exp(score)`.
-    pub fn log_total(self) -> f64 {
-        self.best + ln(1.0 + self.rest)
-    }
-
     /// The row's log-loss.
     pub fn loss(self, odds_compression: f32) -> f64 {
         let lowering = lowering_of_best_score(-ln(self.rest), odds_compression);

@@ -78,7 +78,7 @@ impl Findings {
             }
         };
         Some(format!(
-            "--exact has ended far from its optimum, and could lower its objective by about {percent:.0}% or more; {advice}"
+            "--exact has ended far from its optimum, and could lower its objective by about {percent:.0}%; {advice}"
         ))
     }
 }

@@ -37,15 +37,17 @@ impl Measuring {
         (data, schedule, model): (&DataRecord, Object, &Committed),
         is_rebuilding: bool,
     ) -> Result<Option<f64>> {
+        DistanceCheck::check_size(data.shape)?;
         self.steps.collect(cluster, &mut self.slot)?;
         if self.slot.wanted_bytes().is_some_and(|it| it > cluster.members.largest_task_bytes()) {
             return Err(Error::not_found("no node has the memory for it"));
         } else if !self.slot.is_idle() {
             return Ok(self.slot.take_output());
         }
-        let sample = &data.example_blocks[..DistanceCheck::example_blocks(data.shape) as usize];
+        let examples = &data.example_blocks;
+        let first = &examples[..DistanceCheck::first_example_blocks(data.shape) as usize];
         let blocks = Vec::from_iter(model.blocks.iter().map(|block| block.object));
-        let inputs = || [&data.stats, &schedule].into_iter().chain(sample).chain(&blocks);
+        let inputs = || [&data.stats, &schedule].into_iter().chain(examples).chain(&blocks);
         let is_gone = |it: &Object| {
             cluster.is_missing(it) || cluster.replicas.is_lost_for(it, DELAYS_FOR_AN_OUTAGE)
         };
@@ -56,8 +58,8 @@ impl Measuring {
         }
         let memory_bytes = DistanceCheck::memory_bytes(data.shape)
             + MEMORY_PER_STORED_BYTE * (data.stats.bytes + schedule.bytes)
-            + Object::total_bytes(sample)
-            + blocks.iter().map(|it| it.bytes).max().unwrap_or(0);
+            + Object::total_bytes(first)
+            + blocks.iter().chain(examples).map(|it| it.bytes).max().unwrap_or(0);
         if memory_bytes > cluster.members.largest_task_bytes() {
             return Err(Error::not_found("no node has the memory for it"));
         }
@@ -66,7 +68,7 @@ impl Measuring {
                 config: submission.config.clone(),
                 stats: cluster.locate(data.stats),
                 schedule: cluster.locate(schedule),
-                sample: cluster.locate_all(sample),
+                examples: cluster.locate_all(examples),
                 blocks: cluster.locate_all(&blocks),
             };
             self.steps.start(cluster, &mut self.slot, on, step);
