@@ -39,6 +39,8 @@ has been replaced, as it was at commit 655cc66 or before.
 | [benchmarks.md](benchmarks.md) | Every benchmark run, with its commit, and the targets that were met and missed. |
 | [epochs.md](epochs.md) | Large data gets fewer epochs, and what a short job needs to reach the same quality. |
 | [cheaper-tiles.md](cheaper-tiles.md) | Faster lookups of weights, a smaller inverted index, and what an epoch still wastes. |
+| [removed-guesses.md](removed-guesses.md) | Three guesses that could lose ten points have gone: variants by numbers, joined texts, and terms from texts that were cut short. |
+| [rows-that-stand-for-a-query.md](rows-that-stand-for-a-query.md) | Nothing is fitted on a held-out row whose class lost its other rows, and a table's calibration suits its whole rows. |
 | [missing-cells.md](missing-cells.md) | A table fits a doubt for each column, and a solved one a bias too, on held-out rows from which random columns are taken. |
 | [added-rows.md](added-rows.md) | Why a warm start asks whether its rows replace the parent's, and how rows are added to a model. |
 | [warm-starts.md](warm-starts.md) | A small step makes a warm start steady, and sketches of each class's rows show when it is safe. An outdated parent is dropped. |

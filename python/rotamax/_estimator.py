@@ -83,8 +83,8 @@ class SoftmaxClassifier(ClassifierMixin, BaseEstimator):
         row. "early" then favours a text's first words. "plain" gives scikit-learn's tf-idf. By
         default it is chosen from the data, or is "fine" if n-grams are given.
     join_text : list of str, default=None
-        All the text columns, in the order in which to join them into one text. By default that is
-        chosen from the data, unless n-grams are given.
+        All the text columns, in the order in which to join them into one text. By default they
+        stay apart.
     features_from : path, default=None
         An earlier model or a store, whose terms the texts get in place of a new choice.
     min_count : int, default=None

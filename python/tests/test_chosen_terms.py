@@ -15,6 +15,7 @@ from test_serve import serving
 import rotamax
 
 COLUMNS = ["--text-column=title", "--text-column=notes"]
+JOINED = ["--join-text=title", "--join-text=notes"]
 TO_CYRILLIC = str.maketrans("abvgdiklmnop", "абвгдиклмноп")
 
 
@@ -45,7 +46,7 @@ def case(tmp_path_factory: pytest.TempPathFactory) -> Case:
     train, test, model = folder / "train.csv", folder / "test.csv", folder / "model"
     listings(600, 1).to_csv(train, index=False)
     listings(200, 2).to_csv(test, index=False)
-    return Case(train, test, model, command("train", train, *COLUMNS, "--out", model))
+    return Case(train, test, model, command("train", train, *COLUMNS, *JOINED, "--out", model))
 
 
 def test_the_choice_is_printed_wins_and_can_be_audited(case: Case, tmp_path: Path) -> None:
@@ -99,7 +100,9 @@ def test_every_way_of_scoring_agrees(case: Case, tmp_path: Path) -> None:
 
 def test_the_estimator_and_the_nodes_choose_alike(case: Case, tmp_path: Path) -> None:
     table = pd.read_csv(case.train).sample(frac=1, random_state=0)
-    estimator = rotamax.SoftmaxClassifier(text_column=["title", "notes"])
+    estimator = rotamax.SoftmaxClassifier(
+        text_column=["title", "notes"], join_text=["title", "notes"]
+    )
     estimator.fit(table.drop(columns="label"), table["label"])
     assert estimator.model_.fingerprint == case.report["fingerprint"]
 
@@ -107,7 +110,7 @@ def test_the_estimator_and_the_nodes_choose_alike(case: Case, tmp_path: Path) ->
     patient = ["--set", "failure-timeout=10s", "--set", "etcd-lease=10s"]
     command("cluster", "up", "--dir", cluster[1], "--nodes", 2, "--memory", "128MiB", *patient)
     try:
-        job = command("submit", case.train, *COLUMNS, "--wait", *cluster)
+        job = command("submit", case.train, *COLUMNS, *JOINED, "--wait", *cluster)
         for key in "fingerprint", "chosen_features":
             assert job[key] == case.report[key]
         on_nodes = command("predict", job["job"], case.test, *cluster)["predictions"]

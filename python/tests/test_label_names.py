@@ -143,6 +143,29 @@ def test_names_are_never_split_off_for_the_test() -> None:
     assert command("evaluate", "model", "train.csv", split)["rows"] == 124 - report["rows"]
 
 
+@pytest.mark.parametrize("unit", [0.001, 1, 1000])
+def test_a_name_weighs_as_a_usual_row_whatever_the_unit(unit: float) -> None:
+    rows = pd.read_csv("train.csv")
+    rows.assign(sold=unit * (1 + rows.index % 5)).to_csv("weighted.csv", index=False)
+    pd.DataFrame({"title": ["zorblax"], "shop": [""], "price": [""]}).to_csv("new.csv", index=False)
+
+    def probability(*data: str) -> float:
+        command("train", *data, *JOB, "--out=model")
+        best = command("predict", "model", "new.csv")["predictions"][0][0]
+        assert best["label"] == "zorblax"
+        return float(best["probability"])
+
+    weighted = probability("weighted.csv", "--weight-column=sold")
+    assert weighted == pytest.approx(probability("train.csv"), abs=0.2)
+
+
+@pytest.mark.parametrize("one_in", [2, 7])
+def test_tune_holds_out_no_name(one_in: int) -> None:
+    job = ["train.csv", *COLUMNS[:2], "--label-names=names.csv", "--ngrams=1"]
+    command("tune", *job, f"--hold-out={one_in}", "--try=C=3", "--out=model")
+    assert "zorblax" in rotamax.Model.load("model").labels
+
+
 def test_a_run_gives_the_same_model() -> None:
     size = ["--nodes=2", "--memory=256MiB", "--threads=1"]
     words = [COMMAND, "run", "train.csv", *JOB, "--state=state", "--out=model", *size]

@@ -122,7 +122,8 @@ impl GapRule {
         rules.first().is_some_and(|rule| rule.alone == OF_A_SOLVED_TABLE)
     }
 
-    fn are_of_table(rules: &[Self]) -> bool {
+    /// Whether these are the rules of any table.
+    pub(crate) fn are_of_table(rules: &[Self]) -> bool {
         rules.first().is_some_and(|rule| [OF_A_SOLVED_TABLE, OF_A_TABLE].contains(&rule.alone))
     }
 

@@ -56,6 +56,7 @@ mod schedule;
 mod shape;
 mod shrinkage;
 mod solver;
+mod starved_classes;
 mod table;
 mod trial;
 pub mod varint;

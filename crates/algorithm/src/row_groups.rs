@@ -4,7 +4,8 @@
 //! together although they lie in different example blocks. There are three kinds of key:
 //!
 //! - The whole row, which its copies share.
-//! - Its rarer features, which it shares with rows that differ only in a minor column, such as a size.
+//! - Its rarer features, which it shares with rows that differ only in a minor column, such as a size. The bins of
+//!   numbers never make rows variants: a few numbers fill many bins, and new rows often have those too.
 //! - Its vectors, which it shares with rows that differ only in other columns.
 //!
 //! Rows may also be equal by chance, as in a table of a few categories. New rows will then be equal to
@@ -14,6 +15,8 @@
 //!
 //! Orders of known products agree on their labels too. One block cannot tell them from repeated rows, so
 //! ingest does that: see [`crate::Recurrence`]. None of this is guessed for a row that has a [`crate::Row::group`].
+
+use std::ops::Range;
 
 use rotamax_kernel::{Kernel, NonzeroHashes, mix};
 
@@ -41,10 +44,11 @@ pub(crate) struct Groups {
 
 /// Returns the rows' groups, or `None` if the block's rows are equal only by chance.
 /// `share_of` gives the share of the data's `all_rows` that a class has. With `has_artefacts`, the user has
-/// said that they are not.
+/// said that they are not. `numbers` are the [`crate::DataStats::number_features`].
 pub(crate) fn find(
     block: &ExampleBlock,
     (recipe, all_rows, has_artefacts): (&Recipe, u64, bool),
+    numbers: &[Range<u32>],
     share_of: impl Fn(u32) -> f64,
 ) -> Option<Groups> {
     let [mut whole, mut by_rare_features, mut by_vectors] = [const { Vec::new() }; 3];
@@ -57,7 +61,10 @@ pub(crate) fn find(
         let first_rare = first_rare_feature(&features, &recipe.frequency_steps, all_rows);
         let mut hashes = NonzeroHashes::new(kernel, &features, &values, first_rare);
         let key = mix(hashes.of_all.wrapping_add(of_vectors.map_or(0, mix)));
-        let has_rare_features = hashes.rare_count as usize >= TELLING_FEATURES;
+        let tells = |&&feature: &&u32| feature >= first_rare && !is_among(numbers, feature);
+        let has_rare_features = hashes.rare_count as usize >= TELLING_FEATURES
+            && (numbers.is_empty()
+                || features.iter().filter(tells).nth(TELLING_FEATURES - 1).is_some());
         // Rows whose numbers only lie in the same bins are neighbours, and not variants. Without bins the
         // values are left out, because a minor word changes those of the whole text.
         if has_rare_features && !has_bins {
@@ -88,6 +95,10 @@ pub(crate) fn find(
     let most_mixed = if are_short { MOST_MIXED_IF_SHORT } else { MOST_MIXED };
     (has_artefacts || agreement.shows_repeats(most_mixed) || are_counted)
         .then_some(Groups { keys, are_variants: false })
+}
+
+fn is_among(runs: &[Range<u32>], feature: u32) -> bool {
+    runs.get(runs.partition_point(|it| it.end <= feature)).is_some_and(|it| it.start <= feature)
 }
 
 fn key_of_vectors(vector: RowVector) -> u64 {

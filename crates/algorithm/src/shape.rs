@@ -1,6 +1,6 @@
 //! What the schedule knows about a data set, and how its rows are dealt into example blocks.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_kernel::{mix, scale_hash};
@@ -225,6 +225,8 @@ pub struct DataStats {
     pub copy_kind: Option<crate::CopyKind>,
     /// The columns of data that has a text and some other column. It is empty in a stored catalogue.
     pub text_columns: TextColumns,
+    /// The features of the number columns, in order. It is empty in a stored catalogue.
+    pub number_features: Vec<Range<u32>>,
     /// Only a job's [`crate::Trials`] set this.
     #[serde(skip)]
     pub tried: Tried,

@@ -58,6 +58,12 @@ impl WeightHistogram {
         found.map(|it| it.0.into())
     }
 
+    /// The mean of the weights, if none counts as more than all but the heaviest few rows have.
+    pub fn usual_mean(&self) -> Option<f64> {
+        let most = self.heaviest_usual()?;
+        Some(self.sum(|it| it.min(most)) / self.sum(|_| 1.0))
+    }
+
     /// The mean weight of a row that is drawn by its weight, if none is over [`Self::heaviest_usual`].
     /// Neither a few heavy rows change it much, nor any number of very light ones.
     pub(crate) fn typical(&self) -> Option<f64> {

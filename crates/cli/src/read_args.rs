@@ -75,8 +75,8 @@ pub struct ReadArgs {
     /// from the data, or fine if n-grams are given]
     #[arg(long, value_name = "RULE")]
     terms: Option<TermRule>,
-    /// Join the text columns into one text. Repeat it for each, in order [default: chosen from the
-    /// data, unless n-grams are given]
+    /// Join the text columns into one text. Repeat it for each, in order. It can help if they
+    /// are parts of one description [default: they stay apart]
     #[arg(long, value_name = "NAME")]
     join_text: Vec<String>,
     /// Give the texts the terms of this model, or of a store's live one, and do not choose them again

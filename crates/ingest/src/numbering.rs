@@ -50,6 +50,8 @@ pub struct Numbering {
     /// Each [`Limit::absence`], with the index of its column, which is its name. The feature `text is present`
     /// has 0, whose name is empty.
     pub(crate) absences: Vec<(u32, u64)>,
+    /// The sample weight of a label's name.
+    pub(crate) name_weight: f32,
     #[serde(with = "crate::packed_ranks")]
     kept: AllKeptRanks,
 }
@@ -644,7 +646,14 @@ impl NumberedFeatures {
         let mut labels = Vec::from_iter(summary.labels.iter());
         labels.sort_by_cached_key(|(label, _)| label_order(label));
         let classes = labels.iter().map(|(it, sum)| ClassStats::new(it, sum.rows, sum.weight()));
-        let classes = Vec::from_iter(classes);
+        let mut classes = Vec::from_iter(classes);
+        let names: u64 = summary.name_rows.values().sum();
+        let name_weight = summary.weights.of_a_name(summary.rows().saturating_sub(names));
+        for class in &mut classes {
+            // The summary has counted each name with a weight of 1.
+            let names = summary.name_rows.get(&class.label_key).map_or(0.0, |&it| it as f64);
+            class.weight = class.weight - names + names * f64::from(name_weight);
+        }
         check_label_keys(&classes)?;
         // A sketch of only some of a model's rows would mislead its children.
         let sketches = labels.iter().map(|it| it.1.sketch).filter(|_| parent.is_none()).collect();
@@ -707,7 +716,7 @@ impl NumberedFeatures {
             distinct_rows: copy_counts.distinct_rows(),
             vectors: summary.vectors.iter().map(|it| [it.rows(), it.distinct()]).collect(),
             former_weights: [0.0; 2],
-            weights: summary.weights.histogram(summary.rows()),
+            weights: summary.weights.histogram(summary.rows().saturating_sub(names), names),
         };
         let mut stats = DataStats {
             shape,
@@ -736,6 +745,9 @@ impl NumberedFeatures {
                 .as_ref()
                 .map(|it| it.text_columns(chosen.runs.iter().map(|it| (it.group, it.features))))
                 .unwrap_or_default(),
+            number_features: groups.as_ref().map_or_else(Vec::new, |it| {
+                it.number_features(chosen.runs.iter().map(|it| (it.group, it.features)))
+            }),
             tried: Default::default(),
             earlier_rows,
             copy_kind: options.copies,
@@ -814,6 +826,7 @@ impl NumberedFeatures {
             term_rule: rule,
             table_terms: keys.len() as u32,
             absences,
+            name_weight,
             kept: chosen.kept,
         };
         Ok(Numbered {

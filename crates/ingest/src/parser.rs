@@ -10,6 +10,7 @@ use crate::{
     rows_hash::RowHash,
     size::{PieceSize, Survey},
     summary_builder::{SummaryBuilder, SummaryGrowth},
+    weights::MARK_OF_A_NAME,
 };
 use rotamax_features::{Featuriser, RepeatMerger};
 use rotamax_sources::{
@@ -185,6 +186,7 @@ impl<'a> Parser<'a> {
             if has_names {
                 self.summary.add_name(label_key);
                 self.name_terms.add(&self.row);
+                self.row.weight = MARK_OF_A_NAME;
             }
             held_back = Some((label_key, hash));
             let is_long = self.row.keys.len() > MOST_TERMS_HELD_BACK
@@ -328,7 +330,12 @@ impl<'a> Parser<'a> {
                 Ok(true) if self.row.label.is_empty() => {
                     ReadError::BadRow(Error::bad_input("the row has no label"))
                 }
-                Ok(true) if self.row.is_held_out(self.hold_out) => continue,
+                // A name is no query, so it is never held out.
+                Ok(true)
+                    if self.row.is_held_out(self.hold_out) && !self.reader.has_label_names() =>
+                {
+                    continue;
+                }
                 Ok(true) => return Ok(true),
                 Ok(false) => break,
                 Err(error) => error,

@@ -42,7 +42,7 @@ impl VectorSummary {
     ) {
         self.lengths.entry(vector.len() as u32).or_insert_with(|| (0, place())).0 += 1;
         let is_full = is_enough(self.sample.len(), self.sampled_numbers);
-        if !is_full || self.sample.last_key_value().is_some_and(|(&last, _)| hash < last) {
+        if !is_full || self.sample.last_key_value().is_some_and(|(&last, _)| hash <= last) {
             self.offer(hash, (cast_slice(vector).to_vec(), label));
         }
     }
@@ -197,5 +197,27 @@ impl<'a> StoredVectors<'a> {
                 basis.apply(values);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_sources::Position;
+
+    use super::*;
+
+    #[test]
+    fn the_order_of_the_rows_does_not_decide_the_label_of_the_last_sampled_vector() {
+        let summary_of = |labels: [u32; 2]| {
+            let mut summary = VectorSummary::default();
+            for (label, hash) in labels.into_iter().flat_map(|it| (0..9000).map(move |at| (it, at)))
+            {
+                let place = || Place { file: String::new(), position: Position::Row(hash) };
+                summary.add((&[hash as f32], hash), label, place);
+            }
+            summary
+        };
+        assert!(summary_of([1, 2]).sample.len() < 9000);
+        assert!(summary_of([1, 2]) == summary_of([2, 1]));
     }
 }

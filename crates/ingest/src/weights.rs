@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 /// Weights share a bucket if they differ only in this many of their lowest bits, which is by under an eighth.
 const BITS_DROPPED: u32 = 20;
 
+/// A label's name weighs as the mean row does, which is known only once all are read. Until then a chunk has this in place
+/// of its weight. No row's own weight is negative.
+pub(crate) const MARK_OF_A_NAME: f32 = -1.0;
+
 /// For each bucket, the number of rows in it and the bits of their least weight. Rows of weight 1 are not
 /// counted, so that most data costs nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,11 +36,21 @@ impl WeightCounts {
         (*count, *least) = (count.saturating_add(rows), bits.min(*least));
     }
 
-    /// The histogram of all the data set's rows, of which there are this many.
-    pub fn histogram(&self, rows: u64) -> WeightHistogram {
-        let counted = self.0.values().map(|it| it.0).fold(0, u64::saturating_add);
-        let buckets = self.0.values().map(|&(rows, least)| (f32::from_bits(least), rows));
-        WeightHistogram::new(buckets.chain([(1.0, rows.saturating_sub(counted))]))
+    /// The weight of a label's name, in data that has this many other `rows`.
+    pub fn of_a_name(&self, rows: u64) -> f32 {
+        self.histogram(rows, 0).usual_mean().unwrap_or(1.0) as f32
+    }
+
+    /// The histogram of a data set that has this many `rows`, and this many `names` beside them.
+    pub fn histogram(&self, rows: u64, names: u64) -> WeightHistogram {
+        let mut all = self.clone();
+        let of_a_name = if names > 0 { self.of_a_name(rows) } else { 1.0 };
+        if of_a_name != 1.0 {
+            all.add_rows(names, of_a_name.to_bits());
+        }
+        let counted = all.0.values().map(|it| it.0).fold(0, u64::saturating_add);
+        let buckets = all.0.values().map(|&(rows, least)| (f32::from_bits(least), rows));
+        WeightHistogram::new(buckets.chain([(1.0, (rows + names).saturating_sub(counted))]))
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -48,7 +48,7 @@ pub use read::{
     },
     partition_values::PartitionValues,
     piece::{Piece, number_lines, queue_pieces},
-    place::{LineCounts, Place},
+    place::{LineCounts, Place, Position},
     read_log::ReadLog,
     reading_thread::ReadingThread,
     search::{ListingRules, Search},

@@ -5,7 +5,11 @@ use rotamax_kernel::{BlendRow, hash_words, mix};
 
 use super::Schedule;
 use crate::{
-    ExampleBlock, Row, hold_out::WANTED_HELD_OUT_ROWS, recipe::FEWEST_ROWS_TO_SPARE_ONE, row_groups,
+    ExampleBlock, GapRule, Row, RowScale,
+    hold_out::WANTED_HELD_OUT_ROWS,
+    recipe::FEWEST_ROWS_TO_SPARE_ONE,
+    row_groups,
+    starved_classes::{DrawnRow, StarvedClasses},
 };
 
 /// No row counts as more than this many in the fit, so that a few heavy ones cannot decide it.
@@ -39,7 +43,10 @@ pub(super) struct HeldOutRows<'a> {
     recurring_share: f64,
     /// How many rows a group has on average.
     copies: f32,
-    measured: Vec<BlendRow>,
+    /// The rows that may be measured, each with its class.
+    measured: Vec<(BlendRow, u32)>,
+    /// Every row so far, if the fit is on held-out rows.
+    drawn: Vec<DrawnRow>,
     /// For each draw of a measured row, its place among them and how many rows have had that draw.
     measured_draws: HashMap<u64, (usize, f32)>,
     most_measured: usize,
@@ -57,8 +64,8 @@ impl<'a> HeldOutRows<'a> {
             rule.map_or(0.0, |rule| f64::from(rule.rows()) / rows as f64)
         };
         let copies = schedule.mean_copies.filter(|_| recipe.hold_out.share > 0.0);
-        let groups =
-            copies.and_then(|_| row_groups::find(block, (recipe, rows, *has_artefacts), share_of));
+        let (job, numbers) = ((recipe, rows, *has_artefacts), &schedule.number_features);
+        let groups = copies.and_then(|_| row_groups::find(block, job, numbers, share_of));
         let are_variants = groups.as_ref().is_some_and(|it| it.are_variants);
         let recurring_share =
             if are_variants { recurrence.of_subjects } else { recurrence.of_rows };
@@ -73,6 +80,7 @@ impl<'a> HeldOutRows<'a> {
             keys,
             copies,
             measured: Vec::new(),
+            drawn: Vec::new(),
             measured_draws: HashMap::default(),
             most_measured,
             eligible_rows: 0,
@@ -90,15 +98,17 @@ impl<'a> HeldOutRows<'a> {
         let Some(fit) = &self.schedule.blend_fit else { return false };
         let (draw, copies) = self.draw(number);
         let rule = &self.schedule.class_rules[row.class as usize];
-        let share = match self.schedule.calibration_group {
-            Some((group, _)) if row.group != group => return false,
-            Some((_, share_of_group)) => as_share(draw) * share_of_group,
-            None => as_share(self.draw_of_group(row).unwrap_or(draw)),
+        let (shared_draw, factor) = match self.schedule.calibration_group {
+            Some((group, share_of_group)) => (draw, (row.group == group).then_some(share_of_group)),
+            None => (self.draw_of_group(row).unwrap_or(draw), Some(1.0)),
         };
-        let is_held_out = share < self.share_for(row)
+        let is_held_out = factor.is_some_and(|it| as_share(shared_draw) * it < self.share_for(row))
             && rule.may_hold_out
             && (rule.rows() / copies).round() >= FEWEST_ROWS_TO_SPARE_ONE as f32;
-        if weight == 0.0 || (fit.on_held_out_rows && !is_held_out) {
+        if fit.on_held_out_rows && weight > 0.0 && self.most_measured > 0 {
+            self.drawn.push(DrawnRow::new(row.class, is_held_out, shared_draw));
+        }
+        if weight == 0.0 || factor.is_none() || (fit.on_held_out_rows && !is_held_out) {
             return is_held_out;
         }
         self.eligible_rows += 1;
@@ -112,7 +122,13 @@ impl<'a> HeldOutRows<'a> {
             if let Some(gaps) = self.schedule.text_gaps.as_ref().filter(|_| is_common) {
                 gaps.take_out(mix(!draw), &mut measured, nonzeros);
             }
-            self.measured.push(measured);
+            if GapRule::are_of_table(&self.schedule.rules_of_doubts) {
+                // A table's row is measured as it would be scored, so its gaps do not flatten the answers of whole rows.
+                let (nonzeros, rules) =
+                    (Vec::from_iter(row.nonzeros()), &self.schedule.rules_of_doubts);
+                measured.of_scores = RowScale::of(&nonzeros, rules, 0.0).of_scores;
+            }
+            self.measured.push((measured, row.class));
         }
         is_held_out
     }
@@ -148,12 +164,15 @@ impl<'a> HeldOutRows<'a> {
     /// for less. Together the rows count for no more than this block's share of the distinct ones.
     pub fn into_measured(mut self) -> Vec<BlendRow> {
         for &(place, rows) in self.measured_draws.values() {
-            self.measured[place].weight /= rows * rows;
+            self.measured[place].0.weight /= rows * rows;
         }
-        let count = (self.measured.len() as f32).min(self.eligible_rows as f32 / self.copies);
-        let total: f32 = self.measured.iter().map(|row| row.weight).sum();
-        self.measured.iter_mut().for_each(|row| row.weight = row.weight / total * count);
-        self.measured
+        let starved = StarvedClasses::of_block(self.drawn);
+        let counted = self.measured.iter().filter(|it| starved.lets_count(it.1));
+        let mut measured = Vec::from_iter(counted.map(|it| it.0));
+        let count = (measured.len() as f32).min(self.eligible_rows as f32 / self.copies);
+        let total: f32 = measured.iter().map(|row| row.weight).sum();
+        measured.iter_mut().for_each(|row| row.weight = row.weight / total * count);
+        measured
     }
 }
 

@@ -12,7 +12,7 @@ mod text_gaps;
 mod text_presence;
 mod training_rows;
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{Blend, BlockClasses, LANES, ScreenState, UNUSED_LANE, ln};
@@ -101,6 +101,9 @@ pub struct Schedule {
     /// Whether the user has said that equal rows are [`CopyKind::Artefacts`].
     #[serde(skip)]
     has_artefacts: bool,
+    /// See [`DataStats::number_features`].
+    #[serde(skip)]
+    number_features: Vec<Range<u32>>,
     /// See [`label_shift`].
     #[serde(skip)]
     label_shifts: Vec<f32>,
@@ -276,6 +279,7 @@ impl Schedule {
             mean_copies: stats.mean_copies(),
             has_artefacts: stats.copy_kind == Some(CopyKind::Artefacts),
             recurrence: stats.copies.recurrence,
+            number_features: stats.number_features.clone(),
             mean_weight: weights.mean / weights.unit,
             first_log_lift: 0.0,
             solution: None,
@@ -362,6 +366,7 @@ impl Schedule {
             + size_of_val(&*self.rules_of_doubts)
             + self.text_gaps.as_ref().map_or(0, TextGaps::memory_bytes)
             + size_of_val(&*self.label_shifts)
+            + size_of_val(&*self.number_features)
     }
 
     /// How the job is cut into class blocks and laps.

@@ -50,6 +50,9 @@ impl Schedule {
                 (&self.doubts, &self.rules_of_doubts, self.calibration_group, &self.text_gaps);
             front = front.and_then(|bytes| postcard::to_extend(&since_recipe_13, bytes));
         }
+        if self.recipe_number >= 14 {
+            front = front.and_then(|bytes| postcard::to_extend(&self.number_features, bytes));
+        }
         let start = (self, &self.limits);
         let has_vectors = !self.vector_lengths.is_empty() || !self.vectors.is_empty();
         let bytes = match &self.recipe.units.adjustments[..] {
@@ -100,6 +103,10 @@ impl Schedule {
             ..13 => ((Vec::new(), Vec::new(), None, None), rest),
             _ => postcard::take_from_bytes(rest).map_err(damaged)?,
         };
+        let (number_features, rest) = match recipe_number {
+            ..14 => (Vec::new(), rest),
+            _ => postcard::take_from_bytes(rest).map_err(damaged)?,
+        };
         let ((schedule, limits), rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
         let mut schedule = Self {
             limits,
@@ -110,6 +117,7 @@ impl Schedule {
             mean_copies,
             recurrence,
             has_artefacts,
+            number_features,
             label_shifts,
             calibration_group,
             doubts,

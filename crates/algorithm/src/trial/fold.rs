@@ -1,6 +1,6 @@
 //! Divides a sample into rows to learn from and rows to hold out, and runs an ordinary job on the first.
 
-use std::sync::Arc;
+use std::{rc::Rc, sync::Arc};
 
 use rotamax_base::Result;
 use rotamax_kernel::{mix, scale_hash};
@@ -9,6 +9,7 @@ use super::sample::{Sample, SampledRow, cells};
 use crate::{
     ClassBlock, ClassStats, Config, DataStats, ExampleBlockBuilder, Kernel, Schedule, Shape,
     reference,
+    starved_classes::{DrawnRow, StarvedClasses},
 };
 
 /// A fold holds out one in this many rows, and no two folds hold out the same.
@@ -31,7 +32,7 @@ pub(crate) struct Fold<'a> {
 }
 
 impl<'a> Fold<'a> {
-    /// The folds of these `rows` of a `sample`. There are none if all must be held out together.
+    /// The folds of these `rows` of a `sample`. There are none if no row that is held out would stand for a query.
     pub fn all(sample: &'a Sample<'a>, rows: &'a [SampledRow<'a>]) -> Vec<Self> {
         // The histogram has the least weight of each bucket, which is an eighth wide.
         let heaviest = sample.stats.sample_weights().heaviest_usual().map_or(1.0, |it| 1.125 * it);
@@ -41,7 +42,7 @@ impl<'a> Fold<'a> {
         let wanted = (FOLDS as f64 * WANTED_HELD_OUT_ROWS * squares / (sum * sum)).ceil() as u64;
         let most = MOST_CELLS_OF_FOLDS / cells(rows.len() as u64, sample.stats.shape).max(1);
         let folds = (0..FOLDS).map(|number| Self { number, ..first });
-        let folds = folds.filter(|it| it.learnt().next().and(it.held_out().next()).is_some());
+        let folds = folds.filter(|it| it.held_out().next().is_some());
         folds.take(wanted.min(most).max(1) as usize).collect()
     }
 
@@ -50,7 +51,7 @@ impl<'a> Fold<'a> {
         Self { rows, ..self }
     }
 
-    /// Whether a row is one to judge on.
+    /// Whether a row is kept from the model.
     pub fn holds_out(self, row: &SampledRow) -> bool {
         scale_hash(mix(!row.draw), FOLDS) == self.number
     }
@@ -60,9 +61,16 @@ impl<'a> Fold<'a> {
         self.rows.iter().filter(move |row| !self.holds_out(row))
     }
 
+    /// The classes whose held-out rows are not judged on.
+    pub fn starved_classes(self) -> StarvedClasses {
+        let drawn = |it: &SampledRow| DrawnRow::new(it.row.class, self.holds_out(it), it.draw);
+        StarvedClasses::of_all(self.rows.iter().map(drawn).collect())
+    }
+
     /// The rows to judge on.
     pub fn held_out(self) -> impl Iterator<Item = &'a SampledRow<'a>> + Clone {
-        self.rows.iter().filter(move |row| self.holds_out(row))
+        let starved = Rc::new(self.starved_classes());
+        self.rows.iter().filter(move |it| self.holds_out(it) && starved.lets_count(it.row.class))
     }
 
     /// How much a held-out row counts.

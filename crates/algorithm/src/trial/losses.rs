@@ -16,7 +16,7 @@ const MOST_SCORES: usize = 1 << 25;
 /// Rows are scored together until their non-zeros take this much memory.
 pub(super) const BATCH_BYTES: u64 = 2 << 20;
 
-/// A row's loss counts as at most this much more than that of a guess. A class may have no row to learn from.
+/// A row's loss counts as at most this much more than that of a guess.
 const MOST_EXCESS_LOSS: f64 = 6.0;
 
 /// The memory that judging takes, in a sample of this many cells.

@@ -135,11 +135,12 @@ fn split<'a>(
     weights: &[(u32, f32)],
     encoded: &'a SoftmaxRows,
 ) -> Split<'a> {
-    let (mut learnt, mut held_out) = (Vec::new(), Vec::new());
+    let (mut learnt, mut held_out, starved) = (Vec::new(), Vec::new(), fold.starved_classes());
     let total: f64 = rows.iter().map(|row| fold.weight_in_judging(row)).sum();
     let unit = total / weights.iter().map(|it| f64::from(it.1)).sum::<f64>();
     for (row, &(number, weight)) in rows.iter().zip(weights) {
         match fold.holds_out(row) {
+            true if !starved.lets_count(row.row.class) => {}
             true => held_out.push((number, (fold.weight_in_judging(row) / unit) as f32)),
             false => learnt.push((number, weight)),
         }

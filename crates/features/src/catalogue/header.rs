@@ -133,6 +133,8 @@ struct StoredStats {
     #[serde(skip)]
     text_columns: rotamax_algorithm::TextColumns,
     #[serde(skip)]
+    number_features: Vec<std::ops::Range<u32>>,
+    #[serde(skip)]
     tried: rotamax_algorithm::Tried,
 }
 

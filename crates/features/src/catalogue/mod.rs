@@ -535,6 +535,7 @@ mod tests {
             earlier_rows: Vec::new(),
             copy_kind: None,
             text_columns: Default::default(),
+            number_features: Vec::new(),
             tried: Default::default(),
             seen_spreads: Vec::new(),
             vectors: Vec::new(),

@@ -181,6 +181,7 @@ fn convert(
         earlier_rows: Vec::new(),
         copy_kind: None,
         text_columns: Default::default(),
+        number_features: Vec::new(),
         tried: Default::default(),
         seen_spreads: Vec::new(),
         vectors: Vec::new(),

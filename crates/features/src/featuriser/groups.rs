@@ -147,6 +147,18 @@ impl FeatureGroups {
         columns
     }
 
+    /// See [`rotamax_algorithm::DataStats::number_features`]. `runs` is as for [`Self::table`].
+    pub fn number_features(&self, runs: impl Iterator<Item = (u16, u32)>) -> Vec<Range<u32>> {
+        let (mut features, mut end) = (Vec::new(), 0);
+        for (group, length) in runs {
+            if self.bins(group) > 0 {
+                push_range(&mut features, end..end + length);
+            }
+            end += length;
+        }
+        features
+    }
+
     /// How many bins the group has. It is 0 unless the group is a number column.
     pub fn bins(&self, group: u16) -> u32 {
         self.centres[usize::from(group)].len() as u32

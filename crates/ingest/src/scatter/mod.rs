@@ -23,7 +23,7 @@ use self::{
 };
 use crate::{
     Numbering, chunk::ChunkReader, kept_ranks::RankFinder, radix, rescaler::Rescaler,
-    run_row::RunRow, sections::SectionWriter, vectors::StoredVectors,
+    run_row::RunRow, sections::SectionWriter, vectors::StoredVectors, weights::MARK_OF_A_NAME,
 };
 
 /// Rows that are copied in shuffled order are prefetched this many rows ahead.
@@ -172,6 +172,7 @@ impl Scatterer {
                     (record.weight, record.tag.try_into().map_or(0, u32::from_le_bytes))
                 }
             };
+            let weight = if weight == MARK_OF_A_NAME { self.numbering.name_weight } else { weight };
             let stored = StoredVectors::take(&mut records, &stats.vectors)?;
             let mut rounded = None;
             if stored.present != 0 {

@@ -78,14 +78,34 @@ fn first_words_count_more_if_only_they_tell_the_class() {
 }
 
 #[test]
-fn texts_that_share_their_words_are_joined_shortest_first() {
+fn texts_stay_apart_even_if_they_share_their_words() {
     let cells = |class, row: u64| match (word(class, (row, 8), 0), mix(!row) % 2) {
         (word, 0) => format!("{word} for sale,new"),
         (word, _) => format!("new for sale,{word}"),
     };
-    let keys = json!({"ngrams": 2, "char_ngrams": "2-4", "join_text": ["title", "notes"]});
-    let flags = "--ngrams 2 --char-ngrams 2-4 --join-text title --join-text notes";
-    assert_chosen(&["notes", "title"], &lines(600, cells), flags, keys);
+    let folder = Folder::new();
+    let path = folder.write("a.csv", "label,a,b\n".to_owned() + &lines(600, cells).concat());
+    let data = load_with(&path, &options(json!({"text_column": ["a", "b"]}))).unwrap();
+    assert!(data.catalogue().options().joined_texts.is_empty());
+}
+
+#[test]
+fn texts_that_the_sample_cuts_short_keep_the_counts_of_their_words() {
+    // Only the first word tells the class, so a contest would favour early words.
+    let text = |words: u64| {
+        move |class, row: u64| {
+            let class_at = |at: u64| if at == 0 { class } else { mix(row << 8 | at) % CLASSES };
+            Vec::from_iter((0..words).map(|it| word(class_at(it), (row << 9 | it, 3), 0))).join(" ")
+        }
+    };
+    let folder = Folder::new();
+    let rule = |(words, keys)| {
+        let lines = lines(400, text(words)).concat();
+        let path = folder.write("a.csv", "label,text\n".to_owned() + &lines);
+        load_with(&path, &options(keys)).unwrap().catalogue().options().term_rule().to_string()
+    };
+    let cases = [(200, json!({})), (200, json!({"terms": "fine"})), (30, json!({}))];
+    assert_eq!(cases.map(rule), ["plain", "fine", "early"]);
 }
 
 #[test]

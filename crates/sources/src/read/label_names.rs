@@ -121,8 +121,6 @@ impl Decoder for LabelNames<'_> {
             .map_err(ReadError::BadRow)?;
         }
         self.sink.finish(row)?;
-        // No share of the rows that is held out has this hash.
-        row.text.iter_mut().for_each(|terms| terms.cells_hash = 1);
         Ok(true)
     }
 

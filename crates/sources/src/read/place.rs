@@ -13,7 +13,12 @@ use crate::compare_names;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
     /// A line, counted from 1 at the first line that starts at or after the byte `from_byte`.
-    Line { from_byte: u64, line: u64 },
+    Line {
+        /// Where the piece of the file starts.
+        from_byte: u64,
+        /// The line's number in that piece.
+        line: u64,
+    },
     /// A row of a file that has no lines, counted from 1, or a row of a matrix, counted from 0.
     Row(u64),
 }

@@ -109,6 +109,7 @@ async fn save_numbered(
             earlier_rows: Vec::new(),
             table: Vec::new(),
             text_columns: Default::default(),
+            number_features: Vec::new(),
             ..header.stats().clone()
         }
         .to_bytes();

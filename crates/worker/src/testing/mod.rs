@@ -247,6 +247,7 @@ pub fn tiny_job() -> (Arc<Schedule>, ExampleBlock) {
         earlier_rows: Vec::new(),
         copy_kind: None,
         text_columns: Default::default(),
+        number_features: Vec::new(),
         tried: Default::default(),
         seen_spreads: Vec::new(),
         vectors: Vec::new(),

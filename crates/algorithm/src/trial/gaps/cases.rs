@@ -137,11 +137,7 @@ impl Cases {
             let (blocks, most) = (fit(number, fold)?, most / folds.len());
             let draws = (most / fold.held_out().count()).saturating_sub(1).max(3);
             let draws = draws.min(MOST_DRAWS).min(2 * tried - 1);
-            // The loss of a class that the fold has not learnt is so huge that it would decide every doubt.
-            let mut is_learnt = vec![false; classes];
-            fold.learnt().for_each(|it| is_learnt[it.row.class as usize] = true);
-            let rows = fold.held_out().filter(|it| is_learnt[it.row.class as usize]);
-            let rows = rows.take(most / (1 + draws)).enumerate();
+            let rows = fold.held_out().take(most / (1 + draws)).enumerate();
             let with_draws = |(place, row): (usize, &'a SampledRow<'a>)| {
                 let key = move |draw: usize| hash_words(&[row.draw, place as u64, draw as u64]);
                 let taken = (0..draws).map(move |draw| columns.draw(key(draw)));

@@ -8,10 +8,14 @@
 //! The sums are over the columns that it lacks. `usual` is what the column's mean value adds to the scores. Every case also
 //! lacks one imaginary column, whose allowance is fitted first, on the real rows. It takes up whatever is wrong with the folds' models, and is
 //! then thrown away.
+//!
+//! A table's own rows may have gaps, and its folds' calibration then suits the mix of whole rows and others. If that clearly
+//! does not suit the whole ones, they get [their own](calibration_of_whole_rows) in place of the imaginary column's
+//! allowance, and the model keeps it.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
-use rotamax_kernel::{exp, fast_exp, ln, lowering_of_best_score};
+use rotamax_kernel::{Calibration, CandidateLosses, exp, fast_exp, ln, lowering_of_best_score};
 
 use super::cases::{Case, Cases};
 use crate::solver::{Limits, minimise_function};
@@ -33,6 +37,10 @@ const LEAST_GAIN: f64 = 0.002;
 
 /// Biases may lower top-1 by this many standard errors.
 const STANDARD_ERRORS: f64 = 2.0;
+
+/// Whole rows get their own calibration if the doubts lower the real rows' loss by this much, and by 1 for each column
+/// that some of them lack. Chance gives half of the latter.
+const LEAST_GAIN_OF_DOUBTS: f64 = 4.0;
 
 /// The weight of a case from which several columns were taken. One gap is what users meet most.
 const WEIGHT_OF_SEVERAL_GAPS: f64 = 0.5;
@@ -62,27 +70,73 @@ pub(super) struct Allowance {
     pub biases: Vec<f32>,
 }
 
-/// Returns each column's allowance, or nothing if none can be had without harm to the real rows. A table gets the richest
-/// that keeps its top-1: with shifts, with plain biases, or with doubts alone, which change no row's best class.
-pub(super) fn run(cases: &Cases, form: &Form) -> Vec<Allowance> {
+/// What rows get for their gaps.
+#[derive(Default)]
+pub(super) struct Allowances {
+    /// One for each column, or none if none can be had without harm to the real rows.
+    pub of_columns: Vec<Allowance>,
+    /// The calibration that the cases' scores get first, if their own does not suit whole rows.
+    pub of_whole_rows: Option<Calibration>,
+}
+
+/// Fits the allowances of the `cases`.
+pub(super) fn run(cases: &Cases, form: &Form) -> Allowances {
     if cases.cases.is_empty() {
-        return Vec::new();
+        return Allowances::default();
     }
+    let own = matches!(form, Form::Table(_)).then(|| calibration_of_whole_rows(cases)).flatten();
+    let with = |of_whole_rows| {
+        let of_columns = fit_columns(cases, form, of_whole_rows)?;
+        Some(Allowances { of_columns, of_whole_rows })
+    };
+    own.and_then(|it| with(Some(it))).or_else(|| with(None)).unwrap_or_default()
+}
+
+/// The calibration of the real rows once each has had a factor for its gaps, if those factors clearly help. So it is found even
+/// if few rows are whole.
+fn calibration_of_whole_rows(cases: &Cases) -> Option<Calibration> {
+    let real =
+        || cases.cases.iter().zip(cases.scores.chunks(cases.classes)).filter(|it| it.0.is_real);
+    let lacked = BTreeSet::from_iter(real().flat_map(|it| &it.0.gaps)).len();
+    if lacked == 0 {
+        return None;
+    }
+    let mut fit = GapFit::new(cases, &Form::Texts, None);
+    let weight = |case: &Case| f64::from(case.is_real) * case.weight;
+    let before = fit.loss(&fit.numbers, weight, None);
+    fit.minimise(0..cases.columns + 1, 1.0, |case| case.is_real);
+    if before - fit.loss(&fit.numbers, weight, None) < LEAST_GAIN_OF_DOUBTS + lacked as f64 {
+        return None;
+    }
+    let (mut losses, allowances) = (CandidateLosses::default(), fit.allowances_in(0, &fit.numbers));
+    for (case, scores) in real() {
+        let doubts = case.gaps.iter().map(|&it| allowances[usize::from(it)].doubt);
+        let (factor, _) = fit.factor(doubts.sum());
+        let scores = Vec::from_iter(scores.iter().map(|it| it * factor));
+        losses.add_scores(&scores, case.class, case.weight);
+    }
+    let odds_compression = cases.cases[0].odds_compression;
+    Some(losses.fit(Calibration { temperature: 1.0, odds_compression }).0)
+}
+
+/// Returns each column's allowance, unless all would harm the real rows. A table gets the richest that keeps its
+/// top-1: with shifts, with plain biases, or with doubts alone, which change no row's best class.
+fn fit_columns(cases: &Cases, form: &Form, whole: Option<Calibration>) -> Option<Vec<Allowance>> {
     let without_biases = matches!(form, Form::Table(Some(_))).then_some(&Form::Table(None));
     let has_real_gaps = cases.cases.iter().any(|it| it.is_real && !it.gaps.is_empty());
     for form in [form].into_iter().chain(without_biases) {
-        let mut fit = GapFit::new(cases, form);
+        let mut fit = GapFit::new(cases, form, whole);
         for &emphasis in &EMPHASES[..if has_real_gaps { EMPHASES.len() } else { 1 }] {
             fit.emphasis = emphasis;
             fit.minimise(0..cases.columns, 1.0, |_| true);
             let shifted = fit.with_shifts();
             let mut candidates = shifted.iter().chain(fit.keeps_top1(|_| true).then_some(&fit));
             if let Some(found) = candidates.find(|it| it.spares_real_rows(|_| true)) {
-                return found.of_real_columns();
+                return Some(found.of_real_columns());
             }
         }
     }
-    Vec::new()
+    None
 }
 
 /// A fit in progress.
@@ -90,6 +144,8 @@ pub(super) fn run(cases: &Cases, form: &Form) -> Vec<Allowance> {
 struct GapFit<'a> {
     cases: &'a Cases,
     form: &'a Form,
+    /// See [`Allowances::of_whole_rows`].
+    whole: Option<Calibration>,
     /// For each column and then the imaginary one: the number that gives its doubt, its `a`, and any shifts.
     numbers: Vec<f32>,
     /// For each of those columns, the unit of its shifts. It is empty if there are no shifts.
@@ -99,14 +155,22 @@ struct GapFit<'a> {
 }
 
 impl<'a> GapFit<'a> {
-    fn new(cases: &'a Cases, form: &'a Form) -> Self {
+    fn new(cases: &'a Cases, form: &'a Form, whole: Option<Calibration>) -> Self {
         // A table's doubt has no slope at zero.
         let (first, columns) = (if matches!(form, Form::Texts) { 0.0 } else { 0.5 }, cases.columns);
-        let numbers = [vec![0.0; 2 * columns], vec![first, 0.0]].concat();
-        let mut fit = Self { cases, form, numbers, units: Vec::new(), emphasis: 1.0 };
-        fit.minimise(columns..columns + 1, 1.0, |case| case.is_real);
+        let numbers = vec![0.0; 2 * (columns + 1)];
+        let mut fit = Self { cases, form, whole, numbers, units: Vec::new(), emphasis: 1.0 };
+        if whole.is_none() {
+            fit.numbers[2 * columns] = first;
+            fit.minimise(columns..columns + 1, 1.0, |case| case.is_real);
+        }
         fit.numbers.iter_mut().step_by(2).take(columns).for_each(|it| *it = first);
         fit
+    }
+
+    /// The factor on the cases' scores, before any allowance.
+    fn sharpness(&self) -> f32 {
+        self.whole.map_or(1.0, |it| 1.0 / it.temperature)
     }
 
     /// How many numbers each column has.
@@ -201,7 +265,7 @@ impl<'a> GapFit<'a> {
         let cases = self.cases.cases.iter().zip(self.cases.scores.chunks(self.cases.classes));
         for (case, scores) in cases.filter(|(case, _)| chosen(case)) {
             let is_right = |scores: &[f32]| scores.iter().all(|&it| it <= scores[case.class]);
-            let mut biased = scores.to_vec();
+            let mut biased = Vec::from_iter(scores.iter().map(|it| it * self.sharpness()));
             for &column in &case.gaps {
                 add_multiple(&mut biased, &allowances[case.fold][usize::from(column)].biases, 1.0);
             }
@@ -218,7 +282,8 @@ impl<'a> GapFit<'a> {
         without[..self.cases.columns * self.width()].fill(0.0);
         let weight = |case: &Case| f64::from(case.is_real && chosen(case)) * case.weight;
         let least = LEAST_LOSS * self.cases.cases.iter().map(weight).sum::<f64>();
-        let [with, without] = [&self.numbers, &without].map(|it| self.loss(it, weight, None));
+        let with = self.loss(&self.numbers, weight, None);
+        let without = Self { whole: None, ..self.clone() }.loss(&without, weight, None);
         with - without <= MOST_COST * without.max(least)
     }
 
@@ -281,7 +346,7 @@ impl<'a> GapFit<'a> {
         mut sums: Option<&mut [Sums]>,
     ) -> f64 {
         let Cases { cases, scores, classes, columns, .. } = self.cases;
-        let allowances = self.allowances(numbers);
+        let (allowances, sharpness) = (self.allowances(numbers), self.sharpness());
         let (mut total, mut changed, mut slopes) = (0.0, vec![0.0; *classes], vec![0.0; *classes]);
         for (case, scores) in cases.iter().zip(scores.chunks(*classes)) {
             let weight = weight(case);
@@ -291,10 +356,11 @@ impl<'a> GapFit<'a> {
             let allowances = &allowances[case.fold];
             let gaps = || case.gaps.iter().map(|&it| usize::from(it)).chain([*columns]);
             let (factor, slope) = self.factor(gaps().map(|it| allowances[it].doubt).sum());
-            changed.copy_from_slice(scores);
+            changed.iter_mut().zip(scores).for_each(|(to, it)| *to = it * sharpness);
             gaps().for_each(|it| add_multiple(&mut changed, &allowances[it].biases, 1.0));
             changed.iter_mut().for_each(|it| *it *= factor);
-            total += weight * loss_and_slopes(&changed, case, &mut slopes);
+            let compression = self.whole.map_or(case.odds_compression, |it| it.odds_compression);
+            total += weight * loss_and_slopes(&changed, (case.class, compression), &mut slopes);
             let Some(sums) = &mut sums else { continue };
             let (weight, of_factor) = (weight as f32, dot(&slopes, &changed));
             for column in gaps() {
@@ -325,12 +391,16 @@ impl Sums {
     }
 }
 
-/// Returns the log-loss of a `case` with these `scores`, and overwrites its `slopes` by each of them.
-fn loss_and_slopes(scores: &[f32], case: &Case, slopes: &mut [f32]) -> f64 {
+/// Returns the log-loss of a row of this `class` with these `scores`, and overwrites its `slopes` by each of them.
+fn loss_and_slopes(
+    scores: &[f32],
+    (class, odds_compression): (usize, f32),
+    slopes: &mut [f32],
+) -> f64 {
     let (mut best, mut second) = (0, f32::MIN);
-    for (class, &score) in scores.iter().enumerate().skip(1) {
+    for (other, &score) in scores.iter().enumerate().skip(1) {
         second = second.max(score.min(scores[best]));
-        best = if score > scores[best] { class } else { best };
+        best = if score > scores[best] { other } else { best };
     }
     slopes
         .iter_mut()
@@ -340,22 +410,21 @@ fn loss_and_slopes(scores: &[f32], case: &Case, slopes: &mut [f32]) -> f64 {
     let rest: f32 = slopes.iter().sum();
     let log_rest = f64::from(second) + ln(rest.into());
     let plain = f64::from(scores[best]) - log_rest;
-    let lowering = lowering_of_best_score(plain, case.odds_compression);
-    let kept =
-        1.0 - (lowering_of_best_score(plain + 1e-3, case.odds_compression) - lowering) / 1e-3;
+    let lowering = lowering_of_best_score(plain, odds_compression);
+    let kept = 1.0 - (lowering_of_best_score(plain + 1e-3, odds_compression) - lowering) / 1e-3;
     // The log-odds against the true side: the best class if it is right, and else all the others.
-    let sign = if case.class == best { -1.0 } else { 1.0 };
+    let sign = if class == best { -1.0 } else { 1.0 };
     let against = (sign * (plain - lowering)).max(-40.0);
     let odds = exp(-against.abs());
     let (mut loss, wrong) =
         (against.max(0.0) + ln(1.0 + odds), if against > 0.0 { 1.0 } else { odds } / (1.0 + odds));
     let of_best = (sign * wrong * kept) as f32;
-    let of_rest = (f32::from(case.class != best) - of_best) / rest;
+    let of_rest = (f32::from(class != best) - of_best) / rest;
     slopes.iter_mut().for_each(|it| *it *= of_rest);
     slopes[best] = of_best;
-    if case.class != best {
-        loss += log_rest - f64::from(scores[case.class]);
-        slopes[case.class] -= 1.0;
+    if class != best {
+        loss += log_rest - f64::from(scores[class]);
+        slopes[class] -= 1.0;
     }
     loss
 }
@@ -393,8 +462,8 @@ mod tests {
         for (own, class) in (0..4).flat_map(|own| (0..4).map(move |it| (own, it))) {
             let mut moved = scores;
             moved[class] += 0.01;
-            let after = loss_and_slopes(&moved, &case(own, Vec::new()), &mut slopes);
-            let before = loss_and_slopes(&scores, &case(own, Vec::new()), &mut slopes);
+            let after = loss_and_slopes(&moved, (own, 0.3), &mut slopes);
+            let before = loss_and_slopes(&scores, (own, 0.3), &mut slopes);
             assert!(((after - before) / 0.01 - f64::from(slopes[class])).abs() < 0.01);
         }
     }
@@ -409,7 +478,7 @@ mod tests {
                 f32::from(class == row % 4) * lead + drawn * if has_gap { noise } else { 1.0 }
             }));
         }
-        run(&cases, &Form::Table(None))[0].doubt
+        run(&cases, &Form::Table(None)).of_columns[0].doubt
     }
 
     #[test]

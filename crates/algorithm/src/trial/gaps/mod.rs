@@ -15,11 +15,11 @@ mod fit;
 use std::collections::BTreeMap;
 
 use rotamax_base::Result;
-use rotamax_kernel::{exp, ln};
+use rotamax_kernel::{Calibration, exp, ln};
 
 use self::{
     cases::{Cases, Columns},
-    fit::{Allowance, Biases, Form},
+    fit::{Allowance, Allowances, Biases, Form},
 };
 use super::{
     fold::Fold,
@@ -37,11 +37,11 @@ pub(super) fn doubts(config: &Config, sample: &Sample, size: SampleSize) -> Resu
     let (rows, columns) = (sample.first_rows(size), Columns::of(sample.stats));
     let form = if sample.stats.table.is_empty() { Form::Texts } else { Form::Table(None) };
     let cases = Cases::of(&Fold::all(sample, &rows), &columns, |_, fold| fold.train(config))?;
-    Ok(fit::run(&cases, &form).into_iter().map(|it| it.doubt).collect())
+    Ok(fit::run(&cases, &form).of_columns.into_iter().map(|it| it.doubt).collect())
 }
 
 /// Gives a solved table's model its allowances. The model will get the `balancing` shifts, and the `schedule` makes blocks of
-/// the models `of_folds`. Rows with all their cells keep their scores.
+/// the models `of_folds`. Rows with all their cells keep their scores, but may get another calibration.
 pub(super) fn allow_in_solution(
     (fit, objective, balancing): (&mut Fit, &Objective, &[f32]),
     (folds, of_folds): (&[Fold], &[Fit]),
@@ -63,7 +63,13 @@ pub(super) fn allow_in_solution(
     };
     let log_priors = evident_log_priors(objective);
     let of_usual = of_folds.iter().chain([&*fit]).map(of_model).collect();
-    let allowances = fit::run(&cases, &Form::Table(Some(Biases { log_priors, of_usual })));
+    let Allowances { of_columns: allowances, of_whole_rows } =
+        fit::run(&cases, &Form::Table(Some(Biases { log_priors, of_usual })));
+    if let Some(whole) = of_whole_rows {
+        let temperature = fit.calibration.temperature * whole.temperature;
+        fit.calibration = Calibration { temperature, ..whole };
+    }
+    let temperature = f64::from(fit.calibration.temperature);
 
     let weights = fit.classes.iter().flat_map(|it| &it.1);
     let most_change = MOST_GROWTH * weights.fold(0.0, |most, it| it.abs().max(most));

@@ -48,6 +48,9 @@ const PRICED_WORDS: f64 = 2e7;
 const MOST_TRIED_COLUMNS: usize = 3;
 /// A Latin spelling is tried if one in this many of a column's texts is not in ASCII.
 const TEXTS_FOR_ONE_TO_RESPELL: usize = 50;
+/// If the sample cuts the texts of one in this many rows short, it cannot show what their repeats of a word say. They
+/// then get [`TermRule::Plain`], which drops none.
+const ROWS_FOR_ONE_LONG: u64 = 4;
 
 /// If the mean word has more characters than this, the "words" are phrases written without spaces,
 /// which seldom recur.
@@ -83,25 +86,36 @@ fn guess(size: TextSize, rows_of_a_class: u64, is_priced: bool) -> TextFeatures 
     }
 }
 
-/// The size of each text column that is cut into words, by the number of its group of words.
+/// The sizes of the texts that are cut into words.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TextSizes(BTreeMap<u16, TextSize>);
+pub struct TextSizes {
+    /// The size of each column, by the number of its group of words.
+    by_group: BTreeMap<u16, TextSize>,
+    /// How many rows have a text of which the sample would keep only the start.
+    long_rows: u64,
+}
 
 impl TextSizes {
     /// Counts the texts of one row.
     pub fn add_row(&mut self, terms: &Terms) {
         for &(group, size) in &terms.text_sizes {
-            self.0.entry(group).or_default().add(size);
+            self.by_group.entry(group).or_default().add(size);
         }
+        let is_long = |text: &Vec<u8>| TextSample::cuts_short(text);
+        self.long_rows +=
+            u64::from(!terms.text_sizes.is_empty() && terms.text_cells.iter().any(is_long));
     }
 
     /// Adds the sizes of other rows. The order of merging does not change the result.
     pub fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(group, size)| self.0.entry(group).or_default().add(size));
+        for (group, size) in other.by_group {
+            self.by_group.entry(group).or_default().add(size);
+        }
+        self.long_rows = self.long_rows.saturating_add(other.long_rows);
     }
 
     fn of(&self, input: &Input) -> TextSize {
-        self.0.get(&(input.groups.start as u16)).copied().unwrap_or_default()
+        self.by_group.get(&(input.groups.start as u16)).copied().unwrap_or_default()
     }
 }
 
@@ -134,7 +148,7 @@ impl TextSurvey<'_> {
                 || guess(self.sizes.of(input), self.rows / self.classes.max(1), price > 0.0);
             (input.name.clone(), options.features_of(&input.name).unwrap_or_else(guess))
         };
-        let start = options.with_chosen_features(inputs.iter().map(first_guess).collect());
+        let mut start = options.with_chosen_features(inputs.iter().map(first_guess).collect());
         let are_apart = inputs.len() > 1 && options.joined_texts.is_empty();
         let share = |input: &Input| match are_apart && self.sample.memory_bytes() > 0 {
             true => share_of_text(self.by_class, input.groups.start) as f32,
@@ -142,21 +156,21 @@ impl TextSurvey<'_> {
         };
         let shares = Vec::from_iter(inputs.iter().map(share));
         let mut open = Vec::from_iter((0..inputs.len()).filter(|&it| is_open(&inputs[it])));
-        let is_all_open = open.len() == inputs.len();
+        if open.len() == inputs.len() && self.sizes.long_rows > self.rows / ROWS_FOR_ONE_LONG {
+            start.terms.get_or_insert(TermRule::Plain);
+        }
+        let tries_rules = open.len() == inputs.len() && start.terms.is_none();
         open.sort_by(|&a, &b| shares[b].total_cmp(&shares[a]));
 
         let mut judge = Judge::new(self.sample, start, (shares, price), tasks);
-        if are_apart && is_all_open {
-            judge.try_out(self.joined(judge.best(), inputs));
-        }
-        if judge.best().joined_texts.is_empty() {
+        if options.joined_texts.is_empty() {
             for &column in open.iter().take(MOST_TRIED_COLUMNS) {
                 try_kinds(&mut judge, inputs, &[column], price > 0.0);
             }
         } else {
             try_kinds(&mut judge, inputs, &open, price > 0.0);
         }
-        if is_all_open && options.terms.is_none() {
+        if tries_rules {
             let with = |rule| ReadOptions { terms: Some(rule), ..judge.best().clone() };
             judge.try_out([TermRule::Early, TermRule::Plain].map(with));
         }
@@ -168,18 +182,6 @@ impl TextSurvey<'_> {
         let words = inputs.iter().map(|it| self.sizes.of(it).words).max().unwrap_or(0);
         let [rows, words] = [self.rows, words].map(|count| (count / self.copies) as f64);
         ((rows / PRICED_ROWS).max(words / PRICED_WORDS) - 1.0).clamp(0.0, 1.0)
-    }
-
-    /// The `options` with their texts joined, shortest first, and with the features of the longest. A column that
-    /// is always empty is an error, which joining must not hide.
-    fn joined(&self, options: &ReadOptions, inputs: &[Input]) -> Option<ReadOptions> {
-        let mut inputs = Vec::from_iter(inputs);
-        inputs.iter().all(|it| self.sizes.of(it).texts > 0).then_some(())?;
-        inputs.sort_by_key(|it| self.sizes.of(it).characters / self.sizes.of(it).texts);
-        let features = options.features_of(&inputs.last()?.name)?;
-        let joined_texts = Vec::from_iter(inputs.iter().map(|it| it.name.clone()));
-        let by_column = joined_texts.iter().map(|name| (name.clone(), features)).collect();
-        Some(ReadOptions { joined_texts, ..options.with_chosen_features(by_column) })
     }
 }
 

@@ -89,6 +89,11 @@ impl TextSample {
         &text[..text.len().min(TEXT_BYTES)]
     }
 
+    /// Whether a text, or its [start](Self::start_of), fills the room that the sample has for one.
+    pub(super) fn cuts_short(text: &[u8]) -> bool {
+        Self::start_of(text).len() == TEXT_BYTES
+    }
+
     /// Adds a row, if its texts were measured or joined, and its hashes put it in the sample.
     #[inline]
     pub fn offer(&mut self, row: &RawRow, label_hash: u64, hash: u64) {
