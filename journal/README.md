@@ -175,6 +175,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [answer-folders.md](answer-folders.md) | Which nodes may write a scoring job's answers, and what their failures mean. |
 | [label-map.md](label-map.md) | A map of renamed labels applies to rows and models alike. |
 | [cell-values.md](cell-values.md) | One function says what a split's value, a group, a segment or a branch means. |
+| [one-version-of-a-table.md](one-version-of-a-table.md) | A command reads each table's log once, and passes on its parts or its version. |
 | [delta.md](delta.md) | A Delta table's log is replayed without a library, and a model records the version. |
 | [iceberg.md](iceberg.md) | An Iceberg table is named by its metadata file, and its position deletes are left out. |
 

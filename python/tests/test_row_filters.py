@@ -204,6 +204,19 @@ def test_a_row_that_is_left_out_may_be_bad_or_have_no_label(table: Table) -> Non
         assert model.fingerprint == table.fingerprint
 
 
+@pytest.mark.parametrize("mark", ["", "NA"])
+def test_a_row_without_a_label_may_be_bad(table: Table, tmp_path: Path, mark: str) -> None:
+    waits = table.rows.label == "unclassified"
+    price = table.rows.price.astype(str).mask(waits, "on request")
+    rows = table.rows.assign(label=table.rows.label.mask(waits, mark), price=price)
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    rows.to_json(tmp_path / "rows.jsonl", orient="records", lines=True)
+    rows.to_parquet(tmp_path / "rows.parquet")
+    options = *JOB, *SPLIT, "--skip-label", "", "--missing-label", "NA", "--no-save"
+    for file in tmp_path.iterdir():
+        assert command("train", file, *options)["fingerprint"] == table.fingerprint
+
+
 def test_mistaken_filters_are_refused_or_named(table: Table, catalogue: Any) -> None:
     with pytest.warns(UserWarning, match="has left no row out"):
         rotamax.train(table.whole, skip_label="Unclassified", **COLUMNS)

@@ -57,6 +57,23 @@ def test_tuning_gives_the_commands_trials(catalogue: Any, tmp_path: Path, cluste
         rotamax.tune(ROWS, grid={"colour": [1, 2]}, **OPTIONS)
 
 
+@pytest.mark.parametrize(
+    ("axis", "as_flags"),
+    [
+        ("terms=plain", "--terms plain"),
+        ("join-text=title+notes", "--join-text title --join-text notes"),
+        ("join-text=none", ""),
+        ("text-features=title=words:2+chars:3", "--text-features title=words:2,chars:3"),
+    ],
+)
+def test_every_text_option_can_be_tried(tmp_path: Path, axis: str, as_flags: str) -> None:
+    ROWS.assign(notes=ROWS.title + ", 2x").to_csv(rows := tmp_path / "rows.csv", index=False)
+    job = rows, "--label-column", "kind", "--text-column", "title", "--text-column", "notes"
+    options = *job, "--ngrams", 1, "--epochs", 2, "--out", tmp_path / "model"
+    tuned = command("tune", *options, "--try", axis)
+    assert tuned["fingerprint"] == command("train", *options, *as_flags.split())["fingerprint"]
+
+
 def test_an_audit_passes_only_on_the_models_own_rows(catalogue: Any) -> None:
     model = Model.load(catalogue.model)
     assert model.audit(catalogue.train, blocks="all")["normalizers_checked"]

@@ -254,7 +254,8 @@ fn other_keys<T: Serialize>(ours: &T, theirs: &T) -> BTreeSet<String> {
     };
     ours.keys()
         .chain(theirs.keys())
-        .filter(|&key| ours.get(key) != theirs.get(key))
+        // Those versions are what the command found, and not what it was given.
+        .filter(|&key| key != "table_versions" && ours.get(key) != theirs.get(key))
         .cloned()
         .collect()
 }

@@ -80,7 +80,11 @@ pub fn train(
     progress: Progress,
 ) -> Result<Report> {
     config.validate()?;
-    let options = &options.checked()?;
+    let mut options = options.checked()?;
+    if let (Source::Files(paths), [_, ..]) = (source, &options.validation[..]) {
+        options.read.table_versions = rotamax_sources::table_versions_at(paths, &options.read)?;
+    }
+    let options = &options;
     let first_kept = options.keep_epochs.as_ref().map(|all| kept_path(all, 1));
     for out in options.out.iter().chain(&first_kept) {
         // The parent is not among them, because --warm-start may name the model to replace.

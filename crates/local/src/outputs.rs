@@ -61,8 +61,7 @@ impl<'a> Outputs<'a> {
             (1..=schedule.epochs()).try_for_each(check).map_err(|it| it.at("--keep-epochs"))?;
         }
         let catalogue = data.catalogue().for_job(config, inherited);
-        let read =
-            || Validation::read(&options.validation, options.read.format, &catalogue, room_bytes);
+        let read = || Validation::read(&options.validation, &options.read, &catalogue, room_bytes);
         let validation = (!options.validation.is_empty()).then(read).transpose()?;
         let held_out = validation.as_ref().map(Validation::digest);
         let keep_epochs = options.keep_epochs.as_ref().map(|path| path.display().to_string());

@@ -7,7 +7,7 @@ use rotamax_algorithm::Schedule;
 use rotamax_base::{Digest, Result};
 use rotamax_features::{Catalogue, RowReader};
 use rotamax_model::{BlockSummary, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, ScoringPass};
-use rotamax_sources::{Format, Holding, LocalLimit, MemoryLimit};
+use rotamax_sources::{Holding, LocalLimit, MemoryLimit, ReadOptions, list_held_out_parts};
 
 use crate::checkpoint::EpochState;
 
@@ -26,15 +26,18 @@ impl Validation {
     /// Reads the rows, and fails as soon as they need more than `room_bytes`.
     pub fn read(
         paths: &[PathBuf],
-        format: Format,
+        options: &ReadOptions,
         catalogue: &Catalogue,
         room_bytes: u64,
     ) -> Result<Self> {
         let limit = LocalLimit::new(room_bytes.saturating_sub(catalogue.query_memory_bytes()));
-        let reader = RowReader::open(paths, catalogue)?
-            .with_options(format)
-            .for_validation()
-            .within(limit.clone());
+        let reader = RowReader::of_parts(
+            &list_held_out_parts(paths, options)?,
+            options.format.into(),
+            catalogue,
+        )
+        .for_validation()
+        .within(limit.clone());
         let check = |bytes| {
             limit.grow_to(Holding::Chunk, bytes + TABLE_BYTES).map_err(|it| it.at("--validation"))
         };

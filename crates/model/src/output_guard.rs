@@ -12,8 +12,9 @@ use std::{
 
 use rotamax_base::{Error, Result, address::in_bucket, guard};
 use rotamax_sources::{
+    Search,
     bucket::{Key, has_key_starting},
-    is_bookkeeping, list_parts, table_around, transfers,
+    is_bookkeeping, list_parts_with, table_around, transfers,
 };
 
 /// A model's folder lists its files in this one.
@@ -52,9 +53,11 @@ pub fn check_outside_data(output: &Path, data: &[PathBuf]) -> Result<()> {
         Some(_) => output.to_owned(),
         None => {
             // Links lead out of a folder. One that cannot be listed fails when it is read.
+            let search = Search::new(Default::default());
             for folder in data.iter().filter(|it| it.is_dir()) {
-                for part in list_parts(&[folder]).unwrap_or_default() {
-                    let within = Path::new(&part.name).ancestors().take_while(|it| it != folder);
+                for part in list_parts_with(&[folder], &search).unwrap_or_default() {
+                    let within =
+                        Path::new(&part.name).ancestors().take_while(|it| it.starts_with(folder));
                     inputs.extend(within.map(Path::to_owned));
                 }
             }

@@ -66,7 +66,7 @@ struct Submission {
 
 impl Submission {
     /// Builds the job. `options` is the JSON of the job's other keywords.
-    fn job(&self, options: &str, cluster: &Blocking) -> Result<NewJob> {
+    fn job(&self, options: &str, source: Source, cluster: &Blocking) -> Result<NewJob> {
         let pins_recipe =
             from_json::<serde_json::Value>(options)?.get(rotamax_wire::PINNED_RECIPE).is_some();
         let (config, options, bounds) = parse_options(options)?;
@@ -90,7 +90,8 @@ impl Submission {
         };
         cluster.run(cluster.inherit_options(&mut job))?;
         if !self.validation.is_empty() {
-            job.validation = Input::list_held_out(&self.validation)?;
+            let data = if let Source::Files(paths) = source { paths } else { &[] };
+            job.validation = Input::list_held_out(&self.validation, data, &mut job.options)?;
         }
         // The user's format is that of their own files.
         if self.wrote_validation {
@@ -130,7 +131,7 @@ impl Cluster {
         let source = data.source()?;
         let view = Task::run(py, 1, on_progress.as_ref(), |task| {
             let (submission, cluster) = (from_json::<Submission>(submission)?, self.0.get()?);
-            let job = submission.job(options, cluster)?;
+            let job = submission.job(options, source, cluster)?;
             let (data, _parts) = match submission.place(source) {
                 Some(place) => (Data::InPlace(place), None),
                 None => {

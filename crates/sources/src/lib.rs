@@ -43,8 +43,8 @@ pub use read::{
     mounts::note_if_unmounted,
     named_files::table_around,
     part::{
-        Cutting, Part, cut_pieces, list_parts, list_parts_in_turn, list_parts_with,
-        list_training_parts, share_format,
+        Cutting, Part, cut_pieces, list_held_out_parts, list_parts, list_parts_in_turn,
+        list_parts_with, list_training_parts, share_format, table_versions_at,
     },
     partition_values::PartitionValues,
     piece::{Piece, number_lines, queue_pieces},
@@ -69,6 +69,7 @@ pub use row::{
     label_hash,
     memory_limit::{Holding, LocalLimit, MemoryLimit, StoredBytes, ask},
     record::{self, Record},
+    stored_type::StoredType,
     term_memory::{DISTINCT_TERM_BYTES, FOUND_TERM_BYTES, NONZERO_BYTES},
     value::{is_missing_mark, standard_value},
     value_counts::{ColumnCounts, ValueCounts},

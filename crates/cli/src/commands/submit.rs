@@ -135,7 +135,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     };
     cluster.run(cluster.inherit_options(&mut job))?;
     if !args.validation.is_empty() {
-        job.validation = Input::list_held_out(&args.validation)?;
+        job.validation = Input::list_held_out(&args.validation, &args.data, &mut job.options)?;
     }
     let data = match source {
         Some(source) => Data::InPlace(source),

@@ -113,6 +113,21 @@ impl FoundFiles {
     }
 }
 
+/// Adds the version of each machine's table that is later than the oldest at its address, under the name of one of
+/// its files.
+fn add_later_versions(versions: &mut BTreeMap<String, u64>, files: &[(Part, Origin)]) {
+    let mut seen = BTreeSet::new();
+    for (part, origin) in files {
+        if let (Some((table, version)), Origin::Machine(nodes)) = (&part.table, origin)
+            && versions.get(table).is_some_and(|oldest| oldest < version)
+            && versions.len() < FixedInput::MOST_TABLES
+            && seen.insert((table, nodes))
+        {
+            versions.insert(part.name.clone(), *version);
+        }
+    }
+}
+
 impl Listing {
     /// A listing that later leaders can repeat even if machines have left with their files.
     pub fn with_receipts() -> Self {
@@ -193,7 +208,8 @@ impl Listing {
             (std::mem::take(&mut self.agreement).into_surveys(), Survey::of(parts.clone()));
         let survey = Survey { contents: surveys.contents_of(&survey), ..survey };
         self.lister.iter().for_each(|node| surveys.note_listing(node, survey, cx.cluster.now));
-        let table_versions = FixedInput::table_versions_of(parts.clone());
+        let mut table_versions = FixedInput::table_versions_of(parts.clone());
+        add_later_versions(&mut table_versions, files);
         self.input = Some(FixedInput { survey, table_versions });
         self.only = Some(FileNames::of(parts.map(|part| &*part.name)));
         if is_shared && !is_all_in_buckets(source) {
@@ -216,12 +232,7 @@ impl Listing {
                 reads_contents: self.reads_contents,
                 may_lack_paths: matches!(source, Source::Local { .. }),
                 table_version: cx.submission.options.table_version,
-                table_versions: self
-                    .input
-                    .as_ref()
-                    .filter(|_| self.only.is_some() || matches!(source, Source::Shared(_)))
-                    .map_or(&self.provisional_versions, |it| &it.table_versions)
-                    .clone(),
+                table_versions: self.table_versions(cx),
             },
             only: self.only.clone(),
             most_memory_bytes: budgets
@@ -229,6 +240,16 @@ impl Listing {
                 .filter(|_| !is_admitted)
                 .map(|it| (it / lists as u64).max(LEAST_LISTING_BYTES)),
         }
+    }
+
+    /// The versions at which the nodes read the tables: those that they have found, or else that the client has.
+    fn table_versions(&self, cx: &Context) -> BTreeMap<String, u64> {
+        let is_shared = matches!(cx.submission.source, Source::Shared(_));
+        let fixed = self.input.as_ref().filter(|_| self.only.is_some() || is_shared);
+        let found = fixed.map_or(&self.provisional_versions, |it| &it.table_versions);
+        let of_client = cx.submission.options.table_versions.iter();
+        let of_client = of_client.filter(|_| is_shared && !self.has_changed);
+        of_client.chain(found).map(|(table, &version)| (table.clone(), version)).collect()
     }
 
     fn is_wanted(&self, part: &Part) -> bool {

@@ -1,10 +1,12 @@
 //! Chooses the type in which Parquet stores a column of ids.
 
+use std::collections::BTreeSet;
+
 use rotamax_base::{Error, Result};
-use rotamax_sources::RowId;
+use rotamax_sources::{RowId, StoredType};
 use serde::{Deserialize, Serialize};
 
-/// The type of an id column in Parquet. Parts whose ids have different ones all take the greatest.
+/// The type of an id column in Parquet. Parts whose ids have different ones all take the [common](Self::common) one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IdType {
     /// Integers of 64 bits.
@@ -13,6 +15,8 @@ pub enum IdType {
     Unsigned,
     /// UTF-8 text.
     Text,
+    /// The type that the ids have in their own table.
+    Stored(StoredType),
 }
 
 /// What has become of one id column in a table.
@@ -50,33 +54,52 @@ impl SeenIds {
             Some(IdType::Text) => Some(IdType::Text),
             Some(kind) if ids.iter().all(|id| kind.bits_of(id).is_ok()) => Some(kind),
             Some(_) if self.has_negative => Some(IdType::Text),
-            _ => Some(IdType::of(ids)),
+            Some(kind) => Some(kind.common(IdType::of(ids))),
+            None => Some(IdType::of(ids)),
         };
     }
 }
 
 impl IdType {
-    /// Returns the type that the ids' own column has, if that can hold them all.
-    fn of(ids: &[RowId]) -> Self {
-        let is_own = |kind: Self, id: &RowId| {
-            matches!(
-                (kind, id),
-                (Self::Signed, RowId::Signed(_)) | (Self::Unsigned, RowId::Unsigned(_))
-            )
-        };
-        let suits = |&kind: &Self| {
-            ids.iter().any(|id| is_own(kind, id)) && ids.iter().all(|id| kind.bits_of(id).is_ok())
-        };
-        [Self::Signed, Self::Unsigned].into_iter().find(suits).unwrap_or(Self::Text)
+    /// The type for a column that has ids of both, unless some integers are negative.
+    #[must_use]
+    pub fn common(self, other: Self) -> Self {
+        match (self, other) {
+            _ if self == other => self,
+            (Self::Signed | Self::Unsigned, Self::Signed | Self::Unsigned) => Self::Unsigned,
+            _ => Self::Text,
+        }
     }
 
-    /// Returns an id as Parquet stores it in a column of integers.
-    pub(super) fn bits_of(self, id: &RowId) -> Result<Option<i64>> {
+    /// Returns the type that the ids' own column has, if that can hold them all.
+    fn of(ids: &[RowId]) -> Self {
+        let own = |id: &RowId| match *id {
+            RowId::Signed(_) => Some(Self::Signed),
+            RowId::Unsigned(_) => Some(Self::Unsigned),
+            RowId::Typed(kind, _) => Some(Self::Stored(kind)),
+            RowId::Missing | RowId::Text(_) => None,
+        };
+        let suits = |kind: &Self| ids.iter().all(|id| kind.bits_of(id).is_ok());
+        BTreeSet::from_iter(ids.iter().filter_map(own))
+            .into_iter()
+            .find(suits)
+            .unwrap_or(Self::Text)
+    }
+
+    /// Returns an id as Parquet stores it in a column that is not text.
+    pub(super) fn bits_of(self, id: &RowId) -> Result<Option<i128>> {
         match *id {
             _ if id.is_missing() => Ok(None),
-            RowId::Signed(Some(it)) if self == Self::Signed || it >= 0 => Ok(Some(it)),
-            RowId::Unsigned(Some(it)) if self == Self::Unsigned || it.cast_signed() >= 0 => {
-                Ok(Some(it.cast_signed()))
+            RowId::Typed(kind, ref text) if self == Self::Stored(kind) => Ok(kind.stored(text)),
+            RowId::Signed(Some(it))
+                if self == Self::Signed || (self == Self::Unsigned && it >= 0) =>
+            {
+                Ok(Some(it.into()))
+            }
+            RowId::Unsigned(Some(it))
+                if self == Self::Unsigned || (self == Self::Signed && it.cast_signed() >= 0) =>
+            {
+                Ok(Some(it.into()))
             }
             _ => Err(Error::bad_input(format!(
                 "the id `{}` does not fit the type of the earlier ids; write a .csv file instead",

@@ -6,18 +6,24 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use parquet::{
-    basic::{LogicalType, Repetition, Type as PhysicalType},
-    data_type::{BoolType, ByteArray, ByteArrayType, DataType, FloatType, Int64Type},
+    basic::{LogicalType, Repetition, TimeUnit, Type as PhysicalType},
+    data_type::{
+        BoolType, ByteArray, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType,
+        Int32Type, Int64Type,
+    },
     errors::Result as ParquetResult,
     file::{metadata::KeyValue, writer::SerializedRowGroupWriter},
     schema::types::Type,
 };
 use rotamax_base::{Error, Result};
-use rotamax_sources::RowId;
+use rotamax_sources::{RowId, StoredType};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ids::{IdType, SeenIds, WrittenIds},
+    ids::{
+        IdType::{self, Stored},
+        SeenIds, WrittenIds,
+    },
     parquet_file::{ParquetFile, parquet_failure},
     waiting_groups::WaitingGroups,
 };
@@ -270,7 +276,8 @@ impl Parquet {
             self.write_group(columns)?;
         }
         for (column, id) in self.ids.iter_mut().zip(ids) {
-            self.text_bytes += if let RowId::Text(text) = id { text.len() } else { 0 };
+            self.text_bytes +=
+                if let RowId::Text(text) | RowId::Typed(_, text) = id { text.len() } else { 0 };
             column.push(id.clone());
         }
         for (column, &(label, probability)) in self.pairs.iter_mut().zip(pairs) {
@@ -288,13 +295,8 @@ impl Parquet {
             column.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
         };
         let text = || (PhysicalType::BYTE_ARRAY, Some(LogicalType::String));
-        let ids = columns.ids.iter().zip(types).map(|(name, kind)| match kind {
-            IdType::Text => column(name, text()),
-            IdType::Signed => column(name, (PhysicalType::INT64, None)),
-            IdType::Unsigned => {
-                column(name, (PhysicalType::INT64, Some(LogicalType::integer(64, false))))
-            }
-        });
+        let ids =
+            columns.ids.iter().zip(types).map(|(name, &kind)| id_field(name, kind).map(Arc::new));
         let answers = columns.pairs().flat_map(|[label, probability]| {
             [column(&label, text()), column(&probability, (PhysicalType::FLOAT, None))]
         });
@@ -347,15 +349,7 @@ impl Parquet {
         pairs: &mut [Pairs],
     ) -> Result<()> {
         for (ids, &kind) in ids.iter_mut().zip(types) {
-            let text =
-                |id: RowId| Ok((!id.is_missing()).then_some(id.to_text()?.into_bytes().into()));
-            match kind {
-                IdType::Text => write_column::<ByteArrayType>(group, ids.drain(..).map(text))?,
-                _ => write_column::<Int64Type>(
-                    group,
-                    ids.drain(..).map(|id| kind.bits_of(&id).or(Ok(None))),
-                )?,
-            }
+            write_ids(group, kind, ids)?;
         }
         for Pairs { text, rows, changed } in pairs {
             let (text, mut end) = (ByteArray::from(std::mem::take(text)), 0);
@@ -373,6 +367,72 @@ impl Parquet {
             }
         }
         Ok(())
+    }
+}
+
+/// Describes a column of ids to Parquet.
+fn id_field(name: &str, kind: IdType) -> ParquetResult<Type> {
+    let field = |physical, logical| {
+        let field = Type::primitive_type_builder(name, physical).with_logical_type(logical);
+        field.with_repetition(Repetition::OPTIONAL)
+    };
+    match kind {
+        IdType::Text => field(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+        IdType::Signed | Stored(StoredType::Integer) => field(PhysicalType::INT64, None),
+        IdType::Unsigned => field(PhysicalType::INT64, Some(LogicalType::integer(64, false))),
+        Stored(StoredType::Float) => field(PhysicalType::FLOAT, None),
+        Stored(StoredType::Double) => field(PhysicalType::DOUBLE, None),
+        Stored(StoredType::Boolean) => field(PhysicalType::BOOLEAN, None),
+        Stored(StoredType::Date) => field(PhysicalType::INT32, Some(LogicalType::Date)),
+        Stored(StoredType::Timestamp { digits, is_utc }) => {
+            let unit = match digits {
+                3 => TimeUnit::MILLIS,
+                6 => TimeUnit::MICROS,
+                _ => TimeUnit::NANOS,
+            };
+            field(PhysicalType::INT64, Some(LogicalType::timestamp(is_utc, unit)))
+        }
+        Stored(StoredType::Decimal { digits, places }) => {
+            let logical = LogicalType::decimal(places.into(), digits.into());
+            let field = field(PhysicalType::FIXED_LEN_BYTE_ARRAY, Some(logical));
+            field.with_length(16).with_precision(digits.into()).with_scale(places.into())
+        }
+    }
+    .build()
+}
+
+/// Writes the row group's next column, which has ids, and leaves them empty. One that is not of the type is a null.
+fn write_ids(
+    group: &mut SerializedRowGroupWriter<File>,
+    kind: IdType,
+    ids: &mut Vec<RowId>,
+) -> Result<()> {
+    fn write<T: DataType>(
+        (group, kind, ids): (&mut SerializedRowGroupWriter<File>, IdType, &mut Vec<RowId>),
+        convert: fn(i128) -> T::T,
+    ) -> Result<()> {
+        write_column::<T>(
+            group,
+            ids.drain(..).map(|id| Ok(kind.bits_of(&id).unwrap_or(None).map(convert))),
+        )
+    }
+    let text = |id: RowId| Ok((!id.is_missing()).then_some(id.to_text()?.into_bytes().into()));
+    match kind {
+        IdType::Text => write_column::<ByteArrayType>(group, ids.drain(..).map(text)),
+        Stored(StoredType::Float) => {
+            write::<FloatType>((group, kind, ids), |it| f32::from_bits(it as u32))
+        }
+        Stored(StoredType::Double) => {
+            write::<DoubleType>((group, kind, ids), |it| f64::from_bits(it as u64))
+        }
+        Stored(StoredType::Boolean) => write::<BoolType>((group, kind, ids), |it| it != 0),
+        Stored(StoredType::Date) => write::<Int32Type>((group, kind, ids), |it| it as i32),
+        Stored(StoredType::Decimal { .. }) => {
+            write::<FixedLenByteArrayType>((group, kind, ids), |it| {
+                it.to_be_bytes().to_vec().into()
+            })
+        }
+        _ => write::<Int64Type>((group, kind, ids), |it| it as i64),
     }
 }
 

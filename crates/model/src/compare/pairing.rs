@@ -5,7 +5,7 @@ use std::{collections::VecDeque, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, QueryOptions, RowReader};
-use rotamax_sources::{LabelMap, ValueCounts};
+use rotamax_sources::{LabelMap, ListingRules, Part, Search, ValueCounts, list_parts_with};
 
 use super::Counts;
 use crate::{
@@ -78,21 +78,21 @@ impl Pairing {
                 "the data is read once for each model, so it must be files",
             ));
         }
-        let rows = |model, data: &[PathBuf]| {
-            let rows = RowReader::open_with(data, reading.clone(), Scorer::catalogue(model))?;
+        let table_version = reading.table_version;
+        let search =
+            Search::new(ListingRules { in_turn: true, table_version, ..Default::default() });
+        let parts = list_parts_with(data, &search)?;
+        let rows = |model, parts: &[Part]| {
+            let rows = RowReader::of_parts(parts, reading.clone(), Scorer::catalogue(model));
             let rows = rows.with_label_map(Some(label_map.clone()));
-            Result::<_>::Ok(if self.is_unlabelled {
-                rows.without_bad_rows()
-            } else {
-                rows.labelled()
-            })
+            if self.is_unlabelled { rows.without_bad_rows() } else { rows.labelled() }
         };
         let catalogues = [old.catalogue(), new.catalogue()];
         let old_rows = match old_data {
-            [] => rows(old, data)?.numbered_for(new.catalogue())?,
-            _ => rows(old, old_data)?,
+            [] => rows(old, &parts).numbered_for(new.catalogue())?,
+            _ => rows(old, &list_parts_with(old_data, &search)?),
         };
-        let new_rows = rows(new, data)?.with_id_columns(by.to_vec());
+        let new_rows = rows(new, &parts).with_id_columns(by.to_vec());
         let mut answers =
             [(old, old_rows.without_warnings()), (new, new_rows)].map(|(model, rows)| {
                 Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])

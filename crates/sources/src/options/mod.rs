@@ -50,8 +50,7 @@ pub struct ReadOptions {
     pub format: Format,
     /// The version at which to read a Delta table. By default it is the newest. No model keeps it.
     pub table_version: Option<u64>,
-    /// The versions at which an audit reads tables, by their addresses.
-    #[serde(skip)]
+    /// The versions at which a command that lists its tables more than once reads them. No model keeps them.
     pub table_versions: BTreeMap<String, u64>,
     /// The longest word n-gram that is a feature of a text, or 0 for no words. If neither this nor
     /// `char_ngrams` is given, both are chosen from the data. Otherwise it is 1 by default.
@@ -623,14 +622,16 @@ impl ReadOptions {
         self.column_flag().filter(|_| !self.remembered)
     }
 
-    /// The names of all the columns that may be looked for in a table. One may come twice.
+    /// The names of all the columns that may be looked for in a table. One may come twice. A query's own column is left
+    /// out if it is one of the model's in other capitals, because the two would otherwise be taken for two columns.
     pub fn wanted_columns(&self) -> impl Iterator<Item = &str> {
         let text = (!self.has_feature_columns()).then_some(DEFAULT_TEXT_COLUMN);
-        let others = [Some(self.label_name()), text];
-        self.named_columns()
-            .map(|(_, name)| name)
-            .chain(others.into_iter().flatten())
-            .chain(self.plain_columns(false).map(|(_, name)| name))
+        let own = move || {
+            let others = [Some(self.label_name()), text];
+            self.named_columns().map(|(_, name)| name).chain(others.into_iter().flatten())
+        };
+        let is_new = move |name: &&str| own().all(|it| it.to_lowercase() != name.to_lowercase());
+        own().chain(self.plain_columns(false).map(|(_, name)| name).filter(is_new))
     }
 
     /// The rule for the terms of every text column.

@@ -1,25 +1,33 @@
 //! A short account of where a data set's files are, which a model keeps.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use rotamax_base::{Error, address::is_in_bucket};
 use serde::{Deserialize, Serialize};
 
-use super::part::{Part, list_training_parts};
+use super::{
+    iceberg::root_of_data,
+    part::{Part, list_training_parts, table_versions_at},
+};
 use crate::ReadOptions;
 
-/// Up to this many tables, and as many other files, are described one by one.
+/// Up to this many files that are in no table are described one by one. Up to 0.12.0, so were only this many tables.
 const MOST_NAMED: usize = 4;
+/// A job's record has no room for more tables than this.
+const MOST_TABLES: usize = 256;
 /// The Python package passes rows from memory through a temporary folder whose name starts so.
 pub const IN_MEMORY_FOLDER: &str = "rotamax-rows-in-memory-";
 
-/// A file, a Delta table, or the folder that several files have in common.
+/// A file, a table, or the folder that several files have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataSource {
     /// A table's path, or an `s3://` address. For other local files it is only the first one's name, so
     /// that every copy of the files gives the same bytes of a model's folder.
     pub address: String,
-    /// The version that was read, if it is a Delta table.
+    /// The version that was read, if it is a table.
     pub table_version: Option<u64>,
     /// How many files were read from it.
     pub files: u64,
@@ -39,7 +47,7 @@ impl DataSource {
         let mut others = by_table.remove(&None).unwrap_or_default();
         let mut sources = Vec::new();
         for (table, parts) in by_table {
-            match table.filter(|_| sources.len() < MOST_NAMED) {
+            match table.filter(|_| sources.len() < MOST_TABLES) {
                 Some((address, version)) => {
                     sources.push(Self::new(address.clone(), Some(*version), &parts));
                 }
@@ -66,22 +74,41 @@ impl DataSource {
             }))
         };
         let wanted = tables(recorded);
-        let mut pinned = options.clone();
-        match Vec::from_iter(wanted.values())[..] {
-            _ if options.table_version.is_some() => return (options, None),
-            [] => return (options, None),
-            [&(version, ..)] => pinned.table_version = Some(version),
-            _ => pinned.table_versions = wanted.iter().map(|(at, it)| (at.clone(), it.0)).collect(),
+        if options.table_version.is_some() || wanted.is_empty() {
+            return (options, None);
         }
-        let list = |options| list_training_parts(paths, options).map(|it| tables(&Self::of(&it)));
-        let has_moved_on = || {
-            let newest = list(&options).unwrap_or_default();
-            newest.values().zip(wanted.values()).any(|(now, then)| now.0 > then.0)
+        let newest = table_versions_at(paths, &options).unwrap_or_default();
+        let present = BTreeSet::from_iter(newest.keys().map(|name| root_of_data(name)));
+        let has_moved = !wanted.keys().all(|address| present.contains(&**address));
+        // Tables that have been moved together keep their order.
+        let version_then = |name: &str| match has_moved {
+            true => wanted
+                .values()
+                .zip(&present)
+                .find(|it| *it.1 == root_of_data(name))
+                .map(|it| it.0.0),
+            false => wanted.get(root_of_data(name)).map(|it| it.0),
         };
-        match list(&pinned) {
-            Ok(found) if found.values().eq(wanted.values()) => (pinned, None),
-            Err(error) if has_moved_on() => (options, Some(error)),
-            _ => (options, None),
+        let mut pinned = options.clone();
+        if let [&(version, ..)] = Vec::from_iter(wanted.values())[..] {
+            pinned.table_version = Some(version);
+        }
+        let by_address = wanted.iter().map(|(address, it)| (address.clone(), it.0));
+        let by_name = newest.keys().filter_map(|name| Some((name.clone(), version_then(name)?)));
+        pinned.table_versions = by_address.chain(by_name).collect();
+        let has_moved_on =
+            newest.iter().any(|(name, &now)| version_then(name).is_some_and(|it| it < now));
+        let is_cut_short =
+            [MOST_NAMED, MOST_TABLES].contains(&wanted.len()) && recorded.len() > wanted.len();
+        match list_training_parts(paths, &pinned).map(|it| tables(&Self::of(&it))) {
+            Ok(found) if !found.values().take(wanted.len()).eq(wanted.values()) => (options, None),
+            Ok(_) if is_cut_short && present.len() > wanted.len() => {
+                let problem =
+                    format!("the model records the versions of only {} tables", wanted.len());
+                (pinned, Some(Error::bad_input(problem)))
+            }
+            Ok(_) => (pinned, None),
+            Err(error) => (options, has_moved_on.then_some(error)),
         }
     }
 

@@ -247,7 +247,7 @@ impl Facts<'_> {
     fn roles(&self, header: &Header) -> Result<Roles<ColumnIn<usize>>> {
         let present = || header.names().map(String::from_utf8_lossy);
         let lacking = |name: &str, flag: &str| no_such_column(name, flag, present(), self.purpose);
-        let partition = Partition::of(self.piece, self.options);
+        let partition = Partition::of(self.piece, self.options).lacking(&self.piece.added_columns);
         Roles::find(
             self.options,
             self.purpose,

@@ -132,7 +132,7 @@ impl<'a> JsonLines<'a> {
         let by_name = |name: &str| Ok(Some(name.to_owned()));
         let roles = Roles::find(options, purpose, by_name, |_, _| unreachable!("all are found"))?;
         let wanted = options.wanted_columns().map(str::to_owned).collect();
-        let partition = Partition::of(piece, options);
+        let partition = Partition::of(piece, options).lacking(&piece.added_columns);
         let (sink, presences) =
             (new_sink(options), vec![Presence::Unknown; roles.ids.len() + roles.inputs.len()]);
         let is_pipe = piece.version.is_none() && piece.bytes == 0;
@@ -231,6 +231,7 @@ impl Objects {
             (None, _) => None,
         };
         label.map_or(Ok(()), |label| label.cell().write_label(&mut row.label))?;
+        row.is_label_read = true;
         if let Some(name) = weight {
             row.weight = super::weight_of(require(name, "--weight-column")?.cell())?;
         }

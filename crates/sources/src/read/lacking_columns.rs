@@ -1,7 +1,5 @@
 //! Finds the columns of a Delta table that its files lack. By Delta's protocol, their values are null.
 
-use std::collections::BTreeSet;
-
 use rotamax_base::{ErrorKind, Result, address::is_in_bucket};
 
 use super::{parquet, snapshot::Snapshot};
@@ -26,7 +24,7 @@ pub(super) fn reads_footer(name: &str, table: &Snapshot) -> bool {
     bytes > 0 && !(is_in_bucket(name) && is_small)
 }
 
-/// The columns of `table` that its file `name` may lack. A file's own columns come first when it is read, so
+/// The columns of `table` that its file `name` may lack. Its reader looks at which it does lack, so
 /// naming too many costs only room.
 pub(super) fn of(
     name: &str,
@@ -36,17 +34,11 @@ pub(super) fn of(
     if !reads_footer(name, table) {
         return Ok(table.stored_columns.clone());
     }
-    let names_in =
-        |file| parquet::column_names(&file, Some(LocalLimit::new(MOST_FOOTER_BYTES as u64)));
-    match open().and_then(names_in) {
-        Ok(present) => {
-            let present = BTreeSet::from_iter(present.iter().map(|it| it.to_ascii_lowercase()));
-            let lacking = table
-                .stored_columns
-                .iter()
-                .filter(|it| !present.contains(&it.to_ascii_lowercase()));
-            Ok(lacking.cloned().collect())
-        }
+    let limit = LocalLimit::new(MOST_FOOTER_BYTES as u64);
+    match open()
+        .and_then(|file| parquet::lacking_columns(&file, &table.stored_columns, Some(limit)))
+    {
+        Ok(lacking) => Ok(lacking),
         Err(error) if error.kind == ErrorKind::NoCapacity => Ok(table.stored_columns.clone()),
         // If that file is needed, its parser will report this.
         Err(error) if error.kind.blames_input() => Ok(Vec::new()),

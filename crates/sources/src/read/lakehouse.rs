@@ -53,17 +53,23 @@ impl Lakehouse {
         if self != Self::Iceberg {
             return !name.is_empty();
         }
-        let is_digit = |letter: char| letter.is_ascii_digit();
-        match name.strip_suffix(".avro") {
-            Some(stem) => {
-                stem.starts_with("snap-")
-                    || (stem.ends_with(is_digit) && stem.trim_end_matches(is_digit).ends_with("-m"))
-            }
-            None => {
-                name.trim_end_matches(".gz").ends_with(".metadata.json")
-                    && name.trim_start_matches('v').starts_with(is_digit)
-            }
+        let is_number = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+        if let Some(stem) = name.strip_suffix(".avro") {
+            let is_manifest = stem.rsplit_once("-m").is_some_and(|(_, number)| is_number(number));
+            let snapshot = stem.strip_prefix("snap-").and_then(|it| it.split('-').next());
+            return (is_manifest && uuid_in(stem).is_some()) || snapshot.is_some_and(is_number);
         }
+        let stem = name.trim_end_matches(".gz").strip_suffix(".metadata.json");
+        stem.map(|it| it.trim_end_matches(".gz")).is_some_and(|stem| match stem.split_once('-') {
+            Some((number, id)) => is_number(number) && uuid_in(id) == Some(0),
+            None => stem.strip_prefix('v').is_some_and(is_number),
+        })
+    }
+
+    /// If a log's folder has very many names, one that [shows a table](Self::is_in_log) is among the first of those that
+    /// begin in one of these ways.
+    pub fn log_starts(self) -> &'static [&'static str] {
+        if self == Self::Iceberg { &["", "snap-"] } else { &[""] }
     }
 
     /// Fixed names in the log, by which a table can be found where folders may not be listed.

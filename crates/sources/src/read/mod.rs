@@ -458,8 +458,11 @@ impl<'a> PieceReader<'a> {
                     }
                 }
                 Ok(false) => return change_of(&self.file).map_or(Ok(false), |it| Err(it.into())),
+                // A row that is not wanted need not be whole. Its label shows that its cells are in their columns.
                 Err(ReadError::BadRow(error))
-                    if error.kind != ErrorKind::NoCapacity && self.filter.excuses(row) => {}
+                    if error.kind != ErrorKind::NoCapacity
+                        && (row.is_label_read || !row.label.is_empty())
+                        && !self.complete(row) => {}
                 Err(error) => return Err(error),
             }
         }

@@ -1,6 +1,12 @@
 //! Lists the files of a data set in order, and cuts them into pieces.
 
-use std::{borrow::BorrowMut, io::Read, path::Path, sync::Arc};
+use std::{
+    borrow::BorrowMut,
+    collections::{BTreeMap, BTreeSet},
+    io::Read,
+    path::Path,
+    sync::Arc,
+};
 
 use rayon::prelude::*;
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::is_in_bucket};
@@ -139,12 +145,40 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
 /// Like [`list_parts`], but for training with these options, which may name a table's version, and
 /// add the file of the labels' names.
 pub fn list_training_parts(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Part>> {
+    let (paths, search) = training_search(paths, options);
+    list_parts_with(&paths, &search)
+}
+
+fn training_search<'a>(
+    paths: &'a [impl AsRef<Path>],
+    options: &'a ReadOptions,
+) -> (Vec<&'a Path>, Search<'static>) {
     let (table_version, table_versions) = (options.table_version, options.table_versions.clone());
     let paths = paths.iter().map(AsRef::as_ref).chain(options.label_names.iter().map(Path::new));
-    list_parts_with(
-        &Vec::from_iter(paths),
-        &Search::new(ListingRules { table_version, table_versions, ..Default::default() }),
+    (
+        paths.collect(),
+        Search::new(ListingRules { table_version, table_versions, ..Default::default() }),
     )
+}
+
+/// Returns the versions at which [`list_training_parts`] would read its tables now. A command that lists them again
+/// makes these its [`ReadOptions::table_versions`]. A path that is refused here is left to the listing that needs it.
+pub fn table_versions_at(
+    paths: &[impl AsRef<Path>],
+    options: &ReadOptions,
+) -> Result<BTreeMap<String, u64>> {
+    let (paths, search) = training_search(paths, options);
+    match list_each(&paths, &search) {
+        Err(error) if error.kind != ErrorKind::BadInput => Err(error),
+        _ => Ok(search.table_versions()),
+    }
+}
+
+/// Lists the rows on which a training is measured. A table that it also trains on is read at the same version.
+pub fn list_held_out_parts(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Part>> {
+    let table_versions = options.table_versions.clone();
+    let rules = ListingRules { in_turn: true, table_versions, ..Default::default() };
+    list_parts_with(paths, &Search::new(rules))
 }
 
 /// Like [`list_parts`], but the paths keep their order, and each is a data set of its own.
@@ -183,6 +217,7 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
         (search.access)(&store::name_of(path)?)?;
         return Err(Error::inaccessible("the folder has no data files").at(path.display()));
     }
+    leave_out_named_elsewhere(paths, &mut lists);
     // The listing of a folder has looked for tables around all that it found, except for links' targets.
     let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {
         entries.iter_mut().filter(|Entry { name, kind, table, .. }| {
@@ -209,6 +244,20 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
     named_files::check_writers(plain.clone().map(|(_, name)| name), search.access)?;
     named_files::check_no_log_is_hidden(plain)?;
     Ok(lists)
+}
+
+/// Takes out of each partition the files whose folders are named too, as they are by `table/*`.
+fn leave_out_named_elsewhere(paths: &[impl AsRef<Path>], lists: &mut [Vec<Entry>]) {
+    if lists.iter().flatten().any(|entry| entry.is_elsewhere) {
+        let is_partition =
+            |path: &&Path| path.file_name().is_some_and(|it| it.to_string_lossy().contains('='));
+        let others = paths.iter().map(AsRef::as_ref).filter(|it| !is_partition(it));
+        let real = others.map(|path| std::fs::canonicalize(path).unwrap_or(path.to_owned()));
+        let named = BTreeSet::from_iter(real);
+        let is_named =
+            |entry: &Entry| Path::new(&entry.name).ancestors().any(|it| named.contains(it));
+        lists.iter_mut().for_each(|list| list.retain(|it| !(it.is_elsewhere && is_named(it))));
+    }
 }
 
 /// Returns the [`Piece::depth`] of a file that was found under `path`.
@@ -375,7 +424,7 @@ fn first_read(Entry { name, kind, table, .. }: &Entry, is_looked_at: bool) -> Op
 
 /// Takes a file's size and version. If it `is_looked_at`, its start gives its format unless it is compressed.
 fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -> Result<Part> {
-    let Entry { name, kind, table, view, depth } = entry;
+    let Entry { name, kind, table, view, depth, unpartitioned, .. } = entry;
     let open = || OpenFile::open_in_turn(&name, access, (turn, None), &ReadLog::default());
     let (bytes, version, detected) = match kind {
         Kind::Pipe => (0, None, None),
@@ -407,7 +456,8 @@ fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -
         return Err(Error::bad_input("its table lists the file, but it is not Parquet").at(name));
     }
     let lacking = table.as_ref().map(|(table, _)| lacking_columns::of(&name, table, open));
-    let added_columns = lacking.transpose()?.unwrap_or_default();
+    let mut added_columns = lacking.transpose()?.unwrap_or_default();
+    added_columns.extend_from_slice(&unpartitioned);
     let (table, partition_values) = table.map(|(it, values)| (identity_of(&it), values)).unzip();
     Ok(Part {
         name,

@@ -3,14 +3,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use percent_encoding::percent_decode_str;
 use rotamax_base::Result;
 
-use super::column_names::find_column;
-use crate::{Cell, Piece, ReadOptions};
-
-/// What stands in a folder's name for a missing value.
-const MISSING: &str = "__HIVE_DEFAULT_PARTITION__";
+use super::{
+    column_names::find_column,
+    partition_values::{PartitionValue, in_folder_name},
+};
+use crate::{Cell, Piece, ReadOptions, RowId, StoredType};
 
 /// Where a column's values are. `T` says where in a file.
 pub(super) enum ColumnIn<T> {
@@ -19,13 +18,18 @@ pub(super) enum ColumnIn<T> {
     Folder(FolderValue),
 }
 
-/// The value of a column in a folder's name. It has no type, so it means what it would in CSV.
-#[derive(Clone)]
-pub(super) struct FolderValue(Option<Arc<[u8]>>);
+/// The value of a column in a folder's name or in a log, which means what it would in CSV. A log also gives its type.
+#[derive(Clone, Default)]
+pub(super) struct FolderValue(Option<Arc<[u8]>>, Option<StoredType>);
 
 impl FolderValue {
     pub fn cell(&self) -> Cell<'_> {
         self.0.as_deref().map_or(Cell::Missing, Cell::Text)
+    }
+
+    /// The id that the value would be in a Parquet column.
+    pub fn id(&self) -> RowId {
+        self.1.map_or_else(|| RowId::of(self.cell()), |kind| kind.id_of(self.0.as_deref()))
     }
 }
 
@@ -46,12 +50,14 @@ impl Partition {
     /// both, because the names of its folders mean nothing.
     pub fn of(piece: &Piece, options: &ReadOptions) -> Self {
         let of_folder = |folder: &&str| {
-            let (name, value) = folder.split_once('=')?;
-            let decoded = |text: &str| Vec::from_iter(percent_decode_str(text));
-            Some((decoded(name), FolderValue((value != MISSING).then(|| decoded(value).into()))))
+            in_folder_name(folder)
+                .map(|(name, value)| (name, FolderValue(value.map(Arc::from), None)))
         };
-        let of_log = |(name, value): (&String, Option<&String>)| {
-            (name.as_bytes().into(), FolderValue(value.map(|it| it.as_bytes().into())))
+        let of_log = |PartitionValue(name, value, kind): &_| {
+            (
+                name.as_bytes().into(),
+                FolderValue(value.as_ref().map(|it| it.as_bytes().into()), *kind),
+            )
         };
         let path = Vec::from_iter(piece.name.split('/'));
         let has_own_columns = piece.view.as_ref().is_some_and(|it| it.columns.is_some());
@@ -63,12 +69,12 @@ impl Partition {
             stand_ins: above.iter().filter_map(of_folder).collect(),
             wanted: options.wanted_columns().map(str::to_owned).collect(),
         }
-        .lacking(&piece.added_columns)
     }
 
     /// Makes these columns missing.
     pub fn lacking(mut self, names: &[String]) -> Self {
-        self.stand_ins.extend(names.iter().map(|it| (it.as_bytes().into(), FolderValue(None))));
+        self.stand_ins
+            .extend(names.iter().map(|it| (it.as_bytes().into(), FolderValue::default())));
         self
     }
 

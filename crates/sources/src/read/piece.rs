@@ -36,7 +36,7 @@ pub struct Piece {
     /// The number of the file's lines that come before the piece, if they have been counted. See
     /// [`number_lines`].
     pub lines_before: Option<u64>,
-    /// Columns of the file's Delta table that it may lack. Their values are then missing.
+    /// Columns of the file's table that it may lack. Their values are then missing.
     #[serde(default, rename = "lacks")]
     pub added_columns: Vec<String>,
     /// The columns that the log of the file's table gives for all its rows.
@@ -92,10 +92,10 @@ impl Piece {
         self.range.is_some() || self.deletions().is_some()
     }
 
-    /// Whether the tables of the two pieces give the same names to their files' columns.
+    /// Whether the tables of the two pieces give the same names to their files' columns, and the same partitions' values.
     pub fn has_columns_of(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|it| it.view.as_ref()?.columns.as_ref());
-        ours == theirs
+        ours == theirs && self.partition_values.are_like(&other.partition_values)
     }
 
     pub(super) fn deletions(&self) -> Option<&Deletions> {

@@ -1,6 +1,6 @@
 //! Leaves out the rows that `--skip-label` and `--test-split` say, in every format.
 
-use crate::{RawRow, ReadOptions, TestSplit, row::cell::respell_label, standard_label};
+use crate::{RawRow, ReadOptions, TestSplit, standard_label};
 
 /// Which rows one reader leaves out.
 pub(super) struct RowFilter {
@@ -11,7 +11,6 @@ pub(super) struct RowFilter {
     /// Whether a mark such as `NaN` is a value like any other in the split's column.
     splits_marks: bool,
     is_training: bool,
-    uncomposed_text: bool,
 }
 
 impl RowFilter {
@@ -27,7 +26,6 @@ impl RowFilter {
                 && !options.has_learnt_marks
                 && !test_rows.is_some_and(|it| it.leaves_out_marks),
             is_training,
-            uncomposed_text: options.uncomposed_text,
         }
     }
 
@@ -43,13 +41,6 @@ impl RowFilter {
             return false;
         };
         split.has(&row.ids.remove(*place).value(|_| self.splits_marks)) == self.is_training
-    }
-
-    /// Whether a row that could not be read to its end was not wanted anyway. Its label shows that its
-    /// cells are in their columns.
-    pub fn excuses(&self, row: &mut RawRow) -> bool {
-        respell_label(&mut row.label, self.uncomposed_text);
-        !row.label.is_empty() && (self.skips(&row.label) || self.splits_off(row))
     }
 }
 

@@ -1,11 +1,22 @@
 //! What one listing of files looks for, and what it may use.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    fs,
+    sync::Arc,
+};
 
 use rotamax_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileAccess, ReadAhead, any_file, read::cloud::Room};
+use crate::{
+    FileAccess, ReadAhead, any_file,
+    read::{
+        cloud::Room,
+        snapshot::{ItemRoom, Snapshot},
+    },
+};
 
 /// The memory of a listed file, beside [`TEXT_COPIES`] copies of its texts. It covers the lists
 /// through which the file passes, and the pieces into which it is then cut.
@@ -28,12 +39,13 @@ pub struct ListingRules {
     pub reads_contents: bool,
     /// The version that the user has named for every table. It overrules `table_versions`.
     pub table_version: Option<u64>,
-    /// The version at which to read each table, by its address. Any other is read at its newest. With
-    /// `may_lack_paths` each machine has its own table, so a Delta table's later files are listed too.
+    /// The version at which to read each table, by the address of its folder, or of the metadata file by which it is
+    /// named. Any other is read at its newest. With `may_lack_paths` each machine has its own table, so a Delta table's
+    /// later files are listed too, and a data file's name may stand for the table of the machine that has it.
     pub table_versions: BTreeMap<String, u64>,
 }
 
-/// One listing of files.
+/// Lists files. It reads each table's log once, so all that it lists of a table is of one version.
 pub struct Search<'a> {
     pub(super) rules: ListingRules,
     pub(super) access: FileAccess<'a>,
@@ -44,6 +56,8 @@ pub struct Search<'a> {
     held_bytes: Cell<u64>,
     /// The number of the files so far, and what they take in a list that is sent.
     sent: Cell<(u64, u64)>,
+    /// The tables that it has read, by the keys of [`ListingRules::table_versions`].
+    snapshots: RefCell<BTreeMap<String, Arc<Snapshot>>>,
 }
 
 impl Room for Search<'_> {
@@ -53,6 +67,16 @@ impl Room for Search<'_> {
 
     fn spare_bytes(&self) -> u64 {
         self.ahead.window_bytes()
+    }
+}
+
+impl ItemRoom for Search<'_> {
+    fn hold(&self, text_bytes: usize) -> Result<()> {
+        self.hold_item(text_bytes)
+    }
+
+    fn release(&self, text_bytes: usize) {
+        self.release_item(text_bytes);
     }
 }
 
@@ -68,6 +92,7 @@ impl<'a> Search<'a> {
             most_sent_bytes: u64::MAX,
             held_bytes: Cell::default(),
             sent: Cell::default(),
+            snapshots: RefCell::default(),
         }
     }
 
@@ -96,6 +121,37 @@ impl<'a> Search<'a> {
         Self { reserve, most_sent_bytes, ..self }
     }
 
+    /// The version at which the table with this folder or metadata file is to be read, unless that is the newest.
+    pub(super) fn wanted_version(&self, address: &str) -> Option<u64> {
+        let ListingRules { table_version, table_versions, may_lack_paths, .. } = &self.rules;
+        let is_own_file = |name: &String| {
+            let real = (self.access)(name).ok().and_then(|path| fs::canonicalize(&*path).ok());
+            real.is_some_and(|real| real.is_file() && real.starts_with(address))
+        };
+        let of_machine = || table_versions.iter().find(|it| *may_lack_paths && is_own_file(it.0));
+        table_version
+            .or_else(|| of_machine().map(|it| it.1).or(table_versions.get(address)).copied())
+    }
+
+    /// Returns the table with this folder or metadata file, and has `read` read its log the first time.
+    pub(super) fn snapshot(
+        &self,
+        address: &str,
+        read: impl FnOnce() -> Result<Snapshot>,
+    ) -> Result<Arc<Snapshot>> {
+        if let Some(known) = self.snapshots.borrow().get(address) {
+            return Ok(known.clone());
+        }
+        let snapshot = Arc::new(read()?);
+        self.snapshots.borrow_mut().insert(address.to_owned(), snapshot.clone());
+        Ok(snapshot)
+    }
+
+    /// The [`ListingRules::table_versions`] with which another search reads the tables as this one has.
+    pub(super) fn table_versions(&self) -> BTreeMap<String, u64> {
+        self.snapshots.borrow().iter().map(|(key, it)| (key.clone(), it.identity().1)).collect()
+    }
+
     pub(super) fn wants(&self, name: &str) -> bool {
         (self.is_wanted)(name)
     }
@@ -113,12 +169,12 @@ impl<'a> Search<'a> {
             )));
         }
         self.sent.set((earlier + files, sent_bytes));
-        self.hold(files * FILE_BYTES + TEXT_COPIES * text_bytes)
+        self.reserve_more(files * FILE_BYTES + TEXT_COPIES * text_bytes)
     }
 
     /// Makes room for one item of a bucket's listing or of a table's log.
     pub(super) fn hold_item(&self, text_bytes: usize) -> Result<()> {
-        self.hold(ITEM_BYTES + text_bytes as u64)
+        self.reserve_more(ITEM_BYTES + text_bytes as u64)
     }
 
     /// Undoes [`Self::hold_item`].
@@ -126,7 +182,7 @@ impl<'a> Search<'a> {
         self.held_bytes.update(|held| held - ITEM_BYTES - text_bytes as u64);
     }
 
-    fn hold(&self, bytes: u64) -> Result<()> {
+    fn reserve_more(&self, bytes: u64) -> Result<()> {
         self.held_bytes.update(|held| held + bytes);
         (self.reserve)(self.held_bytes.get())
     }

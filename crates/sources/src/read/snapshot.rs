@@ -8,10 +8,15 @@ use super::{
     column_map::ColumnMap,
     deletions::{DeletionRecord, Deletions},
     lakehouse::Lakehouse,
-    partition_values::PartitionValues,
-    search::Search,
+    partition_values::{PartitionValues, in_folder_name},
     view::FileView,
 };
+
+/// Counts the memory that a log's items take.
+pub(super) trait ItemRoom {
+    fn hold(&self, text_bytes: usize) -> Result<()>;
+    fn release(&self, text_bytes: usize);
+}
 
 /// The files of one version of a table.
 pub(super) struct Snapshot {
@@ -24,6 +29,8 @@ pub(super) struct Snapshot {
     pub stored_columns: Vec<String>,
     /// It takes the place of those if the files do not call the columns as the table does.
     pub column_map: Option<Arc<ColumnMap>>,
+    /// The columns whose values the log gives, by the names that their folders may have.
+    pub partition_columns: BTreeMap<String, String>,
     /// The files, by their paths within the table's folder.
     files: BTreeMap<String, DataFile>,
 }
@@ -33,6 +40,8 @@ pub(super) struct Snapshot {
 pub(super) struct DataFile {
     pub partition_values: PartitionValues,
     pub deletions: Option<DeletionRecord>,
+    /// The columns by which the table has been partitioned, and this file not. They are null if it lacks them.
+    pub unpartitioned: Arc<[String]>,
     /// The feature, if there is one, for which this file cannot be read.
     pub needs: Option<&'static str>,
     /// The memory that was reserved for its texts.
@@ -43,27 +52,28 @@ impl DataFile {
     pub fn new(partition_values: PartitionValues, deletions: Option<DeletionRecord>) -> Self {
         let held_bytes = partition_values.memory_bytes()
             + deletions.as_ref().map_or(0, DeletionRecord::text_bytes);
-        Self { partition_values, deletions, needs: None, held_bytes }
+        Self { partition_values, deletions, held_bytes, ..Self::default() }
     }
 }
 
 impl Snapshot {
     /// A version that has no files yet.
     pub fn new(kind: Lakehouse, table: &str, version: u64) -> Self {
-        let (stored_columns, column_map, files) = Default::default();
-        Self { kind, table: table.to_owned(), version, stored_columns, column_map, files }
+        let (stored_columns, column_map, partition_columns, files) = Default::default();
+        let table = table.to_owned();
+        Self { kind, table, version, stored_columns, column_map, partition_columns, files }
     }
 
-    pub fn add(&mut self, path: String, file: DataFile, search: &Search) -> Result<()> {
-        self.remove(&path, search);
-        search.hold_item(path.len() + file.held_bytes)?;
+    pub fn add(&mut self, path: String, file: DataFile, room: &dyn ItemRoom) -> Result<()> {
+        self.remove(&path, room);
+        room.hold(path.len() + file.held_bytes)?;
         self.files.insert(path, file);
         Ok(())
     }
 
-    pub fn remove(&mut self, path: &str, search: &Search) {
+    pub fn remove(&mut self, path: &str, room: &dyn ItemRoom) {
         if let Some(file) = self.files.remove(path) {
-            search.release_item(path.len() + file.held_bytes);
+            room.release(path.len() + file.held_bytes);
         }
     }
 
@@ -95,12 +105,46 @@ impl Snapshot {
         self.files.len()
     }
 
-    /// Returns each file whose path starts with `folder`, with the rest of that path.
-    pub fn files_under(&self, folder: &str) -> impl Iterator<Item = Result<(&str, &DataFile)>> {
-        self.files.keys().filter_map(move |path| {
-            let rest = path.strip_prefix(folder)?;
-            Some(self.file(path).map(|file| (rest, file)))
-        })
+    /// Returns the path of each file that `folder` stands for. A partition's files may lie anywhere in the table.
+    pub fn files_of(&self, folder: &str) -> Result<Vec<&str>> {
+        let all = || self.files.iter().map(|(path, file)| (&**path, &file.partition_values));
+        let inside = || all().filter(|(path, _)| path.starts_with(folder));
+        let Some(mut wanted) = self.partition_named(folder) else {
+            let paths = Vec::from_iter(inside().map(|it| it.0));
+            return self.check_none_is_elsewhere(folder).map(|()| paths);
+        };
+        // Some writers spell a value in a folder's name in a way of their own.
+        if !all().any(|(_, values)| values.has_all(&wanted))
+            && let Some((_, values)) = inside().next()
+        {
+            wanted.iter_mut().for_each(|(column, value)| *value = values.get(column).cloned());
+        }
+        Ok(all().filter(|(_, values)| values.has_all(&wanted)).map(|it| it.0).collect())
+    }
+
+    /// The columns and the values in a `folder` such as `country=de/day=3/`, if the log gives all those columns.
+    fn partition_named(&self, folder: &str) -> Option<Vec<(&str, Option<String>)>> {
+        let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).into_owned();
+        let of_name = |name| {
+            let (column, value) = in_folder_name(name)?;
+            Some((&**self.partition_columns.get(&text(column))?, value.map(text)))
+        };
+        folder.split_terminator('/').map(of_name).collect()
+    }
+
+    /// Fails if `folder` is a partition's, and the table has a file that is not partitioned so, and may have its rows too.
+    fn check_none_is_elsewhere(&self, folder: &str) -> Result<()> {
+        let columns = |path| str::split(path, '/').map(|name| Some(name.split_once('=')?.0));
+        let is_alike = |path| {
+            let mut theirs = columns(path);
+            columns(folder).all(|ours| (theirs.next().flatten() == ours) || ours.is_none())
+        };
+        match self.files.keys().find(|path| self.logs_partitions() && !is_alike(path)) {
+            None => Ok(()),
+            Some(path) => Err(self.problem(format_args!(
+                "{path} may have rows of {folder} too; name the whole table, or export that partition"
+            ))),
+        }
     }
 
     /// Fails unless this version has the file, and it can be read.

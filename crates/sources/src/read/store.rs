@@ -49,17 +49,23 @@ pub struct Entry {
     pub(super) view: Option<Box<FileView>>,
     /// See [`crate::Piece::depth`].
     pub(super) depth: u8,
+    /// See [`DataFile::unpartitioned`].
+    pub(super) unpartitioned: Arc<[String]>,
+    /// Whether it is in the partition that was named, and not in that partition's folder.
+    pub(super) is_elsewhere: bool,
 }
 
 impl Entry {
     fn plain(name: String, kind: Kind) -> Self {
-        Self { name, kind, table: None, view: None, depth: 0 }
+        let unpartitioned = Arc::default();
+        Self { name, kind, table: None, view: None, depth: 0, unpartitioned, is_elsewhere: false }
     }
 
     /// Notes that it is this `file` of a table, whose other files can be opened under `folder`.
     pub(super) fn put_in(&mut self, table: &Arc<Snapshot>, folder: &str, file: &DataFile) {
         self.table = Some((table.clone(), file.partition_values.clone()));
         self.view = table.view_of(file, folder);
+        self.unpartitioned = file.unpartitioned.clone();
     }
 
     /// Adds it to `entries`, if `search` wants it.
@@ -167,9 +173,8 @@ fn add_objects(
     entries: &mut Vec<Entry>,
 ) -> Result<()> {
     let (table, _) = snapshot.identity();
-    for found in snapshot.files_under(within) {
-        let (rest, file) = found?;
-        let name = format!("{table}{within}{rest}");
+    for path in snapshot.files_of(within)? {
+        let (name, file) = (format!("{table}{path}"), snapshot.file(path)?);
         let listed = match listed.get(&name) {
             Some(&listed) => listed,
             // It may have been committed since the folder was listed.
@@ -178,7 +183,8 @@ fn add_objects(
                 cloud::Listed { bytes, version }
             }
         };
-        let mut entry = Entry::plain(name, Kind::Object(listed));
+        let is_elsewhere = !path.starts_with(within);
+        let mut entry = Entry { is_elsewhere, ..Entry::plain(name, Kind::Object(listed)) };
         entry.put_in(snapshot, table, file);
         entry.add_to(entries, search)?;
     }
@@ -194,10 +200,11 @@ fn add_files(
 ) -> Result<()> {
     // The name that was given leads to the table on every machine, and its real path may not.
     let table = if within.is_empty() { named } else { snapshot.identity().0 };
-    for found in snapshot.files_under(within) {
-        let (rest, file) = found?;
-        let mut entry = Entry::plain([named, rest].concat(), Kind::File);
-        entry.put_in(snapshot, table, file);
+    for path in snapshot.files_of(within)? {
+        let rest = path.strip_prefix(within);
+        let name = rest.map_or([table, path], |rest| [named, rest]).concat();
+        let mut entry = Entry { is_elsewhere: rest.is_none(), ..Entry::plain(name, Kind::File) };
+        entry.put_in(snapshot, table, snapshot.file(path)?);
         entry.add_to(entries, search)?;
     }
     Ok(())
@@ -327,15 +334,18 @@ fn read_log(
         let files = names_starting(folder, ("", after), search).map_err(unlisted)?;
         Ok(TableLog { folder, files, open })
     };
-    Ok(Arc::new(match kind {
+    let address = named.map_or(table.to_owned(), |file| format!("{folder}{file}"));
+    search.snapshot(&address, || match kind {
         Lakehouse::Delta => {
             let hint = read_hint(folder, delta::LAST_CHECKPOINT, search);
-            delta::read(table, hint.as_deref(), log_after, search)?
+            delta::read(table, hint.as_deref(), log_after, search)
         }
-        Lakehouse::SparkStream => spark_stream::read(table, &log_after("")?, search)?,
-        Lakehouse::Iceberg => iceberg::read(table, named, &log_after("")?, search)?,
+        Lakehouse::SparkStream => spark_stream::read(table, &log_after("")?, search),
+        Lakehouse::Iceberg => {
+            iceberg::read(table, (named, search.wanted_version(&address)), &log_after("")?, search)
+        }
         Lakehouse::Hudi => unreachable!("it was refused when it was found"),
-    }))
+    })
 }
 
 /// Reads a small file without which the reader can do, if it can be read.

@@ -4,6 +4,7 @@
 pub(crate) mod cell;
 pub(crate) mod memory_limit;
 pub mod record;
+pub(crate) mod stored_type;
 pub(crate) mod term_memory;
 pub(crate) mod value;
 pub(crate) mod value_counts;
@@ -22,7 +23,7 @@ use self::{
     term_memory::{NONZERO_BYTES, TermMemory},
     vectors::Vectors,
 };
-use crate::{Holding, ValueCounts};
+use crate::{Holding, StoredType, ValueCounts};
 
 /// Sample weights are added up in fixed point, so they need an upper bound.
 const LARGEST_WEIGHT: f32 = 1e12;
@@ -33,6 +34,8 @@ const LARGEST_WEIGHT: f32 = 1e12;
 pub struct RawRow {
     /// The row's label, which is empty if it has none.
     pub label: String,
+    /// Whether a table's reader has come past the label's cell, so that an empty label is a missing one.
+    pub is_label_read: bool,
     /// The row's sample weight.
     pub weight: f32,
     /// See [`Row::group`]. It is from [`crate::ReadOptions::group_column`].
@@ -169,6 +172,8 @@ pub enum RowId {
     Unsigned(Option<u64>),
     /// Any other value, exactly as the file has it.
     Text(Vec<u8>),
+    /// The text of a value that its table stores in this type.
+    Typed(StoredType, Vec<u8>),
 }
 
 impl RowId {
@@ -183,7 +188,7 @@ impl RowId {
             Self::Missing | Self::Signed(None) | Self::Unsigned(None) => Cow::Borrowed(&[]),
             Self::Signed(Some(number)) => number.to_string().into_bytes().into(),
             Self::Unsigned(Some(number)) => number.to_string().into_bytes().into(),
-            Self::Text(text) => text.into(),
+            Self::Text(text) | Self::Typed(_, text) => text.into(),
         }
     }
 
@@ -289,7 +294,7 @@ impl RawRow {
     pub(crate) fn clear(&mut self) {
         self.label.clear();
         (self.weight, self.group) = (1.0, 0);
-        (self.first_line, self.is_bad) = (None, false);
+        (self.first_line, self.is_bad, self.is_label_read) = (None, false, false);
         self.ids.clear();
         self.deferred_texts.iter_mut().for_each(Vec::clear);
         self.keys.clear();

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
-use rotamax_sources::ReadOptions;
+use rotamax_sources::{ReadOptions, TextFeatures};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
@@ -14,7 +14,8 @@ const MOST_TRIALS: usize = 256;
 const USUAL_C: [f64; 4] = [10.0, 20.0, 100.0, 300.0];
 const USUAL_STEPS: [f64; 3] = [1.0, 2.0, 4.0];
 /// The reading options that can be tried. The data is read again for each combination of them.
-const FEATURE_KEYS: [&str; 4] = ["ngrams", "char_ngrams", "min_count", "max_features"];
+const FEATURE_KEYS: [&str; 7] =
+    ["ngrams", "char_ngrams", "text_features", "terms", "join_text", "min_count", "max_features"];
 
 /// One option, and the values to try for it.
 #[derive(Clone)]
@@ -34,7 +35,7 @@ impl FromStr for Axis {
         }
         let value = |word: &str| match word {
             "default" => to_map(&Config::default()).remove(&key).unwrap_or_default(),
-            _ if key == "char_ngrams" => word.into(),
+            _ if ["char_ngrams", "text_features", "join_text"].contains(&&*key) => word.into(),
             _ => serde_json::from_str(word).unwrap_or_else(|_| word.into()),
         };
         Ok(Self { values: values.split(',').map(str::trim).map(value).collect(), key })
@@ -62,6 +63,7 @@ impl Trial {
             features.entry("ngrams").or_insert(read.ngrams.unwrap_or(1).into());
         }
         let changed = || {
+            spell_out_columns(&mut features, read)?;
             // JSON has no pairs that undo a merge, because no model stores them.
             let read =
                 ReadOptions { label_map: read.label_map.clone(), ..with_keys(read, features)? };
@@ -202,6 +204,28 @@ fn usual_changes(base: &Config, typical_norm: f64) -> impl Iterator<Item = (&'st
     let steps = USUAL_STEPS.map(|step| ("step", step));
     let changes = scaled.into_iter().filter(|_| base.c.is_none());
     changes.chain(steps.into_iter().filter(|_| base.step.is_none()))
+}
+
+/// Turns `title+notes` of `join_text`, and `title=words:2+chars:2-4` of `text_features`, into what a job file has. A
+/// comma would end the value, so a plus stands for it.
+fn spell_out_columns(features: &mut Map<String, Value>, read: &ReadOptions) -> Result<()> {
+    if let Some(value) = features.get_mut("join_text") {
+        let names = value.as_str().filter(|&it| it != "none");
+        *value = names.into_iter().flat_map(|it| it.split('+')).collect();
+    }
+    if let Some(value) = features.get_mut("text_features") {
+        let mut all = to_map(&read.text_features);
+        if let Some(text) = value.as_str() {
+            let malformed = || {
+                Error::bad_input("write it like text-features=title=words:1,title=words:2+chars:3")
+            };
+            let (name, own) = text.rsplit_once('=').ok_or_else(malformed)?;
+            let own: TextFeatures = own.replace('+', ",").parse().map_err(Error::bad_input)?;
+            all.insert(name.into(), serde_json::to_value(own).expect("they are plain data"));
+        }
+        *value = all.into();
+    }
+    Ok(())
 }
 
 fn is_feature_key(key: &str) -> bool {

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
-    path::PathBuf,
 };
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
@@ -11,6 +10,7 @@ use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_model::{
     Answers, Batches, EVALUATED_TOP, Evaluation, LabelledRows, Metrics, Query, Scorer, is_pipe,
 };
+use rotamax_sources::Part;
 
 use super::grid::Trial;
 
@@ -26,9 +26,9 @@ const MOST_HASHES: usize = 1 << 14;
 /// Where the held-out rows are.
 pub enum HeldOutSource {
     /// Every row of these files.
-    Files(Vec<PathBuf>, QueryOptions),
+    Files(Vec<Part>, QueryOptions),
     /// The rows of the training files that training left out.
-    PartOf(Vec<PathBuf>, QueryOptions),
+    PartOf(Vec<Part>, QueryOptions),
 }
 
 /// The held-out rows of one grid, whose features are numbered by the catalogue that its trials share.
@@ -48,9 +48,9 @@ impl HeldOutSource {
         trials: &[Trial],
         memory_bytes: u64,
     ) -> Result<HeldOut<'_>> {
-        let (Self::Files(paths, _) | Self::PartOf(paths, _)) = self;
+        let (Self::Files(parts, _) | Self::PartOf(parts, _)) = self;
         // A pipe cannot be read again, so it may take more.
-        let has_pipe = paths.iter().any(is_pipe);
+        let has_pipe = parts.iter().any(|part| is_pipe(&part.name));
         let most_bytes = memory_bytes / if has_pipe { 4 } else { 8 };
         let check = |bytes| match bytes <= most_bytes {
             true => Ok(()),
@@ -62,7 +62,7 @@ impl HeldOutSource {
         };
         // Some trials may have the data's limits, and others not.
         let catalogue = &catalogue.without_limits();
-        let rows = match LabelledRows::read_within(self.open(catalogue)?, check) {
+        let rows = match LabelledRows::read_within(self.open(catalogue), check) {
             Err(error) if error.kind == ErrorKind::NoCapacity && !has_pipe => None,
             // The user has not given that option.
             Err(error) if matches!(self, Self::PartOf(..)) => {
@@ -85,14 +85,10 @@ impl HeldOutSource {
         Ok(HeldOut { source: self, rows, absent_labels: self.absent_labels(catalogue, trials)? })
     }
 
-    fn open<'a>(&self, catalogue: &'a Catalogue) -> Result<RowReader<'a>> {
-        let (Self::Files(paths, reading) | Self::PartOf(paths, reading)) = self;
-        let reader = RowReader::open_with(paths, reading.clone(), catalogue)?;
-        Ok(if let Self::Files(..) = self {
-            reader.for_validation()
-        } else {
-            reader.only_held_out()
-        })
+    fn open<'a>(&self, catalogue: &'a Catalogue) -> RowReader<'a> {
+        let (Self::Files(parts, reading) | Self::PartOf(parts, reading)) = self;
+        let reader = RowReader::of_parts(parts, reading.clone(), catalogue);
+        if let Self::Files(..) = self { reader.for_validation() } else { reader.only_held_out() }
     }
 
     /// The mean number of rows that have the same features, whatever their labels. The rows are read
@@ -102,7 +98,7 @@ impl HeldOutSource {
         if let Some(rows) = kept {
             copies.add(rows.queries());
         } else {
-            let mut batches = Batches::new(self.open(catalogue)?).labelled();
+            let mut batches = Batches::new(self.open(catalogue)).labelled();
             while let Some(batch) = batches.next_batch(BATCH_BYTES, 1)? {
                 copies.add(&batch.queries);
             }
@@ -115,7 +111,7 @@ impl HeldOutSource {
         let unknown = BTreeSet::from_iter(weighted.filter(|it| catalogue.class_of(it).is_none()));
         let mut absent = BTreeSet::new();
         if matches!(self, Self::PartOf(..)) && !unknown.is_empty() {
-            let mut batches = Batches::new(self.open(catalogue)?).labelled();
+            let mut batches = Batches::new(self.open(catalogue)).labelled();
             while let Some(batch) = batches.next_batch(BATCH_BYTES, 1)? {
                 absent.extend(batch.labels.into_iter().filter(|label| unknown.contains(label)));
             }
@@ -143,7 +139,7 @@ impl HeldOut<'_> {
         if let Some(rows) = &self.rows {
             return rows.evaluate(model);
         }
-        let batches = Batches::new(self.source.open(model.catalogue())?).labelled();
+        let batches = Batches::new(self.source.open(model.catalogue())).labelled();
         let mut answers = Answers::new(model, batches, EVALUATED_TOP);
         let mut evaluation = Evaluation::default();
         while let Some(answer) = answers.next_answer()? {

@@ -9,9 +9,8 @@ mod results;
 use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
-use rotamax_features::QueryOptions;
 use rotamax_model::{ModelWriter, is_pipe};
-use rotamax_sources::{ReadOptions, list_parts_in_turn, list_training_parts};
+use rotamax_sources::{ReadOptions, list_held_out_parts, list_training_parts, table_versions_at};
 
 use self::{
     grid::{Axis, Grid, Trial},
@@ -140,16 +139,12 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         ));
     }
     let has_pipe = args.data.iter().chain(&args.validation).any(is_pipe);
+    read.table_versions = table_versions_at(&args.data, &read)?;
     let held_out = if args.validation.is_empty() {
         read.hold_out = Some(share_to_hold_out(&args.data, &read, args.hold_out)?);
-        HeldOutSource::PartOf(
-            args.data.clone(),
-            QueryOptions { table_version: read.table_version, ..read.format.into() },
-        )
+        HeldOutSource::PartOf(list_held_out_parts(&args.data, &read)?, read.format.into())
     } else {
-        // A missing file should be found now, and not after the first model has been trained.
-        list_parts_in_turn(&args.validation, None)?;
-        HeldOutSource::Files(args.validation, read.format.into())
+        HeldOutSource::Files(list_held_out_parts(&args.validation, &read)?, read.format.into())
     };
     let grids = Grid::all((config, read), &in_file, &args.axes)?;
     if grids.len() > 1 && has_pipe {

@@ -15,8 +15,8 @@ use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
     BadRowLog, EncodedRow, Evidence, Format, LabelMap, LineCounts, MOST_LISTED, MemoryLimit,
-    Origin, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, TestRows, cut_pieces,
-    list_parts_in_turn, queue_pieces, transfers,
+    Origin, Part, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, TestRows,
+    cut_pieces, list_parts_in_turn, queue_pieces, transfers,
 };
 
 /// What a user may choose about how a model reads rows. The other options are the model's own.
@@ -92,11 +92,16 @@ impl<'a> RowReader<'a> {
         options: QueryOptions,
         catalogue: &'a Catalogue,
     ) -> Result<Self> {
-        let mut pieces = cut_pieces(&list_parts_in_turn(paths, options.table_version)?, u64::MAX);
+        Ok(Self::of_parts(&list_parts_in_turn(paths, options.table_version)?, options, catalogue))
+    }
+
+    /// Reads files that have been listed. A command that reads its rows more than once lists them once, and calls this.
+    pub fn of_parts(parts: &[Part], options: QueryOptions, catalogue: &'a Catalogue) -> Self {
+        let mut pieces = cut_pieces(parts, u64::MAX);
         queue_pieces(&mut pieces, &transfers::read_ahead());
         let reader =
             Self { waiting: pieces.into_iter(), ..Self::without_rows(Arc::new(catalogue)) };
-        Ok(reader.with_options(options))
+        reader.with_options(options)
     }
 
     fn without_rows(catalogue: Arc<dyn Deref<Target = Catalogue> + Send + Sync + 'a>) -> Self {

@@ -17,10 +17,10 @@ pub(super) struct IdTypes {
 impl IdTypes {
     pub fn add(&mut self, part: u32, columns: &[WrittenIds]) {
         self.found.resize(columns.len(), (None, false));
-        self.found
-            .iter_mut()
-            .zip(columns)
-            .for_each(|(all, it)| *all = (it.found.max(all.0), it.has_negative || all.1));
+        for ((kind, has_negative), it) in self.found.iter_mut().zip(columns) {
+            *kind = kind.iter().copied().chain(it.found).reduce(IdType::common);
+            *has_negative |= it.has_negative;
+        }
         self.unchecked.entry(columns.iter().map(|it| it.written).collect()).or_default().push(part);
     }
 
@@ -45,7 +45,7 @@ impl IdTypes {
     fn common(&self) -> Vec<IdType> {
         let of_all = |found: &(Option<IdType>, bool)| match *found {
             (None, _) | (Some(IdType::Unsigned), true) => IdType::Text,
-            (Some(greatest), _) => greatest,
+            (Some(common), _) => common,
         };
         self.found.iter().map(of_all).collect()
     }

@@ -156,6 +156,13 @@ impl Bucket {
             let first = tables.entry(format!("{}{table}", self.address)).or_insert(kind);
             *first = kind.min(*first);
         }
+        // A table's log says all that is in its folder.
+        let mut outer = None::<String>;
+        tables.retain(|table, _| {
+            let is_inside = outer.as_ref().is_some_and(|it| table.starts_with(it));
+            outer = if is_inside { outer.take() } else { Some(table.clone()) };
+            !is_inside
+        });
         tables.iter().try_for_each(|(table, kind)| kind.check_is_read(table))?;
         Ok(tables)
     }
@@ -187,21 +194,33 @@ impl Bucket {
         Ok(by_folder.filter(|(_, pages)| !pages.iter().all(is_empty)).map(|it| *it.0).collect())
     }
 
+    /// Only the first page of each of the log's [starts](Lakehouse::log_starts) is looked at.
     fn has_log(&self, folder: &str, kind: Lakehouse) -> Result<Option<bool>, Failure> {
-        let (log, mut token) = (format!("{folder}{}/", kind.log_folder()), None);
-        // A page may be empty and still lead to another, as it does after many deletions.
-        loop {
-            let objects;
-            Page { objects, token } = match pages::page(&self.client, &log, &Start::Token(token)) {
-                Err(Failure { cause: Cause::Refused, .. }) => return self.has_mark(folder, kind),
-                page => page?,
-            };
-            let mut names = objects.iter().filter_map(|(key, _)| key.strip_prefix(&log));
-            let is_found = names.any(|name| kind.is_in_log(name));
-            if is_found || token.is_none() {
-                return Ok(Some(is_found));
+        let log = format!("{folder}{}/", kind.log_folder());
+        for start in kind.log_starts() {
+            let (prefix, mut token) = (format!("{log}{start}"), None);
+            // A page may be empty and still lead to another, as it does after many deletions.
+            loop {
+                let objects;
+                Page { objects, token } =
+                    match pages::page(&self.client, &prefix, &Start::Token(token)) {
+                        Err(Failure { cause: Cause::Refused, .. }) => {
+                            return self.has_mark(folder, kind);
+                        }
+                        page => page?,
+                    };
+                let names = objects.iter().filter_map(|(key, _)| key.strip_prefix(&log));
+                let mut names = names.filter(|name| !name.is_empty()).peekable();
+                let has_names = names.peek().is_some();
+                let is_found = names.any(|name| kind.is_in_log(name));
+                if is_found || token.is_none() {
+                    return Ok(Some(is_found));
+                } else if has_names {
+                    break;
+                }
             }
         }
+        Ok(Some(false))
     }
 
     /// Looks for a table's log without listing anything.

@@ -47,13 +47,11 @@ const VERSIONS_LOOKED_BACK: u64 = 1000;
 /// Lists no more of the log than is needed, if `hint`, which is what [`LAST_CHECKPOINT`] says, leads to a
 /// checkpoint. `log_after` lists the files whose names come after the given one.
 fn needed_log<'a>(
-    table: &str,
+    pinned: Option<u64>,
     hint: Option<&[u8]>,
     log_after: impl Fn(&str) -> Result<TableLog<'a>>,
-    search: &Search,
 ) -> Result<TableLog<'a>> {
     let hint = hint.and_then(|it| serde_json::from_slice::<serde_json::Value>(it).ok());
-    let pinned = search.rules.table_version.or(search.rules.table_versions.get(table).copied());
     let wanted = pinned.unwrap_or(u64::MAX);
     let first = match hint.and_then(|it| it["version"].as_u64()) {
         Some(hinted) if hinted <= wanted => hinted,
@@ -76,8 +74,9 @@ pub(super) fn read<'a>(
     log_after: impl Fn(&str) -> Result<TableLog<'a>>,
     search: &Search,
 ) -> Result<Snapshot> {
-    let log = &needed_log(table, hint, log_after, search)?;
-    let (version, last) = versions_to_read(table, log, search);
+    let pinned = search.wanted_version(table);
+    let log = &needed_log(pinned, hint, log_after)?;
+    let (version, last) = versions_to_read(pinned, log, search);
     let snapshot = Snapshot::new(Lakehouse::Delta, table, version);
     let newest = log.names().filter_map(version_shown_by).max().unwrap_or(0);
     if search.rules.table_version > Some(newest) {
@@ -97,20 +96,20 @@ pub(super) fn read<'a>(
 
 /// The first and the last version whose files are listed. They differ only for a machine's own table, which
 /// may have been at any version since the pinned one. `search` then knows the wanted files by their names.
-fn versions_to_read(table: &str, log: &TableLog, search: &Search) -> (u64, u64) {
+fn versions_to_read(pinned: Option<u64>, log: &TableLog, search: &Search) -> (u64, u64) {
     if let Some(named) = search.rules.table_version {
         return (named, named);
     }
     let mut versions = log.names().filter_map(version_shown_by);
     let newest = versions.clone().max().unwrap_or(0);
-    match search.rules.table_versions.get(table) {
+    match pinned {
         None => (newest, newest),
-        Some(&pinned) if search.rules.may_lack_paths => {
+        Some(pinned) if search.rules.may_lack_paths => {
             let is_whole = versions.clone().min() == Some(0);
             let can_read = |version| is_whole || newest_checkpoint(log, version).is_some();
             (versions.find(|&it| it >= pinned && can_read(it)).unwrap_or(newest), newest)
         }
-        Some(&pinned) => (pinned, pinned),
+        Some(pinned) => (pinned, pinned),
     }
 }
 
@@ -219,8 +218,6 @@ impl Replay {
                         .problem("it uses columnMapping, but its schema does not map every column")
                 })?;
                 snapshot.column_map = Some(Arc::new(map));
-                let names = schema.partition_names();
-                snapshot.files_mut().for_each(|file| file.partition_values.rename(&names));
             }
             // Its writer may or may not have heeded a setting that its protocol does not allow.
             Some(mode) => {
@@ -230,6 +227,12 @@ impl Replay {
                 )));
             }
         }
+        let partitions = schema.partitions(snapshot.column_map.is_some());
+        snapshot.files_mut().for_each(|file| file.partition_values.describe(&partitions));
+        // A folder that was written before a column was renamed has the column's name in the log.
+        let own_names = partitions.values().map(|it| (it.0, it.0));
+        let names = own_names.chain(partitions.iter().map(|(&logged, it)| (logged, it.0)));
+        snapshot.partition_columns = names.map(|(a, b)| (a.to_owned(), b.to_owned())).collect();
         for column in schema.binary_partitions() {
             let files = snapshot.files_mut();
             files.filter_map(|it| it.partition_values.value_mut(column)).for_each(unescape_bytes);

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::read::column_map::{ColumnMap, MappedColumn, has_listed_structs};
+use crate::{
+    StoredType,
+    read::column_map::{ColumnMap, MappedColumn, has_listed_structs},
+};
 
 /// The action `metaData`.
 #[derive(Deserialize)]
@@ -44,6 +47,7 @@ impl Metadata {
                     id: about["delta.columnMapping.id"].as_i64().and_then(|it| it.try_into().ok()),
                     stored_name: about["delta.columnMapping.physicalName"].as_str().map(Into::into),
                     is_partition,
+                    kind: field["type"].as_str().and_then(stored_type),
                     is_binary: field["type"] == "binary",
                     has_listed_structs: has_listed_structs(
                         &field["type"],
@@ -56,6 +60,24 @@ impl Metadata {
     }
 }
 
+/// The type in which Parquet would store a column of Delta's type with this name, unless that is text.
+fn stored_type(name: &str) -> Option<StoredType> {
+    Some(match name {
+        "long" | "integer" | "short" | "byte" => StoredType::Integer,
+        "float" => StoredType::Float,
+        "double" => StoredType::Double,
+        "boolean" => StoredType::Boolean,
+        "date" => StoredType::Date,
+        "timestamp" => StoredType::Timestamp { digits: 6, is_utc: true },
+        "timestamp_ntz" => StoredType::Timestamp { digits: 6, is_utc: false },
+        _ => {
+            let (digits, places) =
+                name.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
+            StoredType::decimal(digits.trim().parse().ok()?, places.trim().parse().ok()?)?
+        }
+    })
+}
+
 /// The columns and the fields of structs. A struct comes before its fields.
 pub(super) struct Schema(Vec<Field>);
 
@@ -65,6 +87,7 @@ struct Field {
     id: Option<i32>,
     stored_name: Option<String>,
     is_partition: bool,
+    kind: Option<StoredType>,
     is_binary: bool,
     has_listed_structs: bool,
 }
@@ -109,10 +132,12 @@ impl Schema {
         self.map(|it| !it.has_listed_structs, describe).filter(|it| !it.columns().is_empty())
     }
 
-    /// The name of each partition column in the log of a table that maps its columns, with its own name.
-    pub fn partition_names(&self) -> BTreeMap<&str, &str> {
+    /// Each partition column's own name and type, by its name in the log. That differs if the table `is_mapped`.
+    pub fn partitions(&self, is_mapped: bool) -> BTreeMap<&str, (&str, Option<StoredType>)> {
         let partitions = self.0.iter().filter(|it| it.is_partition);
-        partitions.filter_map(|it| Some((it.stored_name.as_deref()?, &*it.name))).collect()
+        BTreeMap::from_iter(partitions.map(|Field { name, stored_name, kind, .. }| {
+            (&**stored_name.as_ref().filter(|_| is_mapped).unwrap_or(name), (&**name, *kind))
+        }))
     }
 
     pub fn binary_partitions(&self) -> impl Iterator<Item = &str> {

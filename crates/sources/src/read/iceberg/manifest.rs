@@ -2,7 +2,11 @@
 
 use std::io::{self, BufReader, Read};
 
-use apache_avro::{Reader, types::Value};
+use apache_avro::{
+    AvroResult, Reader,
+    types::Value,
+    validator::{RecordFieldNameValidator, set_record_field_name_validator},
+};
 use rotamax_base::{Error, Result};
 
 use crate::{
@@ -41,6 +45,8 @@ pub(super) struct ManifestEntry {
     pub rows: u64,
     /// Deletes apply only to data that is no later than they are.
     pub sequence_number: i64,
+    /// The number of the rule by which the table was partitioned when the file was written.
+    pub partitioning: i64,
     /// It is the same for all the files of a partition, and may be for those of others too.
     pub partition: String,
     /// For deletes, the one data file that they apply to, if the manifest shows that.
@@ -115,6 +121,7 @@ impl Manifest {
             is_encrypted: matches!(field(file, "key_metadata"), Some(Value::Bytes(key)) if !key.is_empty()),
             rows: count("record_count").unwrap_or(0),
             sequence_number: own_number.unwrap_or(self.sequence_number),
+            partitioning: self.partitioning,
             partition: format!("{}{}", self.partitioning, partition_key(field(file, "partition"))),
             data_file: referenced.or(least.filter(|_| least == greatest)).map(str::to_owned),
             blob: count("content_offset")
@@ -156,7 +163,18 @@ impl<R: Read> Read for Watched<R> {
     }
 }
 
+/// Avro allows only ASCII in a field's name, but writers give a partition's field the name of its column.
+struct AnyName;
+
+impl RecordFieldNameValidator for AnyName {
+    fn validate(&self, _: &str) -> AvroResult<()> {
+        Ok(())
+    }
+}
+
 fn each_record(file: impl Read, mut visit: impl FnMut(&Value) -> Result<()>) -> Result<()> {
+    // Only the first call sets it.
+    let _ = set_record_field_name_validator(Box::new(AnyName));
     apache_avro::util::max_allocation_bytes(MOST_VALUE_BYTES);
     let mut file = Watched { file, failure: None };
     let read = guarded(|| {

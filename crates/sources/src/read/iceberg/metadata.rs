@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io::{BufRead, BufReader, Read},
+    sync::Arc,
 };
 
 use flate2::bufread::GzDecoder;
@@ -92,14 +93,12 @@ impl Metadata {
         } else if self.present_snapshot().is_ok_and(|it| it.is_some_and(|it| it.key_id.is_some())) {
             return Err("encryption".into());
         }
-        let is_present = |it: &&Value| it["schema-id"].as_i64() == self.current_schema_id;
-        let schema = self.schemas.iter().find(is_present).or(self.schema.as_ref());
         let (names, partitions) = (self.names_without_ids(), self.partition_columns());
         let dates = Vec::from_iter(
             self.schemas.iter().flat_map(all_fields).filter(|it| it.1["type"] == "date"),
         );
         let mut columns = Vec::new();
-        for (parent, field) in schema.map(all_fields).unwrap_or_default() {
+        for (parent, field) in self.present_fields() {
             let (name, id) = (field["name"].as_str().unwrap_or_default(), field["id"].as_i64());
             if field["type"] != "date" && dates.iter().any(|it| it.1["id"] == field["id"]) {
                 return Err(format!("a column of dates that has been widened, `{name}`"));
@@ -122,6 +121,29 @@ impl Metadata {
         }
     }
 
+    fn present_fields(&self) -> Vec<(Option<usize>, &Value)> {
+        let is_present = |it: &&Value| it["schema-id"].as_i64() == self.current_schema_id;
+        let schema = self.schemas.iter().find(is_present).or(self.schema.as_ref());
+        schema.map(all_fields).unwrap_or_default()
+    }
+
+    /// For each rule of partitioning, by its number, the columns without a default that only other rules partition by.
+    /// A file of that rule which lacks one was written before the column was added.
+    pub fn unpartitioned_columns(&self) -> BTreeMap<i64, Arc<[String]>> {
+        let (ever, names) =
+            (self.partition_columns(), self.column_map().unwrap_or_default().full_names());
+        let columns = self.present_fields().into_iter().map(|it| it.1).zip(names);
+        let columns = Vec::from_iter(columns.filter(|(field, _)| {
+            ever.contains(&&field["id"]) && field["initial-default"].is_null()
+        }));
+        let of_rule = |rule: &Value| {
+            let own = Vec::from_iter(identity_columns(&rule["fields"]));
+            let others = columns.iter().filter(|(field, _)| !own.contains(&&field["id"]));
+            Some((rule["spec-id"].as_i64()?, others.map(|it| it.1.clone()).collect()))
+        };
+        self.partition_specs.iter().filter_map(of_rule).collect()
+    }
+
     /// The names by which each id is found in files that have no ids.
     fn names_without_ids(&self) -> BTreeMap<i64, Vec<String>> {
         let json =
@@ -141,12 +163,13 @@ impl Metadata {
     /// The ids of the columns by whose very values the table has ever been partitioned.
     fn partition_columns(&self) -> Vec<&Value> {
         let lists = self.partition_specs.iter().map(|it| &it["fields"]).chain(&self.partition_spec);
-        lists
-            .flat_map(items)
-            .filter(|it| it["transform"] == "identity")
-            .map(|it| &it["source-id"])
-            .collect()
+        lists.flat_map(identity_columns).collect()
     }
+}
+
+/// The ids of the columns by whose very values a rule with these `fields` partitions.
+fn identity_columns(fields: &Value) -> impl Iterator<Item = &Value> {
+    items(fields).filter(|it| it["transform"] == "identity").map(|it| &it["source-id"])
 }
 
 fn items(list: &Value) -> impl Iterator<Item = &Value> {

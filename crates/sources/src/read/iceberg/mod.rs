@@ -4,14 +4,16 @@
 //! catalogue, and only that knows which metadata file was committed. So the user must name it, unless the table
 //! commits by numbering those files. See `journal/iceberg.md`.
 
+mod delete_files;
 mod manifest;
 mod metadata;
 
-use std::{collections::BTreeMap, io::Read, sync::Arc};
+use std::{io::Read, sync::Arc};
 
 use rotamax_base::{Error, Result};
 
 use self::{
+    delete_files::{Deletes, MOST_DELETE_FILES},
     manifest::{Content, Manifest, ManifestEntry},
     metadata::Metadata,
 };
@@ -23,8 +25,6 @@ use super::{
     table_log::TableLog,
 };
 
-/// All of a data file's delete files are open at once.
-const MOST_DELETE_FILES: usize = 64;
 /// A deletion vector's length and checksum take this much of its blob.
 const FRAME_BYTES: u32 = 8;
 
@@ -54,20 +54,26 @@ pub(super) fn number_of(name: &str) -> Option<u64> {
     stem.strip_prefix('v').unwrap_or(stem).split(['-', '.']).next()?.parse().ok()
 }
 
-/// Reads the table in the folder `table`, by the metadata file that the user has `named`, if any.
+/// Reads the table in the folder `table`, by the metadata file that the user has `named`, if any. That leads to
+/// any earlier version that is `wanted`.
 pub(super) fn read(
     table: &str,
-    named: Option<&str>,
+    (named, wanted): (Option<&str>, Option<u64>),
     log: &TableLog,
     search: &Search,
 ) -> Result<Snapshot> {
     let unread = Snapshot::new(Lakehouse::Iceberg, table, 0);
-    let (version, metadata) = choose_version(&unread, named, log, search)?;
+    let (version, metadata) = choose_version(&unread, (named, wanted), log, search)?;
     let mut snapshot = Snapshot::new(Lakehouse::Iceberg, table, version);
     let columns = metadata.column_map().map_err(|feature| snapshot.unread(&feature))?;
     snapshot.column_map = Some(Arc::new(columns));
     let entries = read_manifests(&snapshot, &metadata, log, search)?;
-    let deletes = Deletes::of(&entries);
+    let mut deletes = Deletes::of(&entries);
+    deletes.sort_out(search, |address| {
+        let path = metadata.within_table(address).ok_or_else(|| outside(&snapshot, address))?;
+        (log.open)(&format!("{table}{path}"), &Default::default())
+    })?;
+    let unpartitioned = metadata.unpartitioned_columns();
     for entry in &entries {
         if entry.content == Content::EqualityDeletes {
             return Err(snapshot.unread("equality deletes"));
@@ -78,7 +84,9 @@ pub(super) fn read(
             if snapshot.get(path).is_some() {
                 return Err(snapshot.problem(format_args!("it lists {path} twice")));
             }
-            let file = data_file(entry, &deletes.of_file(entry), &metadata);
+            let mut file = data_file(entry, &deletes.of_file(entry), &metadata);
+            file.unpartitioned =
+                unpartitioned.get(&entry.partitioning).cloned().unwrap_or_default();
             snapshot.add(path.to_owned(), file, search)?;
         }
     }
@@ -93,7 +101,7 @@ fn outside(table: &Snapshot, address: &str) -> Error {
 /// Returns the version that is wanted, and what its metadata file says.
 fn choose_version(
     table: &Snapshot,
-    named: Option<&str>,
+    (named, wanted): (Option<&str>, Option<u64>),
     log: &TableLog,
     search: &Search,
 ) -> Result<(u64, Metadata)> {
@@ -107,16 +115,16 @@ fn choose_version(
     let mut names = log.names().filter(|name| number_of(name).is_some());
     let lacking = |version| table.problem(format_args!("it has no version {version}"));
     if let Some(name) = named {
-        let (own, metadata) = read(name)?;
-        return match search.rules.table_version.filter(|&it| it != own) {
-            None => Ok((own, metadata)),
-            Some(version) => read(
-                metadata
-                    .earlier_files()
-                    .rfind(|it| number_of(it) == Some(version))
-                    .ok_or_else(|| lacking(version))?,
-            ),
-        };
+        let (mut version, mut metadata) = read(name)?;
+        // A file names only the last 100 before it, so the way back may take several steps.
+        while let Some(wanted) = wanted.filter(|&it| it != version) {
+            let is_nearer =
+                |name: &&str| number_of(name).is_some_and(|it| (wanted..version).contains(&it));
+            let nearest =
+                metadata.earlier_files().rev().filter(is_nearer).min_by_key(|it| number_of(it));
+            (version, metadata) = read(nearest.ok_or_else(|| lacking(wanted))?)?;
+        }
+        return Ok((version, metadata));
     }
     let newest = names.clone().max_by_key(|name| number_of(name));
     let newest = newest.ok_or_else(|| table.problem("it has no metadata file"))?;
@@ -127,12 +135,7 @@ fn choose_version(
             log.folder
         )));
     }
-    match search.rules.table_version.or(search
-        .rules
-        .table_versions
-        .get(table.identity().0)
-        .copied())
-    {
+    match wanted {
         None => read(newest),
         Some(version) => {
             read(names.find(|it| number_of(it) == Some(version)).ok_or_else(|| lacking(version))?)
@@ -180,35 +183,6 @@ fn read_manifests(
         turns.next().expect("each file is a manifest's").read(file, &mut entries, search)
     })?;
     Ok(entries)
-}
-
-/// The position deletes of a table, by what they may apply to.
-#[derive(Default)]
-struct Deletes<'a> {
-    by_file: BTreeMap<&'a str, Vec<&'a ManifestEntry>>,
-    by_partition: BTreeMap<&'a str, Vec<&'a ManifestEntry>>,
-}
-
-impl<'a> Deletes<'a> {
-    fn of(entries: &'a [ManifestEntry]) -> Self {
-        let mut all = Self::default();
-        for entry in entries.iter().filter(|it| it.content == Content::PositionDeletes) {
-            match &entry.data_file {
-                Some(path) => all.by_file.entry(path).or_default().push(entry),
-                None => all.by_partition.entry(&entry.partition).or_default().push(entry),
-            }
-        }
-        all
-    }
-
-    fn of_file(&self, data: &ManifestEntry) -> Vec<&'a ManifestEntry> {
-        let both = self
-            .by_file
-            .get(&*data.path)
-            .into_iter()
-            .chain(self.by_partition.get(&*data.partition));
-        both.flatten().copied().filter(|it| it.sequence_number >= data.sequence_number).collect()
-    }
 }
 
 /// Describes a data file, or notes the feature for which it cannot be read.

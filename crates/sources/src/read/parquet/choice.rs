@@ -81,14 +81,14 @@ const WEIGHT: Role = Role {
 impl Columns<usize> {
     /// Finds the columns that the options ask for, and checks their types.
     pub fn choose(
-        schema: &SchemaDescriptor,
+        named: &NamedColumns,
         partition: &Partition,
         options: &ReadOptions,
         purpose: Purpose,
     ) -> Result<Self> {
-        let training = purpose == Purpose::Training;
+        let (schema, training) = (&*named.schema, purpose == Purpose::Training);
         let wanted = Vec::from_iter(options.wanted_columns().map(str::to_owned));
-        let spelt = |name: &str| spelling_in(schema, name, &wanted);
+        let spelt = |name: &str| spelling_in(named, name, &wanted);
         let require = |role: &Role, name: &str| role.require(schema, &spelt(name)?, purpose);
         // A column that was asked for by name must be there.
         let optional = |role: &Role, chosen: &Option<String>, usual: &str| match chosen {
@@ -289,14 +289,24 @@ pub(super) fn unread_indices(
     schema.column(found).path().parts().first().cloned()
 }
 
-/// The name that the file has for the column `name`, which may differ in its case.
-fn spelling_in(schema: &SchemaDescriptor, name: &str, wanted: &[String]) -> Result<String> {
-    let fields = schema.root_schema().get_fields();
-    let found = match Field::named(schema, name) {
-        Some(_) => None,
-        None => find_column(fields.iter().map(|field| field.name().as_bytes()), name, wanted)?,
-    };
-    Ok(found.map_or(name, |place| fields[place].name()).to_owned())
+/// The name that the file's table has for the column `name`, which may differ in its case. The columns that the file
+/// lacks count too, so that a name means one column in all the table's files. Fails if only the table knows its value.
+fn spelling_in(named: &NamedColumns, name: &str, wanted: &[String]) -> Result<String> {
+    let NamedColumns { schema, lacking, defaulted, .. } = named;
+    if Field::named(schema, name).is_some() {
+        return Ok(name.to_owned());
+    }
+    let stored = schema.root_schema().get_fields().iter().map(|field| field.name());
+    let mut names = stored.chain(lacking.iter().chain(defaulted).map(String::as_str));
+    let found = find_column(names.clone().map(str::as_bytes), name, wanted)?;
+    let spelling = found.and_then(|place| names.nth(place)).unwrap_or(name).to_owned();
+    match defaulted.contains(&spelling) {
+        false => Ok(spelling),
+        true => Err(Error::bad_input(format!(
+            "the file lacks the column `{name}`, which takes a default or a partition's value that \
+             rotamax does not read; rewrite the table's files"
+        ))),
+    }
 }
 
 /// The error for a file that lacks a list which the model, or a warm start's parent, was trained on.

@@ -26,7 +26,7 @@ use super::{
     wide_decimal,
 };
 use crate::{
-    RowId,
+    RowId, StoredType,
     read::bad_rows::ReadError,
     row::{
         cell::{Cell, Frequency},
@@ -269,13 +269,13 @@ impl Column {
             _ => {}
         }
         let at = self.next_value - 1;
-        let whole = |it: f64| (it.fract() == 0.0 && it != 0.0).then(|| format!("{it:.0}"));
         let exact = match (&self.batch, self.meaning) {
-            (AnyBatch::Double(batch), _) if batch.values[at].fract().abs() > 0.0 => {
-                Some(batch.values[at].to_string())
+            (AnyBatch::Double(batch), _) => {
+                return Ok(RowId::of_float(batch.values[at], StoredType::Double));
             }
-            (AnyBatch::Double(batch), _) => whole(batch.values[at]),
-            (AnyBatch::Float(batch), _) => whole(batch.values[at].into()),
+            (AnyBatch::Float(batch), _) => {
+                return Ok(RowId::of_float(batch.values[at].into(), StoredType::Float));
+            }
             (
                 AnyBatch::Int64(batch),
                 Meaning::Timestamp(1) | Meaning::Period(Frequency::Fixed(1)),
@@ -293,7 +293,8 @@ impl Column {
             }
             _ => None,
         };
-        Ok(exact.map_or(id, |text| RowId::Text(text.into())))
+        let id = exact.map_or(id, |text| RowId::Text(text.into()));
+        Ok(id.with_type(self.meaning.stored_type(&self.about)))
     }
 
     /// Passes over the first rows of a column that has just been opened.

@@ -1,6 +1,9 @@
 //! A file's schema as its table sees it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parquet::{
     errors::Result as ParquetResult,
@@ -20,14 +23,16 @@ pub(super) struct NamedColumns {
     /// The table's columns that the file lacks, and that are null in its rows.
     pub lacking: Vec<String>,
     /// Those that it lacks, and that may have another value.
-    defaulted: Vec<String>,
+    pub defaulted: Vec<String>,
 }
 
 impl NamedColumns {
-    pub fn of(file: SchemaDescPtr, map: Option<&ColumnMap>) -> Result<Self> {
+    /// The columns `may_lack` are null if the file lacks them.
+    pub fn of(file: SchemaDescPtr, map: Option<&ColumnMap>, may_lack: &[String]) -> Result<Self> {
         let Some(map) = map else {
             let stored = (0..file.num_columns()).collect();
-            return Ok(Self { schema: file, stored, lacking: Vec::new(), defaulted: Vec::new() });
+            let lacking = lacking_in(&file, may_lack);
+            return Ok(Self { schema: file, stored, lacking, defaulted: Vec::new() });
         };
         let (root, columns) = (file.root_schema(), map.columns());
         let has_ids = root.get_fields().iter().any(|it| it.get_basic_info().has_id());
@@ -51,31 +56,28 @@ impl NamedColumns {
                 || defaulted.iter().any(|outer| name.starts_with(&format!("{outer}.")));
             match is_found {
                 true => {}
+                false if may_lack.contains(&name) => lacking.push(name),
                 false if column.has_default || is_in_defaulted() => defaulted.push(name),
                 false => lacking.push(name),
             }
         }
-        Ok(Self {
-            schema: Arc::new(SchemaDescriptor::new(Arc::new(root.map_err(failure)?))),
-            stored: walk.stored,
-            lacking,
-            defaulted,
-        })
+        let schema = Arc::new(SchemaDescriptor::new(Arc::new(root.map_err(failure)?)));
+        lacking.extend(lacking_in(&schema, may_lack));
+        lacking.sort_unstable();
+        lacking.dedup();
+        Ok(Self { schema, stored: walk.stored, lacking, defaulted })
     }
+}
 
-    /// Fails if one of these columns has a value that only the table knows.
-    pub fn check_none_is_defaulted<'a>(
-        &self,
-        mut wanted: impl Iterator<Item = &'a str>,
-    ) -> Result<()> {
-        match wanted.find(|name| self.defaulted.iter().any(|it| it.eq_ignore_ascii_case(name))) {
-            None => Ok(()),
-            Some(name) => Err(Error::bad_input(format!(
-                "the file lacks the column `{name}`, which takes a default or a partition's value that \
-                 rotamax does not read; rewrite the table's files"
-            ))),
-        }
+/// Those of the `columns` that a file lacks. Case is ignored, as it is in a Delta table.
+pub(super) fn lacking_in(file: &SchemaDescriptor, columns: &[String]) -> Vec<String> {
+    if columns.is_empty() {
+        return Vec::new();
     }
+    let paths = file.columns().iter().map(|leaf| leaf.path().parts());
+    let names = paths.flat_map(|path| (1..=path.len()).map(|depth| path[..depth].join(".")));
+    let present = BTreeSet::from_iter(names.map(|name| name.to_ascii_lowercase()));
+    columns.iter().filter(|it| !present.contains(&it.to_ascii_lowercase())).cloned().collect()
 }
 
 struct Walk<'a> {
@@ -96,10 +98,10 @@ impl Walk<'_> {
         mut leaf: usize,
     ) -> ParquetResult<Vec<TypePtr>> {
         let mut renamed = Vec::new();
-        for field in group.get_fields() {
+        for (field, place) in group.get_fields().iter().zip(self.places_of(group, parent)) {
             let leaves = leaf..leaf + leaf_count(field);
             leaf = leaves.end;
-            let Some(place) = self.place_of(field, parent) else { continue };
+            let Some(place) = place else { continue };
             self.is_found[place] = true;
             let inner = if field.is_group() && self.fields_of.contains_key(&Some(place)) {
                 Some(self.fields(field, Some(place), leaves.start)?)
@@ -114,15 +116,47 @@ impl Walk<'_> {
         Ok(renamed)
     }
 
-    /// The column that a field stores, unless that has been dropped.
-    fn place_of(&self, field: &Type, parent: Option<usize>) -> Option<usize> {
-        let info = field.get_basic_info();
-        let is_it = |column: &MappedColumn| match column.id.filter(|_| self.has_ids) {
-            Some(id) => info.has_id() && info.id() == id,
-            None => column.stored_names.iter().any(|it| it.eq_ignore_ascii_case(info.name())),
+    /// The column that each of a group's fields stores, unless that has been dropped.
+    ///
+    /// Without ids, a column has all the names that it has ever had, oldest first, and another may have had one of them.
+    /// So the columns with the fewest candidates choose first, and each takes the oldest name that is left.
+    fn places_of(&self, group: &Type, parent: Option<usize>) -> Vec<Option<usize>> {
+        let fields = || group.get_fields().iter().map(|it| it.get_basic_info()).enumerate();
+        let candidates = |column: &MappedColumn| -> Vec<usize> {
+            if let Some(id) = column.id.filter(|_| self.has_ids) {
+                return fields()
+                    .filter(|(_, it)| it.has_id() && it.id() == id)
+                    .map(|it| it.0)
+                    .collect();
+            }
+            let called = |is_same: fn(&str, &str) -> bool| {
+                let of_name = |name| fields().filter(move |(_, it)| is_same(it.name(), name));
+                Vec::from_iter(
+                    column.stored_names.iter().flat_map(|name| of_name(name)).map(|it| it.0),
+                )
+            };
+            let exact = called(|a, b| a == b);
+            if exact.is_empty() { called(str::eq_ignore_ascii_case) } else { exact }
         };
-        let mut places = self.fields_of.get(&parent)?.iter().copied();
-        places.find(|&place| !self.is_found[place] && is_it(&self.columns[place]))
+        let own = self.fields_of.get(&parent).into_iter().flatten();
+        let mut choices =
+            Vec::from_iter(own.map(|&place| (place, candidates(&self.columns[place]))));
+        choices.sort_by_key(|(place, found)| {
+            let is_exact = |&at: &usize| {
+                self.columns[*place]
+                    .stored_names
+                    .iter()
+                    .any(|it| it == group.get_fields()[at].name())
+            };
+            (!found.iter().all(is_exact), found.len())
+        });
+        let mut places = vec![None; group.get_fields().len()];
+        for (place, found) in choices {
+            if let Some(free) = found.into_iter().find(|&at| places[at].is_none()) {
+                places[free] = Some(place);
+            }
+        }
+        places
     }
 }
 

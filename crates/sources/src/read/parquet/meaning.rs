@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use half::f16;
 use parquet::{
-    basic::{ConvertedType, LogicalType, TimeUnit},
+    basic::{ConvertedType, LogicalType, TimeUnit, Type},
     schema::types::ColumnDescriptor,
 };
 use rotamax_base::{Error, Result};
 
 use crate::{
-    ColumnKind, FeatureColumn,
+    ColumnKind, FeatureColumn, StoredType,
     row::cell::{Cell, Frequency, MICROSECONDS_IN_A_DAY},
 };
 
@@ -114,6 +114,26 @@ impl Meaning {
                 Some(&frequency) => Self::Period(frequency),
                 None => duration_unit.map_or(Self::Plain, Self::Duration),
             },
+        }
+    }
+
+    /// The type that ids from this `column` keep, unless they are integers, floats or text.
+    pub fn stored_type(self, column: &ColumnDescriptor) -> Option<StoredType> {
+        let is_utc = match column.logical_type_ref() {
+            Some(LogicalType::Timestamp(about)) => about.is_adjusted_to_u_t_c,
+            _ => true,
+        };
+        match (self, column.physical_type()) {
+            (_, Type::BOOLEAN) => Some(StoredType::Boolean),
+            (_, Type::INT96) => Some(StoredType::Timestamp { digits: 9, is_utc: false }),
+            (Self::Date, _) => Some(StoredType::Date),
+            (Self::Timestamp(unit), _) => {
+                Some(StoredType::Timestamp { digits: 9 - unit.ilog10() as u8, is_utc })
+            }
+            (Self::Decimal { places }, _) => {
+                StoredType::decimal(column.type_precision().try_into().ok()?, places)
+            }
+            _ => None,
         }
     }
 

@@ -37,7 +37,7 @@ use self::{
     choice::{Columns, Input, check_not_called_indices, lacks_list, unread_indices},
     column::Column,
     footer::{footer_bytes, read_footer, rows},
-    mapped::NamedColumns,
+    mapped::{NamedColumns, lacking_in},
     meaning::Meanings,
 };
 use super::{
@@ -45,7 +45,7 @@ use super::{
     partition::{ColumnIn, Partition},
     read_error, weight_of,
 };
-use crate::{CellSink, FeatureColumns, NewSink, RowId, Turn, support::panics::guarded};
+use crate::{CellSink, FeatureColumns, NewSink, Turn, support::panics::guarded};
 use crate::{
     Format, Holding, MemoryLimit, OpenFile, Piece, RawRow, ReadOptions, read::store::Stream,
     row::cell::Cell,
@@ -116,10 +116,13 @@ pub(super) fn decoder(
             return Ok(Box::new(Closed(Position::Row(0))) as _);
         }
         let map = piece.view.as_ref().and_then(|it| it.columns.as_deref());
-        let named = NamedColumns::of(metadata.file_metadata().schema_descr_ptr(), map)?;
-        named.check_none_is_defaulted(options.wanted_columns())?;
+        let named = NamedColumns::of(
+            metadata.file_metadata().schema_descr_ptr(),
+            map,
+            &piece.added_columns,
+        )?;
         let partition = Partition::of(piece, options).lacking(&named.lacking);
-        let by_name = Columns::choose(&named.schema, &partition, options, purpose)?;
+        let by_name = Columns::choose(&named, &partition, options, purpose)?;
         let chosen = by_name.open(|index| Ok(named.stored[index]))?;
         let (start, end) = piece.range.unwrap_or((0, u64::MAX));
         let groups = metadata.row_groups();
@@ -222,17 +225,15 @@ pub fn extract(file: &OpenFile, range: Range<u64>) -> Result<Stream<'static>> {
     })
 }
 
-/// Returns the names of a file's columns, and those of the fields within them as `outer.inner`.
-pub(super) fn column_names(
+/// Returns those of a table's `columns` that its file lacks. A struct's fields are called `outer.inner`.
+pub(super) fn lacking_columns(
     file: &OpenFile,
+    columns: &[String],
     limit: Option<Arc<dyn MemoryLimit>>,
 ) -> Result<Vec<String>> {
     let source = Source::open(file, limit)?;
     guarded(|| {
-        let file = read_footer(&source)?;
-        let leaves = file.metadata().file_metadata().schema_descr().columns().iter();
-        let paths = leaves.map(|leaf| leaf.path().parts());
-        Ok(paths.flat_map(|path| (1..=path.len()).map(|depth| path[..depth].join("."))).collect())
+        Ok(lacking_in(read_footer(&source)?.metadata().file_metadata().schema_descr(), columns))
     })
 }
 
@@ -322,7 +323,7 @@ impl Decoder for Parquet {
             for column in &mut columns.ids {
                 row.ids.push(match column {
                     ColumnIn::File(column) => column.next_id()?,
-                    ColumnIn::Folder(value) => RowId::of(value.cell()),
+                    ColumnIn::Folder(value) => value.id(),
                 });
             }
             let decoded = decode(columns, &mut *self.sink, &mut self.vector, row);
@@ -444,6 +445,7 @@ fn decode(
             other => other.write_label(&mut row.label).map_err(ReadError::BadRow)?,
         }
     }
+    row.is_label_read = true;
     if let Some(column) = &mut columns.weight {
         row.weight = weight_of(column.next_scalar()?).map_err(ReadError::BadRow)?;
     }

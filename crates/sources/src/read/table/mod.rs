@@ -110,6 +110,7 @@ impl<'a> Table<'a> {
             Some(ColumnIn::Folder(value)) => value.cell().write_label(&mut row.label)?,
             None => {}
         }
+        row.is_label_read = true;
         if let Some(column) = &roles.weight {
             row.weight = super::weight_of(match column {
                 ColumnIn::File(field) => Cell::Text(decimal_mark.standard(

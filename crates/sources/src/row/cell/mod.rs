@@ -6,7 +6,7 @@
 //! **standard spelling**. Labels, categories and words are made from that spelling alone.
 
 mod period;
-mod time;
+pub(super) mod time;
 mod types;
 mod unicode;
 

@@ -18,7 +18,7 @@ pub(super) fn parse(text: &[u8]) -> Option<Cell<'static>> {
 }
 
 /// Reads `2020-01-31`, or a date, a `T` or a space, a time and perhaps a time zone.
-pub(super) fn timestamp(text: &[u8]) -> Option<i64> {
+pub(in crate::row) fn timestamp(text: &[u8]) -> Option<i64> {
     let &[y0, y1, y2, y3, b'-', m0, m1, b'-', d0, d1, ref rest @ ..] = text else { return None };
     let (year, month, day) = (digits(&[y0, y1, y2, y3])?, digits(&[m0, m1])?, digits(&[d0, d1])?);
     let date = NaiveDate::from_ymd_opt(year as i32, month as u32, day as u32)?;
