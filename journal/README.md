@@ -96,6 +96,8 @@ has been replaced, as it was at commit 655cc66 or before.
 | [protocol.md](protocol.md) | What the leader records in etcd, whose reports it believes, and what a failure costs. |
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
 | [records-in-a-store.md](records-in-a-store.md) | The records are a log of conditional creates in a bucket, and `rotamax run` needs no etcd and no authority. |
+| [crowds.md](crowds.md) | A thousand nodes spare their state: the leader calls them and tells them the keys, and stays while the state is slow for all. |
+| [empty-states.md](empty-states.md) | An empty state elects nobody on one machine's word, and a gap in the log is damage like any other. |
 | [kubernetes.md](kubernetes.md) | One Job runs a retrain. It is complete when any pod has succeeded, and a hung pod is found through a port of its own. |
 | [etcd-members.md](etcd-members.md) | An etcd member with an old or empty disk rejoins as a new member, because its vote could otherwise lose writes. |
 | [recovery.md](recovery.md) | The nodes keep replicas of etcd's records, so that etcd can be recovered from them. |

@@ -83,11 +83,11 @@ pub fn open_state(path: &Path, apart: &[(&str, &Path)]) -> Result<State> {
     State::open(path, apart)
 }
 
-/// Fails if the state is inside something else that rotamax keeps, or if its store ignores conditions. In a bucket
+/// Fails if the state is inside something else that rotamax keeps, or if its store cannot keep a log. In a bucket
 /// that takes dozens of requests, so in a run only the first machine does it.
 pub fn check_state(state: &State) -> Result<()> {
     rotamax_model::check_output_place(state.location().join("records").path())?;
-    state.location().check_conditions()
+    state.check_writes()
 }
 
 /// Like [`check_state`], but waits for as long as the store is out of service, as a node would for etcd.

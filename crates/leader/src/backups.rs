@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rotamax_base::ErrorKind;
 use rotamax_planner::side_bytes;
 use rotamax_wire::{
     BACKUP_PART_BYTES, BackUp, ListBackups, NodeName, Object, RemoveBackups, RestoreBackup,
@@ -55,6 +56,9 @@ pub(crate) struct Backups {
     moves: BTreeMap<Object, (NodeName, Move)>,
     failed_restores: BTreeMap<Object, u32>,
     removal: Option<(Vec<Object>, TaskHandle<RemoveBackups>)>,
+    /// Whether the store has refused a backup for lack of room. This leader then keeps none, because the records
+    /// need that room.
+    is_full: bool,
 }
 
 impl Backups {
@@ -69,6 +73,7 @@ impl Backups {
         if !cluster.replicas.backed_up().is_on {
             return;
         }
+        let wanted = if self.is_full { &[] } else { wanted };
         self.list(cluster);
         if matches!(self.listing, Listing::Known) {
             self.collect(cluster);
@@ -139,6 +144,12 @@ impl Backups {
                 Err(fault) => {
                     let (digest, error) = (object.digest, &fault.failure.error);
                     tracing::warn!("{node} could not move the backup of {digest:?}: {error}");
+                    let lacks_room =
+                        error.kind == ErrorKind::NoCapacity && fault.failure.memory_bytes.is_none();
+                    if lacks_room && !is_restore && !self.is_full {
+                        tracing::warn!("the state is full, so no more epochs are copied to it");
+                        self.is_full = true;
+                    }
                     // Its other moves would probably fail too, and as quickly.
                     self.queues.remove(&node);
                     if is_restore {

@@ -285,6 +285,12 @@ impl Leader {
         MembershipSummary { up, known, needs_the_rest, is_stalled }
     }
 
+    /// The members that have no session with this leader.
+    pub fn members_without_session(&self) -> Vec<rotamax_wire::Peer> {
+        let members = self.cluster.members.iter().filter(|it| it.session.is_none());
+        members.map(|it| it.spec.peer.clone()).collect()
+    }
+
     /// Takes in one event. The actions that it causes are returned by [`advance`](Self::advance).
     pub fn handle(&mut self, now: Duration, event: Event) {
         use ClientRequest::{CancelJob, CompareFiles, DeleteJob, SubmitJob, SubmitScoring};
@@ -675,6 +681,8 @@ impl Leader {
             Report::Leaving => self.drains.begin(cluster, &node, Leaving::ForCertain),
             Report::NoticeMarked => self.drains.note_mark(cluster, &mut self.record, &node),
             Report::Withdrawn(noted) => self.accounts.revoke_again(cluster, self.record.id, &noted),
+            // The driver, which keeps the lease, takes it out of the session.
+            Report::StateIsQuick(_) => {}
             Report::UsersTaken => self.accounts.audience().note_confirmed(session),
             Report::News(token, news) => cluster.tasks.note_news(session, &node, token, *news),
             Report::Finished(token, result) => {

@@ -1,5 +1,7 @@
 //! The part of etcd's API that rotamax uses. Every call returns within a bounded time.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use rotamax_base::Result;
 
@@ -42,6 +44,29 @@ pub trait Etcd: Send + Sync + 'static {
     /// Sends later calls to the next of etcd's members first. Each member answers reads from its own
     /// database, so another may have a sound copy of a value that is damaged in this one.
     fn use_next_member(&self);
+
+    /// Returns `None` unless the records are a log in a bucket or a folder, which a crowd could overwhelm.
+    fn log_facts(&self) -> Option<LogFacts> {
+        None
+    }
+
+    /// Makes one small write to the store of such a log, to see whether this machine can.
+    async fn probe(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// What a process knows of a log in a store without making a request.
+#[derive(Clone, Copy, Debug)]
+pub struct LogFacts {
+    /// About how many processes were expected to use it.
+    pub nodes: u32,
+    /// Whether it lasts for one run, and so cannot be the emptied log of an older cluster.
+    pub is_of_run: bool,
+    /// The latest revision that another process is known to have written.
+    pub others_wrote_at: u64,
+    /// If another's lease may have ended, the time from which the next look can tell.
+    pub lease_ends_at: Option<Duration>,
 }
 
 /// An atomic change to etcd. If every comparison holds, the operations are applied together.

@@ -20,7 +20,7 @@ pub use async_trait::async_trait;
 pub use call::Responder;
 pub use dialer::{Call, Dialer, Network};
 pub use disk::{Disk, NewFile, OpenFile};
-pub use etcd::{Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict};
+pub use etcd::{Compare, Etcd, KeyValue, LeaseId, LogFacts, Operation, Transaction, Verdict};
 pub use framing::{
     Connection, Duplex, Frame, Handshake, LONGEST_WAIT, MAX_FRAME_BYTES, PIECE_BYTES,
     PROGRESS_INTERVAL, Receiver, SHORT_REPLY_BYTES, STEP_BYTES, Sender, Stream, WRITE_BYTES,

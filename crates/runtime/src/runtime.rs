@@ -84,6 +84,11 @@ impl Drop for Spawned {
 }
 
 impl dyn Runtime {
+    /// Returns a random number that is at least 0, and less than 1.
+    pub fn random_share(&self) -> f64 {
+        (self.random() % 1000) as f64 / 1000.0
+    }
+
     /// Starts a task that works for the same job as the caller. A panic in it ends the process,
     /// unless the task uses `isolate`.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Spawned {

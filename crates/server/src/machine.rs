@@ -44,9 +44,19 @@ pub struct ThisMachine {
     pub credentials: Option<Digest>,
     /// See [`Machine::backups`].
     pub backups: Option<Arc<dyn rotamax_worker::RecordStore>>,
+    /// Only a process of a run has them.
+    pub keys: Option<crate::state::Keys>,
 }
 
 impl Machine for ThisMachine {
+    fn admitted_keys(&self, after: usize) -> Vec<Digest> {
+        self.keys.as_ref().map_or(Vec::new(), |it| it.admitted_after(after))
+    }
+
+    fn admit_keys(&self, certificates: &[Digest]) {
+        self.keys.iter().for_each(|it| it.admit(certificates));
+    }
+
     fn backups(&self) -> Option<Arc<dyn rotamax_worker::RecordStore>> {
         self.backups.clone()
     }

@@ -9,7 +9,7 @@ use rotamax_transport::{
     Standing, TcpNetwork, TokioRuntime,
 };
 use rotamax_wire::{NodeSpec, Peer, Timeouts};
-use rotamax_worker::{Host, LogSpacing, Node, RecordLog};
+use rotamax_worker::{Host, LogOwner, LogSpacing, Node, RecordLog};
 use tokio::{runtime::Runtime, sync::oneshot};
 
 use crate::{
@@ -177,11 +177,12 @@ impl Settings {
 }
 
 /// Runs a node in this process, and returns only if the node cannot start. SIGTERM drains the node, and
-/// then ends the process.
-pub fn run(settings: Settings) -> Result<Infallible> {
+/// then ends the process. `check` is called first, once any threads that it starts keep to the memory budget.
+pub fn run(settings: Settings, check: impl FnOnce(&Settings) -> Result<()>) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
     resident_code::limit(settings.memory_bytes);
     let threads = process::prepare(settings.threads, settings.memory_bytes)?;
+    check(&settings)?;
     threads.block_on(serve(settings, 0, drop))
 }
 
@@ -284,14 +285,21 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
         Security::OwnKey(key) => TcpNetwork::with_own_key(key, link.clone())?,
         _ => TcpNetwork::new(identity.as_ref(), link.clone())?,
     };
+    let mut keys = None;
     let (etcd, may_be_shared): (Arc<dyn Etcd>, _) = match &settings.records {
         RecordsHome::Etcd { members, tls } => (
             Arc::new(EtcdCluster::new(members.clone(), tls.clone(), runtime.random())),
             tls.as_ref().is_some_and(|it| it.server_name.is_none()),
         ),
         RecordsHome::Store { state, nodes, .. } => {
+            let run;
+            (run, keys) = state.start(&runtime).unzip();
+            let owner = run.map_or(LogOwner::Cluster(settings.host.clone()), LogOwner::Run);
             let store = Arc::new(state.clone());
-            (Arc::new(RecordLog::new(store, runtime.clone(), LogSpacing::REAL, *nodes)), true)
+            (
+                Arc::new(RecordLog::new(store, runtime.clone(), LogSpacing::REAL, *nodes, owner)),
+                true,
+            )
         }
     };
     let backups = match &settings.records {
@@ -312,6 +320,7 @@ fn real_host(settings: &Settings, link: Arc<Link>, objects: Arc<Folder>) -> Resu
             link,
             credentials,
             backups,
+            keys,
             withdrawals: shared.map(WithdrawalNotes::of),
             connection: ConnectionFile {
                 nodes: vec![settings.advertise.to_string()],

@@ -27,7 +27,10 @@ pub use read::{
     },
     bad_rows::{BadRow, BadRowLog, BadRows, MOST_LISTED, ReadError, one_too_many},
     cell_sink::{CellSink, NewSink},
-    cloud::{BucketRequests, Object as BucketObject, Upload, bucket, strict::Creation},
+    cloud::{
+        BucketRequests, Object as BucketObject, Upload, attempts, bucket,
+        strict::{Creation, ListedPage},
+    },
     column_names::find_column,
     csr::CsrRows,
     data_source::{DataSource, IN_MEMORY_FOLDER},

@@ -221,7 +221,7 @@ impl Arrivals {
 
     /// Waits until a connection has spoken or a pause has passed, and starts the handshakes for
     /// which there is room. `handshake` returns whether it succeeded. This may be cancelled.
-    pub async fn advance<F>(&mut self, handshake: impl Fn(TcpStream) -> F)
+    pub async fn advance<F>(&mut self, handshake: impl Fn(TcpStream, Party) -> F)
     where
         F: Future<Output = bool> + Send + 'static,
     {
@@ -244,7 +244,8 @@ impl Arrivals {
         self.handshakes.retain(|entry| !entry.item.is_finished());
         while let Some(origin) = self.next_origin().filter(|&origin| self.make_room_for(origin)) {
             let Entry { greeting, item: stream, .. } = self.ready.take(origin, VecDeque::pop_back);
-            let (handshake, pauses) = (handshake(stream), self.pauses_since_success.clone());
+            let (handshake, pauses) =
+                (handshake(stream, origin.party), self.pauses_since_success.clone());
             let task = tokio::spawn(async move {
                 if handshake.await {
                     pauses.store(0, Relaxed);

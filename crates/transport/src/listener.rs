@@ -109,7 +109,8 @@ impl Listener {
         let (acceptor, mut arrivals, mut count) = (Arc::new(self.acceptor), Arrivals::new(), 0);
         loop {
             let (admitting, serving) = (acceptor.clone(), serve.clone());
-            let admit = move |stream| admitting.clone().admit(stream, serving.clone());
+            let admit =
+                move |stream, party| admitting.clone().admit(stream, party, serving.clone());
             let accepted = tokio::select! {
                 accepted = self.socket.accept() => accepted,
                 () = arrivals.advance(admit) => continue,
@@ -122,7 +123,9 @@ impl Listener {
                             arrivals
                                 .add(stream, from.ip(), tls.pass_key, move |it| judge.party(it));
                         }
-                        None => drop(acceptor.clone().admit(stream, serve.clone()).await),
+                        None => {
+                            acceptor.clone().admit(stream, Party::Nodes, serve.clone()).await;
+                        }
                     }
                     count += 1;
                     if count % ACCEPTS_PER_TURN == 0 {
@@ -155,12 +158,13 @@ impl Acceptor {
     async fn admit<F>(
         self: Arc<Self>,
         stream: TcpStream,
+        party: Party,
         serve: impl Fn(Stream, Caller) -> F,
     ) -> bool
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let handshake = timeout(HANDSHAKE_TIME, self.handshake(stream)).await;
+        let handshake = timeout(HANDSHAKE_TIME, self.handshake(stream, party)).await;
         let (stream, caller) = match handshake.unwrap_or_else(|late| Err(late.into())) {
             Ok(caller) => caller,
             Err(error) => {
@@ -188,7 +192,7 @@ impl Acceptor {
         true
     }
 
-    async fn handshake(&self, stream: TcpStream) -> io::Result<(Stream, Caller)> {
+    async fn handshake(&self, stream: TcpStream, party: Party) -> io::Result<(Stream, Caller)> {
         let mut socket = Socket::new(stream, self.link.clone())?;
         let Some(tls) = &self.tls else {
             // Nothing shows yet whether the caller is a client.
@@ -197,7 +201,8 @@ impl Acceptor {
         };
         let mut stream = tls.acceptor.accept(socket).await?;
         let (socket, session) = stream.get_mut();
-        check_listed(tls.roster.as_deref(), session.peer_certificates()).await?;
+        check_listed(tls.roster.as_deref(), party == Party::Nodes, session.peer_certificates())
+            .await?;
         let caller = tls.caller(session.peer_certificates().unwrap_or_default());
         let caller = caller.map_err(io::Error::other)?;
         socket.trust();

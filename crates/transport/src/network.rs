@@ -47,7 +47,7 @@ impl TcpNetwork {
         let pass = passes.new_pass().map_err(io::Error::other)?;
         let mut stream = connector.with_alpn(pass).connect(name, socket).await?;
         let (socket, session) = stream.get_mut();
-        check_listed(self.roster.as_deref(), session.peer_certificates()).await?;
+        check_listed(self.roster.as_deref(), true, session.peer_certificates()).await?;
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES));
         Ok(Box::new(stream))

@@ -22,8 +22,11 @@ use crate::{Identity, Role, credentials::new_key, greeting::PassKey};
 /// Says who belongs to a cluster whose nodes have keys of their own.
 #[async_trait]
 pub trait Roster: Send + Sync + 'static {
-    /// Returns whether the certificate with this hash has been admitted.
+    /// Returns whether the certificate with this hash has been admitted. It may take a request to find out.
     async fn lists(&self, certificate: Digest) -> Result<bool>;
+
+    /// Returns whether that is known already.
+    fn knows(&self, certificate: Digest) -> bool;
 }
 
 /// A process's key, and the roster of those whom it trusts.
@@ -38,7 +41,7 @@ pub struct OwnKey {
 
 impl OwnKey {
     /// Makes a new key. `cluster` must be the same on every node, and strangers should not know it. It only
-    /// lets the nodes' handshakes go before theirs.
+    /// lets the nodes' handshakes go before theirs, and spares the roster their certificates.
     pub fn generate(cluster: Digest, roster: Arc<dyn Roster>) -> Result<Self> {
         let key = new_key().map_err(Error::internal)?;
         let params = CertificateParams::new([Role::Node.server_name()]);
@@ -58,14 +61,19 @@ impl OwnKey {
     }
 }
 
-/// Fails unless the roster, if there is one, lists the certificate that a handshake has shown.
+/// Fails unless the roster, if there is one, lists the certificate that a handshake has shown. Only if
+/// `may_look_up` is that worth a request, so that strangers cannot make a node flood its store.
 pub(crate) async fn check_listed(
     roster: Option<&dyn Roster>,
+    may_look_up: bool,
     chain: Option<&[CertificateDer<'_>]>,
 ) -> io::Result<()> {
     let Some(roster) = roster else { return Ok(()) };
     let leaf = chain.and_then(<[_]>::first).ok_or_else(|| io::Error::other("no certificate"))?;
-    match roster.lists(Digest::of(leaf)).await.map_err(io::Error::other)? {
+    let leaf = Digest::of(leaf);
+    match roster.knows(leaf)
+        || (may_look_up && roster.lists(leaf).await.map_err(io::Error::other)?)
+    {
         true => Ok(()),
         false => Err(io::Error::other("the other end's key is not in this run's state")),
     }

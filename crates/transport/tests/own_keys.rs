@@ -15,6 +15,10 @@ impl Roster for Listed {
     async fn lists(&self, certificate: Digest) -> Result<bool> {
         Ok(self.0.lock().unwrap().contains(&certificate))
     }
+
+    fn knows(&self, _: Digest) -> bool {
+        false
+    }
 }
 
 #[tokio::test]
@@ -37,4 +41,10 @@ async fn a_connection_is_used_only_if_the_roster_lists_both_ends() {
     assert_eq!(heard_if_listed(&[&server]).await, None);
     assert_eq!(heard_if_listed(&[&caller]).await, None);
     assert_eq!(heard_if_listed(&[&server, &caller]).await, Some(7));
+
+    // The roster is not even asked about a caller who lacks the run's secret.
+    let stranger = OwnKey::generate(Digest::of(b"another run"), roster.clone()).unwrap();
+    roster.0.lock().unwrap().push(stranger.certificate().0);
+    let network = TcpNetwork::with_own_key(&stranger, Link::new(None)).unwrap();
+    assert!(network.connect(&address).await.unwrap().read_u8().await.is_err());
 }

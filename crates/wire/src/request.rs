@@ -30,12 +30,22 @@ request_enum! {
         Recover -> Recovery,
         HandOff -> HandOffReply,
         Ping -> (),
+        Summon -> (),
     }
 }
 
 /// Asks only for a reply, which shows that calls to a node's address reach that node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
+
+/// Tells a member that has no session who leads, so that it need not keep looking at the state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summon {
+    /// The caller.
+    pub leader: Peer,
+    /// The revision at which it won.
+    pub revision: u64,
+}
 
 /// Asks the leader for a session. After the reply, the connection carries that session.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -111,6 +111,16 @@ pub enum Command {
     /// Keep one thread computing for this long, and count that in [`NodeMetrics::processor`]. It shows
     /// whether a node that gets no work, for being slow, is still slow.
     ProbeProcessor(Duration),
+    /// The leader has found these certificates in the state. Admit their holders without a request.
+    Admit(Vec<Digest>),
+    /// About this many nodes are in session. If the leader is lost, they share the looks at the state.
+    Crowd(u32),
+    /// The state has not answered the leader for a lease's time, so its word may be out of date. If asked to
+    /// `probe`, try the state too, and send a [`Report::StateIsQuick`].
+    StateIsSilent {
+        /// Only a few nodes at a time are asked.
+        probe: bool,
+    },
 }
 
 /// A list of the copies on a node's disk is cut into reports of this many. The leader may have to
@@ -170,6 +180,8 @@ pub enum Report {
     UsersTaken,
     /// The last list accepts these certificates, although their withdrawals are noted on the node's machine.
     Withdrawn(Vec<crate::Withdrawal>),
+    /// Whether the state has promptly taken a write of this node's. See [`Command::StateIsSilent`].
+    StateIsQuick(bool),
 }
 
 /// Why a copy has been set aside.

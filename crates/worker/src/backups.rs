@@ -5,22 +5,30 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{
     BACKUP_PART_BYTES, Durability, Failure, FencingToken, ListedBackup, Object, Pin,
 };
 
-use crate::{host::Shared, memory::Memory, record_log::RecordStore, store::ObjectStore};
+use crate::{
+    host::Shared,
+    memory::Memory,
+    record_log::{RecordStore, Requests},
+    store::ObjectStore,
+};
 
 /// The folder of a [`RecordStore`] that has the parts.
 pub const BACKUP_FOLDER: &str = "backups";
-/// A request may take this long, which is more than a bucket's client waits for a busy store.
-const REQUEST_TIME: Duration = Duration::from_secs(180);
+/// A part has a few megabytes, and a whole cluster may send such parts at once.
+const LEAST_REQUEST_TIME: Duration = Duration::from_secs(40);
+/// These outlast about a minute of errors.
+const ATTEMPTS: u32 = 14;
 
 /// Carries out the leader's tasks about backups.
 pub(crate) struct Backups {
     remote: Option<Arc<dyn RecordStore>>,
+    requests: Requests,
     runtime: Arc<dyn Runtime>,
     memory: Arc<Memory>,
     store: Arc<ObjectStore>,
@@ -44,6 +52,7 @@ impl Backups {
     pub fn new(shared: &Shared, store: &Arc<ObjectStore>) -> Self {
         Self {
             remote: shared.machine.backups(),
+            requests: Requests::new(shared.runtime.clone(), LEAST_REQUEST_TIME, ATTEMPTS),
             runtime: shared.runtime.clone(),
             memory: shared.memory.clone(),
             store: store.clone(),
@@ -65,9 +74,13 @@ impl Backups {
                 let mut part = vec![0; length];
                 reader.read_at(offset, &mut part).map(|()| part)
             };
-            let write =
-                self.remote()?.write(BACKUP_FOLDER, &name, self.runtime.blocking(read).await?);
-            self.runtime.within(REQUEST_TIME, write).await?;
+            let (remote, part) = (self.remote()?, self.runtime.blocking(read).await?);
+            let write = self.requests.make(|| remote.write(BACKUP_FOLDER, &name, part.clone()));
+            // The leader stops the backups if their store is full.
+            write.await.map_err(|error| match error.kind {
+                ErrorKind::NoCapacity => error,
+                _ => Error::unavailable(error),
+            })?;
         }
         Ok(())
     }
@@ -78,8 +91,9 @@ impl Backups {
         let mut writer =
             self.store.begin_write(object, Durability::Fsynced, Pin::FencingToken(token)).await?;
         for (name, _, length) in parts_of(object) {
-            let read = self.remote()?.read(BACKUP_FOLDER, &name);
-            let part = self.runtime.within(REQUEST_TIME, read).await?;
+            let remote = self.remote()?;
+            let read = self.requests.make(|| remote.read(BACKUP_FOLDER, &name));
+            let part = read.await.map_err(Error::unavailable)?;
             let Some(part) = part.filter(|it| it.len() == length) else { return Ok(false) };
             writer = self.store.append(writer, part).await?;
         }
@@ -91,10 +105,11 @@ impl Backups {
 
     /// Lists the objects of which the store has any part.
     pub async fn list(&self) -> Result<Vec<ListedBackup>> {
-        let names =
-            self.runtime.within(REQUEST_TIME, self.remote()?.list(BACKUP_FOLDER, "")).await?;
+        let parts = self.requests.list(self.remote()?, BACKUP_FOLDER, "").await;
         let mut counts = BTreeMap::<Object, u64>::new();
-        for object in names.iter().filter_map(|name| object_named(name)) {
+        for object in
+            parts.map_err(Error::unavailable)?.iter().filter_map(|(name, _)| object_named(name))
+        {
             *counts.entry(object).or_default() += 1;
         }
         let listed = |(object, count): (Object, u64)| ListedBackup {
@@ -106,7 +121,11 @@ impl Backups {
 
     /// Removes all the parts of these objects.
     pub async fn remove(&self, objects: &[Object]) -> Result<()> {
-        let names = objects.iter().flat_map(|&object| parts_of(object)).map(|it| it.0).collect();
-        self.runtime.within(REQUEST_TIME, self.remote()?.delete(BACKUP_FOLDER, names)).await
+        let names =
+            Vec::from_iter(objects.iter().flat_map(|&object| parts_of(object)).map(|it| it.0));
+        self.requests
+            .delete(self.remote()?, BACKUP_FOLDER, &names)
+            .await
+            .map_err(Error::unavailable)
     }
 }

@@ -96,6 +96,11 @@ impl Fence {
         [self.key_is_unchanged()].into_iter().chain(sequence).collect()
     }
 
+    /// Returns a transaction that changes nothing, and is applied only if the one with this number was the last.
+    pub fn check_after(self, number: u64) -> Transaction {
+        Transaction { when: self.has_sequence_between(number, number + 2), then: Vec::new() }
+    }
+
     /// Returns the transaction with this number, counting from 1. It stores the number plus one.
     pub fn transaction(self, number: u64, changes: Vec<RecordChange>) -> Transaction {
         let operation = |(key, value): RecordChange| match value {
@@ -143,13 +148,17 @@ pub(crate) async fn transact_in_sequence(
     etcd: &dyn Etcd,
     runtime: &dyn Runtime,
     timeouts: Timeouts,
-    transaction: Transaction,
+    transaction: &Transaction,
 ) -> Result<bool> {
     let deadline = runtime.now() + TRANSACTION_TIMEOUTS * timeouts.failure_timeout;
     loop {
         match etcd.transact(transaction.clone()).await {
             Ok(verdict) => return Ok(verdict.applied),
-            Err(error) if error.kind == ErrorKind::NoCapacity => return Err(error),
+            Err(error)
+                if matches!(error.kind, ErrorKind::NoCapacity | ErrorKind::NeedsRecovery) =>
+            {
+                return Err(error);
+            }
             Err(error) if runtime.now() > deadline => return Err(error),
             Err(error) => tracing::warn!("etcd did not answer a transaction: {error}"),
         }

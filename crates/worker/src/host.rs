@@ -82,6 +82,14 @@ pub trait Machine: Send + Sync + 'static {
         None
     }
 
+    /// In a run, returns the hashes of the certificates that this process has admitted, without the first few.
+    fn admitted_keys(&self, _after: usize) -> Vec<Digest> {
+        Vec::new()
+    }
+
+    /// Admits the holders of these certificates, on the leader's word that the state has them.
+    fn admit_keys(&self, _certificates: &[Digest]) {}
+
     /// Notes withdrawals where a restore of the node's folder leaves them alone. It blocks.
     fn note_withdrawals(&self, _withdrawals: &[Withdrawal]) {}
 

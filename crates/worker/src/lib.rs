@@ -51,6 +51,7 @@ pub use etcd::{ALARM_KEY, KEY_PREFIX, LEADER_KEY, LINEAGE_KEY, STATE_PREFIX};
 pub use host::{Host, Machine};
 pub use node::Node;
 pub use record_log::{
-    LOG_FOLDER, LogEntry, LogSpacing, RECORD_FOLDERS, RecordLog, RecordStore, RepeatedValue,
+    LEASE_FOLDER, LOG_FOLDER, LogEntry, LogOwner, LogSpacing, RECORD_FOLDERS, RecordLog,
+    RecordStore, RepeatedValue, Requests,
 };
 pub use store::{CopyFile, check_folder_format, notice_number};

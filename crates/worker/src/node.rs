@@ -82,7 +82,7 @@ impl Node {
         let tasks =
             TaskRunner::new(shared, &store, &peers, &slices, Ingester::new(shared, &store, &peers));
         let records = RecordReplica::new(shared, &etcd, record_files, &store, &peers);
-        let leader = LeaderDriver::new(shared, &etcd, &records);
+        let leader = LeaderDriver::new(shared, &etcd, &records, &peers);
         let follower = Follower::new(shared, &store, &peers, &slices, tasks, &records, &leader);
 
         let keep_mark = shared.departure.clone().keep_mark(store.clone());
@@ -318,6 +318,10 @@ impl Node {
                 Box::pin(leader.serve_session(Responder::new(connection, &it), it.hello)).await
             }
             Request::Ping(it) => Ok(Responder::new(connection, &it).reply(Ok(())).await?),
+            Request::Summon(it) => {
+                follower.note_summons(it.leader.clone(), it.revision);
+                Ok(Responder::new(connection, &it).reply(Ok(())).await?)
+            }
             Request::Ask(mut it) => {
                 let mut connection = Responder::new(connection, &it);
                 // Callers that are not known have one share between them, whatever they are called.
@@ -453,7 +457,10 @@ impl Node {
             Request::Recover(it) => {
                 let mut connection = Responder::new(connection, &it);
                 follower.learn_withdrawals(&it.options.withdrawals);
-                let recovery = records.recover(it.options, self.ask(ListJobs));
+                let recovery = async {
+                    let recovery = records.recover(it.options, self.ask(ListJobs)).await;
+                    recovery.inspect(|_| follower.note_recovery())
+                };
                 Box::pin(reply_with(&mut connection, recovery)).await
             }
         }
@@ -473,6 +480,7 @@ fn is_for_nodes_only(request: &Request) -> bool {
         | Request::Pull(_)
         | Request::HandOff(_)
         | Request::Ping(_)
+        | Request::Summon(_)
         | Request::WriteBatch(_)
         | Request::SaveRecords(_)
         | Request::ScanRecords(_)

@@ -12,8 +12,9 @@ use crate::{
     security_args::SecurityArgs,
 };
 
-/// The nodes of a standing cluster pace their requests to `--state` as if they were this many.
-const ASSUMED_NODES: u32 = 200;
+/// Until a leader has told them their number, the nodes of a standing cluster pace their requests to `--state` as if
+/// they were this many.
+const ASSUMED_NODES: u32 = 10;
 
 /// Run one node in the foreground
 #[derive(clap::Args)]
@@ -67,7 +68,11 @@ struct OwnEtcdArgs {
 }
 
 pub fn run(args: Args, _: &Global) -> Result<()> {
-    match rotamax_server::run(args.settings()?)? {}
+    let check = |settings: &Settings| match &settings.records {
+        RecordsHome::Store { state, .. } => await_state(state),
+        RecordsHome::Etcd { .. } => Ok(()),
+    };
+    match rotamax_server::run(args.settings()?, check)? {}
 }
 
 impl Args {

@@ -11,15 +11,18 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{Digest, Result};
 use rotamax_runtime::{
-    Compare, Etcd, KeyValue, LeaseId, Operation, Transaction, Verdict, async_trait,
+    Compare, Etcd, KeyValue, LeaseId, LogFacts, Operation, Transaction, Verdict, async_trait,
 };
-use rotamax_worker::{BACKUP_FOLDER, LOG_FOLDER, LogEntry, LogSpacing, RecordLog, RecordStore};
+use rotamax_sources::ListedPage;
+use rotamax_worker::{
+    BACKUP_FOLDER, LOG_FOLDER, LogEntry, LogOwner, LogSpacing, RecordLog, RecordStore,
+};
 
 use super::{
     etcd::{self, Session},
-    executor::{Process, sleep},
+    executor::{Process, now, sleep},
 };
 use crate::trace::{self, require};
 
@@ -29,7 +32,11 @@ const SPACING: LogSpacing = LogSpacing {
     snapshot_entries: 6,
     snapshot_bytes: 8 << 10,
     page_bytes: 4 << 10,
+    // For each node.
+    change_bytes: 1500,
 };
+/// A listing has this many names on a page.
+const PAGE_NAMES: usize = 40;
 
 #[derive(Default)]
 struct Bucket {
@@ -41,6 +48,18 @@ struct Bucket {
     /// How long the next append waits before it is sent.
     stall: Option<Duration>,
     keeps_backups: bool,
+    capacity: Option<Capacity>,
+    /// When it will have worked off all the requests that it has been sent.
+    busy_until: Duration,
+}
+
+/// The time that a store needs for its work. It serves one request after another, even those whose callers have gone.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    /// For each request.
+    pub request: Duration,
+    /// For each name in a listing.
+    pub name: Duration,
 }
 
 thread_local! {
@@ -60,6 +79,21 @@ pub(super) fn reset() {
 pub fn choose(nodes: u32, delay: Duration) {
     BUCKET.set(Some(Bucket { nodes, delay, ..Bucket::default() }));
     etcd::begin_mirroring();
+}
+
+/// Gives the store a capacity, for the requests that come from now on.
+pub fn set_capacity(capacity: Capacity) {
+    with_bucket(|bucket| bucket.capacity = Some(capacity));
+}
+
+/// Has the store work for this long for others, such as readers of data. Later requests wait behind that.
+pub fn occupy(time: Duration) {
+    with_bucket(|bucket| bucket.busy_until = bucket.busy_until.max(now()) + time);
+}
+
+/// Returns how long a request would now wait for its turn.
+pub fn backlog() -> Duration {
+    with_bucket(|bucket| bucket.busy_until.saturating_sub(now()))
 }
 
 /// Has the cluster back its committed epochs up in that store too.
@@ -103,7 +137,12 @@ pub(crate) fn client(session: Session) -> Arc<dyn Etcd> {
         return Arc::new(session);
     }
     let (store, nodes) = (Arc::new(Requests(session)), with_bucket(|it| it.nodes));
-    let log = RecordLog::new(store, Arc::new(session.process), SPACING, nodes);
+    let owner = match with_bucket(|it| it.keeps_backups) {
+        true => LogOwner::Run(Digest::of(b"a simulated run")),
+        false => LogOwner::Cluster(format!("machine {}", session.node)),
+    };
+    let spacing = LogSpacing { change_bytes: SPACING.change_bytes * nodes as usize, ..SPACING };
+    let log = RecordLog::new(store, Arc::new(session.process), spacing, nodes, owner);
     Arc::new(Checked { log, session, last_written: Mutex::default() })
 }
 
@@ -121,7 +160,8 @@ impl Requests {
 
     async fn travel(&self) {
         trace::count("record log: requests");
-        sleep(with_bucket(|it| it.delay)).await;
+        occupy(with_bucket(|it| it.capacity).map_or(Duration::ZERO, |it| it.request));
+        sleep(with_bucket(|it| it.delay) + backlog()).await;
     }
 }
 
@@ -135,13 +175,19 @@ impl RecordStore for Requests {
         self.call(move |bucket| bucket.objects.get(&key).cloned()).await
     }
 
-    async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>> {
-        let from = (folder.to_owned(), format!("{after}\0"));
-        self.call(move |bucket| {
-            let keys = bucket.objects.range(&from..).map(|(key, _)| key);
-            keys.take_while(|key| key.0 == from.0).map(|key| key.1.clone()).collect()
-        })
-        .await
+    async fn list(&self, folder: &str, after: &str, token: Option<String>) -> Result<ListedPage> {
+        let from = (folder.to_owned(), format!("{}\0", token.as_deref().unwrap_or(after)));
+        let list = move |bucket: &mut Bucket| {
+            let objects = bucket.objects.range(&from..).take_while(|(key, _)| key.0 == from.0);
+            let objects = objects.map(|(key, bytes)| (key.1.clone(), bytes.len() as u64));
+            let objects = Vec::from_iter(objects.take(PAGE_NAMES));
+            let token = objects.get(PAGE_NAMES - 1).map(|(name, _)| name.clone());
+            ListedPage { objects, token }
+        };
+        if let Some(capacity) = with_bucket(|it| it.capacity) {
+            occupy(capacity.name * with_bucket(&list).objects.len() as u32);
+        }
+        self.call(list).await
     }
 
     async fn create(&self, folder: &str, name: &str, bytes: Vec<u8>) -> Result<bool> {
@@ -302,4 +348,12 @@ impl Etcd for Checked {
     }
 
     fn use_next_member(&self) {}
+
+    fn log_facts(&self) -> Option<LogFacts> {
+        self.log.log_facts()
+    }
+
+    async fn probe(&self) -> Result<()> {
+        self.log.probe().await
+    }
 }

@@ -2,7 +2,11 @@
 
 use futures::future::join_all;
 use rotamax_runtime::{Compare, Operation, Transaction};
-use rotamax_sim::{FaultRates, count_of, etcd, record_store};
+use rotamax_sim::{
+    FaultRates, count_of, etcd, network,
+    record_store::{self, Capacity},
+};
+use rotamax_wire::AdminChange;
 use rotamax_worker::LEADER_KEY;
 
 use crate::*;
@@ -23,6 +27,8 @@ fn a_leader_wakes_after_the_entries_that_follow_its_last_have_been_removed() {
             let removed = count_of("record log: entries removed");
             while count_of("record log: entries removed") < removed + 30 {
                 let _ = cluster.status(job).await;
+                // Only a change makes an entry.
+                let _ = cluster.client.change(AdminChange::SetExpiry(Some(1 << 30))).await;
             }
         };
         cluster.pause(leader, move_on).await;
@@ -90,8 +96,21 @@ fn a_job_outlives_all_its_machines() {
 
 #[test]
 fn a_thousand_nodes_replace_a_silent_leader_with_few_requests() {
-    let test = async {
-        let cluster = start_on_a_store(1000).await;
+    replace_the_leader_of_a_thousand(false, 8_000);
+}
+
+#[test]
+fn a_thousand_nodes_of_a_run_need_even_fewer() {
+    replace_the_leader_of_a_thousand(true, 2_000);
+}
+
+fn replace_the_leader_of_a_thousand(is_run: bool, most_requests: u64) {
+    let test = async move {
+        record_store::choose(1000, Duration::from_millis(50));
+        if is_run {
+            record_store::keep_backups();
+        }
+        let cluster = Cluster::start(NodePlan::large(1000)).await;
         sleep(seconds(10)).await;
         let counts = || ["record log: requests", "record log: conflicts"].map(count_of);
         let at_first = counts();
@@ -110,7 +129,63 @@ fn a_thousand_nodes_replace_a_silent_leader_with_few_requests() {
         let joined = now() - began;
         println!("idle: {} requests; elected after {elected:?}", before[0] - at_first[0]);
         println!("joined after {joined:?}: {requests} requests, {conflicts} conflicts");
-        assert!(joined < seconds(20) && requests < 25_000 && conflicts < 500);
+        assert!(joined < seconds(20) && requests < most_requests && conflicts < 50);
     };
     simulate(0, test).assert_clean();
+}
+
+async fn await_all(cluster: &Cluster, nodes: usize) {
+    eventually("all have joined the leader", async || {
+        let view = cluster.client.cluster().await;
+        view.is_ok_and(|view| view.nodes.iter().filter(|it| it.up).count() == nodes)
+    })
+    .await;
+}
+
+/// A store that serves 200 requests a second, or lists 2,000 names.
+const SMALL_STORE: Capacity =
+    Capacity { request: Duration::from_millis(5), name: Duration::from_micros(500) };
+
+#[test]
+fn a_crowd_that_loses_its_leader_in_a_slow_spell_does_not_bury_its_store() {
+    let test = async {
+        let cluster = start_on_a_store(300).await;
+        await_all(&cluster, 300).await;
+        let leader = cluster.leader().await;
+        record_store::set_capacity(SMALL_STORE);
+        record_store::occupy(seconds(15));
+        cluster.lose_power(leader);
+        sleep(seconds(60)).await;
+        assert!(record_store::backlog() < seconds(1), "{:?} of work", record_store::backlog());
+        assert!(etcd::leader().is_some_and(|it| it.0 != leader));
+        await_all(&cluster, 299).await;
+    };
+    simulate(0, test).assert_clean();
+}
+
+#[test]
+fn a_leader_keeps_its_term_while_the_store_is_slow_for_everyone() {
+    on_many_seeds(|| async {
+        let cluster = start_on_a_store(4).await;
+        let job =
+            cluster.submit(&JobPlan { epochs: 6, ..JobPlan::default() }.prepare()).await.unwrap();
+        first_commit(job).await;
+        let before = etcd::leader();
+        record_store::occupy(seconds(40));
+        sleep(seconds(45)).await;
+        assert_finishes(&cluster, job).await;
+        assert_eq!(etcd::leader(), before);
+    });
+}
+
+#[test]
+fn a_leader_that_alone_is_cut_off_from_the_store_gives_way() {
+    on_many_seeds(|| async {
+        let cluster = start_on_a_store(4).await;
+        await_all(&cluster, 4).await;
+        let leader = cluster.leader().await;
+        let _cut = network::cut(&[leader], &[network::ETCD]);
+        sleep(seconds(15)).await;
+        assert!(etcd::leader().is_some_and(|it| it.0 != leader));
+    });
 }

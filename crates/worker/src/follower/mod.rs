@@ -1,10 +1,12 @@
 //! Finds the leader, keeps a session with it, and carries out its commands.
 //!
 //! Every node follows, including the one that leads: it joins its own leader over the network, as
-//! the others do. This file finds the leader, `session` talks to it, and `requests` judges callers by what it has
-//! said.
+//! the others do. `search` finds the leader, at the pace that `looks` sets. `session` talks to it, and `requests`
+//! judges callers by what it has said.
 
+mod looks;
 mod requests;
+mod search;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -15,9 +17,10 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::{Caller, Error, ErrorKind, Result};
+use rotamax_base::{Caller, Error, Result};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{Ask, ListUsers, NodeSpec, Peer, Term, Timeouts, Users, Withdrawal};
+use tokio::sync::Notify;
 
 use crate::{
     departure::Departure,
@@ -51,6 +54,10 @@ pub(crate) struct Follower {
     records: Arc<RecordReplica>,
     driver: Arc<LeaderDriver>,
     state: Mutex<State>,
+    /// It is notified when a leader has called.
+    summoned: Notify,
+    /// It is notified when there is reason to look at the state out of turn.
+    should_look: Notify,
 }
 
 #[derive(Default)]
@@ -80,6 +87,13 @@ struct State {
     /// How many requests this process has been given for a leader of its own.
     requests_for_own_leader: u64,
     own_address: OwnAddress,
+    /// See [`rotamax_wire::Command::Crowd`].
+    crowd: Option<u32>,
+    /// The leader that has called since this node last looked, and the revision at which it won.
+    summons: Option<(Peer, Revision)>,
+    summoned_at: Option<Duration>,
+    /// Why the last look at a state has failed, if it has.
+    trouble_with_state: Option<Error>,
 }
 
 /// Whom calls to this node's address reach. A cloned machine may advertise the address of the first.
@@ -121,90 +135,13 @@ impl Follower {
                 withdrawals: shared.machine.withdrawals(),
                 ..State::default()
             }),
+            summoned: Notify::new(),
+            should_look: Notify::new(),
         })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
-    }
-
-    /// Follows one leader after another, and never returns.
-    pub async fn run(self: Arc<Self>) {
-        self.call_own_address().await;
-        let (mut known, mut waiting_since) = (None, self.runtime.now());
-        let (mut reported_term, mut logged_denial) = (0, None);
-        loop {
-            self.await_own_address().await;
-            let found = self.find_or_become_leader().await;
-            let reaches_etcd = found.is_ok();
-            match found {
-                Ok(found) => {
-                    // A new leader has a whole cluster to let in, so it is given the full time.
-                    if found != known {
-                        waiting_since = self.runtime.now();
-                    }
-                    known = found;
-                }
-                Err(error)
-                    if matches!(
-                        error.kind,
-                        ErrorKind::NeedsRecovery | ErrorKind::BadInput | ErrorKind::NoCapacity
-                    ) =>
-                {
-                    known = None;
-                    let before = self.state().obstacle.replace(error.clone());
-                    if before.as_ref() != Some(&error) {
-                        tracing::error!("this node cannot lead: {error}");
-                    }
-                    self.runtime.sleep(self.timeouts.heartbeat()).await;
-                }
-                // The last known leader is tried all the same, since only etcd may be out of reach.
-                Err(error) => tracing::warn!("cannot reach etcd: {error}"),
-            }
-            if let Some((leader, term)) =
-                known.as_ref().filter(|_| self.store.watchdog().check().is_ok())
-            {
-                match self.join(leader).await {
-                    Ok(connection) => {
-                        let Err(error) = self.keep_session(connection, leader).await;
-                        tracing::warn!("the session with {} has ended: {error}", leader.name);
-                        self.end_term_if_dead(leader, *term).await;
-                        waiting_since = self.runtime.now();
-                    }
-                    // Another process has this node's name, which is no fault of the leader's.
-                    Err(error) if error.kind == ErrorKind::Denied => {
-                        if logged_denial.replace(error.clone()).as_ref() != Some(&error) {
-                            tracing::error!("{} refuses this node: {error}", leader.name);
-                        }
-                        self.driver.abstain();
-                        self.runtime.sleep(self.timeouts.heartbeat()).await;
-                    }
-                    Err(error) => {
-                        // A refusal is reported at once. The leader may be the only node with its
-                        // version of the protocol, and must then resign.
-                        let is_refused = error.kind == ErrorKind::BadInput;
-                        let has_waited =
-                            self.runtime.now() > waiting_since + 2 * self.timeouts.failure_timeout;
-                        // If etcd is out of reach, a report would only delay the next attempt.
-                        let should_report =
-                            reaches_etcd && *term > reported_term && (is_refused || has_waited);
-                        if should_report && self.driver.report_unreachable(*term).await.is_ok() {
-                            reported_term = *term;
-                        }
-                        if is_refused {
-                            // If this fails, the next refusal brings another try.
-                            let _ = self.records.announce_if_stranger().await;
-                            tracing::error!("{} refuses this node: {error}", leader.name);
-                            self.runtime.sleep(self.timeouts.failure_timeout).await;
-                        } else {
-                            tracing::debug!("cannot join {}: {error}", leader.name);
-                        }
-                    }
-                }
-            }
-            // The pause is random, so that a thousand nodes do not all ask etcd at once.
-            self.sleep_at_random(0.1, 0.6).await;
-        }
     }
 
     /// Finds out whom calls to this node's address reach, and returns whether anyone has answered.
@@ -249,79 +186,5 @@ impl Follower {
             }
         }
         std::future::pending().await
-    }
-
-    /// Sleeps for at least `least_heartbeats`, and for up to `spread_heartbeats` more.
-    async fn sleep_at_random(&self, least_heartbeats: f64, spread_heartbeats: f64) {
-        let share = (self.runtime.random() % 1000) as f64 / 1000.0;
-        let heartbeats = least_heartbeats + spread_heartbeats * share;
-        self.runtime.sleep(self.timeouts.heartbeat().mul_f64(heartbeats)).await;
-    }
-
-    /// Ends the leader's term at once if its machine refuses connections, which shows that its
-    /// process is gone. The cluster then need not wait for the etcd lease to expire.
-    async fn end_term_if_dead(&self, leader: &Peer, term: Revision) {
-        // A dying leader's sessions close a moment before its port does. The pause is random
-        // because only the first node needs to act.
-        self.sleep_at_random(0.05, 0.5).await;
-        let still_leads =
-            |found: Option<(Peer, Revision)>| found.is_some_and(|(_, now)| now == term);
-        if self.peers.dialer().is_refused(&leader.address).await
-            && self.driver.find_leader().await.is_ok_and(still_leads)
-        {
-            // If this fails, the term still ends when its etcd lease expires.
-            let _ = self.driver.end_term(term).await;
-        }
-    }
-
-    /// Returns the leader that etcd names. If there is none, this node stands for election.
-    async fn find_or_become_leader(&self) -> Result<Option<(Peer, Revision)>> {
-        if !self.state().has_checked_format {
-            self.records.check_format().await?;
-            self.records.check_owner().await?;
-            self.state().has_checked_format = true;
-        }
-        let is_leading = self.driver.is_leading();
-        match self.driver.find_leader().await? {
-            // etcd names this node's previous process, so there is no need to wait for its lease.
-            Some((leader, term)) if !is_leading && self.is_former_self(&leader).await => {
-                self.driver.end_term(term).await?
-            }
-            None if !is_leading => {}
-            found => {
-                self.state().obstacle = None;
-                return Ok(found);
-            }
-        }
-        // etcd may have been emptied since the first check.
-        self.records.check_owner().await?;
-        self.records.check_alarm().await?;
-        if self.driver.is_abstaining() || !self.driver.may_found_cluster().await? {
-            return Ok(None);
-        }
-        // A full etcd refuses every campaign, and clients must be told so during each.
-        self.state().obstacle.take_if(|it| it.kind != ErrorKind::NoCapacity);
-        self.memory.set_lists(self.store.copy_count(), self.tasks.ingest_notes().listing_bytes());
-        let won = self.driver.try_to_lead(|| self.tasks.release_all()).await?;
-        self.state().obstacle = None;
-        match won {
-            Some(term) => Ok(Some((self.spec.peer.clone(), term))),
-            None => self.driver.find_leader().await,
-        }
-    }
-
-    /// Returns whether this leader is a process of this node that no longer leads, and not another
-    /// that runs under the same name.
-    async fn is_former_self(&self, leader: &Peer) -> bool {
-        if leader.name != self.spec.peer.name {
-            return false;
-        }
-        if leader.address != self.spec.peer.address {
-            return self.peers.dialer().is_refused(&leader.address).await;
-        }
-        // This reaches the node itself, unless a cloned machine advertises the same address.
-        let request = Ask::new(ListUsers).passed_on_for(Caller::Node);
-        let answer = async { self.peers.dialer().call(leader, request).await?.response };
-        self.runtime.within(self.timeouts.heartbeat(), answer).await.is_err()
     }
 }

@@ -108,6 +108,7 @@ impl Follower {
                  numbers. If that is the cluster that you mean, connect again",
             ));
         }
+        self.driver.check_state_answers()?;
         Ok((handle.ask(caller, ask.client_request).await?, Some(handle.cluster())))
     }
 
@@ -211,7 +212,13 @@ impl Follower {
                 Error::unavailable(stray).at(name)
             }
             Some(obstacle) => obstacle,
-            None => Error::unavailable(format!("{name} has no leader at the moment")),
+            None => {
+                let why = self.state().trouble_with_state.as_ref().map(|it| format!(": {it}"));
+                Error::unavailable(format!(
+                    "{name} has no leader at the moment{}",
+                    why.unwrap_or_default()
+                ))
+            }
         }
     }
 }

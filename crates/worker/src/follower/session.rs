@@ -75,13 +75,16 @@ impl Follower {
 
     async fn take_commands(&self, mut receiver: Receiver, reports: &Reports) -> Result<Infallible> {
         let (mut heard_at, mut is_settled, mut was_held_up) = (self.runtime.now(), false, false);
-        let (mut has_users, mut is_current_from) = (false, heard_at);
+        let (mut has_users, mut is_current_from, mut next_probe) = (false, heard_at, heard_at);
         loop {
             let (command, now) = (receiver.receive().await?, self.runtime.now());
             // Only a settled leader tells a position. What is read after a pause may be of any age.
             is_settled |= matches!(command, Command::LogPosition(_));
             if now > heard_at + self.timeouts.failure_timeout {
                 (was_held_up, is_current_from) = (true, now + self.timeouts.failure_timeout);
+            }
+            if matches!(command, Command::StateIsSilent { .. }) {
+                is_current_from = now + self.timeouts.failure_timeout;
             }
             heard_at = now;
             has_users |= matches!(command, Command::Users(_) | Command::UsersWithDefaultQuota(_));
@@ -125,6 +128,16 @@ impl Follower {
                     let probe = move || counters.time_work(&*runtime, || runtime.spin(time));
                     self.runtime.spawn_blocking(Box::new(probe));
                 }
+                Command::Admit(certificates) => self.machine.admit_keys(&certificates),
+                Command::Crowd(nodes) => self.state().crowd = Some(nodes),
+                Command::StateIsSilent { probe } if probe && now >= next_probe => {
+                    next_probe = now + self.timeouts.etcd_lease / 2;
+                    let (driver, reports) = (self.driver.clone(), reports.clone());
+                    self.runtime.spawn_boxed(Box::pin(async move {
+                        reports.send(Report::StateIsQuick(driver.probe_state().await));
+                    }));
+                }
+                Command::StateIsSilent { .. } => {}
                 Command::Drained => self.departure.note_outcome(Ok(())),
                 Command::CannotDrain(why) => {
                     self.departure.note_outcome(Err(Error::no_capacity(why)))

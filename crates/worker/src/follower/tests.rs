@@ -1,5 +1,5 @@
 use futures::FutureExt;
-use rotamax_base::{UserCertificate, Variant};
+use rotamax_base::{ErrorKind, UserCertificate, Variant};
 use rotamax_runtime::{Responder, Transaction};
 use rotamax_wire::{
     AskReply, Command, FencingToken, ListJobs, RecordLineage, Request, UserRecord, Welcome,
@@ -33,7 +33,7 @@ async fn follow_peer(world: &Arc<World>, leader: Peer) -> Arc<Follower> {
     let (TestNode { shared, store, peers }, records) = (&node, world.records(&node));
     let slices = SliceExecutor::new(shared, store, peers);
     let tasks = TaskRunner::new(shared, store, peers, &slices, Ingester::new(shared, store, peers));
-    let driver = LeaderDriver::new(shared, &world.etcd, &records);
+    let driver = LeaderDriver::new(shared, &world.etcd, &records, peers);
     let follower = Follower::new(shared, store, peers, &slices, tasks, &records, &driver);
     world.runtime.spawn_boxed(follower.clone().run().boxed());
     // It first waits for an answer at its own address.

@@ -5,12 +5,13 @@
 //! the term in every transaction, so it does not depend on clocks, or on a leader noticing that its
 //! lease has expired.
 
-use std::{convert::Infallible, sync::Mutex};
+use std::{convert::Infallible, sync::Mutex, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use rotamax_base::{Error, Result};
 use rotamax_leader::MembershipSummary;
 use rotamax_runtime::{Compare, LeaseId, Operation, Transaction};
-use rotamax_wire::{Peer, record::LeaderMemory};
+use rotamax_wire::{Peer, Summon, record::LeaderMemory};
 
 use super::LeaderDriver;
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
     },
     records::Records,
 };
+
+const PAUSE_BETWEEN_SUMMONS: Duration = Duration::from_millis(1);
 
 /// What the winner of an election needs in order to lead.
 pub(super) struct ElectionResult {
@@ -122,33 +125,35 @@ impl LeaderDriver {
         self.etcd.transact(Transaction { when: vec![leads(term)], then }).await.map(drop)
     }
 
-    /// Returns how many nodes have reported that they can reach etcd but not this term's leader.
-    async fn unreachable_reports(&self, term: Revision) -> Result<usize> {
-        let reports = self.etcd.peek(UNREACHED_PREFIX).await?;
-        Ok(reports.iter().filter(|report| report.value == number(term)).count())
+    /// Returns how many nodes have reported that they can reach etcd but not this term's leader. In a state
+    /// that takes many requests, so `counted` keeps the last count, with the revision up to which it holds.
+    async fn unreachable_reports(
+        &self,
+        term: Revision,
+        counted: &mut (Revision, usize),
+    ) -> Result<usize> {
+        let others_wrote_at = self.log_facts().map(|it| it.others_wrote_at);
+        if others_wrote_at.is_none_or(|at| at > counted.0) {
+            let reports = self.etcd.peek(UNREACHED_PREFIX).await?;
+            let count = reports.iter().filter(|report| report.value == number(term)).count();
+            *counted = (others_wrote_at.unwrap_or(term), count);
+        }
+        Ok(counted.1)
     }
 
-    /// Renews the etcd lease, and fails once it is lost. Safety does not depend on this, because
-    /// every transaction checks the term. But stepping down lets the nodes look for the new leader.
-    pub(super) async fn keep_lease(&self, lease: LeaseId) -> Result<Infallible> {
-        let mut renewed_at = self.runtime.now();
-        loop {
-            match self.etcd.renew(lease).await {
-                Ok(true) => renewed_at = self.runtime.now(),
-                Ok(false) => break,
-                // etcd extends every lease when it elects a leader of its own, so this one may
-                // live.
-                Err(error) if self.runtime.now() > renewed_at + 2 * self.timeouts.etcd_lease => {
-                    return Err(error);
-                }
-                Err(error) => tracing::warn!("cannot renew the leader's etcd lease: {error}"),
-            }
-            self.runtime.sleep(self.timeouts.etcd_lease / 8).await;
+    /// Tells these members who leads, and then waits until those that do not come should be told again.
+    pub(super) async fn summon(&self, members: Vec<Peer>, revision: Revision) {
+        let call = |(place, member): (u32, Peer)| async move {
+            // Their handshakes must leave this thread time for the heartbeats.
+            self.runtime.sleep(PAUSE_BETWEEN_SUMMONS * place).await;
+            let summon = Summon { leader: self.this_node.clone(), revision };
+            self.peers.dialer().connect(&member).await?.ask(summon).await?
+        };
+        // A leader that may have been replaced must not draw nodes away from its successor.
+        if !self.state_is_silent_for(1) {
+            FuturesUnordered::from_iter((0..).zip(members).map(call)).count().await;
         }
-        // This pause lets a transaction in flight get its response, so that its rejection is
-        // logged.
-        self.runtime.sleep(self.timeouts.heartbeat()).await;
-        Err(Error::fenced("the leader's etcd lease has expired"))
+        self.runtime.sleep(self.timeouts.failure_timeout / 2).await;
     }
 
     /// Fails once another node has ended this term, which leaves the etcd lease alive. An idle
@@ -183,7 +188,7 @@ impl LeaderDriver {
         membership_summary: &Mutex<MembershipSummary>,
     ) -> Result<Infallible> {
         const FAILURE_TIMEOUTS_STALLED: u32 = 5;
-        let mut stalls = 0;
+        let (mut stalls, mut were_up, mut counted) = (0, usize::MAX, (term, 0));
         loop {
             self.runtime.sleep(self.timeouts.failure_timeout).await;
             let MembershipSummary { up, known, needs_the_rest, is_stalled } =
@@ -191,9 +196,15 @@ impl LeaderDriver {
             stalls = if is_stalled { stalls + 1 } else { 0 };
             let has_stalled = stalls >= FAILURE_TIMEOUTS_STALLED;
             let tolerated = if has_stalled { 0 } else { up.saturating_sub(needs_the_rest.into()) };
+            let log = self.log_facts();
+            // A crowd that is still coming in has only had to wait.
+            let is_filling = log.is_some() && up > std::mem::replace(&mut were_up, up);
+            // A run's first leader may never have heard of most of its machines.
+            let known = known.max(log.filter(|it| it.is_of_run).map_or(0, |it| it.nodes as usize));
             // A new cluster's first leader knows of no other node, if none can call it.
             if (has_stalled || 2 * up <= known || !*self.has_been_called.lock().unwrap())
-                && let Ok(reports) = self.unreachable_reports(term).await
+                && !is_filling
+                && let Ok(reports) = self.unreachable_reports(term, &mut counted).await
                 && reports > tolerated
             {
                 self.abstain();

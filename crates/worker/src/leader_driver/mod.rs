@@ -1,12 +1,13 @@
 //! Stands for election, and runs the leader's state machine while this node leads.
 //!
 //! The state machine is `rotamax_leader::Leader`, which does no I/O. `election` wins and keeps the
-//! right to lead. `term` is the loop that gives the state machine its events and writes its
+//! right to lead, with its `lease`. `term` is the loop that gives the state machine its events and writes its
 //! transactions to etcd. `session` carries the nodes' reports and commands, and `dispatcher`
 //! decides when each of the state machine's actions may be delivered.
 
 mod dispatcher;
 mod election;
+mod lease;
 mod session;
 mod term;
 #[cfg(test)]
@@ -19,13 +20,20 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, ErrorKind, Result};
 use rotamax_planner::{memory_for_task, overfull_bytes, overhead_bytes, room_bytes};
-use rotamax_runtime::{Etcd, LeaseId, Runtime};
+use rotamax_runtime::{Etcd, LeaseId, LogFacts, Runtime};
 use rotamax_wire::{NodeName, Peer, Timeouts, record::LeaderMemory};
+use tokio::sync::Mutex as AsyncMutex;
 
-use self::{election::ElectionResult, session::LeaderHandle};
+use self::{election::ElectionResult, lease::LeaseHealth, session::LeaderHandle};
 use crate::{
-    bulletins::Bulletins, departure::Departure, etcd::Revision, host::Shared, memory::Memory,
-    metrics::Counters, records::RecordReplica,
+    bulletins::Bulletins,
+    departure::Departure,
+    etcd::Revision,
+    host::{Machine, Shared},
+    memory::Memory,
+    metrics::Counters,
+    peer_client::PeerClient,
+    records::RecordReplica,
 };
 
 /// A node that could not lead stays out of elections for this many failure timeouts, which is long
@@ -61,8 +69,13 @@ pub(crate) struct LeaderDriver {
     departure: Arc<Departure>,
     etcd: Arc<dyn Etcd>,
     records: Arc<RecordReplica>,
+    machine: Arc<dyn Machine>,
+    peers: Arc<PeerClient>,
+    lease_health: Mutex<LeaseHealth>,
     /// It is present while this node leads.
     handle: Mutex<Option<LeaderHandle>>,
+    /// It is locked while this node stands for election, and reads the records if it has won.
+    standing: AsyncMutex<()>,
     abstain_until: Mutex<Duration>,
     /// Why the program beside this node wants another to lead.
     reason_to_give_way: Mutex<Option<Error>>,
@@ -80,7 +93,12 @@ pub(crate) struct LeaderDriver {
 }
 
 impl LeaderDriver {
-    pub fn new(shared: &Shared, etcd: &Arc<dyn Etcd>, records: &Arc<RecordReplica>) -> Arc<Self> {
+    pub fn new(
+        shared: &Shared,
+        etcd: &Arc<dyn Etcd>,
+        records: &Arc<RecordReplica>,
+        peers: &Arc<PeerClient>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             this_node: shared.spec.peer.clone(),
             incarnation: shared.spec.incarnation,
@@ -95,7 +113,11 @@ impl LeaderDriver {
             departure: shared.departure.clone(),
             etcd: etcd.clone(),
             records: records.clone(),
+            machine: shared.machine.clone(),
+            peers: peers.clone(),
+            lease_health: Mutex::default(),
             handle: Mutex::default(),
+            standing: AsyncMutex::default(),
             abstain_until: Mutex::default(),
             reason_to_give_way: Mutex::default(),
             bulletins: Bulletins::default(),
@@ -115,6 +137,11 @@ impl LeaderDriver {
     /// See [`rotamax_wire::Command::MembersAreAway`].
     pub fn set_away(&self, nodes: Arc<[NodeName]>) {
         *self.away.lock().unwrap() = nodes;
+    }
+
+    /// See [`Etcd::log_facts`].
+    pub fn log_facts(&self) -> Option<LogFacts> {
+        self.etcd.log_facts()
     }
 
     /// Returns whether this node believes that it leads. Its term may already have ended.
@@ -140,6 +167,7 @@ impl LeaderDriver {
         if !self.may_stand(needed)? {
             return Ok(None);
         }
+        let _standing = self.standing.lock().await;
         let overhead_bytes = overhead_bytes(needed.reading_bytes + self.memory.list_bytes());
         let is_too_small = needed.leading_bytes > self.memory_bytes;
         let started = match self.campaign(overhead_bytes, is_too_small, release_tasks).await {
@@ -155,7 +183,8 @@ impl LeaderDriver {
     /// Returns false while a node with an empty disk leaves an empty etcd to the others. If etcd was
     /// emptied, those that are up stop the cluster before a new one can answer clients in its place.
     pub async fn may_found_cluster(&self) -> Result<bool> {
-        Ok(self.records.positions().latest.is_some()
+        Ok(self.log_facts().is_some_and(|it| it.is_of_run)
+            || self.records.positions().latest.is_some()
             || self.records.peek_lineage().await?.is_some()
             || self.has_deferred_for(&self.deferring, self.time_for_others_to_arrive()))
     }

@@ -7,11 +7,15 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::Fuse, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{Fuse, FusedFuture},
+    stream::FuturesUnordered,
+};
 use rotamax_base::{ByteSize, Error, ErrorKind, Failpoint, Result, job_memory::as_metadata};
 use rotamax_leader::{Action, Event, Leader, MembershipSummary, Resignation};
-use rotamax_runtime::MAX_FRAME_BYTES;
-use rotamax_wire::{RecordChange, RecordLineage, limits::MAX_MESSAGE_BYTES};
+use rotamax_runtime::{MAX_FRAME_BYTES, Operation, Transaction};
+use rotamax_wire::{RecordLineage, limits::MAX_MESSAGE_BYTES};
 use tokio::sync::mpsc;
 
 use super::{
@@ -114,6 +118,8 @@ impl LeaderDriver {
         membership_summary: &Mutex<MembershipSummary>,
     ) -> Result<Infallible> {
         let mut transaction = Box::pin(Fuse::terminated());
+        let (mut summons, mut sent) = (Box::pin(Fuse::terminated()), 0);
+        let is_in_state = self.log_facts().is_some();
         let mut updates = FuturesUnordered::new();
         let mut messages = Vec::new();
         let mut awake_at = self.runtime.now();
@@ -129,9 +135,17 @@ impl LeaderDriver {
             }
             for action in actions {
                 match action {
-                    Action::Transact { sequence, writes } => {
+                    Action::Transact { writes, .. } => {
                         let changes = dispatcher.replicator().begin(writes);
-                        transaction.set(self.write_fenced(fence, sequence, changes).fuse())
+                        // A look at a log shows as much as an empty entry would, for a quarter of the requests.
+                        let next = match is_in_state && changes.is_empty() {
+                            true => fence.check_after(sent),
+                            false => {
+                                sent += 1;
+                                fence.transaction(sent, changes)
+                            }
+                        };
+                        transaction.set(self.write_fenced(fence, next).fuse())
                     }
                     action => dispatcher.deliver_or_hold(action),
                 }
@@ -146,6 +160,9 @@ impl LeaderDriver {
                 let check = |session, numbers| leader.check_removal(session, numbers);
                 dispatcher.release_held(self.runtime.now(), check);
             }
+            if is_in_state && summons.is_terminated() {
+                summons.set(self.summon(leader.members_without_session(), fence.revision()).fuse());
+            }
             *membership_summary.lock().unwrap() = leader.membership_summary();
             tokio::select! {
                 biased;
@@ -157,6 +174,7 @@ impl LeaderDriver {
                 Some((result, update)) = updates.next() => {
                     dispatcher.replicator().finish(self.runtime.now(), &update, result);
                 }
+                () = &mut summons => {}
                 _ = inbox.recv_many(&mut messages, MAX_EVENTS) => {}
                 () = self.runtime.sleep(self.timeouts.heartbeat() / 4) => {}
             }
@@ -196,25 +214,37 @@ impl LeaderDriver {
     }
 
     /// Makes one of the leader's transactions. After an error the node must stop leading.
-    async fn write_fenced(
-        &self,
-        fence: Fence,
-        sequence: u64,
-        changes: Vec<RecordChange>,
-    ) -> Result<()> {
-        let bytes = changes.iter().flat_map(|(_, value)| value).map(|it| it.len() as u64).sum();
-        let mut transaction = fence.transaction(sequence, changes);
+    async fn write_fenced(&self, fence: Fence, mut transaction: Transaction) -> Result<()> {
+        let size =
+            |it: &Operation| if let Operation::Put { value, .. } = it { value.len() } else { 0 };
+        let bytes = transaction.then.iter().map(size).sum::<usize>() as u64;
         if Failpoint::FencingOff.is_on() {
             transaction.when.clear();
         }
-        match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, transaction).await {
+        let written = loop {
+            let began = self.runtime.now();
+            match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, &transaction)
+                .await
+            {
+                // The lease decides whether this node or the state is at fault.
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && self.state_was_troubled_since(began) => {}
+                written => break written,
+            }
+        };
+        match written {
             Ok(true) => Ok(()),
             Ok(false) => {
                 let what = format!("a transaction of the leader of term {}", fence.revision());
                 Err(self.counters.reject(what))
             }
             // No other node would fare better.
-            Err(error) if error.kind == ErrorKind::NoCapacity => Err(error),
+            Err(error)
+                if matches!(error.kind, ErrorKind::NoCapacity | ErrorKind::NeedsRecovery) =>
+            {
+                Err(error)
+            }
             // This node may still be able to renew its etcd lease, but another should try to lead.
             Err(error) => {
                 self.abstain();

@@ -20,7 +20,7 @@ use crate::{
 
 fn driver(world: &Arc<World>, name: &str) -> Arc<LeaderDriver> {
     let node = world.node(name);
-    LeaderDriver::new(&node.shared, &world.etcd, &world.records(&node))
+    LeaderDriver::new(&node.shared, &world.etcd, &world.records(&node), &node.peers)
 }
 
 /// Opens the session of a node that answers no request, and returns it with the leader's term.

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_runtime::{Compare, KeyValue, LeaseId, Operation};
 use serde::{Deserialize, Serialize};
 
 use super::objects::decode;
 use crate::etcd::REPEATED_KEYS;
+
+/// In a run, every entry repeats this key, whose value is a hash of the run's id.
+const RUN_KEY: &str = "rotamax/run";
 
 /// The changes of one transaction. Every entry also repeats the few keys that followers read and that
 /// transactions compare, so the newest entry alone is enough for both.
@@ -69,9 +72,19 @@ impl LogEntry {
     }
 
     /// Returns the entry that would follow this one with these operations.
-    pub(super) fn next(&self, id: u64, operations: &[Operation]) -> Self {
-        let (number, mut repeated, mut changes) =
-            (self.number + 1, self.repeated.clone(), Vec::new());
+    pub(super) fn next(
+        &self,
+        number: u64,
+        id: u64,
+        run: Option<Digest>,
+        operations: &[Operation],
+    ) -> Self {
+        let (mut repeated, mut changes) = (self.repeated.clone(), Vec::new());
+        if let Some(run) = run {
+            let value =
+                RepeatedValue { value: run.to_string().into(), created_at: number, lease: None };
+            repeated.entry(RUN_KEY.to_owned()).or_insert(value);
+        }
         for operation in operations.iter().cloned() {
             match operation {
                 Operation::Put { key, value, lease } if is_repeated(&key) => {
@@ -90,10 +103,23 @@ impl LogEntry {
         Self { number, id, parent: self.id, repeated, changes }
     }
 
+    pub(super) fn run(&self) -> Option<Digest> {
+        str::from_utf8(&self.repeated.get(RUN_KEY)?.value).ok()?.parse().ok()
+    }
+
+    /// Whether a process of this run must pass over it. A standing cluster passes over nothing.
+    pub(super) fn is_foreign_to(&self, run: Option<Digest>) -> bool {
+        run.is_some() && self.run() != run
+    }
+
     /// Returns the repeated key of this name, if it exists.
     pub(super) fn find(&self, key: &str) -> Option<KeyValue> {
         let RepeatedValue { value, created_at, .. } = self.repeated.get(key)?.clone();
         Some(KeyValue { key: key.to_owned(), value, created_at })
+    }
+
+    pub(super) fn lease(&self) -> Option<LeaseId> {
+        self.repeated.values().find_map(|it| it.lease)
     }
 
     /// Returns the key that is attached to this lease.

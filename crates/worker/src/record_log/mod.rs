@@ -1,18 +1,24 @@
 //! Keeps the records in a bucket or a shared folder, in the place of etcd.
 //!
 //! Each transaction that changes something is a numbered object, an *entry*, which is created on the
-//! condition that it does not exist. `tail` makes that one history, `snapshot` keeps it short, and `leases`
-//! decides when a silent leader is replaced. As with etcd, safety rests on the comparisons of each
-//! transaction, and never on a lease.
+//! condition that it does not exist. `tail` makes that one history, `snapshot` keeps it short, `reader` gives its
+//! keys, `leases` decides when a silent leader is replaced, and `founding` who may begin it. As with etcd, safety
+//! rests on the comparisons of each transaction, and never on a lease.
 //!
-//! The leader's transaction takes two requests. Any other node reads only the newest entry, and only while
-//! it has no leader. It also waits a random time before it writes, so that few of a crowd find it needful.
+//! The leader's transaction takes two requests, or one if it changes nothing. Any other node reads only the newest
+//! entry, and only while it has no leader. It also waits a random time before it writes, so that few of a crowd
+//! find it needful.
 
 mod entry;
+mod founding;
 mod leases;
 mod objects;
+mod reader;
 mod snapshot;
+mod store;
 mod tail;
+#[cfg(test)]
+mod tests;
 
 use std::{
     sync::{Arc, Mutex},
@@ -20,28 +26,46 @@ use std::{
 };
 
 use futures::lock::Mutex as AsyncMutex;
-use rotamax_base::{Error, Result};
+use rotamax_base::{Digest, Error, Result};
 use rotamax_runtime::{
-    Compare, Etcd, KeyValue, LeaseId, Operation, Runtime, Transaction, Verdict, async_trait,
+    Compare, Etcd, KeyValue, LeaseId, LogFacts, Operation, Runtime, Transaction, Verdict,
+    async_trait,
 };
 
 use self::{
     entry::is_repeated,
+    founding::Founding,
     leases::Leases,
     objects::Objects,
-    snapshot::{KeyReader, compact},
+    reader::KeyReader,
+    snapshot::{remove_before, write_snapshot},
     tail::Tail,
 };
 pub use self::{
     entry::{LogEntry, RepeatedValue},
-    objects::{LOG as LOG_FOLDER, RECORD_FOLDERS, RecordStore},
+    objects::{LEASES as LEASE_FOLDER, LOG as LOG_FOLDER, RECORD_FOLDERS},
+    store::{RecordStore, Requests},
 };
+use crate::etcd::UNREACHED_PREFIX;
 
-/// A node's looks at the log are this far apart for each node that there is, and so are its writes on average.
-/// A crowd of any size then makes about as many requests a second.
+/// A node that does not lead waits at random for up to this long for each node that there is, before it writes.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(1);
-/// A transaction fails once others have taken its number this often.
-const MOST_CONFLICTS: u32 = 5;
+/// One look at the log serves all the peeks of this time, and a leader's those of the second.
+const FRESH_TIMES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(900)];
+/// Each request of such a look is tried this often. Whoever peeks does so again later.
+const ATTEMPTS_OF_A_PEEK: u32 = 2;
+/// A transaction fails once others have taken its number this often. A node's report that it cannot reach the leader
+/// gives up at the second figure, because hundreds may be making one.
+const MOST_CONFLICTS: [u32; 2] = [5, 1];
+
+/// Whose log it is.
+#[derive(Clone, Debug)]
+pub enum LogOwner {
+    /// That of one run, with a hash of its id. The run's machines have met through the state already.
+    Run(Digest),
+    /// That of a standing cluster, with the name of this node's machine.
+    Cluster(String),
+}
 
 /// How much of the log is kept. All who use one log must agree on `kept_entries`.
 #[derive(Clone, Copy, Debug)]
@@ -50,10 +74,12 @@ pub struct LogSpacing {
     pub kept_entries: u64,
     /// The writer of each entry whose number is a multiple of this writes a snapshot.
     pub snapshot_entries: u64,
-    /// So does a process that has appended this much since its last one. It bounds a reader's memory.
+    /// So does a process that has appended this much since its last one.
     pub snapshot_bytes: usize,
     /// The size at which a snapshot's page ends.
     pub page_bytes: usize,
+    /// A reader holds this much of the changes since the last snapshot, and asks for a quarter as much at a time.
+    pub change_bytes: usize,
 }
 
 impl LogSpacing {
@@ -62,7 +88,8 @@ impl LogSpacing {
         kept_entries: 16,
         snapshot_entries: 64,
         snapshot_bytes: 4 << 20,
-        page_bytes: 1 << 20,
+        page_bytes: 512 << 10,
+        change_bytes: 2 << 20,
     };
 }
 
@@ -71,14 +98,23 @@ impl LogSpacing {
 pub struct RecordLog {
     objects: Objects,
     spacing: LogSpacing,
-    /// See [`PAUSE_PER_NODE`].
-    pause: Duration,
+    nodes: u32,
     tail: AsyncMutex<Tail>,
     leases: Leases,
-    /// What this process has appended since it last began a snapshot.
-    appended_bytes: Mutex<usize>,
-    /// It is locked while this process writes a snapshot.
-    compaction: Arc<AsyncMutex<()>>,
+    /// A run has none.
+    founding: Option<Founding>,
+    /// The number and the lease of the last entry that this process has read, and not written.
+    last_read: Mutex<(u64, Option<LeaseId>)>,
+    backlog: Arc<Mutex<Backlog>>,
+}
+
+/// What this process has appended since it last began a snapshot.
+#[derive(Default)]
+struct Backlog {
+    bytes: usize,
+    /// A snapshot has failed or was put off, and is due from this entry on.
+    owed_from: Option<u64>,
+    is_being_written: bool,
 }
 
 impl RecordLog {
@@ -88,46 +124,69 @@ impl RecordLog {
         runtime: Arc<dyn Runtime>,
         spacing: LogSpacing,
         nodes: u32,
+        owner: LogOwner,
     ) -> Self {
-        let objects = Objects { store, runtime };
+        let objects = Objects::new(store, runtime);
+        let (run, founding) = match owner {
+            LogOwner::Run(run) => (Some(run), None),
+            LogOwner::Cluster(host) => (None, Some(Founding::new(host))),
+        };
         Self {
             spacing,
-            pause: PAUSE_PER_NODE * nodes,
-            tail: AsyncMutex::new(Tail::new(objects.clone(), spacing.kept_entries)),
-            leases: Leases::new(objects.clone()),
-            appended_bytes: Mutex::default(),
-            compaction: Arc::default(),
+            nodes,
+            tail: AsyncMutex::new(Tail::new(spacing.kept_entries, run)),
+            leases: Leases::new(&objects),
+            founding,
+            last_read: Mutex::default(),
+            backlog: Arc::default(),
             objects,
         }
+    }
+
+    fn leads_after(&self, entry: &LogEntry) -> bool {
+        entry.lease().is_some() && entry.lease() == self.leases.own()
+    }
+
+    async fn catch_up(&self, tail: &mut Tail, objects: &Objects) -> Result<()> {
+        let before = tail.entry.id;
+        tail.catch_up(objects).await?;
+        if tail.entry.id != before {
+            *self.last_read.lock().unwrap() = (tail.entry.number, tail.entry.lease());
+        }
+        Ok(())
     }
 
     /// Returns whether the transaction was applied, and the entry after which it took place.
     async fn commit(&self, transaction: &Transaction) -> Result<(bool, Arc<LogEntry>)> {
         let writes = transaction.then.iter().any(|it| !matches!(it, Operation::Read { .. }));
         let runtime = &self.objects.runtime;
-        for conflicts in 0..MOST_CONFLICTS {
+        let is_report = |it: &Operation| matches!(it, Operation::Put { key, .. } if key.starts_with(UNREACHED_PREFIX));
+        let most_conflicts =
+            MOST_CONFLICTS[usize::from(matches!(&transaction.then[..], [only] if is_report(only)))];
+        for conflicts in 0..most_conflicts {
             let mut tail = self.tail.lock().await;
-            let leads = self.leases.own().is_some_and(|own| tail.entry.key_of(own).is_some());
+            let leads = self.leads_after(&tail.entry);
             if writes && !leads {
                 drop(tail);
-                let share = (runtime.random() % 1000) as f64 / 1000.0;
-                runtime.sleep(self.pause.mul_f64(share)).await;
+                runtime.sleep((PAUSE_PER_NODE * self.nodes).mul_f64(runtime.random_share())).await;
                 tail = self.tail.lock().await;
             }
             // The leader nearly always has the newest entry, and its append fails if it has not.
-            if !(writes && leads && conflicts == 0 && tail.entry.satisfies(&transaction.when)?) {
-                tail.catch_up().await?;
+            let is_current = leads && conflicts == 0 && tail.checked_at.is_some();
+            if !(writes && is_current && tail.entry.satisfies(&transaction.when)?) {
+                self.catch_up(&mut tail, &self.objects).await?;
             }
             let holds = tail.entry.satisfies(&transaction.when)?;
             if !holds || !writes {
                 return Ok((holds, tail.entry.clone()));
             }
-            let entry = tail.entry.next(runtime.random(), &transaction.then);
-            let appended = tail.append(entry).await;
-            if appended != Ok(true) {
-                tail.checked_at = None;
+            match &self.founding {
+                Some(founding) if tail.is_rooted => founding.reset(),
+                Some(founding) => founding.check_company(&self.objects).await?,
+                None => {}
             }
-            if appended? {
+            if tail.append(&self.objects, &transaction.then).await? {
+                self.founding.iter().for_each(Founding::reset);
                 self.compact_if_due(&tail.entry);
                 return Ok((true, tail.entry.clone()));
             }
@@ -138,17 +197,34 @@ impl RecordLog {
     /// Starts a snapshot up to the entry that this process has just appended, if it is time for one.
     fn compact_if_due(&self, last: &Arc<LogEntry>) {
         let (objects, last, spacing) = (self.objects.clone(), last.clone(), self.spacing);
-        let mut appended_bytes = self.appended_bytes.lock().unwrap();
-        *appended_bytes += last.changed_bytes();
+        let (shared, mut backlog) = (self.backlog.clone(), self.backlog.lock().unwrap());
+        backlog.bytes += last.changed_bytes();
         let is_due = last.number.is_multiple_of(spacing.snapshot_entries)
-            || *appended_bytes >= spacing.snapshot_bytes;
-        let Some(turn) = is_due.then(|| self.compaction.try_lock_owned()).flatten() else { return };
-        *appended_bytes = 0;
+            || backlog.bytes >= spacing.snapshot_bytes
+            || backlog.owed_from.is_some_and(|it| it <= last.number);
+        if !is_due {
+            return;
+        }
+        if backlog.is_being_written {
+            backlog.owed_from = Some(last.number);
+            return;
+        }
+        *backlog = Backlog { is_being_written: true, ..Backlog::default() };
+        drop(backlog);
         self.objects.runtime.spawn_boxed(Box::pin(async move {
-            if let Err(error) = compact(&objects, &last, spacing).await {
-                tracing::warn!("cannot write a snapshot of the records: {error}");
+            match write_snapshot(&objects, &last, spacing).await {
+                Ok(Some(previous)) => {
+                    if let Err(error) = remove_before(&objects, previous).await {
+                        tracing::warn!("cannot remove old entries of the records' log: {error}");
+                    }
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::warn!("cannot write a snapshot of the records: {error}");
+                    shared.lock().unwrap().owed_from = Some(last.number + spacing.kept_entries);
+                }
             }
-            drop(turn);
+            shared.lock().unwrap().is_being_written = false;
         }));
     }
 
@@ -163,14 +239,12 @@ impl RecordLog {
         let wanted = Vec::from_iter(entry.repeated.keys().filter(is_wanted));
         let mut repeated = Vec::from_iter(wanted.into_iter().rev().flat_map(|it| entry.find(it)));
         if !prefixes.iter().all(|prefix| is_repeated(prefix)) {
-            let mut reader = KeyReader::open(&self.objects, entry, prefixes).await?;
-            while let Some(page) = reader.next_page().await? {
-                for (key, value) in page {
-                    while let Some(earlier) = repeated.pop_if(|it| it.key < key) {
-                        take(earlier);
-                    }
-                    take(KeyValue { key, value, created_at: 0 });
+            let mut reader = KeyReader::open(&self.objects, self.spacing, entry, prefixes).await?;
+            while let Some((key, value)) = reader.next().await? {
+                while let Some(earlier) = repeated.pop_if(|it| it.key < key) {
+                    take(earlier);
                 }
+                take(KeyValue { key, value, created_at: 0 });
             }
         }
         repeated.into_iter().rev().for_each(take);
@@ -190,17 +264,22 @@ impl RecordLog {
         Ok(())
     }
 
-    /// Returns a recent entry. Whenever that takes a look at the log, it also ends a lease that has expired.
+    /// Returns a recent entry. Whenever that takes a look at the log, it also ends a lease that has expired. But
+    /// whoever finds a leader for the first time will nearly always join it, and does not look at its lease yet.
     async fn recent_entry(&self) -> Result<Arc<LogEntry>> {
         let mut tail = self.tail.lock().await;
-        if tail.checked_at.is_some_and(|at| self.objects.runtime.now() < at + self.pause) {
+        let fresh_time = FRESH_TIMES[usize::from(self.leads_after(&tail.entry))];
+        if tail.checked_at.is_some_and(|at| self.objects.runtime.now() < at + fresh_time) {
             return Ok(tail.entry.clone());
         }
-        tail.catch_up().await?;
+        let has_known_a_leader = tail.entry.lease().is_some();
+        self.catch_up(&mut tail, &self.objects.with_attempts(ATTEMPTS_OF_A_PEEK)).await?;
         let entry = tail.entry.clone();
+        if tail.is_rooted {
+            self.founding.iter().for_each(Founding::reset);
+        }
         drop(tail);
-        let lease = entry.repeated.values().find_map(|it| it.lease);
-        match lease.filter(|&it| Some(it) != self.leases.own()) {
+        match entry.lease().filter(|_| has_known_a_leader && !self.leads_after(&entry)) {
             Some(lease) if self.leases.has_expired(lease).await? => {
                 self.end_lease(&entry, lease).await?;
                 Ok(self.tail.lock().await.entry.clone())
@@ -254,4 +333,19 @@ impl Etcd for RecordLog {
 
     /// A store has only one copy to offer.
     fn use_next_member(&self) {}
+
+    fn log_facts(&self) -> Option<LogFacts> {
+        let (others_wrote_at, lease) = *self.last_read.lock().unwrap();
+        let lease = lease.filter(|&it| Some(it) != self.leases.own());
+        Some(LogFacts {
+            nodes: self.nodes,
+            is_of_run: self.founding.is_none(),
+            others_wrote_at,
+            lease_ends_at: lease.and_then(|it| self.leases.ends_at(it)),
+        })
+    }
+
+    async fn probe(&self) -> Result<()> {
+        self.leases.probe().await
+    }
 }

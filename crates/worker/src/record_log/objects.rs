@@ -1,55 +1,57 @@
-//! What the log needs of a bucket or a shared folder, and the form of the objects that it keeps there.
+//! The form of the objects that the log keeps in its store.
 
 use std::{sync::Arc, time::Duration};
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_runtime::{Runtime, async_trait};
+use rotamax_runtime::Runtime;
 use serde::{Serialize, de::DeserializeOwned};
+
+use super::store::{RecordStore, Requests};
 
 /// The folder of the log's entries.
 pub const LOG: &str = "log";
 /// The folder of the snapshots and their pages.
 pub(super) const SNAPSHOTS: &str = "snapshots";
-/// The folder of the leases' heartbeats.
-pub(super) const LEASES: &str = "leases";
+/// The folder of the leases' heartbeats, and of other signs of life.
+pub const LEASES: &str = "leases";
 /// Every folder that a [`RecordStore`] must have.
 pub const RECORD_FOLDERS: [&str; 3] = [LOG, SNAPSHOTS, LEASES];
 
 /// Every object begins with this. Then come a value in postcard's form, and the hash of that.
 const MARK: &[u8] = b"rotamax record log 1\n";
-/// An object has little over a megabyte, so a request that takes this long is taken to be lost.
-const REQUEST_TIME: Duration = Duration::from_secs(5);
+/// An object has little over a megabyte, so in a quick store a request that takes this long has been lost.
+const LEAST_REQUEST_TIME: Duration = Duration::from_secs(5);
+const ATTEMPTS: u32 = 5;
 
-/// Small objects in the folders [`RECORD_FOLDERS`]. A read or a listing must show every change that has
-/// been answered. After an error a change may have been made, or may yet be made at any time.
-#[async_trait]
-pub trait RecordStore: Send + Sync + 'static {
-    /// Returns an object, or `None` if there is none of that name.
-    async fn read(&self, folder: &str, name: &str) -> Result<Option<Vec<u8>>>;
-
-    /// Returns the names in a folder that sort after `after`, in order.
-    async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>>;
-
-    /// Makes an object and returns true, unless there is one of that name.
-    async fn create(&self, folder: &str, name: &str, bytes: Vec<u8>) -> Result<bool>;
-
-    /// Makes an object, or replaces it.
-    async fn write(&self, folder: &str, name: &str, bytes: Vec<u8>) -> Result<()>;
-
-    /// Removes those of these objects that exist.
-    async fn delete(&self, folder: &str, names: Vec<String>) -> Result<()>;
-}
-
-/// A [`RecordStore`] that holds checksummed values, and whose requests have a time limit.
+/// A [`RecordStore`] that holds checksummed values. Whatever the store says may pass, as expired credentials or a
+/// full disk do, so its errors have the kind `Unavailable`.
 #[derive(Clone)]
 pub(super) struct Objects {
-    pub store: Arc<dyn RecordStore>,
+    store: Arc<dyn RecordStore>,
     pub runtime: Arc<dyn Runtime>,
+    pub requests: Requests,
 }
 
 impl Objects {
+    pub fn new(store: Arc<dyn RecordStore>, runtime: Arc<dyn Runtime>) -> Self {
+        Self {
+            store,
+            requests: Requests::new(runtime.clone(), LEAST_REQUEST_TIME, ATTEMPTS),
+            runtime,
+        }
+    }
+
+    /// For a caller that tries again by itself, at a pace of its own.
+    pub fn with_attempts(&self, attempts: u32) -> Self {
+        Self { requests: self.requests.with_attempts(attempts), ..self.clone() }
+    }
+
+    async fn read_bytes(&self, folder: &str, name: &str) -> Result<Option<Vec<u8>>> {
+        self.requests.make(|| self.store.read(folder, name)).await.map_err(Error::unavailable)
+    }
+
     pub async fn read<T: DeserializeOwned>(&self, folder: &str, name: &str) -> Result<Option<T>> {
-        let bytes = self.runtime.within(REQUEST_TIME, self.store.read(folder, name)).await?;
+        let bytes = self.read_bytes(folder, name).await?;
         bytes
             .map(|it| decode(&it).map_err(|error| error.at(format!("{folder}/{name}"))))
             .transpose()
@@ -61,30 +63,48 @@ impl Objects {
         self.read(folder, name).await?.ok_or_else(missing)
     }
 
-    pub async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>> {
-        self.runtime.within(REQUEST_TIME, self.store.list(folder, after)).await
+    /// Returns the names and sizes of a folder's objects that sort after `after`, in order.
+    pub async fn list(&self, folder: &str, after: &str) -> Result<Vec<(String, u64)>> {
+        self.requests.list(&*self.store, folder, after).await.map_err(Error::unavailable)
     }
 
-    /// Returns the numbers of a folder's numbered objects, from `first` on.
+    /// Returns the numbers and sizes of a folder's numbered objects, from `first` on.
+    pub async fn sizes(&self, folder: &str, first: u64) -> Result<Vec<(u64, u64)>> {
+        let objects = self.list(folder, &name_of(first.saturating_sub(1))).await?;
+        Ok(objects.iter().filter_map(|(name, bytes)| Some((name.parse().ok()?, *bytes))).collect())
+    }
+
     pub async fn numbers(&self, folder: &str, first: u64) -> Result<Vec<u64>> {
-        let names = self.list(folder, &name_of(first.saturating_sub(1))).await?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+        Ok(self.sizes(folder, first).await?.into_iter().map(|(number, _)| number).collect())
     }
 
+    /// Returns whether this call has made the object. If it returns false, it never will.
     pub async fn create(&self, folder: &str, name: &str, value: &impl Serialize) -> Result<bool> {
-        self.runtime.within(REQUEST_TIME, self.store.create(folder, name, encode(value))).await
+        let mut attempts = 0;
+        let create = || {
+            attempts += 1;
+            self.store.create(folder, name, encode(value))
+        };
+        let is_made = self.requests.make(create).await.map_err(Error::unavailable)?;
+        if is_made || attempts == 1 {
+            return Ok(is_made);
+        }
+        // An earlier attempt may have made it. Even if it has other bytes, it may have been removed and made again.
+        match self.read_bytes(folder, name).await? {
+            Some(found) if found == encode(value) => Ok(true),
+            _ => {
+                Err(Error::unavailable(format!("it is not known who first wrote {folder}/{name}")))
+            }
+        }
     }
 
     pub async fn write(&self, folder: &str, name: &str, value: &impl Serialize) -> Result<()> {
-        self.runtime.within(REQUEST_TIME, self.store.write(folder, name, encode(value))).await
+        let write = || self.store.write(folder, name, encode(value));
+        self.requests.make(write).await.map_err(Error::unavailable)
     }
 
-    /// A store may take a request for each name, so they go in small batches.
     pub async fn delete(&self, folder: &str, names: &[String]) -> Result<()> {
-        for batch in names.chunks(32) {
-            self.runtime.within(REQUEST_TIME, self.store.delete(folder, batch.to_vec())).await?;
-        }
-        Ok(())
+        self.requests.delete(&*self.store, folder, names).await.map_err(Error::unavailable)
     }
 }
 
@@ -93,9 +113,16 @@ pub(super) fn name_of(number: u64) -> String {
     format!("{number:020}")
 }
 
+/// It takes no more memory than the result.
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(value).expect("it is plain data");
-    [MARK, &body, &Digest::of(&body).0].concat()
+    let body_bytes = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut bytes =
+        vec![0; MARK.len() + body_bytes.expect("it is plain data") + size_of::<Digest>()];
+    let (mark, rest) = bytes.split_at_mut(MARK.len());
+    let (body, hash) = rest.split_last_chunk_mut().expect("it has room for the hash");
+    mark.copy_from_slice(MARK);
+    *hash = Digest::of(postcard::to_slice(value, body).expect("it has been measured")).0;
+    bytes
 }
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

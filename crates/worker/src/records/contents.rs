@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use rotamax_base::{Error, Result};
 use rotamax_runtime::KeyValue;
 use rotamax_wire::{
-    ExpiryStart, JobId, LogPosition, Policy, RecordChange, RecordLineage, RecordSum, Users,
-    Withdrawal,
+    ExpiryStart, JobId, LogPosition, NodeName, Policy, RecordChange, RecordLineage, RecordSum,
+    Users, Withdrawal,
     record::{ClusterRecord, Key, StoredRecord},
     versions::RECORDS,
 };
@@ -198,6 +198,18 @@ impl Records {
             let policy = Policy { expiry_start: ExpiryStart::UndatedRecovery, ..policy };
             let json = serde_json::to_vec(&policy).expect("records are plain data");
             self.apply((key, Some(json.into())));
+        }
+    }
+
+    /// Notes where a member is now. A restored backup names the nodes of the cluster that it was copied from.
+    pub(super) fn move_node(&mut self, name: &NodeName, address: &str) {
+        let key = format!("{STATE_PREFIX}{}", Key::Node(name.clone()));
+        // The record may be of an earlier version, so nothing else in it is touched.
+        let node = self.get(&key).and_then(|it| serde_json::from_slice(&it).ok());
+        let mut node: serde_json::Value = node.unwrap_or_default();
+        if let Some(known) = node.pointer_mut("/peer/address").filter(|it| **it != address) {
+            *known = address.into();
+            self.apply((key, Some(node.to_string().into_bytes().into())));
         }
     }
 

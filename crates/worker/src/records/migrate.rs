@@ -57,7 +57,7 @@ impl RecordReplica {
         let members =
             records.below("nodes/").flat_map(|(_, it)| serde_json::from_slice(&it.json()));
         let addresses = members.map(|node: NodeSpec| node.peer.address.to_string()).collect();
-        for (address, answer) in self.scan_all(addresses, None).await {
+        for (address, answer) in self.scan_all(addresses, Some(fence)).await {
             match answer {
                 Ok(node) => {
                     let seen = node.positions.latest;

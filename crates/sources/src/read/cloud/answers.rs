@@ -5,10 +5,7 @@
 //! not a tidy path, as with two slashes in a row, so it is given the keys escaped.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, OnceLock},
     time::Instant,
 };
 
@@ -24,9 +21,10 @@ use rotamax_base::address::Cloud;
 
 use super::{flaw::Flaw, link::Link, region::Region, requests::BucketRequests};
 
-/// Among a request's extensions, this keeps the library from sending it a second time.
+/// Among a request's extensions, this keeps the library from sending it a second time. It notes the status of
+/// the first answer.
 #[derive(Clone, Default)]
-pub struct SendOnce(Arc<AtomicBool>);
+pub struct SendOnce(Arc<OnceLock<Option<u16>>>);
 
 /// Makes the usual HTTP clients, but with their answers checked.
 #[derive(Debug)]
@@ -72,9 +70,9 @@ struct CheckingClient {
 #[async_trait]
 impl HttpService for CheckingClient {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let once = request.extensions().get::<SendOnce>();
-        if once.is_some_and(|is_sent| is_sent.0.swap(true, Ordering::Relaxed)) {
-            return Err(Flaw::NotRepeated.into());
+        let once = request.extensions().get::<SendOnce>().cloned();
+        if let Some(&status) = once.as_ref().and_then(|it| it.0.get()) {
+            return Err(Flaw::NotRepeated(status).into());
         }
         if !self.has_authorities && request.uri().scheme_str() == Some("https") {
             return Err(Flaw::NoAuthorities.into());
@@ -104,10 +102,11 @@ impl HttpService for CheckingClient {
                     && !has("x-amz-copy-source")));
         let sent_at = Instant::now();
         let answer = self.link.send(request).await;
-        BucketRequests::note(
-            answer.as_ref().ok().map(|it| it.status().as_u16()),
-            sent_at.elapsed(),
-        );
+        let status = answer.as_ref().ok().map(|it| it.status().as_u16());
+        BucketRequests::note(status, sent_at.elapsed());
+        if let Some(once) = once {
+            once.0.get_or_init(|| status);
+        }
         let answer = answer?;
         if answer.status() == 404 && expects_no_404 {
             let (head, body) = answer.into_parts();

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
     io, process,
     sync::{Arc, LazyLock, Mutex, OnceLock, mpsc},
     thread,
@@ -16,6 +17,7 @@ use super::{
     failure::{Cause, Failure},
     region::Region,
     settings::{self, Store},
+    window::Window,
 };
 
 /// A store that asks for fewer requests, is out of service or can no longer be reached is given this long.
@@ -40,6 +42,7 @@ pub(super) struct Client {
     region: Region,
     /// The store, and the region for which it was made. Without one, that is the region in the settings.
     store: Mutex<(Arc<dyn Store>, Option<String>)>,
+    pub window: Window,
 }
 
 impl Client {
@@ -49,7 +52,12 @@ impl Client {
     }
 
     pub fn of(name: &str, store: Arc<dyn Store>, region: Region) -> Self {
-        Self { name: name.to_owned(), region, store: Mutex::new((store, None)) }
+        Self {
+            name: name.to_owned(),
+            region,
+            store: Mutex::new((store, None)),
+            window: Window::default(),
+        }
     }
 
     /// Returns the store to which the next attempt at a request goes.
@@ -162,8 +170,10 @@ pub(super) fn ask<
             Some(Cause::Passing)
                 if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
             {
+                // At random, so that those whom a store has turned away together do not return together.
+                let share = 0.5 + (RandomState::new().hash_one(()) % 1000) as f64 / 1000.0;
                 wait_for(async move {
-                    tokio::time::sleep(pause).await;
+                    tokio::time::sleep(pause.mul_f64(share)).await;
                     Ok(())
                 })?;
                 pause = longest_pause.min(2 * pause);

@@ -26,7 +26,7 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    /// Sends the request once one of the `turns` is free. Returns `None` if the address cannot be used.
+    /// Sends the request once one of the `turns` is free, and the bucket's window has room. Returns `None` if the address cannot be used.
     pub fn begin(
         address: &str,
         version: FileVersion,
@@ -38,8 +38,11 @@ impl Fetch {
         let length = (range.end - range.start) as usize;
         let fetch = async move {
             let _turn = turns.acquire().await;
+            let place = bucket.window.enter().await;
             let options = GetOptions::new().with_range(Some(range));
-            let answer = bucket.store().get_opts(&path, options).await.ok()?;
+            let answer = bucket.store().get_opts(&path, options).await;
+            place.note_answer(answer.is_ok());
+            let answer = answer.ok()?;
             version_of(&answer.meta).filter(|found| *found == version)?;
             let (mut body, mut bytes) = (answer.into_stream(), Vec::with_capacity(length));
             while let Some(more) = body.try_next().await.ok()? {

@@ -21,8 +21,9 @@ pub enum Flaw {
     /// A gateway answers so while the store behind it restarts.
     #[error("the endpoint has answered 404, and not as an S3 store does")]
     NotTheStore { has_served: bool },
-    #[error("the request has failed, and may not be repeated")]
-    NotRepeated,
+    /// It has the status of the only attempt's answer, if there was one.
+    #[error("the store has {}", .0.map_or("not answered".to_owned(), |it| format!("answered {it}")))]
+    NotRepeated(Option<u16>),
 }
 
 impl From<Flaw> for HttpError {

@@ -1,6 +1,7 @@
 //! Lists, reads and writes files in buckets: in S3 or any store that speaks its protocol, in Google Cloud Storage and in Azure.
 
 mod answers;
+pub mod attempts;
 pub mod bucket;
 mod client;
 mod failure;
@@ -17,6 +18,7 @@ pub(crate) mod strict;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod window;
 
 pub use self::{
     fetch::Fetch,

@@ -4,9 +4,9 @@
 //! listing, and they take only the store's own word that an object is missing.
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use object_store::{
-    Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    Error as StoreError, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
     list::PaginatedListOptions,
 };
 use rotamax_base::{Error, Result};
@@ -14,7 +14,7 @@ use rotamax_base::{Error, Result};
 use super::{
     answers::{SendOnce, listed_key},
     bucket::{Key, REQUESTS_AT_ONCE, has_no_conditions},
-    client::{ask, resolve, wait_for},
+    client::{Client, ask, resolve, wait_for},
     failure::{Cause, Failure, has_code, is_no_such_key, status_of},
 };
 
@@ -29,17 +29,31 @@ pub enum Creation {
     Unknown(Error),
 }
 
+/// One answer to a request for a listing.
+#[derive(Default)]
+pub struct ListedPage {
+    /// The objects' names within their folder, and their sizes.
+    pub objects: Vec<(String, u64)>,
+    /// It leads to the next page, if there is one.
+    pub token: Option<String>,
+}
+
+pub(super) fn get(
+    key: &Key,
+    options: GetOptions,
+) -> impl Future<Output = object_store::Result<Option<Vec<u8>>>> + use<> {
+    let (bucket, path) = (key.bucket.store(), key.path.clone());
+    async move {
+        match bucket.get_opts(&path, options).await {
+            Err(error) if is_no_such_key(&error) => Ok(None),
+            answer => Ok(Some(answer?.bytes().await?.into())),
+        }
+    }
+}
+
 /// Reads whole objects, several at a time.
 pub fn read_all(keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
-    let read = |key: &Key| {
-        let (bucket, path) = (key.bucket.store(), key.path.clone());
-        async move {
-            match bucket.get(&path).await {
-                Err(error) if is_no_such_key(&error) => Ok(None),
-                answer => Ok(Some(answer?.bytes().await?.to_vec())),
-            }
-        }
-    };
+    let read = |key| get(key, GetOptions::default());
     let mut contents = Vec::new();
     for keys in keys.chunks(REQUESTS_AT_ONCE) {
         let answers = ask(|| try_join_all(keys.iter().map(read)));
@@ -49,7 +63,7 @@ pub fn read_all(keys: &[Key]) -> Result<Vec<Option<Vec<u8>>>> {
 }
 
 /// A 404 without S3's code for a missing key may be a gateway's, whose store is down.
-fn doubted(failure: Failure) -> Error {
+pub(super) fn doubted(failure: Failure) -> Error {
     match failure.cause {
         Cause::Missing => {
             Error::unavailable("the endpoint has answered 404, and not as an S3 store does")
@@ -58,26 +72,44 @@ fn doubted(failure: Failure) -> Error {
     }
 }
 
+pub(super) fn page_options(
+    prefix: &str,
+    after: &str,
+    token: Option<String>,
+) -> PaginatedListOptions {
+    let offset = (!after.is_empty()).then(|| format!("{prefix}{after}"));
+    PaginatedListOptions { page_token: token, offset, ..Default::default() }
+}
+
+pub(super) fn page(
+    bucket: &Client,
+    prefix: &str,
+    options: PaginatedListOptions,
+) -> impl Future<Output = object_store::Result<ListedPage>> + use<> {
+    let (bucket, prefix) = (bucket.store(), prefix.to_owned());
+    async move {
+        let page =
+            bucket.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await?;
+        let objects = page.result.objects.iter().filter_map(|it| {
+            Some((listed_key(&it.location).strip_prefix(&prefix)?.to_owned(), it.size))
+        });
+        let objects =
+            objects.filter(|(name, _)| !(name.is_empty() || name.ends_with('/'))).collect();
+        Ok(ListedPage { objects, token: page.page_token.filter(|token| !token.is_empty()) })
+    }
+}
+
 /// Lists the names under `folder`, which ends in a slash. The store may leave out those up to `after`.
 pub fn list(folder: &str, after: &str) -> Result<Vec<String>> {
     let (_, bucket, prefix) = resolve(folder)?;
-    let offset = (!after.is_empty()).then(|| format!("{prefix}{after}"));
-    let (mut names, mut page_token) = (Vec::new(), None);
+    let (mut names, mut token) = (Vec::new(), None);
     loop {
-        let options =
-            PaginatedListOptions { page_token, offset: offset.clone(), ..Default::default() };
-        let page = ask(|| {
-            let (bucket, prefix, options) = (bucket.store(), prefix.to_owned(), options.clone());
-            async move {
-                bucket.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await
-            }
-        });
+        let options = page_options(prefix, after, token);
+        let page = ask(|| page(&bucket, prefix, options.clone()));
         let page = page.map_err(|failure| doubted(failure).at(folder))?;
-        let keys = page.result.objects.iter().map(|it| listed_key(&it.location));
-        names.extend(keys.filter_map(|key| Some(key.strip_prefix(prefix)?.to_owned())));
-        page_token = page.page_token.filter(|token| !token.is_empty());
-        if page_token.is_none() {
-            names.retain(|name| !(name.is_empty() || name.ends_with('/')));
+        names.extend(page.objects.into_iter().map(|(name, _)| name));
+        token = page.token;
+        if token.is_none() {
             return Ok(names);
         }
     }
@@ -95,23 +127,36 @@ pub fn write(key: &Key, bytes: &[u8]) -> Result<()> {
 
 /// Sends one request to create an object. An error means that the store has refused it.
 pub fn create(key: &Key, bytes: &[u8]) -> Result<Creation> {
+    match wait_for(send_creation(key, bytes.to_vec()).map(Ok)) {
+        Ok(answer) => sort_creation(key, answer),
+        Err(failure) => Ok(Creation::Unknown(key.explain(failure))),
+    }
+}
+
+pub(super) fn send_creation(
+    key: &Key,
+    bytes: Vec<u8>,
+) -> impl Future<Output = object_store::Result<()>> + use<> {
     let mut options = PutOptions::from(PutMode::Create);
     options.extensions.insert(SendOnce::default());
-    let (bucket, path, payload) = (key.bucket.store(), key.path.clone(), bytes.to_vec().into());
-    match wait_for(async move { Ok(bucket.put_opts(&path, payload, options).await) }) {
-        Ok(Ok(_)) => Ok(Creation::Created),
+    let (bucket, path) = (key.bucket.store(), key.path.clone());
+    async move { bucket.put_opts(&path, bytes.into(), options).await.map(drop) }
+}
+
+pub(super) fn sort_creation(key: &Key, answer: object_store::Result<()>) -> Result<Creation> {
+    match answer {
+        Ok(()) => Ok(Creation::Created),
         // S3 answers 409 while a rival's write is on its way, and that write may yet fail.
-        Ok(Err(error @ StoreError::AlreadyExists { .. }))
+        Err(error @ StoreError::AlreadyExists { .. })
             if status_of(&error) != Some(409) || has_code(&error, "BlobAlreadyExists") =>
         {
             Ok(Creation::Exists)
         }
-        Ok(Err(error)) if has_no_conditions(&error) => Err(key.explain(lacks_conditions())),
-        Ok(Err(error)) => match doubted(error.into()) {
+        Err(error) if has_no_conditions(&error) => Err(key.explain(lacks_conditions())),
+        Err(error) => match doubted(error.into()) {
             refusal if refusal.kind.blames_input() => Err(key.explain(refusal)),
             trouble => Ok(Creation::Unknown(key.explain(trouble))),
         },
-        Err(failure) => Ok(Creation::Unknown(key.explain(failure))),
     }
 }
 

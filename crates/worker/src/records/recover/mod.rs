@@ -161,6 +161,12 @@ impl RecordReplica {
             records
                 .skip_job_numbers_below(next_job.max(alarm.replaced.map_or(0, |it| it.next_job)))?;
             records.restart_expiry();
+            // Only then are all the records written.
+            if node.is_some() {
+                scan.answers
+                    .iter()
+                    .for_each(|(name, (address, _))| records.move_node(name, address));
+            }
             let withdrawals = scan.withdrawals.values().chain(&options.withdrawals);
             recovery.revoked = records.revoke(withdrawals.filter(|it| it.cluster == cluster));
             let replaced = alarm.replaced.map(|it| it.position);
@@ -229,7 +235,8 @@ impl RecordReplica {
         page: Vec<RecordChange>,
     ) -> Result<()> {
         let transaction = fence.transaction(sequence, page);
-        match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, transaction).await? {
+        match transact_in_sequence(&*self.etcd, &*self.runtime, self.timeouts, &transaction).await?
+        {
             true => Ok(()),
             false => {
                 Err(Error::unavailable("another node has taken over the writing of the records"))

@@ -67,10 +67,14 @@ impl RecordReplica {
         // The recovery deletes this key, so a late copy of the transaction cannot follow it.
         let key = format!("{STRANGERS_PREFIX}{node}");
         let found = announced.iter().find(|it| it.key == key);
-        let when = vec![
-            Compare::CreatedAt { revision: found.map_or(u64::MAX, |it| it.created_at), key },
-            Compare::CreatedAt { key: ALARM_KEY.to_owned(), revision: 0 },
-        ];
+        let mut when = vec![Compare::CreatedAt { key: ALARM_KEY.to_owned(), revision: 0 }];
+        // A log cannot compare it, and need not: a late copy finds its number taken.
+        if self.etcd.log_facts().is_none() {
+            when.push(Compare::CreatedAt {
+                revision: found.map_or(u64::MAX, |it| it.created_at),
+                key,
+            });
+        }
         let verdict = self.etcd.transact(Transaction { when, then: alarm.raising() }).await?;
         match verdict.applied {
             true => Ok(Some((alarm, verdict.revision))),

@@ -1,0 +1,15 @@
+# A state in a bucket took the leader past its memory
+
+**How it showed.** With no fault, a node of 96 MiB crashed within 20 jobs.
+
+**Cause.** Each request started a thread, whose stack stayed. Without those, a node still crashed after 27 jobs: the checks of the
+state ran before the process knew its budget, and left a dozen threads' stacks and heaps, about 7 MiB.
+
+**Fix.** A request to a bucket takes no thread, and those to a folder share six small ones. The checks run after the allocator has
+been limited.
+
+**Test.** The case of this name.
+
+**Cost.** None.
+
+**Found by:** the checker of histories.
