@@ -443,11 +443,13 @@ impl Layout {
             + self.blend_rows(rows) * size_of::<BlendRow>() as u64
     }
 
-    /// The same for an example block of the mean size. That can be many times its stored size, because the stored
-    /// form has no bytes for a missing vector.
-    pub fn mean_examples_bytes(&self) -> u64 {
+    /// The memory that indexing an example block of the mean size takes: its `stored_bytes`, its builder and the
+    /// result. That can be many times its stored size, which has no bytes for a missing vector or a repeated value.
+    pub fn indexing_bytes(&self, stored_bytes: u64) -> u64 {
         let blocks = u64::from(self.shape.example_blocks.max(1));
-        self.examples_bytes(self.shape.rows.div_ceil(blocks), self.shape.nonzeros.div_ceil(blocks))
+        let (rows, nonzeros) =
+            (self.shape.rows.div_ceil(blocks), self.shape.nonzeros.div_ceil(blocks));
+        stored_bytes + 2 * self.examples_bytes(rows, nonzeros)
     }
 
     /// Hints use at most this many features, the commonest. So an example block's index has a size

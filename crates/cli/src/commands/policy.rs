@@ -30,9 +30,10 @@ pub struct Args {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
-    let choose = |it: ArchiveOption| cluster.run(cluster.users()).map(|(_, old)| it.choose(&old));
-    let archive = args.archive.map(choose).transpose()?;
-    for change in [args.default_quota, archive, args.expire_after].into_iter().flatten() {
+    let old = cluster.run(cluster.users())?.1;
+    let archive = args.archive.map(|it| it.choose(&old));
+    let changes = in_safe_order(&old, archive, args.expire_after);
+    for change in args.default_quota.into_iter().chain(changes) {
         cluster.run(cluster.change(change))?;
     }
     if let Some(address) = args.forget_archive {
@@ -48,6 +49,17 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     json["archive"] = policy.archive.clone().into();
     json["former_archives"] = serde_json::json!(policy.former_archives);
     global.report(&json, |_| describe(&policy))
+}
+
+/// Orders two changes so that no job expires between them which would outlast both the `old` policy and the new.
+fn in_safe_order(
+    old: &Policy,
+    archive: Option<AdminChange>,
+    expiry: Option<AdminChange>,
+) -> impl Iterator<Item = AdminChange> {
+    let lifetime = |seconds: Option<u64>| seconds.unwrap_or(u64::MAX);
+    let is_longer = matches!(expiry, Some(AdminChange::SetExpiry(new)) if lifetime(new) > lifetime(old.expire_after_seconds));
+    (if is_longer { [expiry, archive] } else { [archive, expiry] }).into_iter().flatten()
 }
 
 fn describe(policy: &Policy) -> String {
@@ -110,6 +122,21 @@ mod tests {
         }
         for (text, seconds) in [("6min", 360), ("1month", 2_630_016), ("30d", 2_592_000)] {
             assert_eq!(expiry(text), Ok(AdminChange::SetExpiry(Some(seconds))));
+        }
+    }
+
+    #[test]
+    fn the_archive_changes_while_jobs_have_the_longer_of_their_two_lifetimes() {
+        for (old, new, is_expiry_first) in [
+            (Some(5), None, true),
+            (Some(5), Some(9), true),
+            (Some(5), Some(2), false),
+            (None, Some(2), false),
+        ] {
+            let old = Policy { expire_after_seconds: old, ..Policy::default() };
+            let (archive, expiry) = (AdminChange::SetArchive(None), AdminChange::SetExpiry(new));
+            let first = in_safe_order(&old, Some(archive), Some(expiry)).next().unwrap();
+            assert_eq!(matches!(first, AdminChange::SetExpiry(_)), is_expiry_first);
         }
     }
 }

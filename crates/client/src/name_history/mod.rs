@@ -37,6 +37,8 @@ pub(crate) struct Entry {
     /// Its number in the cluster that ran it.
     pub job: JobId,
     pub remains: Remains,
+    /// If another cluster's note names it, the id of the era that archived it, and the time in its folder's name.
+    archived: Option<(u64, String)>,
 }
 
 /// What there is of a job.
@@ -102,6 +104,7 @@ impl NameHistory {
             fate,
             job,
             remains,
+            archived: None,
         };
         let jobs = view.jobs.iter().map(|it| {
             let fate = if it.is_done { Fate::Done } else { Fate::Unfinished };
@@ -215,9 +218,16 @@ impl Entry {
         else {
             return false;
         };
+        // A restored copy has its original's identity. Only the times show that the original has gone on.
+        let outlived_its_copy = || {
+            let both = self.archived.as_ref().zip(chosen.archived.as_ref());
+            both.is_some_and(|(own, theirs)| own.0 != theirs.0 && own.1 > theirs.1)
+        };
         self.fate == chosen.fate
-            && own.cluster != theirs.cluster
-            && own.clusters_at_last > theirs.arrival
+            && match own.cluster == theirs.cluster {
+                true => outlived_its_copy(),
+                false => own.clusters_at_last > theirs.arrival,
+            }
     }
 }
 
@@ -299,12 +309,14 @@ fn archived(view: &NameView, archive: &Listing) -> Vec<Entry> {
             }
             (None, None) => vec![(Origin::Unknown(model.time.clone()), false)],
         };
+        let era = noted.get(model).and_then(|it| it.values().next()).map(|it| it.0.era.id);
         entries.extend(origins.into_iter().map(|(origin, is_deleted)| Entry {
             user: model.user.clone(),
             origin,
             fate: if is_deleted { Fate::Deleted } else { Fate::Done },
             job: model.job,
             remains: remains.clone(),
+            archived: era.map(|it| (it, model.time.clone())),
         }));
     }
     entries.retain(|it| it.fate != Fate::Deleted || it.remains != Remains::Nothing);

@@ -226,6 +226,22 @@ fn the_name_of_an_archived_model_passes_to_no_other_when_the_archive_has_lost_it
 }
 
 #[test]
+fn a_drill_on_a_restored_copy_does_not_take_the_name_from_the_originals_later_model() {
+    let mut world = World::default();
+    let (own, copy) = (world.new_cluster(), 1);
+    world.views.push(world.views[own].clone());
+    world.views[copy].record.begin_era(1, 77);
+    for (cluster, job) in [(copy, 1), (own, 2)] {
+        world.finish(cluster, job, "ann");
+        let Listing { models, notes, .. } = &mut world.archive;
+        models.last_mut().unwrap().0.time = job.to_string();
+        notes.last_mut().unwrap().model.time = job.to_string();
+    }
+    let next = world.new_cluster();
+    assert_eq!(world.meaning(next, "ann"), "ambiguous");
+}
+
+#[test]
 fn a_restored_backup_goes_on_from_the_archive_and_leaves_the_original_alone() {
     let mut world = World::default();
     let (own, copy) = (world.new_cluster(), 1);

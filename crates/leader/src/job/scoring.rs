@@ -59,6 +59,11 @@ impl Job {
             && !(self.has_answered() && self.scoring_waits_for().is_some())
     }
 
+    /// The folder in which it is still to put its answers, if it is.
+    pub fn unfinished_answers(&self) -> Option<&str> {
+        self.scoring.as_ref()?.record.request.out.as_deref().filter(|_| self.is_active())
+    }
+
     fn scoring_parts(&mut self) -> (&mut Scoring, ScoringJob<'_>, &mut ScoringProgress) {
         let ScoringState { record, driver, .. } =
             &mut **self.scoring.as_mut().expect("it is a scoring job");

@@ -156,6 +156,7 @@ impl Job {
     fn lacks_data(&self, cluster: &Cluster) -> bool {
         let stored = self.data.iter().flat_map(|data| data.objects());
         self.loss.lacks_an_input()
+            || (self.needs_local_parts() && !cluster.members.are_all_up())
             || stored.chain(self.uploads()).any(|object| !cluster.replicas.has(object))
     }
 

@@ -1,5 +1,7 @@
 //! Checks a submission, and turns it into the records of a new job. Nothing here changes any state.
 
+use std::path::Path;
+
 use rotamax_base::{Digest, Error, Result};
 use rotamax_sources::NumberedTable;
 use rotamax_wire::{
@@ -106,6 +108,7 @@ pub(super) fn check_scoring(
 ) -> Result<Checked> {
     jobs.check_number_of_jobs(&submission)?;
     request.out.iter().try_for_each(|out| check_outside_inputs(jobs, out))?;
+    request.out.iter().try_for_each(|out| check_has_no_other_writer(jobs, out))?;
     let missing = check_uploads(cluster, &submission, &uploaded)?;
     if !missing.is_empty() {
         return Ok(Checked::UploadsMissing(missing));
@@ -131,11 +134,25 @@ pub(super) fn check_scoring(
 /// Fails if answers in the folder `out` would become rows of a job that may read its files again. The
 /// nodes judge every other use of a folder by the files in it, but only the leader knows this one.
 fn check_outside_inputs(jobs: &JobQueue, out: &str) -> Result<()> {
-    let found = jobs.inputs().find(|(_, input)| std::path::Path::new(out).starts_with(input));
+    let found = jobs.inputs().find(|(_, input)| Path::new(out).starts_with(input));
     found.map_or(Ok(()), |(job, input)| {
         let problem = format!("it is inside {input}, which job {job} reads; name another output");
         Err(Error::bad_input(problem).at(out))
     })
+}
+
+/// Fails if another job is still to put its answers in the folder `out`, or above or below it.
+fn check_has_no_other_writer(jobs: &JobQueue, out: &str) -> Result<()> {
+    let overlaps =
+        |other: &str| Path::new(out).starts_with(other) || Path::new(other).starts_with(out);
+    match jobs.iter().find(|job| job.unfinished_answers().is_some_and(overlaps)) {
+        None => Ok(()),
+        Some(job) => Err(Error::bad_input(format!(
+            "job {} is writing its answers there; wait for it or cancel it, or give --out a new folder",
+            job.id()
+        ))
+        .at(out)),
+    }
 }
 
 /// Returns the job that `--data-of` names, if the submission can use that job's stored data.

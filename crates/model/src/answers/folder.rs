@@ -27,7 +27,7 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Hasher, Result, address::in_bucket, guard};
 use rotamax_sources::{
-    CheckedPath,
+    CheckedPath, Location,
     bucket::{Key, names_under},
     transfers,
 };
@@ -124,6 +124,7 @@ impl AnswerFolder {
         check_folder_place(name, access)?;
         if may_make == MayMake::Folder {
             make_folder(name, access)?;
+            in_bucket(name.as_ref()).map_or(Ok(()), |it| Location::new(it)?.make_folder())?;
         }
         // Another job may have taken a folder above it meanwhile.
         check_folder_place(name, access)?;

@@ -90,9 +90,20 @@ impl Location {
         Error::from(error).at(self)
     }
 
-    /// Makes this folder and those above it. A bucket needs none.
+    /// Makes this folder and those above it. A bucket needs none, but must have no object of that name, which
+    /// readers would take in the folder's place.
     pub fn make_folder(&self) -> Result<()> {
-        self.local_path().map_or(Ok(()), guard::create_folders).map_err(|it| self.explain(it))
+        match &self.0 {
+            Kind::Disk(path) => guard::create_folders(path).map_err(|it| self.explain(it)),
+            // A whole bucket has no key of its own.
+            Kind::Bucket(address) => match Key::new(address.trim_end_matches('/')) {
+                Ok(key) if key.file()?.is_some() => Err(Error::bad_input(
+                    "it is a file, and not a folder; remove it, or name another",
+                )
+                .at(address)),
+                _ => Ok(()),
+            },
+        }
     }
 
     /// Returns the file's contents, or `None` if its folder can be read and does not have it.

@@ -13,12 +13,9 @@ use crate::memory::CachedBlockKey;
 pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), Failure> {
     let (memory, schedule) =
         (&cx.ingester.memory, &Arc::new(cx.fetch_schedule(&step.schedule).await?));
-    // Every thread may begin a block before any has taken its permit.
-    let indexing_bytes = schedule.layout().mean_examples_bytes() * u64::from(step.threads);
     let load = |(number, object): (u32, Object)| async move {
-        if !memory.make_room_for_blocks((2 * object.bytes).max(indexing_bytes)) {
-            return Ok(());
-        }
+        let indexing_bytes = schedule.layout().indexing_bytes(object.bytes);
+        let Some(working) = memory.block_permit(indexing_bytes) else { return Ok(()) };
         let block = match memory.take_built(object.digest) {
             Some(block) => block,
             None => {
@@ -35,6 +32,7 @@ pub(super) async fn preload(cx: &StepContext<'_>, step: &Preload) -> Result<(), 
         // The thread keeps the block itself, because the step is stopped as soon as ingest ends.
         let index = move || {
             let examples = schedule.index(number, &block)?;
+            drop(working);
             if let Some(permit) = memory.block_permit(examples.memory_bytes() as u64)
                 && memory.cached_block(key).is_none()
             {

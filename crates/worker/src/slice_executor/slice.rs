@@ -235,7 +235,7 @@ impl SliceExecutor {
             });
         // While they are being indexed, the fetched blocks use the working memory, which is idle.
         let largest = hold.example_blocks.iter().map(|block| block.object.bytes).max().unwrap_or(1);
-        let load_bytes = (3 * largest).max(2 * schedule.layout().mean_examples_bytes());
+        let load_bytes = (3 * largest).max(schedule.layout().indexing_bytes(largest));
         let at_once = (hold.working_bytes / load_bytes) as usize;
         let at_once = at_once.clamp(1, LOADS_PER_THREAD * self.threads as usize + 1);
         let permit = self.memory.permit(hold.working_bytes).await?;

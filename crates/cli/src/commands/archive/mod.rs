@@ -67,16 +67,18 @@ impl ArchiveOption {
 
     /// Returns the change that chooses the archive which is at this address now.
     ///
-    /// A folder that has no mark gets one, unless the policy has it already: it may then be a mount point
-    /// whose volume is away. The nodes may see other folders than this machine does, so a failure is only
+    /// A folder that has no mark gets one, unless the policy has it as its archive or as a former one: it
+    /// may then be a mount point whose volume is away. The nodes may see other folders than this machine does, so a failure is only
     /// a warning.
     pub fn choose(self, policy: &Policy) -> AdminChange {
-        let is_new = !self.is_in(policy);
+        let present = self.is_in(policy).then(|| policy.archive_mark.clone());
         let Some(address) = self.0 else { return AdminChange::SetArchive(None) };
+        let former = policy.former_archives.iter().find(|it| it.is_at(&address));
+        let known_mark = present.or(former.map(|it| it.mark.clone()));
         let folder = Path::new(&address);
         let find_mark = || match read_mark(folder)? {
             Some(mark) => Ok(mark),
-            None if is_new => make_mark(folder),
+            None if known_mark.is_none() => make_mark(folder),
             None => Err(Error::not_found(format!("it has no file {MARK}; {IF_UNMARKED}"))),
         };
         let mark = (!address::is_address(&address)).then(find_mark).transpose();
@@ -84,7 +86,7 @@ impl ArchiveOption {
             output::warn_of(&format!(
                 "nothing is archived until the nodes have {address}: {error}"
             ));
-            policy.archive_mark.clone().filter(|_| !is_new)
+            known_mark.flatten()
         });
         AdminChange::SetArchive(Some(ChosenArchive { address, mark }))
     }
@@ -322,11 +324,12 @@ fn open_or_write(
         }
     };
     // Once the child is here, a former archive that is away passes for one that was moved here whole.
-    // So the parent is copied first.
-    if task.may_write && former.is_some_and(|it| Folder::fingerprint_at(it).is_ok()) {
-        provide_parent()?;
-    }
-    Ok(provide(out, task.fingerprint, false)? && provide_parent()?)
+    // So the parent is copied first. If that fails, the child must still be saved.
+    let is_moving = task.may_write && former.is_some_and(|it| Folder::fingerprint_at(it).is_ok());
+    let parent_failure = is_moving.then(provide_parent).and_then(Result::err);
+    let has_model = provide(out, task.fingerprint, false)?;
+    parent_failure.map_or(Ok(()), Err)?;
+    Ok(has_model && provide_parent()?)
 }
 
 /// Finds a parent in the archive that has its `child`. There is none if that archive has gone, but it is an
@@ -361,4 +364,22 @@ fn sync_name(model: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rotamax_wire::archive::FormerArchive;
+
+    use super::*;
+
+    #[test]
+    fn the_empty_mount_point_of_a_former_archive_gets_no_mark() {
+        let folder = tempfile::tempdir().unwrap();
+        let (address, mark) = (folder.path().display().to_string(), Some("first".to_owned()));
+        let former = FormerArchive { address: address.clone(), mark: mark.clone(), error: None };
+        let policy = Policy { former_archives: vec![former], ..Policy::default() };
+        let change = ArchiveOption(Some(address)).choose(&policy);
+        assert!(matches!(change, AdminChange::SetArchive(Some(it)) if it.mark == mark));
+        assert_eq!(read_mark(folder.path()), Ok(None));
+    }
 }
