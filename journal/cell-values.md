@@ -7,8 +7,7 @@ All five now call `standard_value`.
 ## Which spelling
 
 A category's spelling joins more values, such as `1.10` and `1.1`. A label's was chosen, because branches and previous answers are
-labels, `--by label` must keep classes apart, and the split already used it. With the category's, rows would have moved across
-the splits of stored models in both directions.
+labels, `--by label` must keep classes apart, and the split already used it.
 
 ## Which cells are missing
 
@@ -20,17 +19,19 @@ R writes `NA`, Polars `NaN` and PostgreSQL `\N` where Parquet has a null. But `N
 | Branch, previous answer | If the model has it | The model knows. |
 | Segment | Unless it is `NaN` | A report should name Namibia, and a category column reads it so. |
 
+## Numbers that CSV spells otherwise
+
+A whole float above 2^53, or above 2^24 in 32 bits, has all its digits as a Parquet id, and only the significant ones in CSV. With decimal
+commas, pandas writes the seller 101 as `101,0`. Both get the other format's spelling. No other number with a comma is changed, since
+`1,250` and `1,2` have other meanings, and nobody splits by a fraction.
+
 ## Earlier models
 
-The new test rows are a subset of the earlier ones, so a warm start from an earlier model learns none of its own test rows. An earlier
-model alone is still judged on all the rows that its release chose: its options lack `has_learnt_marks`. A comparison with a later
-model reads only the rows that neither has learnt.
+A model records its `SplitRule`, and one of an earlier release is still judged on the rows that its release chose.
+
+The first fix changed only the missing marks. The new test rows were then a subset of the earlier ones, and one flag was enough. The numbers
+above move rows in both directions, so a warm start from an earlier model, and a comparison with one, read only the rows that both rules choose.
 
 An earlier model does not record the format that it was trained on. So one that learnt a Parquet file is still judged on the `NaN`
-rows of its CSV export. Using the new rule for all models would end that, but would change the figures of every earlier model
-that is judged on its own CSV file.
-
-## Left as it is
-
-A whole float above 2^53, or above 2^24 in 32 bits, has all its digits in Parquet, and only the significant ones in CSV. Joining those
-would move rows into stored models' test rows.
+rows of its CSV export. Giving it both rules would end that, but would change the figures of every earlier model that is judged on
+its own CSV file.

@@ -9,6 +9,9 @@ of two versions in `compare`, and let `--validation` measure another version tha
 | The two models of `compare`, and the held-out rows of `tune` | The listed parts, so a plain folder is listed once too. |
 | A training and its `--validation`, and the trainings of `tune` | The tables' versions, in `ReadOptions::table_versions`. They travel with a job, so the nodes use them for `--shared`. |
 
+Only the nodes may see the data of `--shared`. So the versions are those of the held-out rows' tables, and the data is looked at only if one of
+those may have to be read at `--table-version`. The first fix always listed the data, which a client without access to it could not.
+
 A training gets versions and not parts, because the nodes list its files themselves. A cache for the whole process was not tried: Python
 and the nodes live through many commands, and must see later commits.
 

@@ -5,7 +5,7 @@
 
 **Cause.** The guard was given a folder's files in place of the folder.
 
-**Fix.** `check_outside_data` guards the folder, its files and the folders that its links lead to. It also guards `--keep-epochs`.
+**Fix.** `check_outside_data` guards the folder, its files and the folders that its links lead to. It also guards `--keep-epochs` and the store of `promote`.
 Hidden names such as `_answers.csv` are still allowed, since no listing reads them.
 
 **Test.** `no_output_replaces_an_input`.

@@ -9,7 +9,7 @@ second was judged on 600 rows that it had learnt.
 [cell-values.md](../cell-values.md).
 
 **Test.** `test_a_row_without_a_value_is_never_a_test_row` and
-`only_models_that_never_learnt_the_rows_with_marks_are_judged_on_them`.
+`no_model_is_judged_on_a_row_that_it_or_its_parent_has_learnt`.
 
 **Cost.** A model's options have a new key. A real value `NA` is never a test row.
 

@@ -9,6 +9,6 @@
 
 **Test.** `test_validation_reads_the_version_that_is_trained_on`.
 
-**Cost.** Such a job finds its data's files once more.
+**Cost.** Such a job reads the logs of those rows' tables once more.
 
 **Found by:** a tester of Delta and Iceberg tables.

@@ -30,7 +30,9 @@ def in_each_format(rows: pd.DataFrame, folder: Path) -> list[Path]:
     rows.to_parquet(folder / "rows.parquet")
     for name, gap in ("pandas", ""), ("polars", "NaN"), ("r", "NA"):
         rows.to_csv(folder / f"{name}.csv", index=False, na_rep=gap)
-    return [folder / it for it in ("rows.parquet", "pandas.csv", "polars.csv", "r.csv")]
+    rows.to_csv(folder / "german.csv", index=False, sep=";", decimal=",")
+    names = "rows.parquet", "pandas.csv", "polars.csv", "german.csv", "r.csv"
+    return [folder / it for it in names]
 
 
 def test_a_row_without_a_value_is_never_a_test_row(tmp_path: Path) -> None:
@@ -61,8 +63,8 @@ def test_segments_branches_and_previous_answers_are_the_same(tmp_path: Path) -> 
     files = in_each_format(rows, tmp_path)
     command("train", files[0], *JOB, "--out", model)
     by = "--by", "department", "--by", "is_new"
-    segments = [command("evaluate", model, it, *by)["segments"] for it in files[:3]]
-    assert segments == [segments[0]] * 3
+    segments = [command("evaluate", model, it, *by)["segments"] for it in files[:-1]]
+    assert segments == [segments[0]] * 4
     answers = set()
     for file in files:
         within = "--within-column", "department", "--label-separator", "/"

@@ -27,6 +27,7 @@ ROWS = 600
 KINDS: dict[str, Callable[[int], Any]] = {
     "integer": lambda n: 100 + n,
     "whole": lambda n: 100.0 + n,
+    "hash": lambda n: float(7**21 * (n + 1)),
     "fraction": lambda n: n / 8 - 1,
     "truth": lambda n: n % 2 == 0,
     "word": lambda n: f"café {n}/b",

@@ -74,6 +74,7 @@ fn no_output_replaces_an_input() {
         "predict model links --out data/train/answers.csv",
         &format!("{TRAIN} --out data/train/model"),
         &format!("{TRAIN} --out other --keep-epochs data/train/epochs"),
+        "promote model data/train/store --test data/train --first",
         "predict model - --out data/test.csv",
         "predict model.rmx data/test.csv --out link.csv",
         "predict model data/test.csv --out model/answers.csv",

@@ -14,7 +14,7 @@ use rotamax_model::{CataloguePart, ParentFolder, StoredBlock};
 use rotamax_runtime::PIECE_BYTES;
 use rotamax_sources::{
     DataSource, Part, Piece, ReadOptions, cut_pieces, list_held_out_parts, list_training_parts,
-    table_versions_at,
+    shared_table_versions,
 };
 use rotamax_wire::Object;
 
@@ -94,13 +94,13 @@ impl Input {
 
     /// The pieces of the files that a job's model is to score, which can be read whatever options
     /// that model turns out to have. As in `evaluate`, the paths keep their order. The job's `options` are given
-    /// the versions of the tables among its `data`, so that one which is in both is read at one version.
+    /// the versions of their tables, so that one which is in its `data` too is read at one version.
     pub fn list_held_out(
         paths: &[impl AsRef<Path>],
         data: &[impl AsRef<Path>],
         options: &mut ReadOptions,
     ) -> Result<Vec<Self>> {
-        options.table_versions = table_versions_at(data, options)?;
+        options.table_versions = shared_table_versions(data, paths, options)?;
         Self::cut(list_held_out_parts(paths, options)?, Part::read_by_any_model)
     }
 

@@ -254,8 +254,9 @@ fn other_keys<T: Serialize>(ours: &T, theirs: &T) -> BTreeSet<String> {
     };
     ours.keys()
         .chain(theirs.keys())
-        // Those versions are what the command found, and not what it was given.
-        .filter(|&key| key != "table_versions" && ours.get(key) != theirs.get(key))
+        // Those two are what the command found, and not what it was given.
+        .filter(|&key| !["table_versions", "split_rule"].contains(&key.as_str()))
+        .filter(|&key| ours.get(key) != theirs.get(key))
         .cloned()
         .collect()
 }

@@ -82,7 +82,8 @@ pub fn train(
     config.validate()?;
     let mut options = options.checked()?;
     if let (Source::Files(paths), [_, ..]) = (source, &options.validation[..]) {
-        options.read.table_versions = rotamax_sources::table_versions_at(paths, &options.read)?;
+        options.read.table_versions =
+            rotamax_sources::shared_table_versions(paths, &options.validation, &options.read)?;
     }
     let options = &options;
     let first_kept = options.keep_epochs.as_ref().map(|all| kept_path(all, 1));

@@ -14,7 +14,7 @@ use rotamax_base::{Error, Result, address::in_bucket, guard};
 use rotamax_sources::{
     Search,
     bucket::{Key, has_key_starting},
-    is_bookkeeping, list_parts_with, table_around, transfers,
+    is_bookkeeping, list_parts_with, root_of_data, table_around, transfers,
 };
 
 /// A model's folder lists its files in this one.
@@ -54,11 +54,13 @@ pub fn check_outside_data(output: &Path, data: &[PathBuf]) -> Result<()> {
         None => {
             // Links lead out of a folder. One that cannot be listed fails when it is read.
             let search = Search::new(Default::default());
-            for folder in data.iter().filter(|it| it.is_dir()) {
+            let has_files =
+                |path: &&PathBuf| Path::new(root_of_data(&path.to_string_lossy())).is_dir();
+            for folder in data.iter().filter(has_files) {
                 for part in list_parts_with(&[folder], &search).unwrap_or_default() {
                     let within =
                         Path::new(&part.name).ancestors().take_while(|it| it.starts_with(folder));
-                    inputs.extend(within.map(Path::to_owned));
+                    inputs.extend(within.map(Path::to_owned).chain([PathBuf::from(&part.name)]));
                 }
             }
             real_path(&guard::follow_links(output)?)?

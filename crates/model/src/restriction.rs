@@ -149,18 +149,27 @@ impl Branches {
 
     /// Returns the classes that are at or below `branch`.
     fn classes_under(&self, branch: &str, model: &Catalogue) -> Vec<u32> {
+        self.spelt_under(&self.spelling(branch, model), model).collect()
+    }
+
+    /// The same for a branch that is spelt as the model's labels spell it.
+    fn spelt_under(&self, branch: &str, model: &Catalogue) -> impl Iterator<Item = u32> {
         let label = |class: &u32| &*model.labels()[*class as usize];
-        let under = |branch: &str| {
-            let from = &self.sorted[self.sorted.partition_point(|it| label(it) < branch)..];
-            let is_below = |class: &&u32| is_below(label(class), branch.len(), &self.separator);
-            let starting = &from[..from.partition_point(|it| label(it).starts_with(branch))];
-            Vec::from_iter(starting.iter().filter(is_below).copied())
-        };
-        let found = under(&composed(branch.trim()));
+        let from = &self.sorted[self.sorted.partition_point(|it| label(it) < branch)..];
+        let starting = &from[..from.partition_point(|it| label(it).starts_with(branch))];
+        let is_under = move |class: &u32| is_below(label(class), branch.len(), &self.separator);
+        starting.iter().copied().filter(is_under)
+    }
+
+    /// Returns a branch as the model's labels would spell it.
+    fn spelling(&self, branch: &str, model: &Catalogue) -> String {
+        let written = composed(branch.trim()).into_owned();
+        if self.spelt_under(&written, model).next().is_some() {
+            return written;
+        }
         // A number may be spelt `12.0`, but the code `12.10` is not `12.1`.
-        let standard = found.is_empty().then(|| standard_label(branch));
         let is_same = |it: &String| !it.is_empty() && (self.separator != "." || !it.contains('.'));
-        standard.filter(is_same).map_or(found, |it| under(&it))
+        Some(standard_value(branch, |_| false)).filter(is_same).unwrap_or(written)
     }
 }
 
@@ -199,15 +208,16 @@ impl Restriction {
     /// model lacks has no class.
     pub fn apply(&self, query: &mut Query, branch: &str, model: &Catalogue) {
         let is_named = |branches: &&Branches| {
-            let is_branch = |mark: &str| !branches.classes_under(mark, model).is_empty();
+            let is_branch = |mark: &str| branches.spelt_under(mark, model).next().is_some();
             !standard_value(branch, is_branch).trim().is_empty()
         };
         let Some(branches) = self.branches.as_ref().filter(is_named) else {
             return query.allowed.clone_from(&self.unexcluded);
         };
-        let known = self.kept.lock().unwrap().get(branch.trim()).cloned();
+        let spelling = branches.spelling(branch, model);
+        let known = self.kept.lock().unwrap().get(&spelling).cloned();
         query.allowed = known.or_else(|| {
-            let mut classes = branches.classes_under(branch, model);
+            let mut classes = Vec::from_iter(branches.spelt_under(&spelling, model));
             if classes.is_empty() {
                 classes = classes_once_at(branch, Some(&branches.separator), model);
             }
@@ -221,11 +231,11 @@ impl Restriction {
             }
             // Clients choose the spellings, so only that of the model is kept.
             let is_kept = classes.len() >= FEWEST_KEPT_CLASSES
-                && model.labels()[classes[0] as usize].starts_with(branch.trim());
+                && model.labels()[classes[0] as usize].starts_with(&spelling);
             classes.retain(|&class| self.unexcluded.as_ref().is_none_or(|it| it.contains(class)));
             let set = Arc::new(ClassSet::of(classes.into_iter()));
             if is_kept {
-                self.kept.lock().unwrap().insert(branch.trim().to_owned(), set.clone());
+                self.kept.lock().unwrap().insert(spelling, set.clone());
             }
             Some(set)
         });
@@ -234,8 +244,8 @@ impl Restriction {
     /// Does that for each row of a batch. Any branch is at this `place` among a row's ids.
     pub fn apply_to_batch(&self, batch: &mut Batch, place: usize, model: &Catalogue) {
         for (query, ids) in batch.queries.iter_mut().zip(&batch.ids) {
-            let branch = ids.get(place).map(|it| it.to_bytes()).unwrap_or_default();
-            self.apply(query, &String::from_utf8_lossy(&branch), model);
+            let branch = ids.get(place).map(|it| it.as_cell()).unwrap_or_default();
+            self.apply(query, &branch, model);
         }
     }
 }

@@ -53,8 +53,8 @@ impl Steadiness {
     pub fn ask_batch(batch: &mut Batch, place: usize, model: &Catalogue) {
         for ((query, label), ids) in batch.queries.iter_mut().zip(&mut batch.labels).zip(&batch.ids)
         {
-            let previous = ids.get(place).map(|it| it.to_bytes()).unwrap_or_default();
-            *label = Self::ask(query, &String::from_utf8_lossy(&previous), model);
+            let previous = ids.get(place).map(|it| it.as_cell()).unwrap_or_default();
+            *label = Self::ask(query, &previous, model);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use pyo3::prelude::*;
-use rotamax_base::Error;
+use rotamax_base::{Error, address::is_address};
 use rotamax_model::{
     Batches, Folder, Judgement, ModelStore, PromoteOptions, Report, ReportOptions, Scorer,
     compare::{CompareOptions, compare},
@@ -21,7 +21,7 @@ use crate::{
 
 /// The native half of `rotamax.Store`. Its methods return what the commands print as JSON.
 #[pyclass(frozen, module = "rotamax._native")]
-pub struct Store(ModelStore);
+pub struct Store(ModelStore, PathBuf);
 
 /// A comparison as JSON, as text and as a web page.
 type Forms = (String, String, String);
@@ -30,7 +30,9 @@ type Forms = (String, String, String);
 impl Store {
     #[new]
     fn new(path: PathBuf) -> PyResult<Self> {
-        ModelStore::at(&path).map(Self).map_err(exception)
+        let store = ModelStore::at(&path).map_err(exception)?;
+        let path = if is_address(&path) { path } else { std::path::absolute(path)? };
+        Ok(Self(store, path))
     }
 
     fn live(&self, py: Python) -> PyResult<String> {
@@ -57,6 +59,10 @@ impl Store {
     ) -> PyResult<(String, Option<Forms>, Vec<String>)> {
         let ((data, old_data, unlabelled), reading) = (files, Reading::parse(reading)?);
         Task::run(py, 0, None, |_| {
+            rotamax_model::check_outside_data(
+                &self.1,
+                &[&data[..], &old_data, &unlabelled].concat(),
+            )?;
             let gate = CompareOptions { old_data, unlabelled, ..reading.for_comparison(limits)? };
             let label_map = gate.label_map.clone();
             let judge = |_: &Path, now: Option<&Path>, label_map| {

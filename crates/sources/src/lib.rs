@@ -15,8 +15,8 @@ mod support;
 
 pub use options::{
     CharNgrams, ColumnKind, FeatureColumn, FeatureColumns, Format, LabelMap, MissingLabels,
-    ModelColumns, NumberedTable, ParentOptions, ReadOptions, TermRule, TestRows, TestSplit,
-    TextFeatures,
+    ModelColumns, NumberedTable, ParentOptions, ReadOptions, SplitRule, TermRule, TestRows,
+    TestSplit, TextFeatures,
 };
 pub use read::{
     LONGEST_LINE_BYTES, Lists, Origin, Outline, PieceReader, Purpose,
@@ -47,7 +47,8 @@ pub use read::{
     named_files::table_around,
     part::{
         Cutting, Part, cut_pieces, list_held_out_parts, list_parts, list_parts_in_turn,
-        list_parts_with, list_training_parts, share_format, table_versions_at,
+        list_parts_with, list_training_parts, share_format, shared_table_versions,
+        table_versions_at,
     },
     partition_values::PartitionValues,
     piece::{Piece, number_lines, queue_pieces},

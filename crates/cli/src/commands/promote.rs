@@ -6,6 +6,7 @@ use rotamax_base::{Error, Result, guard::WorkFolder};
 use rotamax_client::FoundModel;
 use rotamax_model::{
     Batches, Judgement, ModelStore, Parts, PromoteOptions, Report, ReportOptions,
+    check_outside_data,
     compare::{CompareOptions, compare},
 };
 use rotamax_sources::{LabelMap, read_label_map};
@@ -64,6 +65,7 @@ pub fn run(args: Args, global: &Global) -> Result<u8> {
         fingerprint: None,
     };
     let gate = args.gate.options(args.scoring.reading(), None)?;
+    check_outside_data(&args.store, &[&args.data[..], &gate.old_data, &gate.unlabelled].concat())?;
     if !args.first {
         // An export may take long, and a mistyped store should not have to wait for it.
         store.live()?;

@@ -54,8 +54,7 @@ impl CompareOptions {
     pub fn reading_for(&self, old: &Catalogue, new: &Catalogue) -> QueryOptions {
         let most = self.reading.max_bad_rows.or(new.options().max_bad_rows).unwrap_or(0);
         let mut reading = QueryOptions { max_bad_rows: Some(most), ..self.reading.clone() };
-        reading.test_rows.leaves_out_marks =
-            [old, new].iter().any(|it| it.options().has_learnt_marks);
+        reading.test_rows.split_rule = Some(old.options().split_rule.and(new.options().split_rule));
         let skipped = &mut reading.test_rows.skip_labels;
         skipped.extend([old, new].iter().flat_map(|it| it.options().skip_labels.clone()));
         skipped.sort_unstable();

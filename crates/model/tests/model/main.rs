@@ -1,5 +1,6 @@
 //! These tests make up their weights, so a new training recipe changes nothing here.
 
+mod branches;
 mod compact;
 mod compare;
 mod fixture;

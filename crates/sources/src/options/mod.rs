@@ -23,7 +23,7 @@ pub use self::{
     format::Format,
     label_map::LabelMap,
     missing_labels::MissingLabels,
-    row_filter::{TestRows, TestSplit},
+    row_filter::{SplitRule, TestRows, TestSplit},
 };
 
 /// The default of [`ReadOptions::min_count`] for text. A word that only one row has can teach
@@ -153,9 +153,8 @@ pub struct ReadOptions {
     /// as it was spelt and read Parquet's dates as integers. Its queries are still read in that
     /// way.
     pub untyped_cells: bool,
-    /// Whether the model has learnt the rows that have a mark such as `NaN` in the column of its [`Self::test_split`].
-    /// Up to 0.12.0 a mark was hashed like any value, and such a model's test rows are still chosen in that way.
-    pub has_learnt_marks: bool,
+    /// The rule by which the model's test rows are chosen. A job's says only whether it has [`SplitRule::Both`].
+    pub split_rule: SplitRule,
     /// Whether `nan`, `NA` and the like are missing labels, as they are if all the others are numbers.
     pub nan_is_missing: bool,
     /// The number of columns, if Python was given a matrix without names, and otherwise 0. It decides
@@ -389,6 +388,9 @@ impl ReadOptions {
             options.skip_labels.clone_from(&parent.skip_labels);
         }
         options.test_split = options.test_split.or_else(|| parent.test_split.clone());
+        if parent.test_split.is_some() && parent.split_rule != SplitRule::Present {
+            options.split_rule = SplitRule::Both;
+        }
         options.had_label_names = parent.had_label_names;
         options.inherit_label_map(&parent.label_map);
         options.label_column = options.label_column.or_else(|| parent.label_column.clone());
@@ -429,7 +431,10 @@ impl ReadOptions {
             table_versions: BTreeMap::new(),
             remembered: true,
             features_were_chosen: false,
-            has_learnt_marks: true,
+            split_rule: match self.split_rule {
+                SplitRule::Both => SplitRule::Both,
+                SplitRule::Earlier | SplitRule::Present => SplitRule::Present,
+            },
             numbered_table: None,
             mark_classes: Vec::new(),
             own_label_map: None,

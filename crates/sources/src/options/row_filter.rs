@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{LabelMap, ReadOptions};
+use crate::RowId;
 use crate::standard_label;
 
 /// It keeps a split apart from the other hashes by which rows are held out. Models rely on it, so it never changes.
@@ -72,6 +73,34 @@ impl fmt::Display for TestSplit {
     }
 }
 
+/// How a cell becomes the value that a [`TestSplit`] hashes. A model is judged only on rows that it has not learnt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SplitRule {
+    /// That of 0.12.0 and before, to which `NaN` was a value, and a large float had more digits in Parquet than in CSV.
+    #[default]
+    Earlier,
+    /// [`RowId::value`]. Every training has this rule.
+    Present,
+    /// A test row must be one by both rules, as for a warm start from an earlier model, or a comparison with one.
+    Both,
+}
+
+impl SplitRule {
+    /// The rule for rows that neither of two models has learnt.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        if self == other { self } else { Self::Both }
+    }
+
+    /// Whether the row with this cell is a test row.
+    pub(crate) fn chooses(self, split: &TestSplit, cell: &RowId) -> bool {
+        let earlier = || standard_label(&String::from_utf8_lossy(&cell.to_bytes()));
+        (self == Self::Earlier || split.has(&cell.value(|_| false)))
+            && (self == Self::Present || split.has(&earlier()))
+    }
+}
+
 /// Which of the labelled rows a model is judged on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -80,8 +109,8 @@ pub struct TestRows {
     pub skip_labels: Vec<String>,
     /// If it is set, only its rows are read.
     pub split: Option<TestSplit>,
-    /// Whether one of the models that are judged [has learnt](ReadOptions::has_learnt_marks) the rows with marks.
-    pub leaves_out_marks: bool,
+    /// It takes the place of a model's own rule if two models are compared.
+    pub split_rule: Option<SplitRule>,
     /// Whether the user has said that no model has seen the rows, so that they need no split. Only the client uses it.
     #[serde(skip)]
     pub are_unseen: bool,

@@ -169,8 +169,24 @@ pub fn table_versions_at(
 ) -> Result<BTreeMap<String, u64>> {
     let (paths, search) = training_search(paths, options);
     match list_each(&paths, &search) {
-        Err(error) if error.kind != ErrorKind::BadInput => Err(error),
+        Err(error) if !matches!(error.kind, ErrorKind::BadInput | ErrorKind::Inaccessible) => {
+            Err(error)
+        }
         _ => Ok(search.table_versions()),
+    }
+}
+
+/// Returns the [`ReadOptions::table_versions`] with which a table among both the `data` and the rows that are
+/// `held_out` is read at one version. It looks at the data, which only the nodes may see, only if it must.
+pub fn shared_table_versions(
+    data: &[impl AsRef<Path>],
+    held_out: &[impl AsRef<Path>],
+    options: &ReadOptions,
+) -> Result<BTreeMap<String, u64>> {
+    let newest = table_versions_at(held_out, &ReadOptions::default())?;
+    match options.table_version.is_some() && !newest.is_empty() {
+        true => table_versions_at(data, options),
+        false => Ok(newest),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Leaves out the rows that `--skip-label` and `--test-split` say, in every format.
 
-use crate::{RawRow, ReadOptions, TestSplit, standard_label};
+use crate::{RawRow, ReadOptions, SplitRule, TestSplit, standard_label};
 
 /// Which rows one reader leaves out.
 pub(super) struct RowFilter {
@@ -8,8 +8,7 @@ pub(super) struct RowFilter {
     skipped_labels: Vec<String>,
     /// The split, and the place of its column among a row's ids.
     split: Option<(TestSplit, usize)>,
-    /// Whether a mark such as `NaN` is a value like any other in the split's column.
-    splits_marks: bool,
+    rule: SplitRule,
     is_training: bool,
 }
 
@@ -22,9 +21,10 @@ impl RowFilter {
         Self {
             skipped_labels: labels.flat_map(|it| [it.clone(), standard_label(it)]).collect(),
             split: options.split_for(is_training).map(|it| (it.clone(), options.id_columns.len())),
-            splits_marks: !is_training
-                && !options.has_learnt_marks
-                && !test_rows.is_some_and(|it| it.leaves_out_marks),
+            rule: match is_training {
+                true => SplitRule::Present,
+                false => test_rows.and_then(|it| it.split_rule).unwrap_or(options.split_rule),
+            },
             is_training,
         }
     }
@@ -40,25 +40,36 @@ impl RowFilter {
         let Some((split, place)) = self.split.as_ref().filter(|it| it.1 < row.ids.len()) else {
             return false;
         };
-        split.has(&row.ids.remove(*place).value(|_| self.splits_marks)) == self.is_training
+        self.rule.chooses(split, &row.ids.remove(*place)) == self.is_training
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
     use crate::{RowId, TestRows};
 
     #[test]
-    fn only_models_that_never_learnt_the_rows_with_marks_are_judged_on_them() {
-        let is_test_row = |model: &ReadOptions, leaves_out_marks| {
-            let test_rows = Some(TestRows { leaves_out_marks, .."seller:50".parse().unwrap() });
-            let mut row = RawRow { ids: vec![RowId::Text("NaN".into())], ..RawRow::default() };
-            !RowFilter::new(&ReadOptions { test_rows, ..model.clone() }, false).splits_off(&mut row)
+    fn no_model_is_judged_on_a_row_that_it_or_its_parent_has_learnt() {
+        let cells = (0..500).map(|it| format!("{it},0")).chain(["NaN".into()]);
+        let test_rows = |model: &ReadOptions, split_rule| {
+            let test_rows = Some(TestRows { split_rule, .."seller:5".parse().unwrap() });
+            let filter = RowFilter::new(&ReadOptions { test_rows, ..model.clone() }, false);
+            let row =
+                |cell: &str| RawRow { ids: vec![RowId::Text(cell.into())], ..RawRow::default() };
+            BTreeSet::from_iter(cells.clone().filter(|cell| !filter.splits_off(&mut row(cell))))
         };
-        let of_earlier_release = serde_json::from_str(r#"{"test_split": "seller:50"}"#).unwrap();
-        assert!(is_test_row(&of_earlier_release, false));
-        assert!(!is_test_row(&of_earlier_release, true));
-        assert!(!is_test_row(&of_earlier_release.for_model(true), false));
+        let earlier: ReadOptions = serde_json::from_str(r#"{"test_split": "seller:5"}"#).unwrap();
+        let as_written = cells.clone().filter(|it| earlier.test_split.as_ref().unwrap().has(it));
+        let (then, now) = (test_rows(&earlier, None), test_rows(&earlier.for_model(true), None));
+        assert!(then == as_written.collect() && then.contains("NaN") && !now.contains("NaN"));
+        let child = ReadOptions::default().inheriting(&earlier).for_model(true);
+        let grandchild = ReadOptions::default().inheriting(&child).for_model(true);
+        let compared = test_rows(&earlier, Some(earlier.split_rule.and(SplitRule::Present)));
+        for found in [test_rows(&child, None), test_rows(&grandchild, None), compared] {
+            assert!(!found.is_empty() && found == &then & &now && found != now);
+        }
     }
 }

@@ -1,7 +1,13 @@
 //! What a cell means where it is compared with others: as a split's value, a group, a segment, a branch or a
 //! previous answer. Only ids stay as they were written.
 
-use super::{RowId, cell::standard_label};
+use std::borrow::Cow;
+
+use super::{
+    RowId,
+    cell::{Cell, standard_label},
+};
+use crate::StoredType;
 
 /// What R, pandas, Python, SQL databases and spreadsheets write for a missing value.
 const MARKS: [&str; 10] =
@@ -13,28 +19,46 @@ pub fn is_missing_mark(label: &str) -> bool {
     MARKS.contains(&label) || label.strip_prefix('-').unwrap_or(label).eq_ignore_ascii_case("nan")
 }
 
-/// Returns the standard spelling of a cell, such as `101` for `101.0`, or nothing if it is missing. A mark such as
-/// `NaN` or `NA` is missing too, because one file has it where another has a null, unless `is_value` knows better.
+/// Returns the standard spelling of a cell, such as `101` for `101.0`, or nothing if it is missing. One file has a mark
+/// such as `NaN` or `NA` where another has a null, and with decimal commas it has `101,0` for `101`. Either is kept
+/// only if it `is_value`.
 pub fn standard_value(cell: &str, is_value: impl FnOnce(&str) -> bool) -> String {
     let mut value = standard_label(cell);
-    if is_missing_mark(&value) && !is_value(&value) {
-        value.clear();
+    let whole = value.strip_suffix(",0").filter(|it| it.parse::<i128>().is_ok());
+    if let Some(kept_bytes) = whole.map(str::len).or(is_missing_mark(&value).then_some(0))
+        && !is_value(&value)
+    {
+        value.truncate(kept_bytes);
     }
     value
 }
 
 impl RowId {
+    /// The cell as a CSV file would have it. That has only the significant digits of a large float, and an id has all.
+    pub fn as_cell(&self) -> Cow<'_, str> {
+        let (Self::Text(text) | Self::Typed(_, text)) = self else {
+            return String::from_utf8_lossy(&self.to_bytes()).into_owned().into();
+        };
+        let text = String::from_utf8_lossy(text);
+        let float = match self {
+            Self::Typed(StoredType::Double, _) => text.parse().ok().map(Cell::Float),
+            Self::Typed(StoredType::Float, _) => text.parse().ok().map(Cell::of_f32),
+            _ => None,
+        };
+        float.map_or(text, |it| it.to_string().into())
+    }
+
     /// The cell's [`standard_value`].
     pub fn value(&self, is_value: impl FnOnce(&str) -> bool) -> String {
         match self {
             Self::Signed(Some(number)) => number.to_string(),
-            _ => standard_value(&String::from_utf8_lossy(&self.to_bytes()), is_value),
+            _ => standard_value(&self.as_cell(), is_value),
         }
     }
 
     /// The name of the cell's segment. As in a category column, `NA` may be Namibia, and only `NaN` is missing.
     pub fn segment(&self) -> String {
-        self.value(|mark| !mark.trim_start_matches('-').eq_ignore_ascii_case("nan"))
+        self.value(|text| MARKS.contains(&text))
     }
 
     /// The name of the cell's group, which is empty if it is in none.
@@ -55,7 +79,9 @@ mod tests {
     fn every_spelling_of_a_value_or_of_a_gap_means_the_same() {
         let text = |it: &str| RowId::Text(it.into());
         for (typed, spellings) in [
-            (RowId::Signed(Some(101)), &["101", "101.0", " 101", "1.01e+02"][..]),
+            (RowId::Signed(Some(101)), &["101", "101.0", " 101", "1.01e+02", "101,0"][..]),
+            (RowId::of_float(2_f64.powi(70), StoredType::Double), &["1.1805916207174113e+21"]),
+            (RowId::of_float(123_456_792.0, StoredType::Float), &["123456790.0", "1.2345679e+08"]),
             (text("true"), &["True", "TRUE"]),
             (text("2020-01-01 09:30:00"), &["2020-01-01T09:30:00.000000Z"]),
             (RowId::Signed(None), &["", " ", "NaN", "nan", "NA", "NULL", "\\N"]),

@@ -43,7 +43,7 @@ pub struct ClusterArgs {
     // on every node. Turn it on for large data on a shared file system or in S3. The time that it
     // saves was not measured; journal/uploads.md has what an upload costs.
     #[arg(long)]
-    shared: bool,
+    pub shared: bool,
     /// A name for the jobs. Trials are called NAME/SETTINGS, and a final job on all the rows is
     /// called NAME [default: tune]
     #[arg(long)]
@@ -88,6 +88,7 @@ pub fn run(sweep: &Sweep, args: &ClusterArgs, global: &Global) -> Result<Report>
         args,
         parent,
         parent_folder,
+        table_versions: BTreeMap::new(),
         disposable: BTreeSet::new(),
         // Only its owner can hold the parent.
         holds: parent
@@ -116,6 +117,8 @@ struct Jobs<'a> {
     args: &'a ClusterArgs,
     parent: Option<ModelName>,
     parent_folder: Option<ParentFolder>,
+    /// The versions at which the jobs so far have read their tables.
+    table_versions: BTreeMap<String, u64>,
     /// The jobs that this sweep has submitted, and that should not outlast it.
     disposable: BTreeSet<JobId>,
     /// Keeps the data and the models that the sweep may still need on the nodes.
@@ -201,6 +204,9 @@ impl Jobs<'_> {
         trials.extend(grid.trials(model.catalogue())?);
         let held_out =
             sweep.held_out.read(model.catalogue(), &trials[start..], default_memory().0)?;
+        let sources = model.provenance().sources.iter();
+        self.table_versions
+            .extend(sources.filter_map(|it| Some((it.address.clone(), it.table_version?))));
         drop(model);
 
         let parallel = sweep.parallel.map_or(USUAL_TRIALS_AT_ONCE, NonZero::get);
@@ -250,6 +256,7 @@ impl Jobs<'_> {
     /// Gives a job these reading options, and those that they leave to its parent.
     fn reading_with(&self, job: NewJob, read: &ReadOptions) -> Result<NewJob> {
         let mut job = NewJob { options: read.clone(), ..job };
+        job.options.table_versions.extend(self.table_versions.clone());
         self.cluster.run(self.cluster.inherit_options(&mut job))?;
         Ok(job)
     }

@@ -10,7 +10,9 @@ use std::{num::NonZero, path::PathBuf};
 
 use rotamax_base::{Error, Result};
 use rotamax_model::{ModelWriter, is_pipe};
-use rotamax_sources::{ReadOptions, list_held_out_parts, list_training_parts, table_versions_at};
+use rotamax_sources::{
+    ReadOptions, list_held_out_parts, list_training_parts, shared_table_versions, table_versions_at,
+};
 
 use self::{
     grid::{Axis, Grid, Trial},
@@ -139,7 +141,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         ));
     }
     let has_pipe = args.data.iter().chain(&args.validation).any(is_pipe);
-    read.table_versions = table_versions_at(&args.data, &read)?;
+    read.table_versions = shared_table_versions(&args.data, &args.validation, &read)?;
+    // Otherwise only the nodes may see the data, and the first job finds its versions.
+    if !args.on_cluster.shared || args.validation.is_empty() {
+        read.table_versions.extend(table_versions_at(&args.data, &read)?);
+    }
     let held_out = if args.validation.is_empty() {
         read.hold_out = Some(share_to_hold_out(&args.data, &read, args.hold_out)?);
         HeldOutSource::PartOf(list_held_out_parts(&args.data, &read)?, read.format.into())

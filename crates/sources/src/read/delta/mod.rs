@@ -75,8 +75,14 @@ pub(super) fn read<'a>(
     search: &Search,
 ) -> Result<Snapshot> {
     let pinned = search.wanted_version(table);
-    let log = &needed_log(pinned, hint, log_after)?;
-    let (version, last) = versions_to_read(pinned, log, search);
+    let mut log = needed_log(pinned, hint, &log_after)?;
+    let (version, last) = versions_to_read(pinned, &log, search);
+    // A folder's listing may miss a commit that lands meanwhile, and still show a later file.
+    let first_commit = newest_checkpoint(&log, version).map_or(0, |it| it.0);
+    if let Some(missed) = (first_commit..=last).find(|&it| !log.has(&commit_name(it))) {
+        log.files.extend(log_after(&format!("{missed:0VERSION_DIGITS$}"))?.files);
+    }
+    let log = &log;
     let snapshot = Snapshot::new(Lakehouse::Delta, table, version);
     let newest = log.names().filter_map(version_shown_by).max().unwrap_or(0);
     if search.rules.table_version > Some(newest) {
@@ -89,9 +95,13 @@ pub(super) fn read<'a>(
     replay.read_all(log, checkpoint.into_iter(), search)?;
     let sidecars = std::mem::take(&mut replay.sidecars);
     replay.read_all(log, sidecars.into_iter(), search)?;
-    let commits = (first_commit..=last).map(|it| format!("{it:0VERSION_DIGITS$}.json"));
+    let commits = (first_commit..=last).map(commit_name);
     replay.read_all(log, commits, search)?;
     replay.finish()
+}
+
+fn commit_name(version: u64) -> String {
+    format!("{version:0VERSION_DIGITS$}.json")
 }
 
 /// The first and the last version whose files are listed. They differ only for a machine's own table, which
@@ -302,4 +312,25 @@ fn newest_checkpoint(log: &TableLog, last: u64) -> Option<(u64, Vec<String>)> {
         };
         Some((version_in(version).filter(|&it| it <= last)?.checked_add(1)?, parts))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_commit_that_a_listing_has_missed_is_looked_for_again() {
+        let commit = [r#"{"protocol": {"minReaderVersion": 1}}"#, r#"{"metaData": {}}"#].join("\n");
+        let open = |_: &str, _: &_| Ok(Box::new(std::io::Cursor::new(commit.clone())) as _);
+        let is_first = Cell::new(true);
+        let log_after = |_: &str| {
+            let versions = if is_first.replace(false) { [0, 2] } else { [1, 3] };
+            let files = versions.map(|it| (commit_name(it), None)).into();
+            Ok(TableLog { folder: "table/_delta_log/", files, open: &open })
+        };
+        let snapshot = read("table/", None, log_after, &Search::new(Default::default())).unwrap();
+        assert_eq!(snapshot.identity().1, 2);
+    }
 }
