@@ -93,3 +93,18 @@ the whitened columns to a half and a quarter. Cells have top-1 and the log-loss,
 | 30, 10,000, 0.5 | 97.6, .07 | 96.7, .10 | 97.5, .08 |
 | 30, 10,000, 1 | 97.5, .08 | 96.8, .10 | 97.5, .07 |
 | 30, 10,000, 0.5, as a factor | 97.8, .09 | 96.8, .12 | 97.1, .11 |
+
+## Recipe 14: a few classes of many
+
+Data with too many classes for a sample now has the same trial on up to 32 rows each of 300 classes. They are gathered from many example blocks, one at a time. A spread of 1 for all large columns did as well on drawn data
+and costs nothing, but it is a guess. Cells have top-1, the log-loss and the processor seconds, from one run on 16 drawn columns of spread 100. The new build had its assertions on.
+
+| Classes, and what stands beside the columns | 0.12.0 | Now |
+|---|---|---|
+| 4,200, a useless category | 29.0, 3.18, 4.0 | 53.1, 2.01, 8.1 |
+| 8,000, a useful one | 60.4, 1.80, 9.2 | 66.8, 1.43, 13.3 |
+| 5,000, a category beside weak columns | 14.9, 4.05, 2.8 | 14.9, 4.05, 5.1 |
+| 5,000, words beside useless columns | 50.5, 2.57, 2.5 | 50.5, 2.57, 4.3 |
+| 5,000, words beside useful ones | 79.6, 0.93, 2.2 | 79.6, 0.93, 3.9 |
+
+With the columns scaled by hand, the second reached 74.0. There is still no trial if the first 2²⁸ values have under eight rows of the mean class, and the data has more.

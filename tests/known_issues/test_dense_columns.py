@@ -6,7 +6,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from . import known_issue, symptom
 from .clusters import LocalCluster, run
 from .drawn import Table, quality, split, take, texts, train, vectors
 
@@ -68,10 +67,7 @@ def test_a_one_hot_category_does_not_starve_columns_that_say_more(
     assert job["findings"]["dense_factor"] > 1
 
 
-STARVED = known_issue("one-hot-category-starves-columns-of-many-classes")
-
-
-@pytest.mark.parametrize("classes", [1500, pytest.param(4200, marks=STARVED)])
+@pytest.mark.parametrize("classes", [1500, 4200])
 def test_a_one_hot_category_does_not_starve_columns_in_large_data(classes: int) -> None:
     draw = np.random.default_rng(0)
     labels = draw.integers(classes, size=75_000)
@@ -87,7 +83,21 @@ def test_a_one_hot_category_does_not_starve_columns_in_large_data(classes: int) 
         Path("test.svm").write_text("\n".join(rows[70_000:]))
         run("train", "train.svm", "--threads", 4, "--out", "model")
         found.append(run("evaluate", "model", "test.svm")["top1"])
-    symptom(found[1] < found[0] - 0.02, str(found))
+    assert found[1] >= found[0] - 0.02, found
+
+
+def test_a_cluster_tries_the_same_few_classes_of_many(
+    local_cluster: Callable[..., LocalCluster],
+) -> None:
+    draw = np.random.default_rng(0)
+    labels = np.arange(45_000) % 4500
+    values = np.hstack([100 * vectors(labels, 16, 1.5), np.eye(20)[draw.integers(20, size=45_000)]])
+    train({"label": labels, "values": values}, "--epochs", 3)
+    job = ["train.parquet", "--epochs", 3, "--label-weight", "0=2", "--label-weight", "14=2"]
+    expected = run("train", *job, "--no-save")
+    assert expected["findings"]["dense_factor"] > 1
+    found = local_cluster(nodes=2).run("submit", *job, "--wait")
+    assert found["fingerprint"] == expected["fingerprint"]
 
 
 def test_many_readings_with_a_long_tailed_level_do_not_fit_their_noise() -> None:

@@ -173,7 +173,8 @@ pub(crate) fn make_schedule(
     let parent_bytes = parent.map_or(0, |it| it.memory().held_bytes);
     budget.spare_beside(Some(data), parent_bytes + plan.memory_bytes())?;
     parent.map_or(Ok(()), |it| it.inheritance.check_new_rows(config, stats))?;
-    let sample = (0..plan.example_blocks()).map(|it| data.block(it)).collect::<Result<Vec<_>>>()?;
+    let sample = (0..plan.example_blocks()).map(|it| Ok(plan.keep(it, data.block(it)?)));
+    let sample = sample.collect::<Result<Vec<_>>>()?;
     let mut trials = Trials::run(config, (stats, data.class_order()), &sample)?;
     if let Some(schedule) = trials.solved.take() {
         return Ok((schedule, InheritedColumns::default(), trials.findings));

@@ -166,6 +166,17 @@ impl ClassOrder {
         order
     }
 
+    /// The order of only those classes that get a new `number`. The numbers must rise from 0 as the classes do. It has
+    /// nothing for vectors.
+    pub(crate) fn of_some(&self, number: impl Fn(u32) -> Option<u32>) -> Self {
+        let nonzeros = (0..).zip(&self.nonzeros).filter(|it| number(it.0).is_some());
+        Self {
+            classes: self.classes.iter().filter_map(|&class| number(class)).collect(),
+            nonzeros: nonzeros.map(|it| *it.1).collect(),
+            vectors: Vec::new(),
+        }
+    }
+
     fn scale_nonzeros_to(&mut self, total: u64) {
         let all = self.nonzeros.iter().map(|&it| u128::from(it)).sum::<u128>().max(1);
         for count in &mut self.nonzeros {

@@ -14,6 +14,7 @@ mod batch;
 mod dense_share;
 mod distance;
 mod encoder;
+mod few_classes;
 mod fold;
 mod gaps;
 mod losses;
@@ -152,7 +153,7 @@ impl Trials {
         Cow::Owned(DataStats { whitening, tried: self.tried.clone(), ..of_data.clone() })
     }
 
-    /// Runs a job's trials. `blocks` are its data's first [`TrialPlan::example_blocks`].
+    /// Runs a job's trials. `blocks` are what the plan [keeps](TrialPlan::keep) of its data's first [`TrialPlan::example_blocks`].
     pub fn run(
         config: &Config,
         (stats, order): (&DataStats, &ClassOrder),
@@ -160,12 +161,15 @@ impl Trials {
     ) -> Result<Self> {
         let mut trials = Self::none(config, stats);
         let plan = TrialPlan::new(config, stats.shape, DataTraits::of(stats));
-        if blocks.is_empty() || (plan.sample().is_none() && !plan.solves) {
+        if blocks.is_empty()
+            || (plan.sample().is_none() && plan.few_classes.is_none() && !plan.solves)
+        {
             return Ok(trials);
         }
         Schedule::check(config, stats)?;
         let group = config.calibration_group.as_ref();
-        let sample = Sample::new(&plan.config, (stats, order), (blocks, group.is_none()))?;
+        let whole = &blocks[..blocks.len().min(plan.whole_blocks() as usize)];
+        let sample = Sample::new(&plan.config, (stats, order), (whole, group.is_none()))?;
         trials.tried.share_of_group =
             group.map(|name| encoder::share_of_group(name, &sample)).transpose()?;
         if let Some(size) = plan.for_power {
@@ -176,6 +180,11 @@ impl Trials {
         if let Some(size) = plan.for_dense_share {
             (trials.findings.dense_factor, trials.whitening) =
                 dense_share::choose(&rival, &sample, size)?.unzip();
+        } else if let Some(few) = plan.few_classes {
+            let choose =
+                |config: &_, sample: &Sample| dense_share::choose(config, sample, few.size);
+            (trials.findings.dense_factor, trials.whitening) =
+                few.try_on(&rival, (stats, order, blocks), choose)?.unzip();
         }
         if plan.solves {
             let solved = match config.exact {

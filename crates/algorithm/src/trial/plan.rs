@@ -1,17 +1,20 @@
 //! Which trials a job has, and what they need. Admission knows all that this goes by.
 
+use std::sync::Arc;
+
 use rotamax_kernel::{LANES, SoftmaxPass, SoftmaxRows};
 use serde::{Deserialize, Serialize};
 
 use super::{
     dense_share::MOST_RAISED_COLUMNS,
+    few_classes::FewClasses,
     gaps, losses,
     sample::{SampleSize, cells},
     solving::SEARCH_SAMPLE,
 };
 use crate::{
-    ClassOrder, ClassWeight, Config, DataStats, GapRule, Layout, Normalizer, Normalizers,
-    PartialSum, Shape, TableColumn,
+    ClassOrder, ClassWeight, Config, DataStats, ExampleBlock, GapRule, Layout, Normalizer,
+    Normalizers, PartialSum, Shape, TableColumn,
     class_block::{HEADER_BYTES, ScaledColumn},
     encoding::max_row_bytes,
     layout::block_width,
@@ -93,6 +96,8 @@ pub struct TrialPlan {
     pub(super) for_power: Option<SampleSize>,
     /// The sample on which the dense columns' share is chosen, if it is.
     pub(super) for_dense_share: Option<SampleSize>,
+    /// The sample on which it is chosen if no sample could have enough rows of every class.
+    pub(super) few_classes: Option<FewClasses>,
     /// The sample on which the [`crate::Tried::doubts`] are fitted, if they are.
     pub(super) for_gaps: Option<SampleSize>,
     /// The sample in which the signs of a [fitted encoder](super::encoder) are looked for, if they are.
@@ -165,6 +170,7 @@ impl TrialPlan {
             config,
             for_power,
             for_dense_share: None,
+            few_classes: None,
             for_gaps: None,
             for_encoder: None,
             for_group,
@@ -177,6 +183,15 @@ impl TrialPlan {
             let is_whole = dense_sample.rows == shape.rows && !matrix::has_matrix_shape(shape);
             let most_bytes = if is_whole { u64::MAX } else { BYTES_FOR_DENSE_SHARE };
             plan.for_dense_share = plan.cut_down(dense_sample, most_bytes, telling_rows);
+            if plan.for_dense_share.is_none() && shape.vector_features == 0 {
+                plan.few_classes = plan.of_few_classes().and_then(|few| {
+                    let of_a_class = (shape.rows / u64::from(shape.classes)).min(ROWS_OF_A_CLASS);
+                    let (size, classes) =
+                        (POWER_SAMPLE.within(few.shape), u64::from(few.shape.classes));
+                    let size = few.cut_down(size, BYTES_FOR_DENSE_SHARE, of_a_class * classes)?;
+                    Some(FewClasses::new(shape, size))
+                });
+            }
         }
         if can_judge && (traits.is_table || traits.has_text_and_more) {
             // What a gap costs changes with the number of rows, so the sample must have half of them. In a table
@@ -195,6 +210,11 @@ impl TrialPlan {
         plan
     }
 
+    /// This plan, as if the data were only what could be gathered of [`FewClasses`].
+    fn of_few_classes(&self) -> Option<Self> {
+        FewClasses::most_of(self.shape).map(|shape| Self { shape, ..self.clone() })
+    }
+
     /// The most of a sample of this `size` on which a candidate can be trained in `most_bytes`, if that has the `fewest_rows`.
     fn cut_down(&self, size: SampleSize, most_bytes: u64, fewest_rows: u64) -> Option<SampleSize> {
         let with_rows = |rows: u64| SampleSize {
@@ -206,7 +226,7 @@ impl TrialPlan {
         sizes.find(|&it| self.training_bytes(it) <= most_bytes)
     }
 
-    /// The largest sample of any trial, if there is one.
+    /// The largest sample of the first rows that any trial has, if there is one.
     pub(super) fn sample(&self) -> Option<SampleSize> {
         let of_trials = [self.for_power, self.for_dense_share, self.for_gaps, self.for_encoder];
         of_trials.into_iter().chain([self.for_group]).flatten().max_by_key(|it| it.rows)
@@ -214,6 +234,19 @@ impl TrialPlan {
 
     /// How many example blocks the trials read, from the first. It is zero if there are no trials.
     pub fn example_blocks(&self) -> u32 {
+        self.whole_blocks().max(self.few_classes.map_or(0, FewClasses::example_blocks))
+    }
+
+    /// Returns what the trials need of the one of those blocks that has this `index`. Call it as each is read, to save memory.
+    pub fn keep(&self, index: u32, block: Arc<ExampleBlock>) -> Arc<ExampleBlock> {
+        match self.few_classes.filter(|_| index >= self.whole_blocks()) {
+            Some(few) => Arc::new(few.thin(&block)),
+            None => block,
+        }
+    }
+
+    /// How many of those blocks they need whole.
+    pub(super) fn whole_blocks(&self) -> u32 {
         let rows =
             if self.solves { self.shape.rows } else { self.sample().map_or(0, |it| it.rows) };
         let blocks = self.shape.example_blocks;
@@ -222,7 +255,7 @@ impl TrialPlan {
 
     /// The most memory that the trials take, with their example blocks.
     pub fn memory_bytes(&self) -> u64 {
-        let (shape, read) = (self.shape, u64::from(self.example_blocks()));
+        let (shape, read) = (self.shape, u64::from(self.whole_blocks()));
         let of_all = |all: u64| all.div_ceil(shape.example_blocks.max(1).into()) * read;
         // The example blocks are not quite even, and each row has a draw and may be in a fold's list.
         let held_bytes = (of_all(shape.data_bytes()) + 32 * of_all(shape.rows)) / 4 * 5;
@@ -238,7 +271,11 @@ impl TrialPlan {
             true => self.training_bytes(SEARCH_SAMPLE.within(shape)),
             false => 0,
         };
+        let few = self.few_classes.and_then(|few| Some((few, self.of_few_classes()?)));
+        let of_few =
+            few.map_or(0, |(few, plan)| few.memory_bytes() + plan.training_bytes(few.size));
         held_bytes
+            + of_few
             + of_settings.max(of_rival).max(if self.solves { self.solving_bytes() } else { 0 })
     }
 

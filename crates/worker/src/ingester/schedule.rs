@@ -3,7 +3,9 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use rotamax_algorithm::{ClassOrder, DataStats, ExampleBlock, Findings, Novelty, Schedule, Trials};
+use rotamax_algorithm::{
+    ClassOrder, DataStats, DataTraits, ExampleBlock, Findings, Novelty, Schedule, TrialPlan, Trials,
+};
 use rotamax_base::{Error, Result};
 use rotamax_features::CatalogueHeader;
 use rotamax_wire::{Failure, MakeSchedule, Object, ReadSchedule, Scheduled};
@@ -78,12 +80,15 @@ async fn run_trials(
     if step.sample.is_empty() {
         return Ok(Trials::none(&config, &stats));
     }
-    let (order, blocks) = (cx.fetch(&step.order).await?, cx.fetch_many(&step.sample).await?);
-    let run = move || {
-        let blocks = blocks.into_iter().map(|it| ExampleBlock::from_buffer(it).map(Arc::new));
-        let blocks = blocks.collect::<Result<Vec<_>>>()?;
-        Trials::run(&config, (&stats, &ClassOrder::from_bytes(&order)?), &blocks)
-    };
+    let plan = Arc::new(TrialPlan::new(&config, stats.shape, DataTraits::of(&stats)));
+    let (order, mut blocks) = (cx.fetch(&step.order).await?, Vec::new());
+    for (index, block) in (0..).zip(&step.sample) {
+        let (plan, block) = (plan.clone(), cx.fetch(block).await?);
+        let keep =
+            move || ExampleBlock::from_buffer(block).map(|it| plan.keep(index, Arc::new(it)));
+        blocks.push(cx.compute(keep).await?);
+    }
+    let run = move || Trials::run(&config, (&stats, &ClassOrder::from_bytes(&order)?), &blocks);
     Ok(cx.compute(run).await?)
 }
 
