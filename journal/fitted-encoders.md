@@ -31,3 +31,7 @@ were fitted to 5,400 of the rows.
 
 **The signs.** A fitted encoder of a text *displaces* it: the text says much alone, and gets next to no weight. A trial on up to 8,192 rows looks for that, and the job warns. It did so for 8 of 10 fitted encoders, and for
 none of 6 honest vectors. It does not refuse, because an honest encoder that knows all that the text says gives the same signs. So `encoder-of-the-training-rows-takes-the-blend` stays open for a job without the option.
+
+**Why the signs still do not refuse.** We meant to refuse on them until `--calibration-group` is given, and first tried an honest encoder of the kind that users have: all-MiniLM-L6-v2 beside the text itself.
+It gave the signs in 2 of 17 jobs on four real sets of 600 to 8,000 rows. In those two, the vector raised top-1 from 65 to 79 and from 96 to 98. So a refusal would stop sound jobs, and could stop a weekly one in any week,
+until its rows had been written again with a group column. The signs also miss a fifth of the fitted encoders.

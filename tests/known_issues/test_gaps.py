@@ -196,12 +196,30 @@ def test_a_table_that_takes_steps_allows_for_a_missing_cell(rows: int) -> None:
 
 @known_issue("gap-for-a-reason-is-trusted")
 def test_a_cell_that_some_classes_lacked_may_be_missing_by_chance() -> None:
-    known, new = split(towns(5000), 3000)
-    for name in "price0", "price1", "price2", "price3", "price4", "price5":
-        known[name][known["label"] < 5] = np.nan
-        new[name][:] = np.nan
-    found = quality(train(known), new)
-    symptom(found.excess > 0.15, str(found))
+    # The number that is left says little. Otherwise any model that doubts every gap would pass.
+    labels = np.random.default_rng(5).integers(50, size=9000)
+    numbers = vectors(labels, 3, 3) @ np.random.default_rng(1).normal(size=(3, 8))
+    numbers += np.random.default_rng(2).normal(size=numbers.shape)
+    numbers[(labels < 5) | (np.arange(9000) >= 3000), :7] = np.nan
+    columns = {f"price{at}": column for at, column in enumerate(numbers.T)}
+    known, new = split({"label": labels} | columns, 3000)
+    by_chance = quality(train(known), new)
+    for_the_reason = quality("model", take(new, new["label"] < 5))
+    assert abs(for_the_reason.excess) < 0.15, for_the_reason
+    symptom(by_chance.excess > 0.15, str(by_chance))
+
+
+@pytest.mark.parametrize("name", ["price0", "town"])
+def test_scoring_says_when_far_more_cells_are_empty_than_in_training(name: str) -> None:
+    table = towns(3000) | {"town": np.random.default_rng(4).integers(5, size=3000).astype(float)}
+    chance = np.random.default_rng(5).random(3000) < 0.3
+    lacking = table | {name: np.where(table["label"] < 5, np.nan, table[name])}
+    model = train(take(lacking, slice(2000)))
+    for is_empty, warns in (False, False), (chance, True):
+        rows = lacking | {name: np.where(is_empty, np.nan, lacking[name])}
+        quality(model, take(rows, slice(2000, None)))
+        columns = run("evaluate", model, "test.parquet")["unseen"]
+        assert [it["column"] for it in columns if it["warning"]] == [name] * warns
 
 
 def test_allowing_for_missing_cells_leaves_whole_rows_alone() -> None:

@@ -146,3 +146,14 @@ def test_terms_with_one_key_stay_apart() -> None:
     assert fingerprint(lines) == fingerprint(lines[::-1]) == fingerprint(lines[40:], lines[:40])
     terms = Path("model/words.json").read_text()
     assert all(f"red {twin}" in terms and f'{twin} w"' in terms for twin in twins)
+
+
+@pytest.mark.parametrize("most_copies", [2, 4])
+def test_artefacts_leave_the_expected_share_of_new_categories_alone(most_copies: int) -> None:
+    draw = np.random.default_rng(0)
+    known, new = split(texts(12_000, 20, 0.3) | {"town": draw.integers(4000, size=12_000)}, 8000)
+    copies = draw.integers(2, most_copies + 1, size=8000)
+    quality(train(repeated(known, copies), "--copies", "artefacts"), new)
+    columns = run("evaluate", "model", "test.parquet")["unseen"]
+    town = next(it for it in columns if it["column"] == "town")
+    assert not town["warning"] and abs(town["share"] - town["expected"]) < 0.07, town

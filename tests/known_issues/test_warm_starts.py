@@ -179,6 +179,14 @@ def test_a_few_new_rows_do_not_spoil_a_noisy_table(classes: int) -> None:
     assert_warm_is_as_good_as_cold(*split(table, 20_600))
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_rows_from_its_own_encoder_can_be_added_to_a_small_weak_parent(seed: int) -> None:
+    labels = np.arange(1200) % 20
+    known, added = split({"label": labels, "vector": vectors(labels, 64, 0.08, seed)}, 200)
+    train(added, "--warm-start", train(known, out="parent"), "--new-rows", "add")
+    assert run("evaluate", "model", "train.parquet")["rows"] == 1000
+
+
 def test_rows_from_another_encoder_cannot_be_added() -> None:
     labels = np.random.default_rng(0).integers(50, size=5000)
     text = texts(5000, 50, 0.3)["text"]

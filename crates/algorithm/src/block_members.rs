@@ -8,7 +8,7 @@ use crate::{ClassOrder, blend::is_left_out, order::VectorSummary};
 
 /// A vector column says nothing if its [`VectorSummary::signal`] is under the first of these, and certainly
 /// something if it is over the second.
-const UNCLEAR_SIGNALS: [f32; 2] = [0.1, 0.5];
+pub(crate) const UNCLEAR_SIGNALS: [f32; 2] = [0.1, 0.5];
 
 /// What a warm start needs to know of one class block of its parent model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -79,6 +79,8 @@ pub struct Novelty {
     pub(crate) weight_power: Option<f64>,
     /// Likewise, the parent's [`crate::Tried::doubts`].
     pub(crate) doubts: Vec<f32>,
+    /// Likewise, the vector columns whose weights may be mostly noise, which no held-out row has shown the parent.
+    pub(crate) noisy_vectors: Vec<usize>,
     /// If the rows are added and [share their features](label_shift::rows_share_features), their [`label_shift::share_lacking`].
     pub(crate) lacking: f64,
 }
@@ -92,6 +94,7 @@ impl Novelty {
         reason_to_drop: None,
         weight_power: None,
         doubts: Vec::new(),
+        noisy_vectors: Vec::new(),
         lacking: 0.0,
     };
 
@@ -118,6 +121,11 @@ impl Novelty {
     /// Whether the job would keep a parent that may have seen none of its rows.
     pub fn keeps_parent_of_other_rows(&self, stats: &DataStats) -> bool {
         self.reason_to_drop.is_none() && (self.effort() == 1.0 || !stats.earlier_rows.is_empty())
+    }
+
+    /// Whether the parent's weights for this vector column must help on new rows, if those have its own encoder.
+    pub fn trusts_vector(&self, column: usize) -> bool {
+        !self.noisy_vectors.contains(&column)
     }
 
     /// Has the job start afresh.

@@ -6,6 +6,7 @@ use rotamax_kernel::{Calibration, LANES, WeightRow};
 use crate::{
     ClassBlock, ClassOrder, ClassWeight, Column, Config, DataStats, DropReason, GapRule, NewRows,
     Novelty, ParentBlock, RECIPE, RowChanges, Schedule,
+    block_members::UNCLEAR_SIGNALS,
     novelty::{ALLOWED_LEFT_OVER, FULL_EFFORT_NOVELTY},
     recipe::{RowWeights, c_of, typical_norm},
     schedule::class_weights,
@@ -50,9 +51,15 @@ impl Schedule {
                      of this size. If you cannot keep the rows, train the first model with --epochs 11",
                 ));
             }
+            let noisy_vectors = parent.as_ref().map(Self::noisy_vectors).unwrap_or_default();
             let (weight_power, doubts) = parent.map(|it| (it.weight_power, it.doubts)).unzip();
             let doubts = doubts.unwrap_or_default();
-            return Ok(Novelty { weight_power, doubts, ..Novelty::of_added_rows(stats) });
+            return Ok(Novelty {
+                weight_power,
+                doubts,
+                noisy_vectors,
+                ..Novelty::of_added_rows(stats)
+            });
         }
         // The exact recipe reaches its optimum from any start.
         if config.exact {
@@ -89,6 +96,13 @@ impl Schedule {
         let is_parent_whole = parent.warm_steps.learns_all && parent_epoch >= parent.epochs();
         let is_short = to_unlearn.is_none() && is_parent_whole && config.step.is_none();
         dropping(reason(to_unlearn), if is_short { novelty } else { Novelty::ALL })
+    }
+
+    /// See [`Novelty::noisy_vectors`]. A fitted calibration would have made such weights harmless.
+    fn noisy_vectors(&self) -> Vec<usize> {
+        let is_fitted = self.blend_fit.as_ref().is_some_and(|it| it.on_held_out_rows);
+        let is_noisy = |&column: &usize| self.vector_facts[column].signal < UNCLEAR_SIGNALS[1];
+        (0..self.vector_facts.len()).filter(|it| !is_fitted && is_noisy(it)).collect()
     }
 
     /// Says why a warm start [starts afresh](Self::starts_afresh), if it does. The arguments are those

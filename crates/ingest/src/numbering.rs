@@ -473,12 +473,19 @@ impl Counts {
             *unseen = *all;
         }
         let limit = chosen.over_the_limit.map_or(0, |(_, rows)| rows);
-        let least_rows = self.least_rows().max(limit);
+        let copies = stats.copies.repeats.max(1).into();
+        let mut rows_to_be_known = self.least_rows().max(limit).saturating_add(copies);
+        if self.options.copies == Some(CopyKind::Artefacts) {
+            // `--min-count` is then of distinct rows, and a term needs one more than that.
+            let mean_copies = stats.shape.rows as f64 / stats.distinct_rows() as f64;
+            let rows = (self.least_rows() as f64 + 0.5) * mean_copies;
+            rows_to_be_known = rows_to_be_known.max(rows.ceil() as u64);
+        }
         for run in &chosen.runs {
             let Some((_, unseen)) = counts.occurrences.get_mut(&run.group) else { continue };
             if groups.is_some_and(|groups| groups.bins(run.group) > 0) {
                 *unseen = 0;
-            } else if run.rows >= least_rows.saturating_add(stats.copies.repeats.max(1).into()) {
+            } else if run.rows >= rows_to_be_known {
                 *unseen = unseen.saturating_sub(run.rows.saturating_mul(run.features.into()));
             }
         }

@@ -197,7 +197,7 @@ impl<'a> UsualValues<'a> {
             return vec![(feature, value - self.centres.get(&feature).unwrap_or(&0.0))];
         };
         // A column's values share one scale, and each has a further factor of its own.
-        let factor = |feature: u32| self.catalogue.idf().map_or(1.0, |all| all[feature as usize]);
+        let factor = |feature: u32| self.catalogue.idf(feature);
         let bins = reason.iter().filter(|it| !self.catalogue.is_trend(it.0));
         let size: f32 = bins.map(|&(feature, value)| value / factor(feature)).sum();
         let mut probe = BTreeMap::from_iter(reason.iter().copied());

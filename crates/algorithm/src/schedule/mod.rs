@@ -14,6 +14,7 @@ mod training_rows;
 
 use std::{borrow::Cow, ops::Range};
 
+use foldhash::HashMap;
 use rotamax_base::{Error, Result};
 use rotamax_kernel::{Blend, BlockClasses, LANES, ScreenState, UNUSED_LANE, ln};
 use serde::{Deserialize, Serialize};
@@ -584,14 +585,17 @@ pub(crate) fn class_weights(config: &Config, stats: &DataStats) -> Result<(Vec<f
             _ => 1.0,
         })
         .collect();
-    for (label, weight) in &config.label_weights {
-        let key = label_key(label);
-        let class = classes.iter().position(|class| class.label_key == key).ok_or_else(|| {
-            Error::bad_input(format!(
-                "`{label}` has a weight, but no row has that label; check its spelling"
-            ))
-        })?;
-        factors[class] *= weight;
+    let mut unmatched =
+        HashMap::from_iter(config.label_weights.iter().map(|it| (label_key(it.0), it)));
+    for (factor, class) in
+        factors.iter_mut().zip(classes).filter(|_| !config.label_weights.is_empty())
+    {
+        *factor *= unmatched.remove(&class.label_key).map_or(1.0, |it| *it.1);
+    }
+    if let Some(label) = unmatched.values().map(|it| it.0).min() {
+        return Err(Error::bad_input(format!(
+            "`{label}` has a weight, but no row has that label; check its spelling"
+        )));
     }
     let totals =
         Vec::from_iter(class_totals(config, stats).iter().zip(&factors).map(|(sum, f)| sum * f));

@@ -59,7 +59,7 @@ impl Feature<'_> {
         }
     }
 
-    /// See [`crate::Catalogue::idf`]. It is 1 for a numbered feature.
+    /// See [`crate::Catalogue::idf`].
     pub fn idf(&self) -> f32 {
         let FeatureRun { group, factor, .. } = self.header.contents.runs[self.run];
         match &self.header.contents.groups {

@@ -371,12 +371,11 @@ impl Catalogue {
         })
     }
 
-    /// The fixed factor on each feature's value, or `None` for numbered features. For text it is
+    /// The fixed factor on a feature's value, which is 1 for a numbered one. For text it is
     /// the inverse document frequency. For a category or a bin it is at most 1, and is lower the
     /// more rows have the feature.
-    pub fn idf(&self) -> Option<Vec<f32>> {
-        let features = 0..self.shape().features;
-        self.is_text().then(|| features.map(|feature| self.feature(feature).idf()).collect())
+    pub fn idf(&self, feature: u32) -> f32 {
+        self.feature(feature).idf()
     }
 
     /// About the most memory that [`from_bytes`](Self::from_bytes) takes, with its input, for data of

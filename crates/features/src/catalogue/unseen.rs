@@ -6,15 +6,19 @@
 //! range of the column's bins. A vector is unseen if its size is unusual.
 //! New rows always have some of those, so their share is compared with
 //! the share that the training rows themselves would give.
+//!
+//! So is the share of empty cells. If training rows lacked a cell for a reason, the model takes a gap for evidence, and only a
+//! batch can show that the gaps now have another cause. See `journal/bugs/gap-for-a-reason-is-trusted.md`.
 
 use std::{fmt, ops::Range};
 
 use serde::Serialize;
 
 use super::Catalogue;
+use crate::featuriser::Kind;
 use rotamax_sources::{ColumnCounts, NOT_UTF8, RawRow, ValueCounts};
 
-/// A share of unseen values is far above the expected one if its odds are this many times as high,
+/// A share of unseen values or of empty cells is far above the expected one if its odds are this many times as high,
 /// and it is also higher by [`FAR_DIFFERENCE`].
 const FAR_ODDS_RATIO: f64 = 2.0;
 const FAR_DIFFERENCE: f64 = 0.1;
@@ -100,6 +104,9 @@ impl Catalogue {
         let describe = |(name, groups, found): (String, Range<usize>, ColumnCounts)| {
             let ColumnCounts { values, unseen, rows_not_utf8 } = found;
             let share = unseen as f64 / values.max(1) as f64;
+            let input = self.featuriser.inputs().iter().find(|it| it.groups == groups);
+            let has_one_value = self.is_text()
+                && input.is_some_and(|it| !matches!(it.kind, Kind::Words(_) | Kind::Characters(_)));
             let groups = groups.start as u16..groups.end as u16;
             let outside_bins = self
                 .groups()
@@ -119,7 +126,7 @@ impl Catalogue {
                 warning: None,
             };
             found.warning = match rows_not_utf8 {
-                0 => found.find_problem(counts.rows, per_row),
+                0 => found.find_problem(counts.rows, per_row, has_one_value),
                 count => {
                     Some(format!("in {count} of the {} rows, `{name}` {NOT_UTF8}", counts.rows))
                 }
@@ -132,16 +139,13 @@ impl Catalogue {
 
 impl UnseenValues {
     /// Returns a warning if the column is plainly unlike the training data's. `usual_per_row` is
-    /// the mean number of values that a training row had in the column.
-    fn find_problem(&self, rows: u64, usual_per_row: f64) -> Option<String> {
+    /// the mean number of values that a training row had in the column, in which a cell that is not empty may
+    /// always have just one.
+    fn find_problem(&self, rows: u64, usual_per_row: f64, has_one_value: bool) -> Option<String> {
         let (column, expected) = (&self.column, self.expected?);
-        let odds = FAR_ODDS_RATIO * expected;
-        let limit = f64::max(odds / (odds + 1.0 - expected), expected + FAR_DIFFERENCE);
-        // This is at least two standard errors, even if a row's values are all seen or all unseen
-        // together.
-        let luck = 1.0 / (rows.min(self.values) as f64).sqrt();
         let usual = usual_per_row * rows as f64;
-        let problem = if self.share - luck > limit {
+        let (empty, usually_empty) = (1.0 - self.values as f64 / rows as f64, 1.0 - usual_per_row);
+        let problem = if is_far_above(self.share, expected, rows.min(self.values)) {
             format!(
                 "{:.1}% of the values in `{column}` are new to the model, where rows like the \
                  training rows would give {:.1}%",
@@ -155,11 +159,29 @@ impl UnseenValues {
                 "`{column}` has {} values in {rows} rows, where as many training rows had {usual:.0}",
                 self.values
             )
+        } else if has_one_value
+            && rows as f64 >= EMPTIED_LEAST_EXPECTED
+            && is_far_above(empty, usually_empty, rows)
+        {
+            format!(
+                "`{column}` is empty in {:.1}% of the rows, and was in {:.1}% of the training rows",
+                100.0 * empty,
+                100.0 * usually_empty.max(0.0)
+            )
         } else {
             return None;
         };
         Some(format!("{problem}; check whether the data's format or source has changed"))
     }
+}
+
+/// Whether a `share` that was found in this many `rows` is far above the `expected` one.
+fn is_far_above(share: f64, expected: f64, rows: u64) -> bool {
+    let odds = FAR_ODDS_RATIO * expected;
+    let limit = f64::max(odds / (odds + 1.0 - expected), expected + FAR_DIFFERENCE);
+    // This is at least two standard errors, even if a row's values are all seen or all unseen
+    // together.
+    share - 1.0 / (rows as f64).sqrt() > limit
 }
 
 /// Writes the share and the expected one, like `12.5% (11.9% expected)`.
@@ -177,7 +199,7 @@ mod tests {
     fn warns(rows: u64, values: u64, share: f64, expected: Option<f64>) -> bool {
         let (column, unseen) = ("brand".to_owned(), (share * values as f64) as u64);
         let found = UnseenValues { column, values, unseen, share, expected, warning: None };
-        found.find_problem(rows, 1.0).is_some()
+        found.find_problem(rows, 1.0, false).is_some()
     }
 
     #[test]

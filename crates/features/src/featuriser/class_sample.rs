@@ -33,6 +33,7 @@ pub(super) struct SampledTerm {
 pub(super) struct SampledRow {
     /// How often the row occurs. A table of a few category columns repeats its rows many times.
     pub copies: u64,
+    /// They are in the order of their groups.
     pub terms: Vec<SampledTerm>,
 }
 
@@ -47,6 +48,17 @@ pub struct ClassSample {
 }
 
 impl SampledRow {
+    /// Its terms in one group. A table may have thousands of groups, and each is sought in every row. So the search
+    /// starts where the group would be if all had equally many terms, which mostly costs one cache miss.
+    pub fn terms_of(&self, group: usize) -> impl Iterator<Item = &SampledTerm> {
+        let groups = self.terms.last().map_or(1, |last| usize::from(last.group) + 1);
+        let (before, after) = self.terms.split_at(group.min(groups) * self.terms.len() / groups);
+        let is_earlier = |it: &&SampledTerm| usize::from(it.group) < group;
+        let first = before.len() + after.iter().take_while(is_earlier).count()
+            - before.iter().rev().take_while(|it| !is_earlier(it)).count();
+        self.terms[first..].iter().take_while(move |it| usize::from(it.group) == group)
+    }
+
     fn memory_bytes(&self) -> usize {
         96 + size_of_val(&self.terms[..])
     }
@@ -204,6 +216,18 @@ mod tests {
             merged.merge(sample_of((0..12_000).rev(), classes));
             merged.merge(sample_of(12_000..29_990, classes));
             assert_eq!(merged, whole);
+        }
+    }
+
+    #[test]
+    fn a_groups_terms_are_found_however_unevenly_the_groups_are_filled() {
+        for groups in [&[][..], &[0, 1, 2], &[0, 0, 0, 0, 0, 1, 7], &[3, 9, 9, 9, 9, 9], &[5]] {
+            let term = |(key, &group)| SampledTerm { group, key, value_bits: 0 };
+            let row = SampledRow { copies: 1, terms: (0..).zip(groups).map(term).collect() };
+            for group in 0..12 {
+                let own = row.terms.iter().filter(|it| usize::from(it.group) == group);
+                assert!(row.terms_of(group).eq(own), "{group} of {groups:?}");
+            }
         }
     }
 }

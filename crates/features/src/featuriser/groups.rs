@@ -445,7 +445,7 @@ impl FeatureGroups {
     /// The values of some number columns' trends in each row of a `sample`, class by class.
     pub fn sampled_trends(&self, sample: &ClassSample, groups: &[u16]) -> Vec<Vec<Vec<f32>>> {
         let trend = |row: &SampledRow, group: u16| {
-            let term = row.terms.iter().find(|it| it.group == group)?;
+            let term = row.terms_of(group.into()).next()?;
             Some(self.nonzeros_of_number(group, f32::from_bits(term.value_bits)).last()?.1)
         };
         let of_row = |row| groups.iter().map(|&group| trend(row, group).unwrap_or(0.0)).collect();

@@ -269,7 +269,7 @@ impl GroupRows {
     fn new(sample: &ClassSample, group: usize, centres: &[f32]) -> Self {
         let vector_of = |row: &SampledRow| {
             let mut vector = Vector::new();
-            for term in row.terms.iter().filter(|term| usize::from(term.group) == group) {
+            for term in row.terms_of(group) {
                 let value = f32::from_bits(term.value_bits);
                 match centres {
                     [] => vector.extend([(term.key, value.into())]),

@@ -29,7 +29,7 @@ pub(super) fn chi_squared(sample: &ClassSample, group: usize, centres: &[f32]) -
     for class in sample.classes() {
         let mut sums = vec![0.0; centres.len()];
         for row in class {
-            let Some(term) = row.terms.iter().find(|it| usize::from(it.group) == group) else {
+            let Some(term) = row.terms_of(group).next() else {
                 continue;
             };
             let (below, share) = bins::locate(centres, f32::from_bits(term.value_bits));

@@ -51,7 +51,7 @@ struct Located(Vec<Vec<(f64, usize, f64)>>);
 impl Located {
     fn new(sample: &ClassSample, group: usize, centres: &[f32]) -> Self {
         let locate = |row: &SampledRow| {
-            let term = row.terms.iter().find(|it| usize::from(it.group) == group)?;
+            let term = row.terms_of(group).next()?;
             let (bin, share) = bins::locate(centres, f32::from_bits(term.value_bits));
             Some((row.copies as f64, bin, f64::from(share)))
         };

@@ -90,7 +90,8 @@ impl EncoderCheck {
 
     /// If a column's weights do harm, this drops the parent. Rows cannot then be added to it.
     pub fn finish(self, config: &Config, novelty: &mut Novelty) -> Result<()> {
-        if !self.log_odds.iter().any(|of_pairs| does_harm(of_pairs)) {
+        let mut columns = self.log_odds.iter().enumerate();
+        if !columns.any(|(column, of_pairs)| novelty.trusts_vector(column) && does_harm(of_pairs)) {
             return Ok(());
         }
         if config.adds_rows() {
