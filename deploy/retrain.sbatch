@@ -10,14 +10,21 @@
 # node ran this script, Slurm starts the job again, and it gives the same model.
 set -euo pipefail
 
-absolute() { if [[ $1 == s3://* ]]; then echo "$1"; else realpath -m "$1"; fi; }
+absolute() { if [[ $1 =~ ^[[:alnum:]]+:// ]]; then echo "$1"; else realpath -m "$1"; fi; }
 archive=$(absolute "${1:?give the archive}")
 data=$(absolute "${2:?give the data}")
 shift 2
 
-# A table's log is above the folders of its partitions, such as week=1/, and the nodes must read it too.
-root=$data
-while [[ $root =~ ^(.+)/[^/]*=[^/]*(/[^/=]*)?$ ]]; do root=${BASH_REMATCH[1]}; done
+# The job may read more than DATA: a table's log above it, the ends of links, or the labels' names, which a job file may
+# give. Only this script has the cluster's keys, so the nodes may read any file, and every bucket that is named.
+roots=(--data-root /)
+while read -r bucket; do roots+=(--data-root "$bucket"); done < <(
+    for word in "$data" "$@"; do
+        echo "$word"
+        if [[ ${before-} == --config || $word == --config=* ]]; then cat "${word#--config=}"; fi
+        before=$word
+    done | grep -Eo "(s3a?|gs|az|abfss)://[^/'\"]+" | sort -u
+)
 
 on() { srun --overlap --quiet --nodes=1 --ntasks=1 --nodelist="$1" "${@:2}"; }
 
@@ -70,7 +77,7 @@ for i in "${!hosts[@]}"; do
         --advertise "$(member_at "$i")" --listen 0.0.0.0 &
     keep_running "$host" rotamax node --dir "$folder-$host/node" "${common[@]}" --name "$host" --host "$host" \
         --advertise "$(node_at "$i")" --listen "0.0.0.0:$((7470 + i))" \
-        --memory "$((${memory_mib[$host]} * 3 / 4))MiB" --data-root "$root" &
+        --memory "$((${memory_mib[$host]} * 3 / 4))MiB" "${roots[@]}" &
 done >"$run.log" 2>&1
 
 # Wait for every node, but go on without those that are not up within two minutes.

@@ -55,6 +55,8 @@ pub(crate) struct Backups {
     queues: BTreeMap<NodeName, VecDeque<(Direction, Object)>>,
     moves: BTreeMap<Object, (NodeName, Move)>,
     failed_restores: BTreeMap<Object, u32>,
+    /// Whether the last move to end has failed.
+    is_failing: bool,
     removal: Option<(Vec<Object>, TaskHandle<RemoveBackups>)>,
     /// Whether the store has refused a backup for lack of room. This leader then keeps none, because the records
     /// need that room.
@@ -66,6 +68,11 @@ impl Backups {
     pub fn is_behind(&self) -> bool {
         matches!(self.listing, Listing::Due | Listing::Running(_) | Listing::New)
             || !(self.moves.is_empty() && self.queues.is_empty())
+    }
+
+    /// Whether objects are on their way, and nothing says that they will not arrive. A move that falls silent fails by itself.
+    pub fn is_moving(&self) -> bool {
+        !self.moves.is_empty() && !self.is_failing
     }
 
     /// Plans the moves that make the store have what is `wanted`, most urgent first, and removes the rest.
@@ -134,6 +141,7 @@ impl Backups {
                 Move::BackUp(task) => (cluster.tasks.poll(task).map(|_| true), false),
                 Move::Restore(task) => (cluster.tasks.poll(task).map(|it| it == Some(true)), true),
             };
+            self.is_failing = outcome.is_err();
             match outcome {
                 Ok(true) if is_restore => _ = self.failed_restores.remove(&object),
                 Ok(true) => {

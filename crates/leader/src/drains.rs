@@ -19,6 +19,7 @@ use rotamax_wire::{
 use crate::{
     Action,
     accounts::Accounts,
+    backups::Backups,
     cluster::Cluster,
     job::Job,
     queue::JobQueue,
@@ -71,7 +72,7 @@ pub(crate) struct Drains {
     progress: (Duration, usize),
     /// When the last review was at which local parts were being read, or no job needed any.
     parts_read_at: Duration,
-    /// When the last review was at which no drain waited for backups.
+    /// When the last review was at which no drain waited for backups, or those were moving.
     awaits_backups_since: Duration,
     is_time_to_resign: bool,
     lacks_notes: bool,
@@ -328,7 +329,7 @@ impl Drains {
         cluster: &mut Cluster,
         jobs: &JobQueue,
         repair: &Repair,
-        lacks_backups: bool,
+        backups: &Backups,
     ) {
         self.is_time_to_resign = false;
         if std::mem::take(&mut self.lacks_notes) {
@@ -344,8 +345,8 @@ impl Drains {
             self.parts_read_at = cluster.now;
         }
         // If too few machines stay to carry on, the store of backups is all that will be left.
-        let awaits_backups = lacks_backups && cluster.members.staying_machines() < 2;
-        if self.drains.is_empty() || !awaits_backups {
+        let awaits_backups = backups.is_behind() && cluster.members.staying_machines() < 2;
+        if self.drains.is_empty() || !awaits_backups || backups.is_moving() {
             self.awaits_backups_since = cluster.now;
         }
         if self.drains.is_empty()

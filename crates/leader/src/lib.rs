@@ -426,7 +426,7 @@ impl Leader {
         let objects = self.repair.reconcile(&mut self.cluster, desired);
         self.backups.review(&mut self.cluster, &to_back_up);
         self.jobs.make_room_for_drains(&self.cluster, self.repair.lack_of_room());
-        self.drains.review(&mut self.cluster, &self.jobs, &self.repair, self.backups.is_behind());
+        self.drains.review(&mut self.cluster, &self.jobs, &self.repair, &self.backups);
         let is_full = self.memory.is_full(&self.cluster, totals);
         self.copy_limit.review(&mut self.cluster, objects, self.repair.copies_to_remove(), is_full);
         let least_interval = self.cluster.timeouts.heartbeat() / 2;
