@@ -48,7 +48,7 @@ pub struct NodeOptions {
     pub web: Option<Address>,
     /// Answer GET /health here, without TLS, for as long as the process responds
     #[arg(long, value_name = "HOST:PORT", help_heading = NETWORK)]
-    health: Option<Address>,
+    pub health: Option<Address>,
     /// Cap this node's traffic in each direction, such as 625Mbit
     #[arg(long, value_name = "RATE", help_heading = NETWORK)]
     link_rate: Option<BitRate>,

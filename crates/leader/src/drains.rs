@@ -68,8 +68,10 @@ pub(crate) struct Drains {
     /// For each request that lacks the room of caches which are being read, until when it waits for that.
     awaiting_readers: BTreeMap<u64, Duration>,
     refusals: VecDeque<(u64, Error)>,
-    /// When a drain last began or got further, and how many objects were then left to hand on.
+    /// When a drain last began or got further, and how many copies were then left to make.
     progress: (Duration, usize),
+    /// Whether one of those has failed since any was last made.
+    is_failing: bool,
     /// When the last review was at which local parts were being read, or no job needed any.
     parts_read_at: Duration,
     /// When the last review was at which no drain waited for backups, or those were moving.
@@ -358,12 +360,18 @@ impl Drains {
             return self.give_up_all(cluster, "no other node is up and staying");
         }
         let backlogs = || repair.backlogs().values();
-        let left: usize = backlogs().map(|it| it.needed + it.moving).sum();
+        let left: usize = backlogs().map(|it| it.missing_copies).sum();
         let is_idle = self.drains.values().all(|it| it.outcome == Some(Outcome::Drained));
         // The archiver limits how long this can last.
         let is_making_room = repair.lack_of_room().bytes > 0 && jobs.iter().any(Job::is_dropping);
         let is_any_moving = backlogs().any(|it| it.moving > 0);
-        if left < self.progress.1 || is_reading || is_making_room || is_idle {
+        self.is_failing =
+            left >= self.progress.1 && (self.is_failing || backlogs().any(|it| it.has_failed));
+        // One object may be large, or others may go first. A transfer that falls silent fails by itself.
+        let is_copying = is_any_moving
+            && !self.is_failing
+            && !cluster.replicas.transfers_by_receiver().is_empty();
+        if left < self.progress.1 || is_copying || is_reading || is_making_room || is_idle {
             self.progress.0 = cluster.now;
         }
         self.progress.1 = left;
@@ -432,7 +440,7 @@ fn can_do_without(cluster: &Cluster, repair: &Repair, node: &NodeName) -> Result
     let Some(short) = repair.objects_to_repair() else { return Ok(false) };
     let down_since = cluster.members.get(node).map_or(Duration::ZERO, |it| it.down_since);
     let is_overdue = cluster.now >= down_since + 3 * cluster.timeouts.repair_delay();
-    if short > 0 && is_overdue && cluster.replicas.transfers_by_receiver().is_empty() {
+    if is_overdue && repair.stuck_for() >= 2 * cluster.timeouts.repair_delay() {
         return Err(Error::no_capacity(format!(
             "{node} is down, and {short} objects lack a copy that the other nodes cannot make. Keep \
              its disk, start it, and drain it again"

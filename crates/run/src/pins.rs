@@ -23,7 +23,7 @@ use std::{
 use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_model::{Folder, Parts};
 use rotamax_server::State;
-use rotamax_sources::ReadOptions;
+use rotamax_sources::{Location, ReadOptions};
 use rotamax_transport::OwnKey;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -82,7 +82,7 @@ impl PinnedRun {
         state: State,
         mut order: Order,
         nodes: u32,
-        begin: impl FnOnce() -> Result<ReadOptions>,
+        begin: impl Fn() -> Result<ReadOptions>,
     ) -> Result<Self> {
         let (file, options) = (state.location().join(JOB), order.as_given());
         let mut stored = patiently(|| file.read())?;
@@ -105,6 +105,14 @@ impl PinnedRun {
         order.job.options = serde_json::from_value(pinned.resolved).map_err(Error::damaged)?;
         let folders = Arc::new(Mutex::new(folders_down_to(&state)));
         Ok(Self { state, order: order.into(), id: pinned.id, folders })
+    }
+
+    /// Returns false if the state at this place is known to have no job.
+    pub fn may_have_begun(state: &Path) -> bool {
+        match Location::new(state).and_then(|it| it.join(JOB).read()) {
+            Ok(job) => job.is_some(),
+            Err(error) => error.kind != ErrorKind::NotFound,
+        }
     }
 
     /// Returns where the run's machines meet.
@@ -257,31 +265,33 @@ impl PinnedRun {
 fn pin_job(
     state: &State,
     order: &Order,
-    begin: impl FnOnce() -> Result<ReadOptions>,
+    begin: impl Fn() -> Result<ReadOptions>,
 ) -> Result<Vec<u8>> {
     let file = state.location().join(JOB);
     // A run's first record is written after its job.
-    if state.has_records()? {
-        return file.read()?.ok_or_else(|| refusal(state, "it has a standing cluster's records"));
+    if patiently(|| state.has_records())? {
+        return patiently(|| file.read())?
+            .ok_or_else(|| refusal(state, "it has a standing cluster's records"));
     }
     let checked = order.check_local_paths().or_else(|error| match error.kind {
         ErrorKind::Lapsed => Ok(()),
         _ => Err(error),
     });
-    let resolved = match checked.and_then(|()| begin()) {
+    let resolved = match checked.and_then(|()| patiently(begin)) {
         Ok(resolved) => serde_json::to_value(resolved).expect("it is plain data"),
         Err(error) => {
             sleep(TIME_FOR_OTHERS);
-            return file.read()?.ok_or(error);
+            return patiently(|| file.read())?.ok_or(error);
         }
     };
     let mut id = Digest::of(&[]);
     getrandom::fill(&mut id.0).map_err(Error::unavailable)?;
     let own = to_json(&PinnedJob { id, options: order.as_given(), resolved });
-    if file.claim(&own)? {
+    if patiently(|| file.claim(&own))? {
         return Ok(own);
     }
-    file.read()?.ok_or_else(|| Error::unavailable("the file exists, but cannot be read").at(&file))
+    patiently(|| file.read())?
+        .ok_or_else(|| Error::unavailable("the file exists, but cannot be read").at(&file))
 }
 
 /// Makes a request of a machine that is starting. A state that it cannot reach says nothing of the command.

@@ -9,7 +9,7 @@ use rotamax_base::{ByteSize, Error, ErrorKind, Result, address::is_address};
 use rotamax_client::NewJob;
 use rotamax_model::{ModelWriter, default_memory};
 use rotamax_run::{Ending, Order, OwnFolders, PinnedRun, Trained};
-use rotamax_server::{Address, RecordsHome, Security, Settings, process};
+use rotamax_server::{Address, RecordsHome, Security, Settings, Starting, process};
 use serde::Serialize;
 
 use crate::{
@@ -87,7 +87,9 @@ enum Printed<'a> {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let order = args.order()?;
+    let health = args.node.health.as_ref().map(Address::resolve).transpose()?;
+    let mut starting = Starting::begin(health)?;
+    let order = args.order().map_err(|error| args.blame(error))?;
     let in_cgroup = process::cgroup_memory_bytes().map_or(u64::MAX, |bytes| bytes / 4 * 3);
     let memory = args.memory.unwrap_or_else(|| default_memory().min(ByteSize(in_cgroup)));
     check_memory(memory)?;
@@ -112,7 +114,11 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         let node = with_defaults(args.node)?;
         let mut settings = node.settings(folder.clone(), memory, records, security)?;
         open_inputs(&mut settings, run.order())?;
-        let work = |node| rotamax_run::take_part(&run, &node, args.nodes, &folder);
+        starting.close_port();
+        let work = |node| {
+            drop(starting);
+            rotamax_run::take_part(&run, &node, args.nodes, &folder)
+        };
         rotamax_server::run_beside(threads, settings, lock, work)
     };
     let ending = take_part().map_err(of_this_machine)?;
@@ -140,6 +146,13 @@ fn of_this_machine(error: Error) -> Error {
 }
 
 impl Args {
+    /// Sorts an error of [`Self::order`]. A file that the machine which began the run could read is no fault of the command.
+    fn blame(&self, error: Error) -> Error {
+        let is_in_doubt = error.kind == ErrorKind::Lapsed
+            || (error.kind == ErrorKind::Inaccessible && PinnedRun::may_have_begun(&self.state));
+        if is_in_doubt { of_this_machine(error) } else { error }
+    }
+
     fn order(&self) -> Result<Order> {
         if self.nodes < 2 {
             return Err(Error::bad_input("--nodes must be 2 or more; on one machine, use `train`"));

@@ -264,6 +264,8 @@ impl Listing {
         let (step, fixed) = (self.step(cx, is_admitted), self.input.as_ref().map(|it| it.survey));
         let listed =
             cx.steps.collect(cx.cluster, &mut self.shared).map(|_| self.shared.take_output());
+        // A run ends for good if its files have changed, so it must not take files that are out of reach for such.
+        let is_of_a_run = cx.submission.pinned_files.is_some();
         // No rows have yet been read with which those of other files could be compared.
         let pinned = cx.submission.pinned_files.as_deref().filter(|_| !is_admitted);
         if let Some(pinned) = pinned
@@ -283,6 +285,7 @@ impl Listing {
                     parts.0.into_iter().map(|part| (part, Origin::Anywhere)).collect(),
                 ));
             }
+            Err(error) if error.kind.is_about_access() && is_of_a_run => return Err(error),
             Err(error) if !error.kind.blames_input() || fixed.is_none() => {
                 return Err(error);
             }
@@ -291,7 +294,12 @@ impl Listing {
             Ok(None) if is_all_in_buckets(&cx.submission.source) => {
                 Verdict::ListOn(cx.cluster.members.hash_ring().to_vec())
             }
-            Ok(None) => self.agreement.advance(cx, &step, fixed.as_ref())?,
+            Ok(None) => match self.agreement.advance(cx, &step, fixed.as_ref())? {
+                Verdict::Changed if is_of_a_run && !self.agreement.has_found_files() => {
+                    return Err(Error::inaccessible("no machine sees the files of the run"));
+                }
+                verdict => verdict,
+            },
         };
         match verdict {
             Verdict::Pending => {}
@@ -304,10 +312,7 @@ impl Listing {
                 }
             }
             Verdict::Changed if pinned.is_some() => {
-                return Err(match self.agreement.has_found_files() {
-                    true => PinnedFiles::changed("no machine has its files as they were"),
-                    false => Error::inaccessible("no machine sees the files of the run"),
-                });
+                return Err(PinnedFiles::changed("no machine has its files as they were"));
             }
             // Other files may have the same rows, as after a compaction. The caller compares those.
             Verdict::Changed => {

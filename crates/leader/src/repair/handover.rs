@@ -16,6 +16,10 @@ use crate::{cluster::Cluster, membership::Member};
 pub(crate) struct Backlog {
     /// How many of them a job must not lose. The others are temporary files, and can be made again.
     pub needed: usize,
+    /// How many copies all of them lack.
+    pub missing_copies: usize,
+    /// Whether a copy of one has failed since the last review.
+    pub has_failed: bool,
     /// How many are being copied, or are queued for that. This includes temporary files.
     pub moving: usize,
     /// How many of the needed ones could get another copy, if some staying machine had the space.
@@ -31,6 +35,7 @@ pub(super) fn backlogs(
     cluster: &Cluster,
     objects: &[(Object, DesiredReplicas)],
     queued: &BTreeSet<Digest>,
+    failed: &BTreeSet<Digest>,
 ) -> BTreeMap<NodeName, Backlog> {
     let Cluster { members, replicas, .. } = cluster;
     let hosts = members.staying_machines();
@@ -47,6 +52,10 @@ pub(super) fn backlogs(
         for node in holders {
             let backlog = backlogs.entry(node.clone()).or_default();
             backlog.moving += usize::from(is_moving);
+            backlog.has_failed |= failed.contains(&object.digest);
+            let wanted =
+                if desired.replicas > 0 { desired.replicas.into() } else { usize::from(is_moving) };
+            backlog.missing_copies += wanted.saturating_sub(saved);
             if desired.replicas > 0 {
                 backlog.needed += 1;
                 backlog.cached += usize::from(desired.worth == Worth::Cache);

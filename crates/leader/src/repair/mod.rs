@@ -16,7 +16,10 @@ mod sweep;
 mod tests;
 mod verification;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rotamax_base::Digest;
 use rotamax_wire::{Command, NodeName, Notice, Object, Pin, StoredCopy};
@@ -169,6 +172,8 @@ pub(crate) struct Repair {
     verifications: Verifications,
     removals: Removals,
     objects_to_repair: Option<u64>,
+    /// The first and the last of the reviews in a row that have found objects to repair, and no copy to make.
+    stuck: Option<[Duration; 2]>,
     /// How many copies the last review found to be surplus, and could not remove yet.
     surplus_copies: usize,
     backlogs: BTreeMap<NodeName, Backlog>,
@@ -179,6 +184,11 @@ impl Repair {
     /// It is `None` if no review has counted them since the last loss.
     pub fn objects_to_repair(&self) -> Option<u64> {
         self.objects_to_repair
+    }
+
+    /// For how long every review has found objects to repair, and has been able to start no copy.
+    pub fn stuck_for(&self) -> Duration {
+        self.stuck.map_or(Duration::ZERO, |[first, last]| last - first)
     }
 
     /// What each leaving node had yet to hand on at the last review, if anything.
@@ -245,8 +255,11 @@ impl Repair {
         let in_one_zone = self.queues.plan(cluster, short, &failed, &desired);
         self.objects_to_repair = Some((short_count + in_one_zone) as u64);
         self.queues.start_next(cluster);
+        let is_stuck =
+            short_count + in_one_zone > 0 && cluster.replicas.transfers_by_receiver().is_empty();
+        self.stuck = is_stuck.then(|| [self.stuck.map_or(cluster.now, |it| it[0]), cluster.now]);
         self.backlogs = match cluster.replicas.is_any_leaving() {
-            true => handover::backlogs(cluster, &desired, &self.queues.digests()),
+            true => handover::backlogs(cluster, &desired, &self.queues.digests(), &failed),
             false => BTreeMap::new(),
         };
         self.removals.start(cluster, garbage);

@@ -44,7 +44,7 @@ impl FetchedBy {
         let cluster = &*cx.cluster;
         let member =
             cluster.members.get(&self.node).filter(|it| it.up && !is_spared(cluster, it))?;
-        if !cx.steps.may_read(&self.node) {
+        if !cx.steps.may_read(&self.node) || cx.steps.is_denied(&self.node) {
             return None;
         }
         let picked = cx.steps.pick(cluster, [&self.node], memory_bytes);

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::Variant;
+use rotamax_base::{ErrorKind, Variant};
 use rotamax_wire::{Failure, Ingest, IngestStep, NodeName};
 
 use super::{Picked, Slot, StepScheduler, is_spared};
 use crate::{cluster::Cluster, tasks::Fault};
+
+/// A bucket counts as closed to the job once it has denied one step so many times, on other nodes if there are any.
+const MOST_DENIALS: usize = 3;
 
 /// The nodes that may read a job's files. See [`crate::ingest::readers`].
 #[derive(Default)]
@@ -15,6 +18,8 @@ pub(super) struct ReaderSet {
     nodes: Option<BTreeSet<NodeName>>,
     /// Those that have been removed because they could not read the files.
     doubted: Vec<NodeName>,
+    /// If every node may read, those to which the bucket has been closed. They read only if no other is up.
+    denied: BTreeSet<NodeName>,
 }
 
 impl ReaderSet {
@@ -27,6 +32,12 @@ impl ReaderSet {
         fault: &Fault,
         refused_by: &mut Vec<NodeName>,
     ) -> bool {
+        if self.nodes.is_none() && fault.failure.error.kind == ErrorKind::Inaccessible {
+            tracing::warn!("{} could not read a job's files: {}", fault.node, fault.failure.error);
+            self.denied.insert(fault.node.clone());
+            refused_by.push(fault.node.clone());
+            return refused_by.len() < MOST_DENIALS;
+        }
         let Some(nodes) = self.nodes.as_mut().filter(|_| fault.failure.error.kind.blames_input())
         else {
             return false;
@@ -70,6 +81,11 @@ impl StepScheduler {
         self.readers.nodes.as_ref().is_none_or(|nodes| nodes.contains(node))
     }
 
+    /// Whether the bucket with the job's files has denied this node.
+    pub fn is_denied(&self, node: &NodeName) -> bool {
+        self.readers.denied.contains(node)
+    }
+
     /// What a step of this size waits for, if the nodes that could run it may not read the files.
     pub fn awaited_reader(&self, cluster: &Cluster, memory_bytes: u64) -> Option<String> {
         let nodes =
@@ -109,6 +125,15 @@ impl StepScheduler {
             Some(nodes) if was_refused || nodes.len() < cluster.members.up_count() => {
                 let suits = |node: &&NodeName| self.suits_reader(cluster, slot, node, memory_bytes);
                 self.pick(cluster, nodes.iter().filter(suits), memory_bytes)
+            }
+            None if !self.readers.denied.is_empty() => {
+                let is_fit = |it: &&NodeName| {
+                    !self.is_denied(it) && !self.outgrows(cluster, it, memory_bytes)
+                };
+                match Vec::from_iter(cluster.members.up().map(|it| it.name()).filter(is_fit)) {
+                    others if others.is_empty() => self.pick_any(cluster, memory_bytes),
+                    others => self.pick(cluster, others, memory_bytes),
+                }
             }
             _ => self.pick_any(cluster, memory_bytes),
         }

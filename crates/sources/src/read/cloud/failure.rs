@@ -11,7 +11,7 @@ use object_store::{
 };
 use rotamax_base::{Error, ErrorKind};
 
-use super::{answers::text_in, flaw::Flaw};
+use super::{answers::text_in, credentials::NoCredentials, flaw::Flaw};
 
 /// The codes with which a store asks for the request again, under whatever status.
 const PASSING_CODES: [&str; 14] = [
@@ -39,8 +39,8 @@ const FAULTY_ANSWERS: [&str; 5] = [
     "non-partial response",
     "Content-Range header",
 ];
-/// The codes with which a store, or the service that gives out its keys, refuses credentials that may be renewed.
-const EXPIRED_CODES: [&str; 3] = ["ExpiredToken", "ExpiredTokenException", "TokenRefreshRequired"];
+/// The codes with which a store refuses credentials that may be renewed.
+const EXPIRED_CODES: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 
 /// Why a request has failed.
 pub(super) struct Failure {
@@ -95,6 +95,12 @@ fn sort_answer(status: u16, error: &object_store::Error) -> (Error, Cause) {
     let (refusal, trouble) = (refusal(status, &code, &message), Error::unavailable(error));
     match (status, &*code) {
         (_, code) if PASSING_CODES.contains(&code) => (trouble, Cause::Passing),
+        (..=407 | 410..=428, _) if source_of::<NoCredentials>(error).is_some() => {
+            let problem = format!(
+                "the service that gives out the credentials refuses, with status {status} {code}"
+            );
+            (Error::new(ErrorKind::Lapsed, problem.trim_end()), Cause::Expired)
+        }
         (_, "NoSuchBucket" | "ContainerNotFound") => {
             (Error::bad_input("no such bucket"), Cause::Other)
         }
@@ -155,7 +161,9 @@ fn refusal(status: u16, code: &str, message: &str) -> Error {
     };
     let kind = match status {
         _ if EXPIRED_CODES.contains(&code) => ErrorKind::Lapsed,
-        401 | 403 => ErrorKind::Inaccessible,
+        // Google and Azure answer so to a token that has expired.
+        401 => ErrorKind::Lapsed,
+        403 => ErrorKind::Inaccessible,
         _ => ErrorKind::BadInput,
     };
     Error::new(

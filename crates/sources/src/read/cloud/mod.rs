@@ -4,6 +4,7 @@ mod answers;
 pub mod attempts;
 pub mod bucket;
 mod client;
+mod credentials;
 mod failure;
 mod fetch;
 mod flaw;

@@ -23,7 +23,7 @@ use rotamax_base::{
     address::{BucketAddress, Cloud},
 };
 
-use super::{answers::CheckingConnector, region::Region};
+use super::{answers::CheckingConnector, credentials::marked, region::Region};
 
 /// All that is asked of a store.
 pub(super) trait Store: ObjectStore + PaginatedListStore + MultipartStore {}
@@ -73,7 +73,10 @@ pub(super) fn connect(address: &str, region: &Region) -> Result<Arc<dyn Store>> 
             let builder = builder
                 .with_config(GoogleConfigKey::Client(ClientConfigKey::AllowHttp), plain.to_string())
                 .with_disable_bulk_delete(true);
-            Ok(Arc::new(builder.with_http_connector(connector).build().map_err(Error::bad_input)?))
+            let builder = builder.with_http_connector(connector);
+            let credentials =
+                marked(builder.clone().build().map_err(Error::bad_input)?.credentials());
+            Ok(Arc::new(builder.with_credentials(credentials).build().map_err(Error::bad_input)?))
         }
         Cloud::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_url(top);
@@ -86,7 +89,9 @@ pub(super) fn connect(address: &str, region: &Region) -> Result<Arc<dyn Store>> 
             }
             let plain = is_plain(builder.get_config_value(&AzureConfigKey::Endpoint));
             let builder = builder.with_allow_http(plain).with_http_connector(connector);
-            Ok(Arc::new(builder.build().map_err(Error::bad_input)?))
+            let credentials =
+                marked(builder.clone().build().map_err(Error::bad_input)?.credentials());
+            Ok(Arc::new(builder.with_credentials(credentials).build().map_err(Error::bad_input)?))
         }
     }
 }
@@ -112,7 +117,13 @@ fn connect_to_s3(bucket: &str, region: &Region) -> Result<Arc<dyn Store>> {
     let connector = CheckingConnector { authorities, region: region.clone(), cloud: Cloud::S3 };
     let builder = builder.with_allow_http(plain).with_http_connector(connector);
     // Objects are removed one by one anyway, and a request for several would hide its errors in a 200.
-    Ok(Arc::new(builder.with_disable_bulk_delete(true).build().map_err(Error::bad_input)?))
+    let mut builder = builder.with_disable_bulk_delete(true);
+    // Keys that are given cannot fail to come.
+    if builder.get_config_value(&Key::AccessKeyId).is_none() {
+        let credentials = marked(builder.clone().build().map_err(Error::bad_input)?.credentials());
+        builder = builder.with_credentials(credentials);
+    }
+    Ok(Arc::new(builder.build().map_err(Error::bad_input)?))
 }
 
 fn variable(name: &str) -> Option<String> {
