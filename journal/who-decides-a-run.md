@@ -22,6 +22,9 @@ A process reads the state only while it leads or has no leader. The leader stays
 The checks of a new state cannot be left to the leader, since they must come before anything is written there. So a machine that finds no job waits for
 0.3 s times the logarithm of a random rank, and looks again. Only the first few then check.
 
+A calm run of 48 processes on one machine, with everything in a mock bucket, made 105 requests for `job.json`, 55 for `result.json` and 29 for `writing-N.json`.
+A machine that has seen the run begin then stopped asking for its result.
+
 ## Whose error it is
 
 We thought of a vote on every failure. It is needed only for status 2, which stops a whole Kubernetes Job, and so only before any work. The leader then asks eight others.

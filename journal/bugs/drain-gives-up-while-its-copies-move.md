@@ -8,6 +8,6 @@
 
 **The fix.** It counts missing copies. A drain also goes on while transfers run and none of its own has failed, since one object may be large, or others may go first.
 
-**The test.** `a_drain_goes_on_for_as_long_as_its_copies_move`.
+**The test.** The case of this name in `tests/bugs`.
 
 **The cost.** None.

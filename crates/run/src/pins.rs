@@ -71,6 +71,8 @@ pub struct PinnedRun {
     order: Arc<Order>,
     /// A random number, which only those who can read the state know.
     id: Digest,
+    /// Whether the state had no job when this process first looked.
+    was_new: bool,
     /// The state's folder and those above it, as they were when it was last seen.
     folders: Arc<Mutex<Vec<Option<FolderId>>>>,
 }
@@ -86,7 +88,8 @@ impl PinnedRun {
     ) -> Result<Self> {
         let (file, options) = (state.location().join(JOB), order.as_given());
         let mut stored = patiently(|| file.read())?;
-        if stored.is_none() && file.local_path().is_none() {
+        let was_new = stored.is_none();
+        if was_new && file.local_path().is_none() {
             sleep(wait_to_begin(nodes, random()));
             stored = patiently(|| file.read())?;
         }
@@ -104,7 +107,7 @@ impl PinnedRun {
         }
         order.job.options = serde_json::from_value(pinned.resolved).map_err(Error::damaged)?;
         let folders = Arc::new(Mutex::new(folders_down_to(&state)));
-        Ok(Self { state, order: order.into(), id: pinned.id, folders })
+        Ok(Self { state, order: order.into(), id: pinned.id, was_new, folders })
     }
 
     /// Returns false if the state at this place is known to have no job.
@@ -142,7 +145,7 @@ impl PinnedRun {
 
     /// For a machine that is starting, returns how the run has ended, if it has.
     pub fn result_at_start(&self) -> Result<Option<Result<Trained>>> {
-        patiently(|| self.result())
+        if self.was_new { Ok(None) } else { patiently(|| self.result()) }
     }
 
     /// Makes a key for this process, which admits it to the run.

@@ -135,7 +135,7 @@ mod tests {
         assert!(requests(1, Standing::Leads).iter().all(|it| (8..=10).contains(it)));
         for nodes in [2, 32, 1024] {
             let counts = requests(nodes, Standing::Alone);
-            assert!(counts.iter().all(|it| (1..=200).contains(it)), "{nodes}: {counts:?}");
+            assert!(counts[0] > 0 && counts.iter().all(|&it| it <= 200), "{nodes}: {counts:?}");
         }
     }
 

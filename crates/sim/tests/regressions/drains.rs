@@ -533,18 +533,3 @@ fn a_drained_node_keeps_a_further_copy_only_while_every_node_is_under_notice() {
         assert_eq!(holders_of_a_block(job).len(), 2);
     });
 }
-
-#[test]
-fn a_drain_goes_on_for_as_long_as_its_copies_move() {
-    on_many_seeds(|| async {
-        let (cluster, job) = finished_job(4).await;
-        let leaving = holders_of_a_block(job);
-        let bytes: u64 = records(job).unwrap().kept().iter().map(|it| it.bytes).sum();
-        cluster.others(&leaving).into_iter().for_each(|it| network::limit_rate(it, bytes / 100));
-        let began = now();
-        let ends = give_notice(&cluster, &leaving, seconds(1000)).await;
-        assert!(ends.iter().all(Result::is_ok), "{ends:?}");
-        assert!(now() - began > seconds(30), "the links were too quick");
-        assert_eq!(fewest_copies_outside(job, &leaving), 2);
-    });
-}
