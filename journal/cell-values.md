@@ -35,3 +35,8 @@ above move rows in both directions, so a warm start from an earlier model, and a
 An earlier model does not record the format that it was trained on. So one that learnt a Parquet file is still judged on the `NaN`
 rows of its CSV export. Giving it both rules would end that, but would change the figures of every earlier model that is judged on
 its own CSV file.
+
+## Cost
+
+Two million short rows with sellers as floats were trained for one epoch, three times each. `--group-column` added 0.7 processor seconds from CSV and
+1.2 from Parquet in 0.12.0. It adds 1.5 from either now, in a build with assertions, and added 2.6 from Parquet before whole floats were written as integers.

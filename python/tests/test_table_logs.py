@@ -184,11 +184,15 @@ def test_ids_keep_their_types(
     assert read(model, [place(tmp_path / "table")], *TYPED) == table.select(["id", *TYPED])
 
 
-def test_ids_of_several_types_become_text(tmp_path: Path, model: Path) -> None:
+def test_ids_of_several_types_become_text(tmp_path: Path, model: Path, cluster: Path) -> None:
     for first, name in (0, "float"), (120, "day"):
-        pq.write_table(rows(first, key=TYPED[name]), tmp_path / f"{name}.parquet")
-    keys = read(model, [tmp_path], "key")["key"].to_pylist()
+        table = rows(first, key=TYPED[name], price=TYPED["price"])
+        pq.write_to_dataset(table, tmp_path / "rows")
+    here = read(model, [tmp_path / "rows"], "key", "price")
+    keys = here["key"].to_pylist()
     assert (keys[:3], keys[120]) == (["0", "0.5", "1"], "1969-01-02")
+    on_nodes = read(model, [tmp_path / "rows", "--shared", "--cluster", cluster], "key", "price")
+    assert on_nodes == here and here["price"].type == table["price"].type
 
 
 def test_a_key_notices_another_partitions_value(tmp_path: Path, cluster: Path) -> None:

@@ -99,19 +99,21 @@ impl StoredType {
 
 impl RowId {
     /// A float as an id. Unlike the standard spelling, it keeps every digit, so that two ids never become one.
+    /// NaN is a null.
     pub(crate) fn of_float(number: f64, kind: StoredType) -> Self {
         let text = match number.fract().abs() {
-            0.0 if number != 0.0 => format!("{number:.0}"),
+            // Integers are much quicker to write.
+            0.0 if number.abs() < i64::MAX as f64 => (number as i64).to_string(),
+            0.0 => format!("{number:.0}"),
             fraction if fraction > 0.0 && kind == StoredType::Double => number.to_string(),
             _ => Cell::Float(number).to_string(),
         };
-        Self::Text(text.into()).with_type(Some(kind))
+        if number.is_nan() { Self::Missing } else { Self::Typed(kind, text.into()) }
     }
 
-    /// Notes the type of the column that an id is from, if its text can be turned back into that. NaN is a null.
+    /// Notes the type of the column that an id is from, if its text can be turned back into that.
     pub(crate) fn with_type(self, kind: Option<StoredType>) -> Self {
         match (self, kind) {
-            (Self::Text(text), Some(_)) if text.is_empty() => Self::Missing,
             (Self::Text(text), Some(kind)) if kind.stored(&text).is_some() => {
                 Self::Typed(kind, text)
             }

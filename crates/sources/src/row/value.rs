@@ -41,8 +41,12 @@ impl RowId {
         };
         let text = String::from_utf8_lossy(text);
         let float = match self {
-            Self::Typed(StoredType::Double, _) => text.parse().ok().map(Cell::Float),
-            Self::Typed(StoredType::Float, _) => text.parse().ok().map(Cell::of_f32),
+            Self::Typed(StoredType::Double, _) if text.len() > f64::DIGITS as usize => {
+                text.parse().ok().map(Cell::Float)
+            }
+            Self::Typed(StoredType::Float, _) if text.len() > f32::DIGITS as usize => {
+                text.parse().ok().map(Cell::of_f32)
+            }
             _ => None,
         };
         float.map_or(text, |it| it.to_string().into())
