@@ -157,19 +157,20 @@ impl Leader {
     /// Creates the leader that the node `name` has become for `term`.
     ///
     /// `records` must have been read by the transaction that won the election. If they are empty,
-    /// the cluster is new, and `random` becomes its identity.
+    /// the cluster is new, and gets the identity `new_id`. If they have just been recovered, the era that
+    /// begins is known by `random`.
     pub fn new(
         name: NodeName,
         term: Term,
         records: BTreeMap<Key, impl StoredRecord + 'static>,
         timeouts: Timeouts,
         now: Duration,
-        random: u64,
+        (new_id, random): (u64, u64),
     ) -> Result<Self> {
         let mut cluster = Cluster::new(name, term, timeouts, now);
         let records = records.into_iter().map(|(key, json)| (key, Box::new(json) as _)).collect();
         let Restored { record, mut jobs, mut accounts, memory } =
-            restore(&mut cluster, records, random)?;
+            restore(&mut cluster, records, (new_id, random))?;
         accounts.expect_earlier_lists(&cluster, &record);
         let mut archiver = Archiver::default();
         archiver.follow_policy(accounts.policy().chosen_archive(), &mut jobs);

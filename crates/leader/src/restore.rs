@@ -169,11 +169,11 @@ pub(crate) struct Restored {
 
 /// Reads the records, and adds the members that they list to `cluster`. If there is no record of the
 /// cluster itself, then the cluster is new, and gets the identity `new_id`. After a recovery, a new
-/// era does.
+/// era gets `era_id`.
 pub(crate) fn restore(
     cluster: &mut Cluster,
     mut records: BTreeMap<Key, Box<dyn StoredRecord>>,
-    new_id: u64,
+    (new_id, era_id): (u64, u64),
 ) -> Result<Restored> {
     let keys: Vec<Key> = records.keys().cloned().collect();
     // A long record holds only a reference to its pages, which are joined here.
@@ -200,7 +200,7 @@ pub(crate) fn restore(
     let memory = OwnMemory::new(records.take_if_readable(Key::LeaderMemory).unwrap_or_default());
     let policy: Policy = records.take(Key::Policy)?.unwrap_or_default();
     if policy.expiry_start == ExpiryStart::UndatedRecovery {
-        record.names.begin_era(record.next_job, new_id);
+        record.names.begin_era(record.next_job, era_id);
         cluster.log.put(Key::Cluster, &record);
     }
     let (mut jobs, mut users, mut events) = (JobQueue::default(), Users::default(), Vec::new());

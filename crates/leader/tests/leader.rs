@@ -152,7 +152,8 @@ fn joining(session: u64) -> [Event; 3] {
 
 fn leader_of_two(records: BTreeMap<Key, Vec<u8>>) -> Leader {
     let mut leader =
-        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, (0, 0))
+            .unwrap();
     tell(&mut leader, [0, 1].into_iter().flat_map(joining));
     leader
 }
@@ -272,7 +273,8 @@ fn chunks_are_large_on_idle_nodes_and_are_made_smaller_if_another_job_takes_the_
     records
         .insert(Key::Job(2, JobKey::Progress), serde_json::to_vec(&Progress::default()).unwrap());
     let mut leader =
-        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, (0, 0))
+            .unwrap();
     let steps = started_steps(&mut leader, [0, 1].into_iter().flat_map(joining).collect());
     let [scheduling, listing] = &steps[..] else { panic!("{steps:?}") };
 
@@ -316,7 +318,8 @@ fn nodes_taken_beside(other: Shape) -> usize {
         records.insert(Key::Job(job, JobKey::Progress), serde_json::to_vec(&progress).unwrap());
     }
     let mut leader =
-        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, 0).unwrap();
+        Leader::new("node-0".into(), 1, records, Timeouts::default(), Duration::ZERO, (0, 0))
+            .unwrap();
     let (session, token, _) = started_steps(&mut leader, (0..8).flat_map(joining).collect())[0];
     let layout = Layout::estimate(&submission.config, shape).into();
     let output = Ingest::wrap(ReadSchedule::wrap(Scheduled {
@@ -480,7 +483,7 @@ fn a_new_leader_accepts_a_refused_job_that_has_given_up_its_data() {
 /// A leader with this much memory, whose two members have 1 GiB each unless `are_small`.
 fn leader_with_memory(etcd: &BTreeMap<Key, Vec<u8>>, bytes: u64, are_small: bool) -> Leader {
     let (name, timeouts) = ("node-0".into(), Timeouts::default());
-    let mut leader = Leader::new(name, 1, etcd.clone(), timeouts, Duration::ZERO, 0).unwrap();
+    let mut leader = Leader::new(name, 1, etcd.clone(), timeouts, Duration::ZERO, (0, 0)).unwrap();
     leader.set_memory(bytes);
     for mut event in [0, 1].into_iter().flat_map(joining) {
         if let (Event::Joined(_, hello), true) = (&mut event, are_small) {
@@ -650,7 +653,7 @@ fn a_declared_size_that_no_returning_node_could_help_is_refused_while_one_is_dow
 /// `succeeds`. Returns the job's own error.
 fn fail_every_task(error: &Error, succeeds: bool) -> Option<Error> {
     let (name, timeouts) = ("node-0".into(), Timeouts::default());
-    let mut leader = Leader::new(name, 1, records(0, 4), timeouts, Duration::ZERO, 0).unwrap();
+    let mut leader = Leader::new(name, 1, records(0, 4), timeouts, Duration::ZERO, (0, 0)).unwrap();
     let mut events = Vec::from_iter([0, 1].into_iter().flat_map(joining));
     for tenth in 0..3000 {
         let now = Duration::from_millis(100 * tenth);
@@ -783,7 +786,8 @@ fn a_late_repeat_never_brings_a_job_back_however_many_others_were_deleted_after_
 fn of_two_running_nodes_with_one_name_only_one_gets_sessions() {
     let (name, timeouts) = ("node-0".into(), Timeouts::default());
     let mut leader =
-        Leader::new(name, 1, BTreeMap::<_, Vec<u8>>::new(), timeouts, Duration::ZERO, 0).unwrap();
+        Leader::new(name, 1, BTreeMap::<_, Vec<u8>>::new(), timeouts, Duration::ZERO, (0, 0))
+            .unwrap();
     leader.set_incarnation(0);
     let mut session = 10;
     let mut is_refused = |node: u64, incarnation: u64, address: &str| {

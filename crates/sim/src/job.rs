@@ -654,7 +654,15 @@ fn measure(
         let rows = chunks.iter().map(|chunk| chunk.rows).sum();
         let chunks = chunks.iter().map(stored).collect();
         let rows_hash = Default::default();
-        Ok(Parsed { chunks, rows, rows_hash, summary, was_touched: false, limits: None })
+        Ok(Parsed {
+            chunks,
+            rows,
+            rows_hash,
+            summary,
+            was_touched: false,
+            was_store_slow: false,
+            limits: None,
+        })
     };
     Ok(Measured::of_pieces(pieces.map(parsed).collect::<Result<Vec<_>>>()?.iter()))
 }

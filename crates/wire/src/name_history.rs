@@ -154,6 +154,8 @@ pub struct NameView {
     pub archive: Option<ChosenArchive>,
     /// The archives whose models that one may still lack.
     pub former_archives: Vec<ChosenArchive>,
+    /// When the cluster was last recovered, in the form of [`ArchivedModel::time`], if that is known.
+    pub recovered_at: Option<String>,
     /// The jobs that have the name, oldest first.
     pub jobs: Vec<NamedJob>,
     /// Those that have expired, as far back as the audit events go.

@@ -166,6 +166,8 @@ pub struct Parsed {
     pub summary: StoredSummary,
     /// See [`rotamax_ingest::Parser::was_touched`].
     pub was_touched: bool,
+    /// Whether buckets answered the node late, or failed, while it read the piece.
+    pub was_store_slow: bool,
     /// It is given with [`Keep::Nothing`].
     pub limits: Option<Box<PieceLimits>>,
 }

@@ -25,6 +25,11 @@ use crate::archive::Listing;
 pub(crate) struct NameHistory {
     name: String,
     entries: Vec<Entry>,
+    /// The identity of the cluster that is asked, and the number of its present era.
+    cluster: u64,
+    present_era: u64,
+    /// See [`NameView::recovered_at`].
+    recovered_at: Option<String>,
 }
 
 /// One job, whether or not it still exists.
@@ -37,7 +42,7 @@ pub(crate) struct Entry {
     /// Its number in the cluster that ran it.
     pub job: JobId,
     pub remains: Remains,
-    /// If another cluster's note names it, the id of the era that archived it, and the time in its folder's name.
+    /// If a note names it, the id of the era that archived it, and the time in its folder's name.
     archived: Option<(u64, String)>,
 }
 
@@ -124,7 +129,13 @@ impl NameHistory {
         }));
         // Of the entries for one job, the last is chosen.
         let entries = expired.chain(archived(view, archive)).chain(jobs).collect();
-        Self { name: name.to_owned(), entries }
+        Self {
+            name: name.to_owned(),
+            entries,
+            cluster: view.cluster,
+            present_era: view.record.present_era().number,
+            recovered_at: view.recovered_at.clone(),
+        }
     }
 
     /// Returns the job that the name means as a model.
@@ -134,8 +145,10 @@ impl NameHistory {
         let is_trained_here = own
             .iter()
             .any(|it| matches!(it.origin, Origin::Here(_)) && it.fate != Fate::Unfinished);
-        match own.iter().filter(|it| it.rivals(chosen, is_trained_here)).max_by_key(|it| it.claim())
-        {
+        let is_rival = |it: &Entry| {
+            it.rivals(chosen, is_trained_here) || self.may_be_lost_successor(it, chosen)
+        };
+        match own.iter().filter(|it| is_rival(it)).max_by_key(|it| it.claim()) {
             None => Ok(chosen),
             Some(rival) => Err(Error::bad_input(format!(
                 "two other clusters have each archived a `{}`; give the address of \
@@ -143,6 +156,20 @@ impl NameHistory {
                 self.name
             ))),
         }
+    }
+
+    /// Whether `other` may have followed `chosen` in this very cluster, before that was restored from an earlier
+    /// backup. A drill's model looks the same, unless it is later than this cluster's last recovery.
+    fn may_be_lost_successor(&self, other: &Entry, chosen: &Entry) -> bool {
+        let (Origin::Beside(theirs), Origin::Here(era)) = (&other.origin, &chosen.origin) else {
+            return false;
+        };
+        let times = other.archived.as_ref().zip(self.recovered_at.as_ref());
+        let is_earlier = times.is_none_or(|((_, time), recovered_at)| time < recovered_at);
+        is_earlier
+            && theirs.cluster == self.cluster
+            && *era < self.present_era
+            && other.fate >= chosen.fate
     }
 
     /// Returns the job whose data the name means. A deleted job has none, nor has another cluster's.
@@ -221,7 +248,7 @@ impl Entry {
         // A restored copy has its original's identity. Only the times show that the original has gone on.
         let outlived_its_copy = || {
             let both = self.archived.as_ref().zip(chosen.archived.as_ref());
-            both.is_some_and(|(own, theirs)| own.0 != theirs.0 && own.1 > theirs.1)
+            both.is_some_and(|(own, theirs)| own.0 != theirs.0 && own.1 >= theirs.1)
         };
         self.fate == chosen.fate
             && match own.cluster == theirs.cluster {

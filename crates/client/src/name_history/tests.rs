@@ -242,6 +242,20 @@ fn a_drill_on_a_restored_copy_does_not_take_the_name_from_the_originals_later_mo
 }
 
 #[test]
+fn a_restored_cluster_gives_no_older_week_than_one_of_an_era_that_its_backup_lacks() {
+    let mut world = World::default();
+    let (own, restored) = (world.new_cluster(), 1);
+    world.finish(own, 1, "ann");
+    world.views.push(world.views[own].clone());
+    world.views[own].record.begin_era(2, 55);
+    world.finish(own, 2, "ann");
+    world.views[restored].record.begin_era(2, 77);
+    assert_eq!(world.meaning(restored, "ann"), "ambiguous");
+    world.finish(restored, 2, "ann");
+    assert_eq!([own, restored].map(|it| world.meaning(it, "ann")), ["0/2", "1/2"]);
+}
+
+#[test]
 fn a_restored_backup_goes_on_from_the_archive_and_leaves_the_original_alone() {
     let mut world = World::default();
     let (own, copy) = (world.new_cluster(), 1);

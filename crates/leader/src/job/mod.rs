@@ -63,6 +63,7 @@ pub(crate) use self::{
     archiving::OVERDUE_AFTER,
     disk::{Counted, DiskWait, DurableProgress},
     last_copies::{Departure, Removal, Verdict},
+    name::archive_time,
     recovery::Rebuilds,
 };
 use crate::{

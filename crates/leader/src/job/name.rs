@@ -13,15 +13,18 @@ use crate::cluster::Cluster;
 
 const END_OF_YEAR_9999: u64 = 253_402_300_799;
 
+/// Returns seconds since 1970 in the form of [`ArchivedModel::time`].
+pub(crate) fn archive_time(seconds: u64) -> String {
+    let time = UNIX_EPOCH + Duration::from_secs(seconds.min(END_OF_YEAR_9999));
+    humantime::format_rfc3339_seconds(time).to_string().replace(['-', ':'], "")
+}
+
 impl Job {
     /// Returns the name of its model's folder in an archive.
     pub(super) fn archived_model(&self) -> Option<ArchivedModel> {
         let fingerprint = self.committed_epochs.epochs.last()?.view.fingerprint.short();
-        let submitted = self.progress.submitted_at.unwrap_or(0).min(END_OF_YEAR_9999);
-        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(submitted));
-        let time = time.to_string().replace(['-', ':'], "");
         Some(ArchivedModel {
-            time,
+            time: archive_time(self.progress.submitted_at.unwrap_or(0)),
             job: self.id,
             user: file_name(&self.submission.user),
             fingerprint,

@@ -2,12 +2,12 @@
 
 use rotamax_base::{Error, Result};
 use rotamax_wire::{
-    AuditAction, JobId, JobState,
+    AuditAction, ExpiryStart, JobId, JobState,
     name_history::{Expiry, Left, NameView, NamedJob, NewNote},
 };
 
 use super::RequestHandler;
-use crate::job::Job;
+use crate::job::{Job, archive_time};
 
 /// The list is bounded, because the cluster's record is written with every submission.
 const MOST_UNNOTED_DELETIONS: usize = 256;
@@ -39,6 +39,10 @@ impl RequestHandler<'_> {
                 .iter()
                 .map(|it| it.chosen())
                 .collect(),
+            recovered_at: match self.accounts.policy().expiry_start {
+                ExpiryStart::Recovery(at) => Some(archive_time(at)),
+                _ => None,
+            },
             jobs: jobs.collect(),
             expiries: self.expiries_of(name),
         }

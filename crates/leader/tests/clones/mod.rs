@@ -44,7 +44,8 @@ impl Bench {
     fn elect(&mut self) {
         self.term += 1;
         let (etcd, timeouts) = (self.etcd.clone(), Timeouts::default());
-        self.leader = Leader::new("node-0".into(), self.term, etcd, timeouts, self.now, 0).unwrap();
+        self.leader =
+            Leader::new("node-0".into(), self.term, etcd, timeouts, self.now, (0, 0)).unwrap();
         self.tell(joining(0));
     }
 

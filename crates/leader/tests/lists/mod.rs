@@ -59,7 +59,7 @@ impl Bench {
         disks: &[Range<u64>],
     ) -> Self {
         let (name, now) = ("node-0".into(), Duration::ZERO);
-        let mut leader = Leader::new(name, 1, records, Timeouts::default(), now, 0).unwrap();
+        let mut leader = Leader::new(name, 1, records, Timeouts::default(), now, (0, 0)).unwrap();
         leader.set_memory(memories[0]);
         let nodes = disks.iter().map(|_| Node::default()).collect();
         let (events, held) = Default::default();

@@ -37,7 +37,8 @@ impl Bench {
     fn elect(&mut self) {
         self.term += 1;
         let (etcd, timeouts) = (self.etcd.clone(), Timeouts::default());
-        self.leader = Leader::new("node-0".into(), self.term, etcd, timeouts, self.now, 0).unwrap();
+        self.leader =
+            Leader::new("node-0".into(), self.term, etcd, timeouts, self.now, (0, 0)).unwrap();
         self.tell([0, 1].into_iter().flat_map(joining));
         self.wait(Duration::from_secs(10));
     }

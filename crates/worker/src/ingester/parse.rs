@@ -92,6 +92,7 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
     if step.is_parent {
         return read_parent(cx, step).await;
     }
+    let requests = cx.ingester.machine.bucket_requests();
     if let Some(from) = &step.copy_from
         && cx.ingester.store.find(from.object.digest).is_none()
     {
@@ -157,7 +158,9 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
     let (was_touched, summary) =
         cx.read(path, move || (parser.was_touched(), parser.finish())).await?;
     let size = PieceSize { rows, nonzeros, long_name_bytes, ..PieceSize::default() };
-    reply(cx, step, (chunks, summary), (size, rows_hash, was_touched)).await
+    let was_store_slow = cx.ingester.machine.bucket_requests().were_slow_since(requests);
+    let parsed = reply(cx, step, (chunks, summary), (size, rows_hash, was_touched)).await?;
+    Ok(Parsed { was_store_slow, ..parsed })
 }
 
 /// Saves a piece's bytes on the node that is to parse it.
@@ -224,7 +227,15 @@ async fn reply(
     let (rows, options) = (size.rows, step.options.clone());
     if step.keep != Keep::Nothing {
         let summary = cx.save_summary(summary, step.part_bytes, &step.to).await?;
-        return Ok(Parsed { chunks, rows, rows_hash, summary, was_touched, limits: None });
+        return Ok(Parsed {
+            chunks,
+            rows,
+            rows_hash,
+            summary,
+            was_touched,
+            was_store_slow: false,
+            limits: None,
+        });
     }
     let measure = move || {
         let size = PieceSize {
@@ -247,6 +258,7 @@ async fn reply(
             rows_hash,
             summary: StoredSummary { parts, memory_bytes, sketch: size.sketch },
             was_touched,
+            was_store_slow: false,
             limits,
         }
     };

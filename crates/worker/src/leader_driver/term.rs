@@ -71,7 +71,9 @@ impl LeaderDriver {
         }
         let mut leader = records
             .state()
-            .and_then(|state| Leader::new(name, term, state, self.timeouts, now, cluster))
+            .and_then(|state| {
+                Leader::new(name, term, state, self.timeouts, now, (cluster, self.runtime.random()))
+            })
             .map_err(|error| Error::bad_input(error).at("cannot read etcd's records"))
             .inspect_err(|_| self.abstain())?;
         leader.set_unix_time(now, self.runtime.unix_time());

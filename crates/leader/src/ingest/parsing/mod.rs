@@ -4,6 +4,7 @@
 mod fetched_by;
 mod outlook;
 mod paces;
+mod readers;
 mod shipments;
 mod summaries;
 #[cfg(test)]
@@ -27,8 +28,8 @@ use rotamax_wire::{
 
 pub(super) use self::paces::most_laggards;
 use self::{
-    fetched_by::FetchedBy, outlook::MachineProgress, paces::Paces, shipments::Shipments,
-    summaries::SummaryTree,
+    fetched_by::FetchedBy, outlook::MachineProgress, paces::Paces, readers::ReaderWindow,
+    shipments::Shipments, summaries::SummaryTree,
 };
 use super::{
     Context,
@@ -81,6 +82,8 @@ pub(super) struct Parsing {
     unparsed: Backlog,
     /// The pieces that are being parsed, each with its one or two nodes and the times at which they began.
     running: BTreeMap<usize, Vec<(NodeName, Duration)>>,
+    /// Present if some of the pieces are in a bucket.
+    readers: Option<ReaderWindow>,
     shipments: Shipments,
     /// It is used up once every piece has been parsed.
     paces: Option<Paces>,
@@ -122,6 +125,10 @@ impl Parsing {
             reader: None,
             fetched_by: None,
         };
+        let is_in_bucket = |input: &Input| {
+            matches!(input.origin, Origin::Anywhere)
+                && rotamax_base::address::is_address(&input.piece.name)
+        };
         let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
         for (index, Input { origin, .. }) in pieces.iter().enumerate() {
             let machine = if let Origin::Machine(nodes) = origin { Some(&**nodes) } else { None };
@@ -132,6 +139,7 @@ impl Parsing {
             backlog: Backlog::default(),
             unparsed: Backlog::default(),
             running: BTreeMap::new(),
+            readers: pieces.iter().any(is_in_bucket).then(ReaderWindow::default),
             shipments: Shipments::default(),
             paces: Some(Paces::default()),
             first_unparsed: 0,
@@ -355,6 +363,7 @@ impl Parsing {
             if self.shipments.arrived(index).is_some() && slot.has_failed(cx.cluster) {
                 slot.cancel();
             }
+            let has_failed = slot.has_failed(cx.cluster);
             let is_new = match cx.steps.collect(cx.cluster, slot) {
                 Err(error) if error.kind.blames_input() => {
                     self.first_bad_piece = Some((index, error));
@@ -375,6 +384,13 @@ impl Parsing {
             };
             if slot.task().is_none() {
                 self.shipments.note_end(index, is_new);
+            }
+            if let Some((window, (_, began))) = self.readers.as_mut().zip(nodes.last())
+                && (is_new || has_failed)
+            {
+                let was_store_slow =
+                    slot.output().filter(|_| is_new).is_none_or(|it| it.was_store_slow);
+                window.note_end([*began, cx.cluster.now], self.running.len(), was_store_slow);
             }
             // A node that has been overtaken would have taken even longer.
             for (node, began) in nodes.iter().filter(|_| is_new) {
@@ -481,7 +497,8 @@ impl Parsing {
         let (count, state) = (self.pieces.len(), &mut self.pieces[piece]);
         let is_needless = self.first_bad_piece.as_ref().is_some_and(|(bad, _)| *bad <= piece);
         let is_running = state.slot.task().is_some() && !state.slot.is_late();
-        if is_running || is_needless || state.is_too_large {
+        let must_wait = self.readers.as_ref().is_some_and(|it| !it.has_room(self.running.len()));
+        if is_running || is_needless || state.is_too_large || must_wait {
             return Ok(());
         }
         let memory_bytes = match state.runs_alone {

@@ -4,6 +4,9 @@ use std::{sync::Mutex, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+/// A store that keeps up begins its answers well within this, even from another continent.
+const LATE_SECONDS: f64 = 1.0;
+
 static TOTALS: Mutex<BucketRequests> =
     Mutex::new(BucketRequests { count: 0, failures: 0, seconds: 0.0 });
 
@@ -22,6 +25,12 @@ impl BucketRequests {
     /// The totals since this process started.
     pub fn so_far() -> Self {
         *TOTALS.lock().expect("no thread panicked")
+    }
+
+    /// Whether any request since the `earlier` totals has failed, or their answers have begun late on average.
+    pub fn were_slow_since(self, earlier: Self) -> bool {
+        self.failures > earlier.failures
+            || self.seconds - earlier.seconds > LATE_SECONDS * (self.count - earlier.count) as f64
     }
 
     /// Counts a request that was answered with this HTTP `status`, if at all.
